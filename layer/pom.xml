@@ -1,0 +1,40 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.signalbox</groupId>
+    <artifactId>signalbox</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+
+  <artifactId>signalbox-layer</artifactId>
+  <description>The tree, sessions and watches, over the store contract.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.signalbox</groupId>
+      <artifactId>signalbox-runtime</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.signalbox</groupId>
+      <artifactId>signalbox-store-contract</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.signalbox</groupId>
+      <artifactId>signalbox-wire</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.micrometer</groupId>
+      <artifactId>micrometer-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.signalbox</groupId>
+      <artifactId>signalbox-fakes</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
