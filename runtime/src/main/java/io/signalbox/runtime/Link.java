@@ -1,0 +1,46 @@
+package io.signalbox.runtime;
+
+import java.nio.ByteBuffer;
+
+/**
+ * One end of a connection that carries frames in order: on TCP, each is a big-endian int32 length
+ * and that many bytes. A link belongs to one loop, which makes all calls and gets all callbacks. No
+ * callback runs inside a call.
+ */
+public interface Link {
+  /** With this much unsent a link is no longer {@linkplain #isWritable writable}. */
+  int MAX_UNSENT_BYTES = 256 * 1024;
+
+  /**
+   * Queues the buffer's remaining bytes as one frame. The caller must not change them afterwards.
+   * Frames sent in one turn of the loop leave together. A closed link drops them.
+   */
+  void send(ByteBuffer frame);
+
+  /** Whether the peer is keeping up. {@link #send} never refuses: bounding it is up to senders. */
+  boolean isWritable();
+
+  /** Stops or resumes reading from the peer. Frames that were already read may still arrive. */
+  void setReading(boolean reading);
+
+  /**
+   * Closes the link, after a brief attempt to deliver what was sent. No frame arrives after this
+   * call, but {@link Receiver#onClosed} does.
+   */
+  void close();
+
+  /** The other end. */
+  Address peer();
+
+  /** What happens on a link. */
+  interface Receiver {
+    /** The frame is backed by an array, and is the receiver's to keep. */
+    void onFrame(ByteBuffer frame);
+
+    /** The link was not writable, and now is. */
+    default void onWritable() {}
+
+    /** Called once and last, whoever closed the link, and also if it never connected. */
+    void onClosed();
+  }
+}

@@ -1,0 +1,32 @@
+package io.signalbox.runtime;
+
+import java.time.Duration;
+import java.util.concurrent.Executor;
+
+/**
+ * One logical thread and its monotonic clock. Every piece of state belongs to one loop and is
+ * touched only by that loop's tasks, so logic needs no locks and a simulator can run all loops in
+ * one thread.
+ *
+ * <p>A task that throws has found a broken invariant, and stops the process.
+ */
+public interface Loop extends Executor {
+  /**
+   * Runs the task later, never inside this call. It is the only method that other loops may call,
+   * and the tasks of one caller run in the order given.
+   */
+  @Override
+  void execute(Runnable task);
+
+  /** Runs the task no sooner than {@code delay} from now, unless it is cancelled first. */
+  Timer schedule(Duration delay, Runnable task);
+
+  /** Monotonic time from an arbitrary origin, which all the loops of one process share. */
+  long nowNanos();
+
+  /** A scheduled task. */
+  interface Timer {
+    /** Makes sure that the task will not run. Harmless if it already has. */
+    void cancel();
+  }
+}
