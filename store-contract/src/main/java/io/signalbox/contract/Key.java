@@ -1,0 +1,77 @@
+package io.signalbox.contract;
+
+import java.util.Arrays;
+
+/**
+ * An immutable byte string, ordered as unsigned bytes.
+ *
+ * <p>A key's <b>group</b> is everything before its first zero byte, or all of it if it has none.
+ * Groups never change an answer, only its cost: a store keeps a group together, so a range inside
+ * one is cheap, while a range across groups is slow and may conflict with any write at all.
+ */
+public final class Key implements Comparable<Key> {
+  private final byte[] bytes;
+  private int hash;
+
+  /** Takes the array over: nobody may change it afterwards. */
+  public Key(byte[] bytes) {
+    this.bytes = bytes;
+  }
+
+  /** The key's own array, which nobody may change. */
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  public int length() {
+    return bytes.length;
+  }
+
+  /** The length of this key's group. */
+  public int groupLength() {
+    int length = 0;
+    while (length < bytes.length && bytes[length] != 0) {
+      length++;
+    }
+    return length;
+  }
+
+  /** This key followed by the given bytes. */
+  public Key append(byte... suffix) {
+    byte[] joined = Arrays.copyOf(bytes, bytes.length + suffix.length);
+    System.arraycopy(suffix, 0, joined, bytes.length, suffix.length);
+    return new Key(joined);
+  }
+
+  /** The least key that is greater than this one. */
+  public Key successor() {
+    return append((byte) 0);
+  }
+
+  @Override
+  public int compareTo(Key other) {
+    return Arrays.compareUnsigned(bytes, other.bytes);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Key key && Arrays.equals(bytes, key.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    if (hash == 0) {
+      hash = Arrays.hashCode(bytes);
+    }
+    return hash;
+  }
+
+  @Override
+  public String toString() {
+    StringBuilder text = new StringBuilder();
+    for (byte b : bytes) {
+      text.append(b >= ' ' && b < 0x7f && b != '\\' ? (char) b : "\\x%02x".formatted(b));
+    }
+    return text.toString();
+  }
+}

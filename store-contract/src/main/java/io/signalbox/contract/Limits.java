@@ -1,0 +1,26 @@
+package io.signalbox.contract;
+
+import java.time.Duration;
+
+/** The limits of every store. They are FoundationDB's. */
+public final class Limits {
+  public static final int MAX_KEY_BYTES = 10_000;
+  public static final int MAX_VALUE_BYTES = 100_000;
+
+  /** As {@link Transaction#sizeBytes} counts them. */
+  public static final int MAX_TRANSACTION_BYTES = 10_000_000;
+
+  /** What a stamp counts for against these limits. No store's stamp is longer. */
+  public static final int MAX_STAMP_BYTES = 12;
+
+  /** How long a version can be read at, and committed from. */
+  public static final Duration VERSION_LIFETIME = Duration.ofSeconds(5);
+
+  private Limits() {}
+
+  static void require(String what, long bytes, int limit) {
+    if (bytes > limit) {
+      throw new IllegalArgumentException(what + " of " + bytes + " bytes; the limit is " + limit);
+    }
+  }
+}

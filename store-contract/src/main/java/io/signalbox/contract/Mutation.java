@@ -1,0 +1,89 @@
+package io.signalbox.contract;
+
+/**
+ * One change. A transaction's mutations apply in order. Nobody may change an array after it has
+ * been put in one.
+ */
+public sealed interface Mutation {
+  /** What this counts for against {@link Limits#MAX_TRANSACTION_BYTES}. */
+  int sizeBytes();
+
+  record Set(Key key, byte[] value) implements Mutation {
+    public Set {
+      requireSizes(key.length(), value.length);
+    }
+
+    @Override
+    public int sizeBytes() {
+      return key.length() + value.length;
+    }
+  }
+
+  record Clear(Key key) implements Mutation {
+    public Clear {
+      requireSizes(key.length(), 0);
+    }
+
+    @Override
+    public int sizeBytes() {
+      return key.length();
+    }
+  }
+
+  record ClearRange(Range range) implements Mutation {
+    @Override
+    public int sizeBytes() {
+      return range.sizeBytes();
+    }
+  }
+
+  /**
+   * Adds to a little-endian 64-bit integer, wrapping on overflow. An absent or shorter value is
+   * first padded with zeros, and a longer one cut to eight bytes.
+   */
+  record Add(Key key, long delta) implements Mutation {
+    public Add {
+      requireSizes(key.length(), Long.BYTES);
+    }
+
+    @Override
+    public int sizeBytes() {
+      return key.length() + Long.BYTES;
+    }
+  }
+
+  /**
+   * Sets the key made of the prefix, the slot's stamp and the suffix. The prefix must hold a zero
+   * byte, so that the {@linkplain Key group} is known before the stamp is.
+   */
+  record SetStampedKey(Key prefix, int slot, byte[] suffix, byte[] value) implements Mutation {
+    public SetStampedKey {
+      requireSizes(prefix.length() + Limits.MAX_STAMP_BYTES + suffix.length, value.length);
+      if (prefix.groupLength() == prefix.length()) {
+        throw new IllegalArgumentException("a stamp must lie after the group, unlike in " + prefix);
+      }
+    }
+
+    @Override
+    public int sizeBytes() {
+      return prefix.length() + Limits.MAX_STAMP_BYTES + suffix.length + value.length;
+    }
+  }
+
+  /** Sets the key to the slot's stamp followed by the suffix. */
+  record SetStampedValue(Key key, int slot, byte[] suffix) implements Mutation {
+    public SetStampedValue {
+      requireSizes(key.length(), Limits.MAX_STAMP_BYTES + suffix.length);
+    }
+
+    @Override
+    public int sizeBytes() {
+      return key.length() + Limits.MAX_STAMP_BYTES + suffix.length;
+    }
+  }
+
+  private static void requireSizes(int keyBytes, int valueBytes) {
+    Limits.require("a key", keyBytes, Limits.MAX_KEY_BYTES);
+    Limits.require("a value", valueBytes, Limits.MAX_VALUE_BYTES);
+  }
+}

@@ -1,0 +1,4 @@
+package io.signalbox.contract;
+
+/** A key and its value, which nobody may change. */
+public record Row(Key key, byte[] value) {}

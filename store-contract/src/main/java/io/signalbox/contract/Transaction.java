@@ -1,0 +1,67 @@
+package io.signalbox.contract;
+
+import java.util.List;
+
+/**
+ * Mutations that commit only if nothing in {@code readKeys} or {@code readRanges} was written after
+ * {@code readVersion}. A key that appears in a range counts as a write to it. A transaction that
+ * read nothing is blind: its read version is ignored, and it is never in conflict or too old.
+ *
+ * <p>The lists are taken over, not copied.
+ *
+ * @param slots how many consecutive stamps it takes, one for each request that it carries; at most
+ *     {@link StampFormat#maxSlots}
+ */
+public record Transaction(
+    long readVersion,
+    List<Key> readKeys,
+    List<Range> readRanges,
+    List<Mutation> mutations,
+    int slots) {
+
+  public Transaction {
+    if (slots < 1 || mutations.isEmpty()) {
+      throw new IllegalArgumentException("a transaction needs a slot and a mutation");
+    }
+    for (Key key : readKeys) {
+      Limits.require("a key", key.length(), Limits.MAX_KEY_BYTES);
+    }
+    for (Mutation mutation : mutations) {
+      int slot =
+          switch (mutation) {
+            case Mutation.SetStampedKey stamped -> stamped.slot();
+            case Mutation.SetStampedValue stamped -> stamped.slot();
+            default -> 0;
+          };
+      if (slot < 0 || slot >= slots) {
+        throw new IllegalArgumentException("slot " + slot + " in a transaction of " + slots);
+      }
+    }
+    Limits.require(
+        "a transaction", sizeBytes(readKeys, readRanges, mutations), Limits.MAX_TRANSACTION_BYTES);
+  }
+
+  /** A transaction of one slot that read nothing. */
+  public static Transaction blind(List<Mutation> mutations) {
+    return new Transaction(0, List.of(), List.of(), mutations, 1);
+  }
+
+  public boolean isBlind() {
+    return readKeys.isEmpty() && readRanges.isEmpty();
+  }
+
+  /** What these would count for against the limit. As in FoundationDB, a read key counts twice. */
+  public static long sizeBytes(List<Key> keys, List<Range> ranges, List<Mutation> mutations) {
+    long bytes = 0;
+    for (Key key : keys) {
+      bytes += 2L * key.length() + 1;
+    }
+    for (Range range : ranges) {
+      bytes += range.sizeBytes();
+    }
+    for (Mutation mutation : mutations) {
+      bytes += mutation.sizeBytes();
+    }
+    return bytes;
+  }
+}
