@@ -1,0 +1,478 @@
+package io.signalbox.fakes;
+
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Limits;
+import io.signalbox.contract.Outcome;
+import io.signalbox.contract.Page;
+import io.signalbox.contract.Query;
+import io.signalbox.contract.Range;
+import io.signalbox.contract.ReadResult;
+import io.signalbox.contract.Row;
+import io.signalbox.contract.StampFormat;
+import io.signalbox.contract.Store;
+import io.signalbox.contract.Transaction;
+import io.signalbox.runtime.Invariant;
+import io.signalbox.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * The store contract in virtual time, as simple as it can be and as awkward as the contract allows:
+ * long stamps with gaps between them, few slots, versions that several transactions share or that
+ * rise with no commit, calls that overtake each other, and short pages. It fails only when told to.
+ * A call that breaks the contract, such as a read at a number that was never a version, throws.
+ */
+public final class ModelStore {
+  /** How long a caller waits for a commit that got no answer, before it hears "unknown". */
+  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Duration MAX_BATCH_WAIT = Duration.ofMillis(1);
+  private static final Duration MIN_FAILURE_PAUSE = Duration.ofMillis(20);
+  private static final Duration MAX_FAILURE_PAUSE = Duration.ofMillis(500);
+  private static final int MAX_STAMP_GAP = 1000;
+  private static final int MAX_PAGE_BYTES = 200_000;
+
+  /** What can go wrong with one call. See {@link #setProbability}. */
+  public enum Fault {
+    UNKNOWN_BUT_COMMITTED,
+    UNKNOWN_AND_LOST,
+    /** The transaction reaches the store up to two version lifetimes after "unknown" was said. */
+    UNKNOWN_AND_LATE,
+    FALSE_CONFLICT,
+    REFUSED_COMMIT,
+    /** A read, or a request for a fresh version, finds the store unavailable. */
+    FAILED_READ,
+    SPURIOUS_WATCH
+  }
+
+  /** What has reached the store so far. Mutations are counted only if they committed. */
+  public record Counts(
+      long commits, long aborts, long mutations, long reads, long largestTransactionBytes) {}
+
+  private final Simulation simulation;
+  private final RandomGenerator random;
+  private final StampFormat stamps = new WideStamps();
+  private final VersionedMap data = new VersionedMap(stamps);
+  private final double[] probabilities = new double[Fault.values().length];
+  private final List<Commit> batch = new ArrayList<>();
+  private final List<Hold> holds = new ArrayList<>();
+  private final Map<Key, Set<KeyWatch>> watches = new HashMap<>();
+
+  /** Each readable version but the newest, with the time at which it stopped being the newest. */
+  private final NavigableMap<Long, Long> supersededNanos = new TreeMap<>();
+
+  private long newestVersion;
+  private Duration maxDelay = Duration.ofMillis(1);
+  private boolean outage;
+  private long commits;
+  private long aborts;
+  private long mutations;
+  private long reads;
+  private long largestTransactionBytes;
+
+  public ModelStore(Simulation simulation) {
+    this.simulation = simulation;
+    random = simulation.random();
+    newestVersion = random.nextLong(1L << 40, 1L << 50);
+  }
+
+  public Handle connect(Loop loop) {
+    return new Handle(loop);
+  }
+
+  public StampFormat stamps() {
+    return stamps;
+  }
+
+  /** In an outage calls fail, answers are lost and watches wait. */
+  public void setOutage(boolean outage) {
+    this.outage = outage;
+  }
+
+  public void setProbability(Fault fault, double probability) {
+    probabilities[fault.ordinal()] = probability;
+  }
+
+  public void setProbabilityOfEveryFault(double probability) {
+    Arrays.fill(probabilities, probability);
+  }
+
+  /** The usual bound on a trip to or from the store. One in fifty takes up to ten times that. */
+  public void setMaxDelay(Duration maxDelay) {
+    this.maxDelay = maxDelay;
+  }
+
+  /** Stops the next matching commit on its way to the store. */
+  public Hold holdNext(Predicate<Transaction> matches) {
+    Hold hold = new Hold(matches);
+    holds.add(hold);
+    return hold;
+  }
+
+  /** A copy of everything that the store holds now. */
+  public NavigableMap<Key, byte[]> contents() {
+    NavigableMap<Key, byte[]> contents = new TreeMap<>();
+    data.rows(newestVersion).forEach(row -> contents.put(row.key(), row.value()));
+    return contents;
+  }
+
+  public long newestVersion() {
+    return newestVersion;
+  }
+
+  public Counts counts() {
+    return new Counts(commits, aborts, mutations, reads, largestTransactionBytes);
+  }
+
+  /** How many watches are waiting. */
+  public int watchCount() {
+    return watches.values().stream().mapToInt(Set::size).sum();
+  }
+
+  private void enqueue(Commit commit) {
+    if (batch.isEmpty()) {
+      simulation.after(upTo(MAX_BATCH_WAIT), this::commitBatch);
+    }
+    batch.add(commit);
+  }
+
+  private void commitBatch() {
+    Set<Key> written = new LinkedHashSet<>();
+    Map<Commit, Long> firstStamps = new LinkedHashMap<>();
+    long lastStamp = newestVersion;
+    for (Commit commit : batch) {
+      Transaction transaction = commit.transaction;
+      Outcome.Aborted refusal = refusalOf(transaction);
+      if (refusal != null) {
+        aborts++;
+        commit.answer(refusal);
+        continue;
+      }
+      long firstStamp = lastStamp + 1 + gap();
+      lastStamp = firstStamp + transaction.slots() - 1;
+      data.apply(transaction.mutations(), firstStamp, written::add);
+      commits++;
+      mutations += transaction.mutations().size();
+      firstStamps.put(commit, firstStamp);
+    }
+    batch.clear();
+    advanceTo(Math.max(newestVersion + 1, lastStamp + gap()));
+    firstStamps.forEach(
+        (commit, firstStamp) -> commit.answer(new Outcome.Committed(firstStamp, newestVersion)));
+    for (Key key : written) {
+      List.copyOf(watches.getOrDefault(key, Set.of())).forEach(KeyWatch::fireIfChanged);
+    }
+  }
+
+  private Outcome.Aborted refusalOf(Transaction transaction) {
+    if (transaction.isBlind()) {
+      return null;
+    } else if (!isReadable(transaction.readVersion())) {
+      return Outcome.Aborted.TOO_OLD;
+    }
+    boolean conflict = data.conflicts(transaction) || data.overlapsClearedRange(transaction);
+    return conflict || strikes(Fault.FALSE_CONFLICT) ? Outcome.Aborted.CONFLICT : null;
+  }
+
+  private void advanceTo(long version) {
+    supersededNanos.put(newestVersion, simulation.nowNanos());
+    newestVersion = version;
+    data.forgetBefore(oldestVersion());
+  }
+
+  private long oldestVersion() {
+    long horizonNanos = simulation.nowNanos() - Limits.VERSION_LIFETIME.toNanos();
+    while (!supersededNanos.isEmpty() && supersededNanos.firstEntry().getValue() < horizonNanos) {
+      supersededNanos.pollFirstEntry();
+    }
+    return supersededNanos.isEmpty() ? newestVersion : supersededNanos.firstKey();
+  }
+
+  private boolean isReadable(long version) {
+    if (version < oldestVersion()) {
+      return false;
+    }
+    Invariant.check(
+        version == newestVersion || supersededNanos.containsKey(version),
+        "only a version that the store gave out is read at, or committed from");
+    return true;
+  }
+
+  private Page answer(Query query, long version) {
+    return switch (query) {
+      case Query.Get(Key key) -> {
+        byte[] value = data.get(key, version);
+        yield value == null ? Page.EMPTY : new Page(List.of(new Row(key, value)), false);
+      }
+      case Query.Scan(Range range, int limit) -> {
+        int pageRows = Math.min(limit, 1 + random.nextInt(random.nextInt(4) == 0 ? 4 : 400));
+        List<Row> rows = data.scan(range, pageRows, version);
+        int count = 0;
+        for (int bytes = 0; count < rows.size() && bytes < MAX_PAGE_BYTES; count++) {
+          bytes += rows.get(count).key().length() + rows.get(count).value().length;
+        }
+        // As in FoundationDB, a full page says "more" without looking.
+        yield new Page(
+            List.copyOf(rows.subList(0, count)), count == pageRows || count < rows.size());
+      }
+    };
+  }
+
+  private boolean strikes(Fault fault) {
+    double probability = probabilities[fault.ordinal()];
+    return probability > 0 && random.nextDouble() < probability;
+  }
+
+  /** Often nothing, so that callers meet both cases. */
+  private int gap() {
+    return random.nextBoolean() ? 0 : random.nextInt(MAX_STAMP_GAP);
+  }
+
+  private Duration trip() {
+    return upTo(random.nextInt(50) == 0 ? maxDelay.multipliedBy(10) : maxDelay);
+  }
+
+  private Duration failurePause() {
+    return MIN_FAILURE_PAUSE.plus(upTo(MAX_FAILURE_PAUSE.minus(MIN_FAILURE_PAUSE)));
+  }
+
+  private Duration upTo(Duration bound) {
+    return Duration.ofNanos(random.nextLong(bound.toNanos() + 1));
+  }
+
+  /** One loop's way to the store. What it has sent still arrives if its process dies. */
+  public final class Handle implements Store {
+    private final Loop loop;
+    private boolean cut;
+
+    private Handle(Loop loop) {
+      this.loop = loop;
+    }
+
+    /** An outage for this handle alone. */
+    public void setCut(boolean cut) {
+      this.cut = cut;
+    }
+
+    @Override
+    public void freshVersion(Consumer<OptionalLong> done) {
+      ask(
+          OptionalLong.empty(),
+          done,
+          () -> {
+            if (random.nextInt(4) == 0) {
+              advanceTo(newestVersion + 1 + gap());
+            }
+            return OptionalLong.of(newestVersion);
+          });
+    }
+
+    @Override
+    public void read(long version, List<Query> queries, Consumer<ReadResult> done) {
+      ask(
+          ReadResult.Failed.UNAVAILABLE,
+          done,
+          () -> {
+            reads++;
+            return isReadable(version)
+                ? new ReadResult.Found(queries.stream().map(q -> answer(q, version)).toList())
+                : ReadResult.Failed.TOO_OLD;
+          });
+    }
+
+    @Override
+    public void commit(Transaction transaction, Consumer<Outcome> done) {
+      Invariant.check(transaction.slots() <= stamps.maxSlots(), "a transaction's slots fit");
+      long bytes =
+          Transaction.sizeBytes(
+              transaction.readKeys(), transaction.readRanges(), transaction.mutations());
+      largestTransactionBytes = Math.max(largestTransactionBytes, bytes);
+      simulation.after(trip(), new Commit(this, transaction, done)::arrive);
+    }
+
+    @Override
+    public Watch watch(Key key, byte[] value, long version, LongConsumer fired) {
+      KeyWatch watch = new KeyWatch(this, key, value, fired);
+      watches.computeIfAbsent(key, _ -> new LinkedHashSet<>()).add(watch);
+      simulation.after(trip(), watch::fireIfChanged);
+      if (strikes(Fault.SPURIOUS_WATCH)) {
+        simulation.after(upTo(Duration.ofSeconds(1)), watch::fire);
+      }
+      return watch;
+    }
+
+    @Override
+    public StampFormat stamps() {
+      return stamps;
+    }
+
+    private <T> void ask(T failure, Consumer<T> done, Supplier<T> question) {
+      simulation.after(
+          trip(),
+          () -> {
+            if (isUnreachable() || strikes(Fault.FAILED_READ)) {
+              deliver(failurePause(), done, failure);
+            } else {
+              deliver(trip(), done, question.get());
+            }
+          });
+    }
+
+    private <T> void deliver(Duration delay, Consumer<T> done, T answer) {
+      simulation.after(delay, () -> loop.execute(() -> done.accept(answer)));
+    }
+
+    private boolean isUnreachable() {
+      return outage || cut;
+    }
+  }
+
+  /** A trap for one commit. If it is held for two seconds, its caller hears "unknown". */
+  public final class Hold {
+    private final Predicate<Transaction> matches;
+    private Commit caught;
+
+    private Hold(Predicate<Transaction> matches) {
+      this.matches = matches;
+    }
+
+    public boolean hasCaught() {
+      return caught != null;
+    }
+
+    /** Tells the caller "unknown" now. The transaction stays held, and can still be released. */
+    public void answerUnknown() {
+      caught.tell(trip(), new Outcome.Unknown());
+    }
+
+    /** Lets the transaction reach the store, even in an outage. */
+    public void release() {
+      enqueue(caught);
+    }
+  }
+
+  /** A transaction on its way, whose caller is answered once. */
+  private final class Commit {
+    private final Handle handle;
+    private final Transaction transaction;
+    private Consumer<Outcome> done;
+
+    Commit(Handle handle, Transaction transaction, Consumer<Outcome> done) {
+      this.handle = handle;
+      this.transaction = transaction;
+      this.done = done;
+    }
+
+    void arrive() {
+      Hold hold = holds.stream().filter(h -> h.matches.test(transaction)).findFirst().orElse(null);
+      if (hold != null) {
+        holds.remove(hold);
+        hold.caught = this;
+        simulation.after(COMMIT_TIMEOUT, hold::answerUnknown);
+      } else if (handle.isUnreachable()) {
+        tell(
+            failurePause(), random.nextBoolean() ? Outcome.Aborted.REFUSED : new Outcome.Unknown());
+      } else if (strikes(Fault.REFUSED_COMMIT)) {
+        tell(failurePause(), Outcome.Aborted.REFUSED);
+      } else if (strikes(Fault.UNKNOWN_AND_LOST)) {
+        tell(failurePause(), new Outcome.Unknown());
+      } else if (strikes(Fault.UNKNOWN_AND_LATE)) {
+        Duration pause = failurePause();
+        tell(pause, new Outcome.Unknown());
+        // Mostly just after the answer, where it races with whatever the caller does next.
+        Duration lateness =
+            random.nextInt(4) == 0
+                ? Limits.VERSION_LIFETIME.multipliedBy(2)
+                : maxDelay.multipliedBy(10);
+        simulation.after(pause.plus(upTo(lateness)), () -> enqueue(this));
+      } else {
+        if (strikes(Fault.UNKNOWN_BUT_COMMITTED)) {
+          tell(failurePause(), new Outcome.Unknown());
+        }
+        enqueue(this);
+      }
+    }
+
+    void answer(Outcome outcome) {
+      if (handle.isUnreachable()) {
+        tell(failurePause(), new Outcome.Unknown());
+      } else {
+        tell(trip(), outcome);
+      }
+    }
+
+    void tell(Duration delay, Outcome outcome) {
+      if (done != null) {
+        handle.deliver(delay, done, outcome);
+        done = null;
+      }
+    }
+  }
+
+  /** As in FoundationDB, a watch compares values, and so misses a change that is undone. */
+  private final class KeyWatch implements Store.Watch {
+    private final Handle handle;
+    private final Key key;
+    private final byte[] value;
+    private final LongConsumer fired;
+    private boolean waiting = true;
+    private boolean cancelled;
+
+    KeyWatch(Handle handle, Key key, byte[] value, LongConsumer fired) {
+      this.handle = handle;
+      this.key = key;
+      this.value = value;
+      this.fired = fired;
+    }
+
+    void fireIfChanged() {
+      if (!waiting || Arrays.equals(value, data.get(key, newestVersion))) {
+        return;
+      }
+      if (handle.isUnreachable()) {
+        simulation.after(failurePause(), this::fireIfChanged);
+      } else {
+        fire();
+      }
+    }
+
+    void fire() {
+      if (waiting && !handle.isUnreachable()) {
+        stopWaiting();
+        handle.deliver(trip(), this::tell, newestVersion);
+      }
+    }
+
+    @Override
+    public void cancel() {
+      cancelled = true;
+      stopWaiting();
+    }
+
+    private void tell(long version) {
+      if (!cancelled) {
+        fired.accept(version);
+      }
+    }
+
+    private void stopWaiting() {
+      waiting = false;
+      watches.computeIfPresent(key, (_, set) -> set.remove(this) && set.isEmpty() ? null : set);
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package io.signalbox.fakes;
+
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Range;
+import io.signalbox.contract.Row;
+import io.signalbox.contract.StampFormat;
+import io.signalbox.contract.Transaction;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * The contract's meaning with no time and no faults: a sorted map that remembers its past, applies
+ * mutations and finds conflicts exactly.
+ */
+public final class VersionedMap {
+  private final StampFormat stamps;
+
+  /** For each key, its values by stamp. A null value is a removal. */
+  private final NavigableMap<Key, NavigableMap<Long, byte[]>> histories = new TreeMap<>();
+
+  private final Deque<Stamped<Key>> writtenKeys = new ArrayDeque<>();
+  private final Deque<Stamped<Range>> clearedRanges = new ArrayDeque<>();
+
+  public VersionedMap(StampFormat stamps) {
+    this.stamps = stamps;
+  }
+
+  /** What the key held at the version, or null. */
+  public byte[] get(Key key, long version) {
+    return valueAt(histories.get(key), version);
+  }
+
+  /** The first rows of the range at the version, up to the limit. */
+  public List<Row> scan(Range range, int limit, long version) {
+    return rowsAt(histories.subMap(range.begin(), range.end()), limit, version);
+  }
+
+  /** Every row at the version. */
+  public List<Row> rows(long version) {
+    return rowsAt(histories, Integer.MAX_VALUE, version);
+  }
+
+  /** Whether anything that the transaction read has been written since its read version. */
+  public boolean conflicts(Transaction transaction) {
+    long version = transaction.readVersion();
+    List<Range> ranges = new ArrayList<>(transaction.readRanges());
+    transaction.readKeys().forEach(key -> ranges.add(new Range(key, key.successor())));
+    for (Range range : ranges) {
+      for (var history : histories.subMap(range.begin(), range.end()).values()) {
+        if (history.lastKey() > version) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Whether a range was cleared since the read version that overlaps what was read. */
+  public boolean overlapsClearedRange(Transaction transaction) {
+    for (Stamped<Range> cleared : clearedRanges.reversed()) {
+      if (cleared.stamp <= transaction.readVersion()) {
+        break;
+      }
+      if (transaction.readKeys().stream().anyMatch(cleared.what::contains)
+          || transaction.readRanges().stream().anyMatch(range -> overlap(range, cleared.what))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Applies the mutations, and names each key that they write. Stamps must rise. */
+  public void apply(List<Mutation> mutations, long firstStamp, Consumer<Key> written) {
+    for (Mutation mutation : mutations) {
+      for (Row row : effectsOf(mutation, firstStamp)) {
+        histories.computeIfAbsent(row.key(), _ -> new TreeMap<>()).put(firstStamp, row.value());
+        writtenKeys.add(new Stamped<>(firstStamp, row.key()));
+        written.accept(row.key());
+      }
+      if (mutation instanceof Mutation.ClearRange(Range range)) {
+        clearedRanges.add(new Stamped<>(firstStamp, range));
+      }
+    }
+  }
+
+  /** Drops what only a version below this one could need. */
+  public void forgetBefore(long version) {
+    while (!clearedRanges.isEmpty() && clearedRanges.getFirst().stamp <= version) {
+      clearedRanges.removeFirst();
+    }
+    while (!writtenKeys.isEmpty() && writtenKeys.getFirst().stamp <= version) {
+      Stamped<Key> write = writtenKeys.removeFirst();
+      histories.computeIfPresent(
+          write.what,
+          (_, history) -> {
+            history.headMap(write.stamp, history.get(write.stamp) == null).clear();
+            return history.isEmpty() ? null : history;
+          });
+    }
+  }
+
+  private List<Row> effectsOf(Mutation mutation, long firstStamp) {
+    return switch (mutation) {
+      case Mutation.Set(Key key, byte[] value) -> List.of(new Row(key, value));
+      case Mutation.Clear(Key key) -> List.of(new Row(key, null));
+      case Mutation.ClearRange(Range range) ->
+          scan(range, Integer.MAX_VALUE, firstStamp).stream()
+              .map(row -> new Row(row.key(), null))
+              .toList();
+      case Mutation.Add(Key key, long delta) ->
+          List.of(new Row(key, sum(get(key, firstStamp), delta)));
+      case Mutation.SetStampedKey(Key prefix, int slot, byte[] suffix, byte[] value) ->
+          List.of(new Row(prefix.append(stamps.encode(firstStamp + slot)).append(suffix), value));
+      case Mutation.SetStampedValue(Key key, int slot, byte[] suffix) ->
+          List.of(new Row(key, new Key(stamps.encode(firstStamp + slot)).append(suffix).bytes()));
+    };
+  }
+
+  private static byte[] sum(byte[] value, long delta) {
+    byte[] sum = value == null ? new byte[Long.BYTES] : Arrays.copyOf(value, Long.BYTES);
+    ByteBuffer number = ByteBuffer.wrap(sum).order(ByteOrder.LITTLE_ENDIAN);
+    number.putLong(0, number.getLong(0) + delta);
+    return sum;
+  }
+
+  private static List<Row> rowsAt(Map<Key, NavigableMap<Long, byte[]>> keys, int limit, long at) {
+    List<Row> rows = new ArrayList<>();
+    for (var entry : keys.entrySet()) {
+      if (rows.size() == limit) {
+        break;
+      }
+      byte[] value = valueAt(entry.getValue(), at);
+      if (value != null) {
+        rows.add(new Row(entry.getKey(), value));
+      }
+    }
+    return rows;
+  }
+
+  private static byte[] valueAt(NavigableMap<Long, byte[]> history, long version) {
+    Map.Entry<Long, byte[]> entry = history == null ? null : history.floorEntry(version);
+    return entry == null ? null : entry.getValue();
+  }
+
+  private static boolean overlap(Range one, Range other) {
+    Key begin = one.begin().compareTo(other.begin()) > 0 ? one.begin() : other.begin();
+    return one.contains(begin) && other.contains(begin);
+  }
+
+  private record Stamped<T>(long stamp, T what) {}
+}
