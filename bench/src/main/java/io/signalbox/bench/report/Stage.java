@@ -1,0 +1,34 @@
+package io.signalbox.bench.report;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One measured part of a run, such as one offered rate: its headline figures and all it saw. */
+public final class Stage {
+  final String name;
+  final Map<String, Object> figures = new LinkedHashMap<>();
+  final List<Map<String, Object>> timeline = new ArrayList<>();
+  private final Tally tally = new Tally();
+
+  public Stage(String name) {
+    this.name = name;
+  }
+
+  public Tally tally() {
+    return tally;
+  }
+
+  /** Adds a second's worth to the tally, and a point to the timeline. */
+  public void addSecond(Tally second) {
+    timeline.add(Map.of("counts", second.totals(), "latencies", second.latencies()));
+    tally.add(second);
+  }
+
+  /** Names a result. The name ends in its unit, and one that ends in "Ms" is a latency. */
+  public Stage figure(String figure, Object value) {
+    figures.put(figure, value);
+    return this;
+  }
+}
