@@ -1,0 +1,220 @@
+package io.signalbox.fakes;
+
+import io.signalbox.fakes.Simulation.SimulatedLoop;
+import io.signalbox.runtime.Address;
+import io.signalbox.runtime.Link;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+
+/**
+ * One end of a simulated link. What it sends is first in flight, which cuts hold up, and then waits
+ * at the other end for that end's loop, which pauses hold up. It counts as unsent until it is read:
+ * there are no socket buffers to hide a slow reader.
+ */
+final class SimulatedLink implements Link {
+  private final Simulation simulation;
+  private final SimulatedNetwork network;
+  private final Address local;
+  private final ArrayDeque<Packet> inFlight = new ArrayDeque<>();
+  private final ArrayDeque<byte[]> arrived = new ArrayDeque<>();
+  private SimulatedLink other;
+  private SimulatedLoop loop;
+  private Receiver receiver;
+  private int maxFrameBytes;
+  private long unsentBytes;
+  private boolean writable = true;
+  private boolean reading = true;
+  private boolean flightScheduled;
+  private boolean peerClosed;
+  private boolean closed;
+
+  SimulatedLink(Simulation simulation, SimulatedNetwork network, Address local) {
+    this.simulation = simulation;
+    this.network = network;
+    this.local = local;
+  }
+
+  void connect(SimulatedLink far, SimulatedLoop loop, int maxFrameBytes, Receiver receiver) {
+    this.other = far;
+    far.other = this;
+    this.loop = loop;
+    this.maxFrameBytes = maxFrameBytes;
+    this.receiver = receiver;
+    transmit(Kind.OPEN, null);
+  }
+
+  @Override
+  public void send(ByteBuffer frame) {
+    if (closed) {
+      return;
+    }
+    byte[] bytes = new byte[frame.remaining()];
+    frame.get(frame.position(), bytes);
+    unsentBytes += Integer.BYTES + bytes.length;
+    writable &= unsentBytes < MAX_UNSENT_BYTES;
+    transmit(Kind.FRAME, bytes);
+  }
+
+  @Override
+  public boolean isWritable() {
+    return writable;
+  }
+
+  @Override
+  public void setReading(boolean reading) {
+    if (reading && !this.reading) {
+      loop.execute(this::read);
+    }
+    this.reading = reading;
+  }
+
+  @Override
+  public void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    arrived.clear();
+    transmit(Kind.CLOSE, null);
+    if (loop != null) {
+      loop.execute(() -> receiver.onClosed());
+    }
+  }
+
+  @Override
+  public Address peer() {
+    return other.local;
+  }
+
+  Address local() {
+    return local;
+  }
+
+  boolean isOpen() {
+    return loop != null && !closed;
+  }
+
+  boolean belongsTo(Simulation.Process process) {
+    return loop != null && loop.process() == process;
+  }
+
+  boolean isStalled() {
+    return !inFlight.isEmpty() && !flightScheduled;
+  }
+
+  void retransmitAfter(long delayNanos) {
+    flightScheduled = true;
+    simulation.after(Duration.ofNanos(delayNanos), this::land);
+  }
+
+  void reset() {
+    inFlight.removeIf(packet -> packet.kind() == Kind.FRAME);
+    other.inFlight.removeIf(packet -> packet.kind() == Kind.FRAME);
+    close();
+    other.close();
+  }
+
+  /** The process is gone, and its last frames may never have reached the operating system. */
+  void die() {
+    if (closed) {
+      return;
+    }
+    int lost = simulation.random().nextInt(inFlight.size() + 1);
+    while (lost-- > 0 && inFlight.getLast().kind() == Kind.FRAME) {
+      inFlight.removeLast();
+    }
+    close();
+  }
+
+  private void transmit(Kind kind, byte[] bytes) {
+    long delayNanos = network.nextDelayNanos();
+    if (inFlight.isEmpty() && !flightScheduled) {
+      retransmitAfter(delayNanos);
+    }
+    inFlight.add(new Packet(kind, bytes, simulation.nowNanos() + delayNanos));
+  }
+
+  private void land() {
+    flightScheduled = false;
+    while (!inFlight.isEmpty()) {
+      Packet packet = inFlight.getFirst();
+      if (packet.dueNanos() > simulation.nowNanos()) {
+        retransmitAfter(packet.dueNanos() - simulation.nowNanos());
+        return;
+      }
+      if (network.isCut(local, peer())
+          || (packet.kind() == Kind.OPEN && network.isCut(peer(), local))) {
+        return;
+      }
+      other.arrive(inFlight.removeFirst());
+    }
+  }
+
+  private void arrive(Packet packet) {
+    if (packet.kind() == Kind.CLOSE) {
+      peerClosed = true;
+      network.forget(other);
+    }
+    if (closed) {
+      return;
+    }
+    if (packet.kind() == Kind.OPEN) {
+      accept();
+      return;
+    }
+    if (packet.kind() == Kind.FRAME) {
+      arrived.add(packet.bytes());
+    }
+    loop.execute(this::read);
+  }
+
+  private void accept() {
+    SimulatedNetwork.Acceptance acceptance = network.acceptAt(local);
+    if (acceptance == null) {
+      close();
+      return;
+    }
+    loop = (SimulatedLoop) acceptance.acceptor().loop();
+    maxFrameBytes = acceptance.maxFrameBytes();
+    loop.execute(() -> receiver = acceptance.acceptor().accept().apply(this));
+  }
+
+  /** As on a real link, a pause does not hide the peer's close, nor the frames before it. */
+  private void read() {
+    while ((reading || peerClosed) && !arrived.isEmpty()) {
+      byte[] bytes = arrived.removeFirst();
+      other.onRead(bytes.length);
+      if (bytes.length > maxFrameBytes) {
+        close();
+      } else {
+        receiver.onFrame(ByteBuffer.wrap(bytes));
+      }
+    }
+    if (peerClosed) {
+      close();
+    }
+  }
+
+  private void onRead(int frameBytes) {
+    unsentBytes -= Integer.BYTES + frameBytes;
+    if (!writable && unsentBytes <= MAX_UNSENT_BYTES / 2) {
+      loop.execute(this::becomeWritable);
+    }
+  }
+
+  private void becomeWritable() {
+    if (!writable && !closed && unsentBytes <= MAX_UNSENT_BYTES / 2) {
+      writable = true;
+      receiver.onWritable();
+    }
+  }
+
+  private enum Kind {
+    OPEN,
+    FRAME,
+    CLOSE
+  }
+
+  private record Packet(Kind kind, byte[] bytes, long dueNanos) {}
+}

@@ -1,0 +1,223 @@
+package io.signalbox.fakes;
+
+import io.signalbox.fakes.Simulation.Process;
+import io.signalbox.fakes.Simulation.SimulatedLoop;
+import io.signalbox.runtime.Address;
+import io.signalbox.runtime.Link;
+import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Network;
+import java.io.UncheckedIOException;
+import java.net.BindException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * TCP between named hosts, in a {@link Simulation}. Frames take a seeded time and keep their order
+ * within a link. A cut is silent: nothing is lost or reported, and what waited arrives after the
+ * heal. A killed process's ports and links close, as its operating system would close them; for a
+ * machine that vanishes, {@link #isolate} it first.
+ */
+public final class SimulatedNetwork {
+  /** TCP notices a heal only when it next retransmits. */
+  private static final Duration MAX_RETRANSMIT_DELAY = Duration.ofMillis(200);
+
+  private static final int FIRST_EPHEMERAL_PORT = 32_768;
+
+  private final Simulation simulation;
+  private final Map<Address, Port> ports = new HashMap<>();
+  private final Set<SimulatedLink> links = new LinkedHashSet<>();
+  private final Set<Process> watched = new HashSet<>();
+  private final Set<Route> cuts = new HashSet<>();
+  private final Set<String> isolated = new HashSet<>();
+  private long minDelayNanos = Duration.ofNanos(50_000).toNanos();
+  private long maxDelayNanos = Duration.ofNanos(500_000).toNanos();
+  private int ephemeralPortsUsed;
+
+  public SimulatedNetwork(Simulation simulation) {
+    this.simulation = simulation;
+  }
+
+  /** The network as the processes of one host see it. They listen on addresses with its name. */
+  public Network host(String name) {
+    return new HostView(name);
+  }
+
+  /** Sets the range of one-way delays for what is sent from now on: at first, 0.05 to 0.5 ms. */
+  public void setDelay(Duration min, Duration max) {
+    minDelayNanos = min.toNanos();
+    maxDelayNanos = max.toNanos();
+  }
+
+  /** Stops all traffic between two hosts. */
+  public void cut(String one, String other) {
+    cutOneWay(one, other);
+    cutOneWay(other, one);
+  }
+
+  /** Stops frames in one direction, and new links in both, since a handshake needs both. */
+  public void cutOneWay(String from, String to) {
+    cuts.add(new Route(from, to));
+  }
+
+  /** Stops all traffic between a host and every other. */
+  public void isolate(String host) {
+    isolated.add(host);
+  }
+
+  /** Ends the cuts between two hosts. */
+  public void heal(String one, String other) {
+    cuts.remove(new Route(one, other));
+    cuts.remove(new Route(other, one));
+    retransmit();
+  }
+
+  /** Ends a host's isolation, and every cut to or from it. */
+  public void heal(String host) {
+    isolated.remove(host);
+    cuts.removeIf(route -> route.from().equals(host) || route.to().equals(host));
+    retransmit();
+  }
+
+  public void healAll() {
+    isolated.clear();
+    cuts.clear();
+    retransmit();
+  }
+
+  /** Breaks a link. Frames in flight are lost in both directions, and both ends are told. */
+  public void reset(Link link) {
+    ((SimulatedLink) link).reset();
+  }
+
+  /** Resets every link between two hosts. */
+  public void reset(String one, String other) {
+    select(link -> link.local().host().equals(one) && link.peer().host().equals(other))
+        .forEach(SimulatedLink::reset);
+  }
+
+  /** The open ends of links on a host, oldest first. */
+  public List<Link> linksOf(String host) {
+    return List.copyOf(select(link -> link.isOpen() && link.local().host().equals(host)));
+  }
+
+  long nextDelayNanos() {
+    return simulation.random().nextLong(minDelayNanos, maxDelayNanos + 1);
+  }
+
+  boolean isCut(Address from, Address to) {
+    return !from.host().equals(to.host())
+        && (isolated.contains(from.host())
+            || isolated.contains(to.host())
+            || cuts.contains(new Route(from.host(), to.host())));
+  }
+
+  /** Who takes the next link to this address, or null if nobody listens there. */
+  Acceptance acceptAt(Address address) {
+    Port port = ports.get(address);
+    return port == null ? null : port.next();
+  }
+
+  void forget(SimulatedLink link) {
+    links.remove(link);
+  }
+
+  private void retransmit() {
+    for (SimulatedLink link : select(SimulatedLink::isStalled)) {
+      link.retransmitAfter(simulation.random().nextLong(MAX_RETRANSMIT_DELAY.toNanos()));
+    }
+  }
+
+  private List<SimulatedLink> select(Predicate<SimulatedLink> wanted) {
+    return links.stream().filter(wanted).toList();
+  }
+
+  private SimulatedLoop watch(Loop loop) {
+    SimulatedLoop simulated = (SimulatedLoop) loop;
+    Process process = simulated.process();
+    if (watched.add(process)) {
+      process.onKill(
+          () -> {
+            watched.remove(process);
+            ports.values().removeIf(port -> port.belongsTo(process));
+            select(link -> link.belongsTo(process)).forEach(SimulatedLink::die);
+          });
+    }
+    return simulated;
+  }
+
+  private int nextEphemeralPort() {
+    return FIRST_EPHEMERAL_PORT + ephemeralPortsUsed++ % FIRST_EPHEMERAL_PORT;
+  }
+
+  record Acceptance(Network.Acceptor acceptor, int maxFrameBytes) {}
+
+  private record Route(String from, String to) {}
+
+  private final class HostView implements Network {
+    private final String name;
+
+    HostView(String name) {
+      this.name = name;
+    }
+
+    @Override
+    public Listener listen(Address address, int maxFrameBytes, List<Acceptor> acceptors) {
+      Address bound = address.port() == 0 ? new Address(name, nextEphemeralPort()) : address;
+      if (!address.host().equals(name) || ports.containsKey(bound)) {
+        throw new UncheckedIOException(new BindException(name + " cannot listen on " + address));
+      }
+      acceptors.forEach(acceptor -> watch(acceptor.loop()));
+      Port port = new Port(bound, maxFrameBytes, List.copyOf(acceptors));
+      ports.put(bound, port);
+      return port;
+    }
+
+    @Override
+    public Link connect(Loop loop, Address address, int maxFrameBytes, Link.Receiver receiver) {
+      Address local = new Address(name, nextEphemeralPort());
+      SimulatedLink near = new SimulatedLink(simulation, SimulatedNetwork.this, local);
+      SimulatedLink far = new SimulatedLink(simulation, SimulatedNetwork.this, address);
+      links.add(near);
+      links.add(far);
+      near.connect(far, watch(loop), maxFrameBytes, receiver);
+      return near;
+    }
+  }
+
+  private final class Port implements Network.Listener {
+    private final Address address;
+    private final int maxFrameBytes;
+    private final List<Network.Acceptor> acceptors;
+    private int accepted;
+
+    Port(Address address, int maxFrameBytes, List<Network.Acceptor> acceptors) {
+      this.address = address;
+      this.maxFrameBytes = maxFrameBytes;
+      this.acceptors = acceptors;
+    }
+
+    Acceptance next() {
+      return new Acceptance(acceptors.get(accepted++ % acceptors.size()), maxFrameBytes);
+    }
+
+    boolean belongsTo(Process process) {
+      return ((SimulatedLoop) acceptors.getFirst().loop()).process() == process;
+    }
+
+    @Override
+    public Address address() {
+      return address;
+    }
+
+    @Override
+    public void close() {
+      ports.remove(address, this);
+    }
+  }
+}

@@ -1,0 +1,301 @@
+package io.signalbox.host;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.socket.SocketChannel;
+import io.signalbox.runtime.Address;
+import io.signalbox.runtime.Invariant;
+import io.signalbox.runtime.Link;
+import io.signalbox.runtime.Loop;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A link on one socket, confined to its loop. An idle one holds no buffer. A busy one copies all
+ * the frames of a turn into a few large buffers, and pays one system call for them.
+ *
+ * <p>A paused link reads on for a little, and holds what it reads, because a peer's close is seen
+ * only by reading up to it. Behind more than that, the native transports still report it, and
+ * keep-alive probes find a peer that vanished.
+ */
+final class HostLink implements Link {
+  private static final Logger LOG = LoggerFactory.getLogger(HostLink.class);
+
+  /** Frames share a buffer up to this size, which the allocator still serves from its pool. */
+  private static final int MAX_BATCH_BYTES = 64 * 1024;
+
+  /** How far a paused link reads on. */
+  private static final int MAX_READ_AHEAD_BYTES = 16 * 1024;
+
+  /** How long a closed link's socket may stay, to deliver what was sent. */
+  private static final Duration MAX_LINGER = Duration.ofSeconds(2);
+
+  /** Linux gives up after nine probes, so a vanished peer is found in five minutes, not hours. */
+  private static final int KEEP_ALIVE_SECONDS = 30;
+
+  private final HostLoop loop;
+  private final Address peer;
+  private final FrameReader reader;
+  private final ArrayDeque<ByteBuffer> held = new ArrayDeque<>(0);
+  private Map<String, Supplier<String>> words;
+  private Receiver receiver;
+  private SocketChannel socket;
+  private List<ByteBuffer> queued = new ArrayList<>();
+  private long unsentBytes;
+  private long readAheadBytes;
+  private boolean writable = true;
+  private boolean reading = true;
+  private boolean closed;
+
+  HostLink(HostLoop loop, Address peer, int maxFrameBytes, Map<String, Supplier<String>> words) {
+    this.loop = loop;
+    this.peer = peer;
+    this.reader = new FrameReader(maxFrameBytes);
+    this.words = words;
+  }
+
+  void setReceiver(Receiver receiver) {
+    this.receiver = receiver;
+  }
+
+  /** Takes over a socket, and tells whether it is usable. */
+  boolean adopt(SocketChannel adopted) {
+    adopted.pipeline().addLast(new Events());
+    if (!loop.register(adopted).isSuccess()) {
+      close();
+      return false;
+    }
+    socket = adopted;
+    try {
+      socket.config().setTcpNoDelay(true).setKeepAlive(true);
+      // The other transports ignore these.
+      socket.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEP_ALIVE_SECONDS);
+      socket.config().setOption(EpollChannelOption.TCP_KEEPINTVL, KEEP_ALIVE_SECONDS);
+      return true;
+    } catch (ChannelException alreadyReset) {
+      abort(alreadyReset);
+      return false;
+    }
+  }
+
+  void connect(SocketChannel fresh, InetSocketAddress remote) {
+    if (!adopt(fresh)) {
+      return;
+    }
+    socket
+        .connect(remote)
+        .addListener(
+            connected -> {
+              if (!connected.isSuccess()) {
+                abort(connected.cause());
+              } else if (remote.equals(socket.localAddress())) {
+                // TCP allows this when nobody listens on a local port in the ephemeral range.
+                abort(new IOException("connected to itself"));
+              } else {
+                loop.runGuarded(closed ? this::drain : this::flush);
+              }
+            });
+  }
+
+  @Override
+  public void send(ByteBuffer frame) {
+    Invariant.check(loop.isCurrent(), "a link is used only by its loop");
+    if (closed) {
+      return;
+    }
+    if (queued.isEmpty()) {
+      loop.execute(this::flush);
+    }
+    queued.add(frame.duplicate());
+    unsentBytes += Integer.BYTES + frame.remaining();
+    writable &= unsentBytes < MAX_UNSENT_BYTES;
+  }
+
+  @Override
+  public boolean isWritable() {
+    return writable;
+  }
+
+  @Override
+  public void setReading(boolean reading) {
+    if (reading && !this.reading && (readAheadBytes > 0 || !held.isEmpty())) {
+      loop.execute(this::deliverHeld);
+    }
+    this.reading = reading;
+  }
+
+  @Override
+  public void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    held.clear();
+    loop.execute(
+        () -> {
+          if (socket != null && socket.isActive()) {
+            drain();
+          }
+          receiver.onClosed();
+        });
+  }
+
+  @Override
+  public Address peer() {
+    return peer;
+  }
+
+  private void flush() {
+    if (queued.isEmpty() || socket == null || !socket.isActive()) {
+      return;
+    }
+    List<ByteBuffer> frames = queued;
+    queued = new ArrayList<>();
+    int start = 0;
+    int batchBytes = 0;
+    for (int end = 1; end <= frames.size(); end++) {
+      batchBytes += Integer.BYTES + frames.get(end - 1).remaining();
+      if (batchBytes >= MAX_BATCH_BYTES || end == frames.size()) {
+        write(frames.subList(start, end), batchBytes);
+        start = end;
+        batchBytes = 0;
+      }
+    }
+    socket.flush();
+  }
+
+  private void write(List<ByteBuffer> frames, int batchBytes) {
+    ByteBuf batch = socket.alloc().directBuffer(batchBytes);
+    for (ByteBuffer frame : frames) {
+      batch.writeInt(frame.remaining()).writeBytes(frame);
+    }
+    socket
+        .write(batch)
+        .addListener(
+            written -> {
+              if (written.isSuccess()) {
+                onSent(batchBytes);
+              } else {
+                // Later batches must not follow a lost one.
+                abort(written.cause());
+              }
+            });
+  }
+
+  private void onSent(int bytes) {
+    unsentBytes -= bytes;
+    if (!writable && !closed && unsentBytes <= MAX_UNSENT_BYTES / 2) {
+      writable = true;
+      loop.runGuarded(receiver::onWritable);
+    }
+  }
+
+  /**
+   * Sends what is left and waits for the peer to close, discarding its input. To close a socket
+   * with unread input would reset it, and lose the last frames that were sent.
+   */
+  private void drain() {
+    flush();
+    socket.config().setAutoRead(true);
+    socket.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> socket.shutdownOutput());
+    Loop.Timer giveUp = loop.schedule(MAX_LINGER, socket::close);
+    socket.closeFuture().addListener(_ -> giveUp.cancel());
+  }
+
+  private void abort(Throwable cause) {
+    LOG.debug("The link to {} failed: {}", peer, cause.toString());
+    socket.close();
+    close();
+  }
+
+  private void read(ByteBuf input) {
+    while (!closed && input.isReadable()) {
+      int before = input.readableBytes();
+      ByteBuffer frame = reader.next(input);
+      boolean holding = !reading || !held.isEmpty();
+      if (holding) {
+        readAheadBytes += before - input.readableBytes();
+      }
+      if (frame == null) {
+        reader.badLength().ifPresent(this::refuse);
+        break;
+      }
+      words = Map.of();
+      if (holding) {
+        held.add(frame);
+      } else {
+        receiver.onFrame(frame);
+      }
+    }
+    if (!closed && readAheadBytes >= MAX_READ_AHEAD_BYTES) {
+      socket.config().setAutoRead(false);
+    }
+  }
+
+  private void deliverHeld() {
+    while (reading && !held.isEmpty()) {
+      receiver.onFrame(held.remove());
+    }
+    if (held.isEmpty() && readAheadBytes > 0) {
+      readAheadBytes = 0;
+      socket.config().setAutoRead(true);
+    }
+  }
+
+  private void refuse(int length) {
+    byte[] letters = ByteBuffer.allocate(Integer.BYTES).putInt(length).array();
+    Supplier<String> answer = words.get(new String(letters, ISO_8859_1));
+    if (answer == null) {
+      LOG.debug("Closing the link to {}, which declared a frame of {} bytes", peer, length);
+    } else {
+      socket.writeAndFlush(Unpooled.copiedBuffer(answer.get(), UTF_8));
+    }
+    onEndOfInput();
+  }
+
+  /** What was read ahead arrives now, even on a paused link: the close must not wait for it. */
+  private void onEndOfInput() {
+    while (!held.isEmpty()) {
+      receiver.onFrame(held.remove());
+    }
+    close();
+  }
+
+  private final class Events extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      ByteBuf input = (ByteBuf) message;
+      loop.runGuarded(() -> read(input));
+      input.release();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      loop.runGuarded(HostLink.this::onEndOfInput);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      if (cause instanceof Error) {
+        loop.broken(cause);
+      }
+      abort(cause);
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package io.signalbox.host;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
+import io.signalbox.runtime.Loop;
+import java.time.Duration;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** A loop on one thread, which also does the I/O of the loop's links. */
+final class HostLoop implements Loop {
+  /** How long tasks may keep sockets and timers waiting. Netty's own bound is a whole second. */
+  private static final long MAX_TASK_RUN_MILLIS = 1;
+
+  private final SingleThreadIoEventLoop events;
+  private final Consumer<Throwable> onBroken;
+  private volatile boolean stopped;
+
+  HostLoop(String name, Transport transport, Consumer<Throwable> onBroken) {
+    ThreadFactory threads = body -> new FastThreadLocalThread(body, name);
+    this.events =
+        new SingleThreadIoEventLoop(
+            null,
+            threads,
+            transport.newHandlerFactory(),
+            Integer.MAX_VALUE,
+            RejectedExecutionHandlers.reject(),
+            MAX_TASK_RUN_MILLIS);
+    this.onBroken = onBroken;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    try {
+      events.execute(() -> runGuarded(task));
+    } catch (RejectedExecutionException _) {
+      // The host is closed, and like a dead process it runs nothing more.
+    }
+  }
+
+  @Override
+  public Timer schedule(Duration delay, Runnable task) {
+    long delayNanos = TimeUnit.NANOSECONDS.convert(delay);
+    Future<?> future = events.schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
+    return () -> future.cancel(false);
+  }
+
+  @Override
+  public long nowNanos() {
+    return System.nanoTime();
+  }
+
+  /** Runs logic now. Netty would log what it throws and carry on, with the state half changed. */
+  void runGuarded(Runnable logic) {
+    if (stopped) {
+      return;
+    }
+    try {
+      logic.run();
+    } catch (Throwable failure) {
+      onBroken.accept(failure);
+    }
+  }
+
+  void broken(Throwable failure) {
+    onBroken.accept(failure);
+  }
+
+  boolean isCurrent() {
+    return events.inEventLoop();
+  }
+
+  ChannelFuture register(Channel channel) {
+    return events.register(channel);
+  }
+
+  Future<?> stop() {
+    stopped = true;
+    return events.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+  }
+}

@@ -1,0 +1,155 @@
+package io.signalbox.host;
+
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.util.NetUtil;
+import io.signalbox.runtime.Address;
+import io.signalbox.runtime.Link;
+import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Network;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Links over TCP. It takes only the loops of a {@link Host}. */
+public final class HostNetwork implements Network {
+  private static final Logger LOG = LoggerFactory.getLogger(HostNetwork.class);
+
+  /** A dead server's clients all arrive at once. The kernel lowers this to its own limit. */
+  private static final int ACCEPT_BACKLOG = 65_535;
+
+  /** Accepting fails when descriptors run out, and trying again at once would only spin. */
+  private static final Duration ACCEPT_RETRY_DELAY = Duration.ofSeconds(1);
+
+  private final Transport transport;
+  private final HostLoop acceptLoop;
+
+  HostNetwork(Transport transport, HostLoop acceptLoop) {
+    this.transport = transport;
+    this.acceptLoop = acceptLoop;
+  }
+
+  @Override
+  public Listener listen(Address address, int maxFrameBytes, List<Acceptor> acceptors) {
+    return listen(address, maxFrameBytes, acceptors, Map.of());
+  }
+
+  /**
+   * Listens, and also answers words of four letters that come in place of a link's first length:
+   * the answer is sent bare, and the link is closed. Answers are made on the link's loop.
+   */
+  public Listener listen(
+      Address address,
+      int maxFrameBytes,
+      List<Acceptor> acceptors,
+      Map<String, Supplier<String>> words) {
+    InetSocketAddress local = new InetSocketAddress(address.host(), address.port());
+    if (local.isUnresolved()) {
+      throw cannotListen(address, new IOException("unknown host"));
+    }
+    ServerSocketChannel server = transport.newServerSocket();
+    server.config().setReuseAddress(true).setBacklog(ACCEPT_BACKLOG);
+    server.pipeline().addLast(new Dealer(maxFrameBytes, List.copyOf(acceptors), words));
+    acceptLoop.register(server).syncUninterruptibly();
+    ChannelFuture bound = server.bind(local).awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      server.close().awaitUninterruptibly();
+      throw cannotListen(address, bound.cause());
+    }
+    return new Port(new Address(address.host(), server.localAddress().getPort()), server);
+  }
+
+  @Override
+  public Link connect(Loop loop, Address address, int maxFrameBytes, Link.Receiver receiver) {
+    HostLink link = new HostLink((HostLoop) loop, address, maxFrameBytes, Map.of());
+    link.setReceiver(receiver);
+    Runnable resolve =
+        () -> {
+          InetSocketAddress remote = new InetSocketAddress(address.host(), address.port());
+          loop.execute(() -> dial(link, remote));
+        };
+    if (NetUtil.isValidIpV4Address(address.host())) {
+      resolve.run();
+    } else {
+      // A name server may take seconds to answer, which a loop cannot spare.
+      Thread.ofPlatform().daemon().name("resolve").start(resolve);
+    }
+    return link;
+  }
+
+  private void dial(HostLink link, InetSocketAddress remote) {
+    try {
+      link.connect(transport.newSocket(), remote);
+    } catch (ChannelException noSocket) {
+      LOG.warn("Cannot open a socket to {}: {}", link.peer(), noSocket.toString());
+      link.close();
+    }
+  }
+
+  private static UncheckedIOException cannotListen(Address address, Throwable cause) {
+    // The native transports put the system call and its error number before the reason.
+    String reason = String.valueOf(cause.getMessage()).replaceFirst(".*: ", "");
+    return new UncheckedIOException(
+        "cannot listen on " + address + ": " + reason, new IOException(cause));
+  }
+
+  private record Port(Address address, ServerSocketChannel server) implements Listener {
+    @Override
+    public void close() {
+      if (server.isOpen()) {
+        server.close().awaitUninterruptibly();
+      }
+    }
+  }
+
+  /** Deals accepted sockets out to the acceptors. */
+  private final class Dealer extends ChannelInboundHandlerAdapter {
+    private final int maxFrameBytes;
+    private final List<Acceptor> acceptors;
+    private final Map<String, Supplier<String>> words;
+    private int next;
+
+    Dealer(int maxFrameBytes, List<Acceptor> acceptors, Map<String, Supplier<String>> words) {
+      this.maxFrameBytes = maxFrameBytes;
+      this.acceptors = acceptors;
+      this.words = words;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object accepted) {
+      SocketChannel socket = (SocketChannel) accepted;
+      InetSocketAddress remote = socket.remoteAddress();
+      if (remote == null) {
+        socket.unsafe().closeForcibly();
+        return;
+      }
+      Address peer = new Address(remote.getAddress().getHostAddress(), remote.getPort());
+      Acceptor acceptor = acceptors.get(next);
+      next = (next + 1) % acceptors.size();
+      HostLoop loop = (HostLoop) acceptor.loop();
+      loop.execute(
+          () -> {
+            HostLink link = new HostLink(loop, peer, maxFrameBytes, words);
+            link.setReceiver(acceptor.accept().apply(link));
+            link.adopt(socket);
+          });
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      LOG.warn("Cannot accept on {}: {}", context.channel().localAddress(), cause.toString());
+      context.channel().config().setAutoRead(false);
+      acceptLoop.schedule(ACCEPT_RETRY_DELAY, () -> context.channel().config().setAutoRead(true));
+    }
+  }
+}
