@@ -1,0 +1,34 @@
+# Sourced by the other scripts: finds the JDK and Maven, or says what to install.
+
+fail() {
+  printf 'signalbox: %s\n' "$1" >&2
+  exit 1
+}
+
+# Reads the JDK's own label, because asking java would add a JVM's start to every command.
+is_jdk_25() {
+  [[ -x $1/bin/javac ]] && grep -qs '^JAVA_VERSION="25[."]' "$1/release"
+}
+
+# Exports JAVA_HOME.
+find_jdk() {
+  local home on_path
+  on_path=$(readlink -f "$(command -v java)" 2>/dev/null) || true
+  for home in "${JAVA_HOME:-}" "${on_path%/bin/java}" /usr/lib/jvm/* /usr/java/* /opt/java/* \
+    /opt/*jdk* {,"${HOME:-}"}/Library/Java/JavaVirtualMachines/*/Contents/Home \
+    /{opt/homebrew,usr/local}/opt/openjdk*/libexec/openjdk.jdk/Contents/Home \
+    "${HOME:-}"/{.sdkman/candidates/java,.jdks}/*; do
+    if is_jdk_25 "$home"; then
+      export JAVA_HOME=$home
+      return
+    fi
+  done
+  fail "found no JDK 25. Install one (such as the package openjdk-25-jdk, or Temurin 25), and set JAVA_HOME if it is in an unusual place."
+}
+
+# Runs Maven, with one module a core.
+maven() {
+  command -v mvn >/dev/null || fail "found no Maven. Install 3.8 or later (such as the package maven)."
+  MAVEN_OPTS="--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${MAVEN_OPTS:-}" \
+    mvn --batch-mode --no-transfer-progress --threads 1C "$@"
+}

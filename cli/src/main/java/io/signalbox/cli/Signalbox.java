@@ -1,0 +1,48 @@
+package io.signalbox.cli;
+
+import io.signalbox.bench.BenchCommand;
+import io.signalbox.cli.config.ConfigCommand;
+import io.signalbox.cli.local.LocalCommand;
+import java.io.UncheckedIOException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The {@code signalbox} command. It exits with 1 if it fails, and with 2 if it is misspelt. */
+@Command(
+    name = "signalbox",
+    description = "A coordination service that speaks ZooKeeper's protocol and scales out.",
+    subcommands = {LocalCommand.class, ConfigCommand.class, BenchCommand.class})
+public final class Signalbox {
+  @Mixin private HelpOption help;
+
+  public static void main(String[] arguments) {
+    CommandLine command = new CommandLine(new Signalbox());
+    System.exit(
+        command
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setParameterExceptionHandler((misuse, _) -> reportMisuse(misuse))
+            .setExecutionExceptionHandler((failure, _, _) -> reportFailure(failure))
+            .execute(arguments));
+  }
+
+  private static int reportMisuse(ParameterException misuse) {
+    CommandLine command = misuse.getCommandLine();
+    command.getErr().println("signalbox: " + misuse.getMessage());
+    if (!UnmatchedArgumentException.printSuggestions(misuse, command.getErr())) {
+      command.usage(command.getErr());
+    }
+    return CommandLine.ExitCode.USAGE;
+  }
+
+  /** What the operator can put right takes one line. Only a bug earns a stack trace. */
+  private static int reportFailure(Exception failure) throws Exception {
+    if (!(failure instanceof CommandFailure || failure instanceof UncheckedIOException)) {
+      throw failure;
+    }
+    System.err.println("signalbox: " + failure.getMessage());
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+}

@@ -1,0 +1,19 @@
+package io.signalbox.cli.config;
+
+import io.signalbox.cli.HelpOption;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code signalbox config}. */
+@Command(
+    name = "config",
+    description = "Checks a configuration, and prints every setting with its value or default.")
+public final class ConfigCommand implements Runnable {
+  @Mixin private HelpOption help;
+  @Mixin private ConfigurationOptions options;
+
+  @Override
+  public void run() {
+    System.out.print(options.load().render());
+  }
+}

@@ -1,0 +1,93 @@
+package io.signalbox.cli.config;
+
+import io.signalbox.runtime.Address;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
+/** Every key of the configuration. To add one, declare it here. */
+public final class Settings {
+  public static final Setting<String> CLUSTER_NAME =
+      new Setting<>(
+          "cluster.name",
+          Values::text,
+          "signalbox",
+          "Nodes refuse those of a cluster with another name.");
+
+  public static final Setting<List<Address>> STORE_NODES =
+      new Setting<>(
+          "store.nodes",
+          Values::addresses,
+          "127.0.0.1:2281",
+          "Every store node, as host:port with commas between. The same on all nodes.");
+
+  public static final Setting<String> STORE_DIR =
+      new Setting<>("store.dir", Values::text, "data", "Where a store node keeps its data.");
+
+  public static final Setting<String> SERVER_HOST =
+      new Setting<>(
+          "server.host",
+          Values::text,
+          "127.0.0.1",
+          "The address on which a server listens. 0.0.0.0 means all of them.");
+
+  public static final Setting<Integer> SERVER_PORT =
+      new Setting<>(
+          "server.port",
+          Values::port,
+          "2181",
+          "The port for ZooKeeper clients. 0 takes any free one.");
+
+  public static final Setting<Integer> SERVER_PEER_PORT =
+      new Setting<>(
+          "server.peer-port",
+          Values::port,
+          "0",
+          "Reserved for the other servers: nothing listens there yet.");
+
+  public static final Setting<Integer> SERVER_LOOPS =
+      new Setting<>(
+          "server.loops",
+          Values.between(0, 256),
+          "0",
+          "Threads that serve clients. 0 means three for every four cores, up to 16.");
+
+  public static final Setting<Duration> SESSION_MIN_TIMEOUT =
+      new Setting<>(
+          "session.min-timeout",
+          Values::duration,
+          "4s",
+          "A client that asks for a shorter session timeout gets this one.");
+
+  public static final Setting<Duration> SESSION_MAX_TIMEOUT =
+      new Setting<>(
+          "session.max-timeout",
+          Values::duration,
+          "40s",
+          "A client that asks for a longer session timeout gets this one.");
+
+  public static final Setting<String> LOG_LEVEL =
+      new Setting<>(
+          "log.level",
+          Values.oneOf("error", "warn", "info", "debug"),
+          "info",
+          "How much a node logs: error, warn, info or debug.");
+
+  private Settings() {}
+
+  /** The settings above, by key. */
+  static List<Setting<?>> all() {
+    return Arrays.stream(Settings.class.getFields())
+        .<Setting<?>>map(
+            field -> {
+              try {
+                return (Setting<?>) field.get(null);
+              } catch (IllegalAccessException impossible) {
+                throw new IllegalStateException(impossible);
+              }
+            })
+        .sorted(Comparator.comparing(Setting::key))
+        .toList();
+  }
+}

@@ -1,0 +1,68 @@
+package io.signalbox.cli.config;
+
+import io.signalbox.runtime.Address;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Parsers for the kinds of value that settings have. */
+final class Values {
+  private static final Pattern DURATION = Pattern.compile("([1-9][0-9]{0,5}) ?(ms|s|m)");
+
+  private Values() {}
+
+  static String text(String text) {
+    expect(!text.isEmpty(), "a value");
+    return text;
+  }
+
+  static int port(String text) {
+    return between(0, 0xffff).apply(text);
+  }
+
+  static Function<String, Integer> between(int min, int max) {
+    return text -> {
+      String expected = "a whole number from " + min + " to " + max;
+      expect(text.matches("[0-9]{1,10}"), expected);
+      long value = Long.parseLong(text);
+      expect(value >= min && value <= max, expected);
+      return (int) value;
+    };
+  }
+
+  static Function<String, String> oneOf(String... choices) {
+    return text -> {
+      expect(List.of(choices).contains(text), "one of " + String.join(", ", choices));
+      return text;
+    };
+  }
+
+  static Duration duration(String text) {
+    Matcher parts = DURATION.matcher(text);
+    expect(parts.matches(), "a duration such as 500ms, 4s or 2m");
+    long count = Long.parseLong(parts.group(1));
+    return switch (parts.group(2)) {
+      case "ms" -> Duration.ofMillis(count);
+      case "s" -> Duration.ofSeconds(count);
+      default -> Duration.ofMinutes(count);
+    };
+  }
+
+  static List<Address> addresses(String text) {
+    List<Address> addresses =
+        Arrays.stream(text.split(",", -1)).map(String::strip).map(Address::parse).toList();
+    expect(Set.copyOf(addresses).size() == addresses.size(), "each address only once");
+    expect(addresses.stream().allMatch(address -> address.port() != 0), "ports other than 0");
+    return addresses;
+  }
+
+  private static void expect(boolean condition, String expected) {
+    if (!condition) {
+      throw new IllegalArgumentException("expected " + expected);
+    }
+  }
+}

@@ -1,0 +1,197 @@
+package io.signalbox.cli.local;
+
+import io.signalbox.runtime.Address;
+import io.signalbox.runtime.Link;
+import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Network;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * A network that can be cut from inside the process. As in a real partition, neither end is told:
+ * frames, refusals and closes all wait, senders are pushed back, and after the heal everything
+ * arrives in order.
+ */
+final class CuttableNetwork implements Network {
+  /** How often a link that is holding something back looks for the heal. */
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  /** A node redials all through a cut, so the sockets that it gave up on cannot stay for ever. */
+  private static final Duration MAX_CLOSE_DELAY = Duration.ofMinutes(1);
+
+  private final Network network;
+  private final Supplier<Cut> cut;
+
+  CuttableNetwork(Network network, Supplier<Cut> cut) {
+    this.network = network;
+    this.cut = cut;
+  }
+
+  @Override
+  public Listener listen(Address address, int maxFrameBytes, List<Acceptor> acceptors) {
+    return network.listen(address, maxFrameBytes, acceptors.stream().map(this::wrap).toList());
+  }
+
+  @Override
+  public Link connect(Loop loop, Address address, int maxFrameBytes, Link.Receiver receiver) {
+    CuttableLink cuttable = new CuttableLink(loop);
+    cuttable.receiver = receiver;
+    cuttable.link = network.connect(loop, address, maxFrameBytes, cuttable);
+    return cuttable;
+  }
+
+  private Acceptor wrap(Acceptor acceptor) {
+    return new Acceptor(
+        acceptor.loop(),
+        link -> {
+          CuttableLink cuttable = new CuttableLink(acceptor.loop());
+          cuttable.link = link;
+          cuttable.receiver = acceptor.accept().apply(cuttable);
+          return cuttable;
+        });
+  }
+
+  /** Stands between a real link and its receiver. */
+  private final class CuttableLink implements Link, Link.Receiver {
+    private final Loop loop;
+    private final ArrayDeque<ByteBuffer> outgoing = new ArrayDeque<>();
+    private final ArrayDeque<ByteBuffer> incoming = new ArrayDeque<>();
+    private Link link;
+    private Receiver receiver;
+    private long outgoingBytes;
+    private long closedAtNanos;
+    private boolean reading = true;
+    private boolean polling;
+    private boolean closed;
+    private boolean linkClosed;
+
+    CuttableLink(Loop loop) {
+      this.loop = loop;
+    }
+
+    @Override
+    public void send(ByteBuffer frame) {
+      if (closed) {
+        return;
+      }
+      if (outgoing.isEmpty() && !cut.get().stopsOutgoing()) {
+        link.send(frame);
+      } else {
+        outgoing.add(frame.duplicate());
+        outgoingBytes += Integer.BYTES + frame.remaining();
+        pollLater();
+      }
+    }
+
+    @Override
+    public boolean isWritable() {
+      return outgoingBytes < MAX_UNSENT_BYTES && link.isWritable();
+    }
+
+    @Override
+    public void setReading(boolean reading) {
+      this.reading = reading;
+      link.setReading(reading && incoming.isEmpty());
+    }
+
+    @Override
+    public void close() {
+      if (closed) {
+        return;
+      }
+      closed = true;
+      closedAtNanos = loop.nowNanos();
+      incoming.clear();
+      loop.execute(() -> receiver.onClosed());
+      release();
+    }
+
+    @Override
+    public Address peer() {
+      return link.peer();
+    }
+
+    @Override
+    public void onFrame(ByteBuffer frame) {
+      if (closed) {
+        return;
+      }
+      if (incoming.isEmpty() && !cut.get().stopsIncoming()) {
+        receiver.onFrame(frame);
+      } else {
+        incoming.add(frame);
+        link.setReading(false);
+        pollLater();
+      }
+    }
+
+    @Override
+    public void onWritable() {
+      if (!closed && isWritable()) {
+        receiver.onWritable();
+      }
+    }
+
+    @Override
+    public void onClosed() {
+      linkClosed = true;
+      release();
+    }
+
+    /** Lets through whatever the cut now allows, and comes back for the rest. */
+    private void release() {
+      Cut now = cut.get();
+      if (!now.stopsOutgoing()) {
+        releaseOutgoing();
+      }
+      if (!now.stopsIncoming()) {
+        releaseIncoming();
+      }
+      if (closed) {
+        boolean overdue = loop.nowNanos() - closedAtNanos > MAX_CLOSE_DELAY.toNanos();
+        if (linkClosed || overdue || !now.stopsOutgoing()) {
+          link.close();
+        } else {
+          pollLater();
+        }
+      } else if (linkClosed || !outgoing.isEmpty() || !incoming.isEmpty()) {
+        pollLater();
+      }
+    }
+
+    private void releaseOutgoing() {
+      boolean wasFull = outgoingBytes >= MAX_UNSENT_BYTES;
+      outgoing.forEach(link::send);
+      outgoing.clear();
+      outgoingBytes = 0;
+      if (wasFull) {
+        onWritable();
+      }
+    }
+
+    private void releaseIncoming() {
+      while (!incoming.isEmpty()) {
+        receiver.onFrame(incoming.remove());
+      }
+      link.setReading(reading);
+      if (linkClosed) {
+        close();
+      }
+    }
+
+    private void pollLater() {
+      if (!polling) {
+        polling = true;
+        loop.schedule(
+            POLL_INTERVAL,
+            () -> {
+              polling = false;
+              release();
+            });
+      }
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package io.signalbox.cli.local;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.signalbox.cli.HelpOption;
+import io.signalbox.cli.config.ConfigurationOptions;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code signalbox local}: one method for each verb. */
+@Command(
+    name = "local",
+    description = "Runs a cluster on this machine, one process a node, and does harm to it.",
+    synopsisSubcommandLabel = "VERB")
+public final class LocalCommand {
+  /** The part of the machine's memory that the nodes' heaps share. Clients need the rest. */
+  private static final double HEAP_SHARE = 0.6;
+
+  private static final long MIN_HEAP_MEBIBYTES = 256;
+  private static final long MAX_HEAP_MEBIBYTES = 16 * 1024;
+
+  @Mixin private HelpOption help;
+
+  @Command(description = "Starts every node, waits until they serve, and writes D/connect.")
+  void up(
+      @Mixin InDirectory in,
+      @Option(
+              names = "--stores",
+              paramLabel = "N",
+              defaultValue = "1",
+              description = "Store nodes. Default: 1.")
+          int stores,
+      @Option(
+              names = "--servers",
+              paramLabel = "M",
+              defaultValue = "1",
+              description = "Servers. Default: 1.")
+          int servers,
+      @Option(
+              names = "--port",
+              paramLabel = "P",
+              defaultValue = "2181",
+              description = "The first of 100 ports. Default: 2181.")
+          int port,
+      @Mixin ConfigurationOptions options) {
+    Plan plan = new Plan(stores, servers, port, javaOptions(stores + servers));
+    Cluster cluster = Cluster.create(in.directory, plan, options.load());
+    new Startup(cluster).startAll();
+    cluster.publishConnectString();
+    System.out.print(cluster.renderStatus());
+    System.out.println("Clients connect to " + cluster.connectString());
+  }
+
+  @Command(description = "Lists the nodes.")
+  void status(@Mixin InDirectory in) {
+    System.out.print(Cluster.open(in.directory).renderStatus());
+  }
+
+  @Command(description = "Stops every node, and keeps the data.")
+  void down(@Mixin InDirectory in) {
+    Cluster.open(in.directory).stop();
+  }
+
+  @Command(description = "Kills a node, as kill -9 does.")
+  void kill(@Mixin OnNode on) {
+    on.node().kill();
+  }
+
+  @Command(description = "Starts a stopped node, and waits until it serves.")
+  void start(@Mixin OnNode on) {
+    Node node = on.node();
+    if (node.isRunning()) {
+      System.out.println(node.name() + " is already running");
+    } else if (!new Startup(Cluster.open(on.in.directory)).start(node)) {
+      System.out.println(node.name() + " is listening, and will serve once it reaches the store");
+    }
+  }
+
+  @Command(description = "Freezes a node.")
+  void pause(@Mixin OnNode on) {
+    on.node().pause();
+  }
+
+  @Command(description = "Wakes a frozen node.")
+  void resume(@Mixin OnNode on) {
+    on.node().resume();
+  }
+
+  @Command(description = "Empties a stopped node's disk.")
+  void wipe(@Mixin OnNode on) {
+    on.node().wipe();
+  }
+
+  @Command(description = "Silently cuts a node off from all other nodes. Clients still reach it.")
+  void cut(
+      @Mixin OnNode on,
+      @Option(
+              names = "--direction",
+              paramLabel = "WAY",
+              defaultValue = "both",
+              description = "What is stopped: incoming, outgoing or both (the default).")
+          Cut cut) {
+    on.node().cutFile().set(cut);
+  }
+
+  @Command(description = "Ends a node's cut.")
+  void heal(@Mixin OnNode on) {
+    on.node().cutFile().set(Cut.NONE);
+  }
+
+  /** The user's own options come last, and so prevail. */
+  private static String javaOptions(int nodes) {
+    long memoryBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    long shareMebibytes = (long) (memoryBytes * HEAP_SHARE / nodes) >> 20;
+    return "-XX:ErgoHeapSizeLimit=%dm -XX:MaxRAMPercentage=100 %s"
+        .formatted(
+            Math.clamp(shareMebibytes, MIN_HEAP_MEBIBYTES, MAX_HEAP_MEBIBYTES),
+            System.getenv().getOrDefault("SIGNALBOX_JAVA_OPTS", ""));
+  }
+
+  static final class InDirectory {
+    @Mixin private HelpOption help;
+
+    @Option(
+        names = "--dir",
+        paramLabel = "D",
+        required = true,
+        description = "The cluster's directory.")
+    private Path directory;
+  }
+
+  static final class OnNode {
+    @Mixin private InDirectory in;
+
+    @Parameters(paramLabel = "NODE", description = "Such as store-1 or server-2.")
+    private String name;
+
+    Node node() {
+      return Cluster.open(in.directory).node(name);
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package io.signalbox.cli.local;
+
+import io.signalbox.cli.CommandFailure;
+import io.signalbox.runtime.Address;
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+
+/** One node of a local cluster, seen from outside. Each action is in force when it returns. */
+final class Node {
+  /** Only a process stuck in the kernel, on a disk say, takes any time to obey a signal. */
+  private static final Duration MAX_SIGNAL_DELAY = Duration.ofSeconds(60);
+
+  private final Path directory;
+  private final String name;
+  private final Address address;
+  private final List<String> arguments;
+  private final PidFile pidFile;
+
+  Node(Path directory, String name, Address address, List<String> arguments) {
+    this.directory = directory;
+    this.name = name;
+    this.address = address;
+    this.arguments = arguments;
+    this.pidFile = new PidFile(runFile(".pid"));
+  }
+
+  String name() {
+    return name;
+  }
+
+  Address address() {
+    return address;
+  }
+
+  boolean isStore() {
+    return name.startsWith("store-");
+  }
+
+  Path log() {
+    return directory.resolve(name + ".log");
+  }
+
+  OptionalLong pid() {
+    return pidFile.pid();
+  }
+
+  boolean isRunning() {
+    return pid().isPresent();
+  }
+
+  boolean isListening() {
+    return pidFile.isListening();
+  }
+
+  boolean isPaused() {
+    return pid().stream().anyMatch(Signals::isStopped);
+  }
+
+  /** Whether nothing that has been done to this node keeps it from taking part. */
+  boolean isUnharmed() {
+    return isRunning() && !isPaused() && cutFile().get() == Cut.NONE;
+  }
+
+  CutFile cutFile() {
+    return new CutFile(runFile(".cut"));
+  }
+
+  /** Starts the process, in a session of its own so that it outlives the caller's terminal. */
+  Process launch(String javaOptions) {
+    List<String> command = new ArrayList<>();
+    command.add(isOnPath("setsid") ? "setsid" : "nohup");
+    command.add(System.getProperty("signalbox.launcher"));
+    command.addAll(arguments);
+    command.addAll(List.of("--pid-file=" + runFile(".pid"), "--cut-file=" + runFile(".cut")));
+    ProcessBuilder process =
+        new ProcessBuilder(command)
+            .redirectInput(new File("/dev/null"))
+            .redirectOutput(Redirect.appendTo(log().toFile()))
+            .redirectErrorStream(true);
+    process.environment().put("SIGNALBOX_JAVA_OPTS", javaOptions);
+    try {
+      return process.start();
+    } catch (IOException failure) {
+      throw new CommandFailure("cannot start " + name, failure);
+    }
+  }
+
+  void askToStop() {
+    pid().ifPresent(pid -> Signals.send("TERM", pid));
+    pid().ifPresent(pid -> Signals.send("CONT", pid));
+  }
+
+  void kill() {
+    pid().ifPresent(pid -> Signals.send("KILL", pid));
+    if (!Waiting.until(() -> !isRunning(), MAX_SIGNAL_DELAY)) {
+      throw new CommandFailure(name + " did not die");
+    }
+  }
+
+  void pause() {
+    Signals.send("STOP", runningPid());
+    if (!Waiting.until(() -> Signals.isStopped(runningPid()), MAX_SIGNAL_DELAY)) {
+      throw new CommandFailure(name + " did not pause");
+    }
+  }
+
+  void resume() {
+    Signals.send("CONT", runningPid());
+  }
+
+  void wipe() {
+    if (isRunning()) {
+      throw new CommandFailure(name + " is running: kill it first");
+    }
+    Path disk = directory.resolve(name);
+    if (!Files.exists(disk)) {
+      return;
+    }
+    // The directory itself stays: it may be a mount point, or a link to another disk.
+    try (Stream<Path> files = Files.walk(disk.toRealPath())) {
+      for (Path file : files.skip(1).toList().reversed()) {
+        Files.delete(file);
+      }
+    } catch (IOException failure) {
+      throw new CommandFailure("cannot empty " + disk, failure);
+    }
+  }
+
+  private long runningPid() {
+    return pid().orElseThrow(() -> new CommandFailure(name + " is not running"));
+  }
+
+  private Path runFile(String suffix) {
+    return directory.resolve("run").resolve(name + suffix);
+  }
+
+  private static boolean isOnPath(String program) {
+    return Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
+        .anyMatch(folder -> Files.isExecutable(Path.of(folder, program)));
+  }
+}

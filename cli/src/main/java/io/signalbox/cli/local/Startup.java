@@ -1,0 +1,100 @@
+package io.signalbox.cli.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.signalbox.cli.CommandFailure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Starts some of a local cluster's nodes, and waits for them. */
+final class Startup {
+  /** Enough for a dozen JVMs on two busy cores, or for one to replay a long log. */
+  private static final Duration MAX_DELAY = Duration.ofMinutes(3);
+
+  /** How long to hope for service from a cluster that has faults, and so may be right to refuse. */
+  private static final Duration MAX_DELAY_WITH_FAULTS = Duration.ofSeconds(5);
+
+  private final Cluster cluster;
+  private final Map<Node, Process> launched = new LinkedHashMap<>();
+
+  Startup(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Starts every node and waits until all serve. If one fails, none is left running. */
+  void startAll() {
+    try {
+      cluster.nodes().forEach(this::launch);
+      cluster.nodes().forEach(node -> require(node, Node::isListening));
+      cluster.nodes().forEach(node -> require(node, this::serves));
+    } catch (CommandFailure failure) {
+      launched.values().forEach(process -> process.destroyForcibly().onExit().join());
+      throw failure;
+    }
+  }
+
+  /**
+   * Starts one node, and tells whether it serves. It has to, unless faults in the store excuse it:
+   * of three dead nodes, the first to come back can only listen.
+   */
+  boolean start(Node node) {
+    launch(node);
+    require(node, Node::isListening);
+    List<Node> stores = cluster.nodes().stream().filter(Node::isStore).toList();
+    long unharmed = stores.stream().filter(Node::isUnharmed).count();
+    if (!node.isUnharmed() || unharmed <= stores.size() / 2) {
+      return false;
+    }
+    if (unharmed < stores.size()) {
+      return await(node, this::serves, MAX_DELAY_WITH_FAULTS);
+    }
+    require(node, this::serves);
+    return true;
+  }
+
+  private void launch(Node node) {
+    launched.put(node, node.launch(cluster.plan().javaOptions()));
+  }
+
+  private boolean serves(Node node) {
+    return node.isStore() || SessionProbe.succeeds(node.address());
+  }
+
+  private void require(Node node, Predicate<Node> condition) {
+    if (!await(node, condition, MAX_DELAY)) {
+      throw new CommandFailure(node.name() + " still does not serve: see " + node.log());
+    }
+  }
+
+  private boolean await(Node node, Predicate<Node> condition, Duration limit) {
+    return Waiting.until(
+        () -> {
+          launched.forEach(Startup::checkAlive);
+          return condition.test(node);
+        },
+        limit);
+  }
+
+  private static void checkAlive(Node node, Process process) {
+    if (process.isAlive()) {
+      return;
+    }
+    try {
+      String lastWords =
+          new String(Files.readAllBytes(node.log()), UTF_8)
+              .lines()
+              .filter(line -> !line.startsWith("\t"))
+              .reduce("", (_, later) -> later)
+              .replaceFirst("^signalbox: ", "");
+      throw new CommandFailure(
+          node.name() + " stopped: " + lastWords + " (see " + node.log() + ")");
+    } catch (IOException failure) {
+      throw new CommandFailure(node.name() + " stopped, and " + node.log() + " is lost", failure);
+    }
+  }
+}

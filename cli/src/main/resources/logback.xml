@@ -1,0 +1,13 @@
+<configuration>
+  <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
+    <target>System.err</target>
+    <encoder>
+      <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSS'Z',UTC} %-5level [%thread] %logger{0}: %msg%n</pattern>
+    </encoder>
+  </appender>
+  <!-- The setting log.level moves this one. -->
+  <logger name="io.signalbox" level="info"/>
+  <root level="warn">
+    <appender-ref ref="stderr"/>
+  </root>
+</configuration>
