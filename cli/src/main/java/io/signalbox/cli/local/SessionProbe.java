@@ -1,6 +1,7 @@
 package io.signalbox.cli.local;
 
 import io.signalbox.runtime.Address;
+import io.signalbox.wire.OpCode;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -12,7 +13,6 @@ final class SessionProbe {
   private static final int TIMEOUT_MILLIS = 2_000;
   private static final int PASSWORD_BYTES = 16;
   private static final int CONNECT_REQUEST_BYTES = 28 + PASSWORD_BYTES;
-  private static final int CLOSE_SESSION = -11;
 
   private SessionProbe() {}
 
@@ -53,6 +53,6 @@ final class SessionProbe {
   private static byte[] closeRequest() {
     int xid = 1;
     ByteBuffer frame = ByteBuffer.allocate(3 * Integer.BYTES);
-    return frame.putInt(2 * Integer.BYTES).putInt(xid).putInt(CLOSE_SESSION).array();
+    return frame.putInt(2 * Integer.BYTES).putInt(xid).putInt(OpCode.CLOSE_SESSION).array();
   }
 }
