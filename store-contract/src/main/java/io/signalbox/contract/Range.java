@@ -16,8 +16,11 @@ public record Range(Key begin, Key end) {
   /** All keys that start with the prefix, which must have a byte below 0xff. */
   public static Range startingWith(Key prefix) {
     int length = prefix.length();
-    while (prefix.bytes()[length - 1] == (byte) 0xff) {
+    while (length > 0 && prefix.bytes()[length - 1] == (byte) 0xff) {
       length--;
+    }
+    if (length == 0) {
+      throw new IllegalArgumentException("no key follows all that start with '" + prefix + "'");
     }
     byte[] end = Arrays.copyOf(prefix.bytes(), length);
     end[length - 1]++;

@@ -24,7 +24,8 @@ import java.util.function.LongConsumer;
 public interface Store {
   /**
    * Gets a version that includes every transaction that anyone had seen committed when this was
-   * called. The result is empty if the store cannot be reached.
+   * called, and is no lower than any version given out by then. The result is empty if the store
+   * cannot be reached.
    */
   void freshVersion(Consumer<OptionalLong> done);
 
