@@ -19,6 +19,7 @@
     <module>host</module>
     <module>store-contract</module>
     <module>fakes</module>
+    <module>store-checker</module>
     <module>store-suite</module>
     <module>store</module>
     <module>wire</module>
@@ -56,6 +57,11 @@
       <dependency>
         <groupId>io.signalbox</groupId>
         <artifactId>signalbox-fakes</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.signalbox</groupId>
+        <artifactId>signalbox-store-checker</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

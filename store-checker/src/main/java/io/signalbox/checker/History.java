@@ -1,0 +1,87 @@
+package io.signalbox.checker;
+
+import io.signalbox.contract.Outcome;
+import io.signalbox.contract.Transaction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * The calls of many clients, which may run on many threads. Its lock is what orders them in real
+ * time: a call is noted before it is made, and an answer before its caller sees it.
+ */
+final class History {
+  private final LongSupplier clockNanos;
+  private final long originNanos;
+  private final List<Call<?>> calls = new ArrayList<>();
+  private int transactionCount;
+  private long highestVersion;
+  private long acknowledgedCount;
+  private int waitingCount;
+  private boolean closed;
+
+  History(LongSupplier clockNanos) {
+    this.clockNanos = clockNanos;
+    originNanos = clockNanos.getAsLong();
+  }
+
+  synchronized Call.Commit newCommit(Transaction transaction) {
+    return new Call.Commit(transactionCount++, transaction);
+  }
+
+  synchronized void sent(int client, Call<?> call) {
+    call.client = client;
+    call.sentNanos = nowNanos();
+    call.versionSeenBefore = highestVersion;
+    if (!closed) {
+      calls.add(call);
+      waitingCount++;
+    }
+  }
+
+  synchronized <A> void answered(Call<A> call, A answer, boolean insideCall) {
+    if (closed || call.answerCount++ > 0) {
+      return;
+    }
+    call.answer = answer;
+    call.answeredNanos = nowNanos();
+    call.answeredInsideCall = insideCall;
+    highestVersion = Math.max(highestVersion, call.versionGiven());
+    if (call instanceof Call.Watch watch) {
+      watch.firedAfterCancel = watch.cancelled;
+      waitingCount -= watch.cancelled ? 0 : 1;
+    } else {
+      acknowledgedCount += answer instanceof Outcome.Committed ? 1 : 0;
+      waitingCount--;
+    }
+  }
+
+  synchronized void cancelled(Call.Watch watch) {
+    waitingCount -= watch.cancelled || watch.answer != null ? 0 : 1;
+    watch.cancelled = true;
+  }
+
+  /** Whether any call is still owed an answer. */
+  synchronized boolean isWaiting() {
+    return waitingCount > 0;
+  }
+
+  /** The highest version that any client has been given, or zero. */
+  synchronized long highestVersion() {
+    return highestVersion;
+  }
+
+  synchronized long acknowledgedCount() {
+    return acknowledgedCount;
+  }
+
+  long nowNanos() {
+    return clockNanos.getAsLong() - originNanos;
+  }
+
+  /** Stops recording, and returns the calls in the order in which they were made. */
+  synchronized List<Call<?>> close() {
+    closed = true;
+    return calls;
+  }
+}

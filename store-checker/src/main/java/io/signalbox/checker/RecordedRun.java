@@ -1,0 +1,144 @@
+package io.signalbox.checker;
+
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Range;
+import io.signalbox.contract.Row;
+import io.signalbox.contract.Store;
+import io.signalbox.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * Random load on a store from several clients, recorded for checking. It runs in simulated or real
+ * time, and knows nothing of faults: cause any you like between {@link #start} and {@link #finish},
+ * so long as the clients themselves are spared and the store comes back in the end.
+ */
+public final class RecordedRun {
+  /** How long the last watches get to fire: enough to notice a dead node and ask another. */
+  private static final Duration WATCH_PATIENCE = Duration.ofSeconds(10);
+
+  private static final Duration WATCH_POLL = Duration.ofMillis(50);
+
+  private final Keyspace keyspace;
+  private final History history;
+  private final List<Client> clients;
+  private final List<List<Actor>> actors = new ArrayList<>();
+  private final List<RecordingStore> recorders = new ArrayList<>();
+
+  /**
+   * How hard each client works.
+   *
+   * @param meanPause what each actor waits between one thing and the next
+   */
+  public record Load(int actorsPerClient, Duration meanPause) {}
+
+  private RecordedRun(String name, List<Client> clients, LongSupplier clockNanos) {
+    this.clients = clients;
+    keyspace = new Keyspace(name);
+    history = new History(clockNanos);
+  }
+
+  /**
+   * Starts the load.
+   *
+   * @param name the start of every key of this run; the store must have no such key yet
+   * @param clockNanos one monotonic clock that every client's thread may read
+   */
+  public static RecordedRun start(
+      String name, List<Client> clients, Load load, long seed, LongSupplier clockNanos) {
+    RecordedRun run = new RecordedRun(name, clients, clockNanos);
+    SplittableRandom random = new SplittableRandom(seed);
+    for (Client client : clients) {
+      run.startActors(client, load, random);
+    }
+    return run;
+  }
+
+  /** How many commits have been acknowledged so far. Any thread may ask. */
+  public long acknowledgedCount() {
+    return history.acknowledgedCount();
+  }
+
+  /**
+   * Stops the load, rings every bell, and reads all that the run left in the store. The result
+   * never completes if the store stays unavailable. Checking it is up to the caller's thread.
+   */
+  public CompletableFuture<Recording> finish() {
+    Loop loop = clients.getFirst().loop();
+    Store unrecorded = clients.getFirst().store();
+    Store recorded = recorders.getFirst();
+    // Receipts come last, so that they cover every version that a recorded read used.
+    return stopActors()
+        .thenComposeAsync(_ -> ringBells(recorded), loop)
+        .thenComposeAsync(_ -> awaitQuiet(loop, WATCH_PATIENCE), loop)
+        .thenComposeAsync(_ -> read(recorded, RandomCalls.GROUPS, keyspace::group), loop)
+        .thenComposeAsync(_ -> read(unrecorded, Keyspace.RECEIPT_GROUPS, keyspace::receipts), loop)
+        .thenApply(
+            rows ->
+                new Recording(
+                    history.close(),
+                    rows.stream()
+                        .map(row -> Keyspace.parseReceipt(row.key(), unrecorded.stamps()))
+                        .toList(),
+                    unrecorded.stamps()));
+  }
+
+  private void startActors(Client client, Load load, SplittableRandom random) {
+    RecordingStore store = new RecordingStore(client.store(), history, keyspace, recorders.size());
+    List<Actor> ofClient = new ArrayList<>();
+    for (int i = 0; i < load.actorsPerClient(); i++) {
+      ofClient.add(
+          new Actor(client.loop(), store, history, keyspace, random.split(), load.meanPause()));
+    }
+    recorders.add(store);
+    actors.add(ofClient);
+    client.loop().execute(() -> ofClient.forEach(Actor::start));
+  }
+
+  /** Waits no longer than a call may take: one that hangs is for the check to report. */
+  private CompletableFuture<Void> stopActors() {
+    List<CompletableFuture<Void>> all = new ArrayList<>();
+    for (int i = 0; i < clients.size(); i++) {
+      Loop loop = clients.get(i).loop();
+      for (Actor actor : actors.get(i)) {
+        CompletableFuture<Void> stopped = new CompletableFuture<>();
+        all.add(stopped);
+        loop.execute(
+            () -> {
+              actor.stop(() -> stopped.complete(null));
+              loop.schedule(
+                  CallChecker.MAX_CALL_TIME.multipliedBy(3), () -> stopped.complete(null));
+            });
+      }
+    }
+    return CompletableFuture.allOf(all.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** After this, every watch that was not cancelled has to fire. */
+  private CompletableFuture<Void> ringBells(Store store) {
+    List<Key> bells = IntStream.range(0, RandomCalls.GROUPS).mapToObj(keyspace::bell).toList();
+    CompletableFuture<Void> rung = new CompletableFuture<>();
+    Actor.ring(store, bells, () -> rung.complete(null));
+    return rung;
+  }
+
+  private CompletableFuture<Void> awaitQuiet(Loop loop, Duration patience) {
+    if (!history.isWaiting() || patience.isNegative()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Void> tick = new CompletableFuture<>();
+    loop.schedule(WATCH_POLL, () -> tick.complete(null));
+    return tick.thenCompose(_ -> awaitQuiet(loop, patience.minus(WATCH_POLL)));
+  }
+
+  private static CompletableFuture<List<Row>> read(
+      Store store, int groups, IntFunction<Range> range) {
+    return RangeReader.readAll(store, IntStream.range(0, groups).mapToObj(range).toList());
+  }
+}

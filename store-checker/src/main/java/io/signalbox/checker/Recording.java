@@ -1,0 +1,69 @@
+package io.signalbox.checker;
+
+import io.signalbox.contract.Outcome;
+import io.signalbox.contract.ReadResult;
+import io.signalbox.contract.StampFormat;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+
+/**
+ * A finished history, with the receipts that the store held at its end.
+ *
+ * <p>Stamps state the serial order outright, so checking needs no search: replay the committed
+ * transactions in that order, compare every read and conflict with the replay, and compare the
+ * order with real time. A history that passes is strictly serializable, with that order as proof.
+ */
+public final class Recording {
+  private final List<Call<?>> calls;
+  private final List<Keyspace.Receipt> receipts;
+  private final StampFormat stamps;
+
+  Recording(List<Call<?>> calls, List<Keyspace.Receipt> receipts, StampFormat stamps) {
+    this.calls = calls;
+    this.receipts = receipts;
+    this.stamps = stamps;
+  }
+
+  public Verdict check() {
+    Findings findings = new Findings();
+    calls.forEach(call -> CallChecker.check(call, findings));
+    CommitOrder order = new CommitOrder(calls, receipts, findings);
+    new Replay(stamps, findings).check(order.transactions(), calls);
+    Map<String, Long> counts = new TreeMap<>();
+    for (Call<?> call : calls) {
+      counts.merge(kindOf(call, order), 1L, Long::sum);
+    }
+    return new Verdict(findings.violations(), counts, longestGapBetweenCommits());
+  }
+
+  private static String kindOf(Call<?> call, CommitOrder order) {
+    return switch (call.answer) {
+      case null -> call instanceof Call.Watch ? "watches not fired" : "calls unanswered";
+      case OptionalLong version -> version.isPresent() ? "fresh versions" : "fresh versions failed";
+      case ReadResult.Found _ -> "reads";
+      case ReadResult.Failed failed -> "reads " + failed;
+      case Outcome.Committed _ -> "commits";
+      case Outcome.Aborted aborted -> "commits " + aborted;
+      case Outcome.Unknown _ ->
+          order.contains(call) ? "commits UNKNOWN, applied" : "commits UNKNOWN, not applied";
+      default -> "watches fired";
+    };
+  }
+
+  private Duration longestGapBetweenCommits() {
+    long[] times =
+        calls.stream()
+            .filter(call -> call.answer instanceof Outcome.Committed)
+            .mapToLong(call -> call.answeredNanos)
+            .sorted()
+            .toArray();
+    long longestNanos = 0;
+    for (int i = 1; i < times.length; i++) {
+      longestNanos = Math.max(longestNanos, times[i] - times[i - 1]);
+    }
+    return Duration.ofNanos(longestNanos);
+  }
+}

@@ -1,0 +1,128 @@
+package io.signalbox.checker;
+
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Page;
+import io.signalbox.contract.Query;
+import io.signalbox.contract.Range;
+import io.signalbox.contract.ReadResult;
+import io.signalbox.contract.Row;
+import io.signalbox.contract.StampFormat;
+import io.signalbox.contract.Transaction;
+import io.signalbox.fakes.VersionedMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+
+/** Applies the committed transactions to a map in order, and holds reads and conflicts to it. */
+final class Replay {
+  private final VersionedMap map;
+  private final Findings findings;
+
+  Replay(StampFormat stamps, Findings findings) {
+    this.findings = findings;
+    map = new VersionedMap(stamps);
+  }
+
+  void check(NavigableMap<Long, Call.Commit> committed, List<Call<?>> calls) {
+    Deque<Call.Read> reads = readsByVersion(calls);
+    List<Map.Entry<Long, Call.Commit>> order = new ArrayList<>(committed.entrySet());
+    long[] oldestNeeded = oldestReadVersions(order);
+    for (int i = 0; i < order.size(); i++) {
+      long firstStamp = order.get(i).getKey();
+      Transaction transaction = order.get(i).getValue().transaction;
+      while (!reads.isEmpty() && reads.getFirst().version < firstStamp) {
+        checkRead(reads.removeFirst());
+      }
+      map.forgetBefore(Math.min(oldestNeeded[i], firstStamp - 1));
+      if (!transaction.isBlind()
+          && (map.conflicts(transaction) || map.overlapsClearedRange(transaction))) {
+        findings.add(
+            Rule.NO_MISSED_CONFLICT,
+            "%s committed at %d, though some of %s and %s was written after %d",
+            order.get(i).getValue(),
+            firstStamp,
+            transaction.readKeys(),
+            transaction.readRanges(),
+            transaction.readVersion());
+      }
+      map.apply(transaction.mutations(), firstStamp, _ -> {});
+    }
+    reads.forEach(this::checkRead);
+  }
+
+  private static Deque<Call.Read> readsByVersion(List<Call<?>> calls) {
+    List<Call.Read> reads = new ArrayList<>();
+    for (Call<?> call : calls) {
+      if (call instanceof Call.Read read && read.answer instanceof ReadResult.Found) {
+        reads.add(read);
+      }
+    }
+    reads.sort(Comparator.comparingLong(read -> read.version));
+    return new ArrayDeque<>(reads);
+  }
+
+  /** For each place in the order, the oldest read version from there on. */
+  private static long[] oldestReadVersions(List<Map.Entry<Long, Call.Commit>> order) {
+    long[] oldest = new long[order.size()];
+    long soFar = Long.MAX_VALUE;
+    for (int i = order.size() - 1; i >= 0; i--) {
+      Transaction transaction = order.get(i).getValue().transaction;
+      soFar = transaction.isBlind() ? soFar : Math.min(soFar, transaction.readVersion());
+      oldest[i] = soFar;
+    }
+    return oldest;
+  }
+
+  private void checkRead(Call.Read read) {
+    List<Page> pages = ((ReadResult.Found) read.answer).pages();
+    if (pages.size() != read.queries.size()) {
+      findings.add(Rule.EXACT_READS, "%s got %d pages for %s", read, pages.size(), read.queries);
+      return;
+    }
+    for (int i = 0; i < pages.size(); i++) {
+      Query.Scan scan =
+          switch (read.queries.get(i)) {
+            case Query.Get(Key key) -> new Query.Scan(new Range(key, key.successor()), 1);
+            case Query.Scan asked -> asked;
+          };
+      Page page = pages.get(i);
+      List<Row> expected = map.scan(scan.range(), scan.limit() + 1, read.version);
+      if (!isPageOf(page, expected, scan.limit())) {
+        findings.add(
+            Rule.EXACT_READS,
+            "%s of %s got %s%s, but the range starts with %s",
+            read,
+            read.queries.get(i),
+            describe(page.rows()),
+            page.more() ? " and more" : "",
+            describe(expected));
+      }
+    }
+  }
+
+  private static boolean isPageOf(Page page, List<Row> expected, int limit) {
+    int size = page.rows().size();
+    if (size > Math.min(limit, expected.size())) {
+      return false;
+    }
+    for (int i = 0; i < size; i++) {
+      Row row = page.rows().get(i);
+      if (!row.key().equals(expected.get(i).key())
+          || !Arrays.equals(row.value(), expected.get(i).value())) {
+        return false;
+      }
+    }
+    return page.more() ? size > 0 : size == expected.size();
+  }
+
+  private static List<String> describe(List<Row> rows) {
+    return rows.stream()
+        .map(row -> "%s=#%x".formatted(row.key(), Arrays.hashCode(row.value())))
+        .toList();
+  }
+}

@@ -1,0 +1,53 @@
+package io.signalbox.checker;
+
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Outcome;
+import io.signalbox.contract.Query;
+import io.signalbox.contract.ReadResult;
+import io.signalbox.contract.StampFormat;
+import io.signalbox.contract.Store;
+import io.signalbox.contract.Transaction;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** A sound store in which to plant one defect, by overriding one method. */
+class ForwardingStore implements Store {
+  final Store sound;
+  private int chances;
+
+  ForwardingStore(Store sound) {
+    this.sound = sound;
+  }
+
+  /** True for one chance in a hundred, so that a defect is as rare as a real one might be. */
+  boolean strikes() {
+    return ++chances % 100 == 0;
+  }
+
+  @Override
+  public void freshVersion(Consumer<OptionalLong> done) {
+    sound.freshVersion(done);
+  }
+
+  @Override
+  public void read(long version, List<Query> queries, Consumer<ReadResult> done) {
+    sound.read(version, queries, done);
+  }
+
+  @Override
+  public void commit(Transaction transaction, Consumer<Outcome> done) {
+    sound.commit(transaction, done);
+  }
+
+  @Override
+  public Watch watch(Key key, byte[] value, long version, LongConsumer fired) {
+    return sound.watch(key, value, version, fired);
+  }
+
+  @Override
+  public StampFormat stamps() {
+    return sound.stamps();
+  }
+}
