@@ -19,5 +19,28 @@
       <groupId>io.signalbox</groupId>
       <artifactId>signalbox-store-contract</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.signalbox</groupId>
+      <artifactId>signalbox-fakes</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.signalbox</groupId>
+      <artifactId>signalbox-store-checker</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter</artifactId>
+      <scope>compile</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.assertj</groupId>
+      <artifactId>assertj-core</artifactId>
+      <scope>compile</scope>
+    </dependency>
+    <dependency>
+      <groupId>net.jqwik</groupId>
+      <artifactId>jqwik</artifactId>
+      <scope>compile</scope>
+    </dependency>
   </dependencies>
 </project>
