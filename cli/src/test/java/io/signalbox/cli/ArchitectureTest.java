@@ -1,0 +1,120 @@
+package io.signalbox.cli;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.lang.ArchRule;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The layering and the house rules. It lives here because this module sees all the others. */
+class ArchitectureTest {
+  private static final String RUNTIME = "io.signalbox.runtime..";
+  private static final String CONTRACT = "io.signalbox.contract..";
+  private static final String STORE = "io.signalbox.store..";
+  private static final String WIRE = "io.signalbox.wire..";
+  private static final String LAYER = "io.signalbox.layer..";
+  private static final String FAKES = "io.signalbox.fakes..";
+  private static final String HOST = "io.signalbox.host..";
+
+  private static final JavaClasses ALL =
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .importPackages("io.signalbox");
+
+  private static final List<ArchRule> RULES_FOR_LOGIC =
+      List.of(
+          HouseRules.NO_THREADS,
+          HouseRules.NO_SOCKETS_OR_FILES,
+          HouseRules.NO_SYSTEM_CLOCK,
+          HouseRules.NO_UNSEEDED_RANDOMNESS);
+
+  private static final List<ArchRule> RULES_FOR_ALL =
+      List.of(HouseRules.NO_ASSERT, HouseRules.NO_STATIC_MUTABLE_STATE);
+
+  @Test
+  void theLayerKnowsAStoreOnlyByItsContract() {
+    checkSeesOnly(LAYER, CONTRACT, RUNTIME, WIRE);
+  }
+
+  @Test
+  void theStoreKnowsNothingOfZooKeeper() {
+    checkSeesOnly(STORE, CONTRACT, RUNTIME);
+    noClasses()
+        .that()
+        .resideInAnyPackage(STORE, CONTRACT, RUNTIME, HOST)
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("org.apache.zookeeper..", "org.apache.jute..")
+        .check(ALL);
+  }
+
+  @Test
+  void theFoundationsKnowNothingOfWhatStandsOnThem() {
+    checkSeesOnly(RUNTIME);
+    checkSeesOnly(CONTRACT, RUNTIME);
+    checkSeesOnly(WIRE, RUNTIME);
+    checkSeesOnly(HOST, RUNTIME);
+  }
+
+  @Test
+  void zooKeepersServerIsNoPartOfOurs() {
+    noClasses()
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("org.apache.zookeeper.server..")
+        .check(ALL);
+  }
+
+  @Test
+  void logicOwnsNoThreadSocketFileClockOrRandomSource() {
+    JavaClasses logic = ALL.that(resideInAnyPackage(RUNTIME, CONTRACT, STORE, WIRE, LAYER, FAKES));
+    RULES_FOR_LOGIC.forEach(rule -> rule.check(logic));
+  }
+
+  @Test
+  void nothingUsesAssertOrStaticMutableState() {
+    RULES_FOR_ALL.forEach(rule -> rule.check(ALL));
+  }
+
+  @Test
+  void everyHouseRuleCatchesAnOffender() {
+    JavaClasses offender = new ClassFileImporter().importClasses(Offender.class);
+    assertThat(Stream.concat(RULES_FOR_LOGIC.stream(), RULES_FOR_ALL.stream()))
+        .allMatch(rule -> rule.evaluate(offender).hasViolation());
+  }
+
+  private static void checkSeesOnly(String module, String... others) {
+    List<String> allowed = new ArrayList<>(List.of(others));
+    allowed.add(module);
+    classes()
+        .that()
+        .resideInAPackage(module)
+        .should()
+        .onlyDependOnClassesThat(
+            resideInAnyPackage(allowed.toArray(String[]::new))
+                .or(resideOutsideOfPackage("io.signalbox..")))
+        .allowEmptyShould(true)
+        .check(ALL);
+  }
+
+  private static final class Offender {
+    static long calls;
+
+    long offend() {
+      assert calls++ > 0;
+      Thread.yield();
+      return System.nanoTime() + new Random().nextInt() + Path.of("").getNameCount();
+    }
+  }
+}

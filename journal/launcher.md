@@ -1,0 +1,13 @@
+# What `bin/signalbox` builds, and when
+
+The script must build when needed, yet a cluster calls it a dozen times at once, the system tests
+call it while Maven is running them, and other machines get a copy with no Maven at all.
+
+- **Checksums, not times.** A copy or a checkout changes times. The build's folder in `dist/` is
+  named after a checksum of the sources, so "is it built?" is "does that folder exist?".
+- **A private copy.** Building in the work tree would rewrite `target/` under the Maven that is
+  running the tests. The script builds a copy in a temporary folder, and publishes it with one
+  rename. That gives up incremental builds: a whole one took 4 s on 32 cores when this was written.
+- **ZGC for nodes.** A stalled lane stalls every write, and the goal is a p99 of 25 ms, so the
+  default is the collector without long pauses. This is reasoning, not yet a measurement: it costs
+  compressed pointers and some throughput, and `SIGNALBOX_JAVA_OPTS=-XX:+UseG1GC` tries the other.
