@@ -2,6 +2,7 @@ package io.signalbox.system;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -48,6 +49,12 @@ public final class LocalCluster implements AutoCloseable {
   /** The {@code host:port} of one server, counted from 1. */
   public String server(int number) {
     return connectString().split(",")[number - 1];
+  }
+
+  /** The same, for a bare socket. */
+  public InetSocketAddress address(int number) {
+    String[] hostAndPort = server(number).split(":");
+    return new InetSocketAddress(hostAndPort[0], Integer.parseInt(hostAndPort[1]));
   }
 
   /** The directory that is a store node's disk. */

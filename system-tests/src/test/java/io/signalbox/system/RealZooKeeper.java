@@ -1,0 +1,83 @@
+package io.signalbox.system;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
+/** A standalone Apache ZooKeeper in a process of its own: the reference for what clients expect. */
+public final class RealZooKeeper implements AutoCloseable {
+  private static final Duration START_PATIENCE = Duration.ofSeconds(90);
+
+  private final Process process;
+  private final PortBlock ports;
+  private final InetSocketAddress address;
+
+  private RealZooKeeper(Process process, PortBlock ports, InetSocketAddress address) {
+    this.ports = ports;
+    this.process = process;
+    this.address = address;
+  }
+
+  /** Returns once it serves. */
+  public static RealZooKeeper start(Path directory) throws IOException, InterruptedException {
+    Files.createDirectories(directory);
+    PortBlock ports = PortBlock.reserve();
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.first());
+    Path configuration = directory.resolve("zoo.cfg");
+    Files.writeString(
+        configuration,
+        """
+        tickTime=2000
+        dataDir=%s
+        clientPortAddress=%s
+        clientPort=%d
+        maxClientCnxns=0
+        admin.enableServer=false
+        # Nothing here crashes ZooKeeper, so it need not wait for its disk.
+        forceSync=no
+        preAllocSize=1024
+        """
+            .formatted(directory, address.getAddress().getHostAddress(), address.getPort()));
+    Path log = directory.resolve("log");
+    Process process =
+        Java.running("org.apache.zookeeper.server.ZooKeeperServerMain", configuration.toString())
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
+    long deadlineNanos = System.nanoTime() + START_PATIENCE.toNanos();
+    while (!serves(address)) {
+      if (process.waitFor(50, TimeUnit.MILLISECONDS) || System.nanoTime() - deadlineNanos > 0) {
+        process.destroyForcibly();
+        ports.close();
+        throw new IOException("ZooKeeper did not start:\n" + Files.readString(log));
+      }
+    }
+    return new RealZooKeeper(process, ports, address);
+  }
+
+  public InetSocketAddress address() {
+    return address;
+  }
+
+  @Override
+  public void close() {
+    process.destroyForcibly().onExit().join();
+    ports.close();
+  }
+
+  private static boolean serves(InetSocketAddress address) {
+    try (var client = RawClient.connect(address)) {
+      // While it starts, ZooKeeper may accept a connection and then forget it.
+      client.setPatience(Duration.ofSeconds(2));
+      client.openSession(Duration.ofSeconds(4));
+      client.closeSession();
+      return true;
+    } catch (IOException notYet) {
+      return false;
+    }
+  }
+}
