@@ -1,5 +1,6 @@
 package io.signalbox.bench;
 
+import io.signalbox.bench.fleet.FleetCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -9,7 +10,9 @@ import picocli.CommandLine.Command;
     description = "Loads Signalbox or ZooKeeper as real clients would, and checks every answer.",
     synopsisSubcommandLabel = "WORKLOAD",
     mixinStandardHelpOptions = true,
-    subcommands = {})
+    subcommands = {
+      FleetCommand.class,
+    })
 public final class BenchCommand {
   /** Where the worker processes of a large run begin. */
   public static void main(String[] arguments) {

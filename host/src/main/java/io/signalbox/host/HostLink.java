@@ -94,12 +94,17 @@ final class HostLink implements Link {
     }
   }
 
-  void connect(SocketChannel fresh, InetSocketAddress remote) {
+  /** The local address is null unless it matters. */
+  void connect(SocketChannel fresh, InetSocketAddress remote, InetSocketAddress local) {
     if (!adopt(fresh)) {
       return;
     }
+    if (local != null) {
+      // Otherwise binding takes a port away from every other destination on the machine.
+      socket.config().setOption(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true);
+    }
     socket
-        .connect(remote)
+        .connect(remote, local)
         .addListener(
             connected -> {
               if (!connected.isSuccess()) {

@@ -33,10 +33,21 @@ public final class HostNetwork implements Network {
 
   private final Transport transport;
   private final HostLoop acceptLoop;
+  private final InetSocketAddress source;
 
   HostNetwork(Transport transport, HostLoop acceptLoop) {
+    this(transport, acceptLoop, null);
+  }
+
+  private HostNetwork(Transport transport, HostLoop acceptLoop, InetSocketAddress source) {
     this.transport = transport;
     this.acceptLoop = acceptLoop;
+    this.source = source;
+  }
+
+  /** This network, connecting from one of the machine's addresses, and so with its own ports. */
+  public Network from(String sourceHost) {
+    return new HostNetwork(transport, acceptLoop, new InetSocketAddress(sourceHost, 0));
   }
 
   @Override
@@ -89,7 +100,7 @@ public final class HostNetwork implements Network {
 
   private void dial(HostLink link, InetSocketAddress remote) {
     try {
-      link.connect(transport.newSocket(), remote);
+      link.connect(transport.newSocket(), remote, source);
     } catch (ChannelException noSocket) {
       LOG.warn("Cannot open a socket to {}: {}", link.peer(), noSocket.toString());
       link.close();

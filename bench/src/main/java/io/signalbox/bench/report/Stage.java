@@ -16,6 +16,10 @@ public final class Stage {
     this.name = name;
   }
 
+  public String name() {
+    return name;
+  }
+
   public Tally tally() {
     return tally;
   }

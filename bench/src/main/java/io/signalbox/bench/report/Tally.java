@@ -81,6 +81,13 @@ public final class Tally {
     return count == null ? 0 : count[0];
   }
 
+  /** Removes a count, and returns it. */
+  public long takeTotal(String name) {
+    long total = total(name);
+    counts.remove(name);
+    return total;
+  }
+
   public Latency latency(String name) {
     return Latency.of(latenciesMicros.getOrDefault(name, new Histogram(SIGNIFICANT_DIGITS)));
   }

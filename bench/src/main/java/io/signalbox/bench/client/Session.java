@@ -1,0 +1,338 @@
+package io.signalbox.bench.client;
+
+import io.signalbox.bench.report.Tally;
+import io.signalbox.runtime.Link;
+import io.signalbox.runtime.Loop;
+import io.signalbox.wire.EventType;
+import io.signalbox.wire.OpCode;
+import java.io.IOException;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.zookeeper.proto.ConnectRequest;
+import org.apache.zookeeper.proto.ConnectResponse;
+import org.apache.zookeeper.proto.ReplyHeader;
+import org.apache.zookeeper.proto.RequestHeader;
+import org.apache.zookeeper.proto.WatcherEvent;
+
+/**
+ * One client, with the stock Java client's habits and timings: it pings when idle, gives up on a
+ * silent server, moves to the next with its watches, and fails its requests when it does. When its
+ * session expires it opens another, as applications do. It belongs to one loop.
+ *
+ * <p>Every request gets exactly one {@link Reply}, in order, never inside {@link #send}, and every
+ * frame passes the session's {@link Witness} first.
+ */
+public final class Session {
+  public static final String EXPIRED = "sessions expired";
+  public static final String DISCONNECTED = "connections lost";
+
+  private static final int EVENT_XID = -1;
+  private static final int PING_XID = -2;
+  private static final int SET_WATCHES_XID = -8;
+  private static final int PASSWORD_BYTES = 16;
+
+  // Both as in the stock Java client.
+  private static final long MAX_PING_GAP_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long MAX_RECONNECT_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private record Call(int xid, Request request, Consumer<Reply> then, long zxidWhenSent) {}
+
+  private final Clients clients;
+  private final int number;
+
+  /** All have been sent if the session is connected, and none if it is not. */
+  private final ArrayDeque<Call> calls = new ArrayDeque<>(2);
+
+  private Witness witness;
+  private Runnable onReplaced = () -> {};
+  private long id;
+  private byte[] password = new byte[PASSWORD_BYTES];
+  private long timeoutNanos;
+  private int server;
+  private Link link;
+  private Loop.Timer timer;
+  private boolean connected;
+  private boolean ended;
+  private int nextXid = 1;
+  private long lastSentNanos;
+  private long lastHeardNanos;
+
+  /** Starts to connect. Numbers are unique in a run, and deal the sessions out to the servers. */
+  public Session(Clients clients, int number) {
+    this.clients = clients;
+    this.number = number;
+    witness = new Witness(clients, number);
+    timeoutNanos = clients.sessionTimeout.toNanos();
+    server = number % clients.servers.size();
+    connect();
+  }
+
+  public int number() {
+    return number;
+  }
+
+  /** The session's id: zero at first and after an expiry, until a server has given one. */
+  public long id() {
+    return id;
+  }
+
+  public long timeoutNanos() {
+    return timeoutNanos;
+  }
+
+  public boolean hasEnded() {
+    return ended;
+  }
+
+  /** Adds to what is done after an expiry, which takes the ephemerals and the watches with it. */
+  public void onReplaced(Runnable action) {
+    Runnable earlier = onReplaced;
+    onReplaced =
+        () -> {
+          earlier.run();
+          action.run();
+        };
+  }
+
+  /** Sends the request, or holds it until the next handshake. One that has ended drops it. */
+  public void send(Request request, Consumer<Reply> then) {
+    if (ended) {
+      return;
+    }
+    Call call = new Call(nextXid++, request, then, witness.lastZxid());
+    calls.add(call);
+    clients.begin();
+    if (connected) {
+      transmit(clients.codec.encode(call.xid, request));
+    }
+  }
+
+  /** Sends the request as often as it takes to get an answer that is not lost. */
+  public void insist(Request request, Consumer<Reply> then) {
+    send(
+        request,
+        reply -> {
+          if (reply.isLost()) {
+            insist(request, then);
+          } else {
+            then.accept(reply);
+          }
+        });
+  }
+
+  /** Looks at every watched node, so that the witness notices any event that never came. */
+  public void auditWatches(Runnable then) {
+    insist(
+        Request.sync("/"),
+        _ -> {
+          witness.watchedPaths().forEach(path -> insist(Request.exists(path), _ -> {}));
+          then.run();
+        });
+  }
+
+  /** Drops the connection with whatever is on its way, and reconnects to another server at once. */
+  public void move() {
+    disconnect(0);
+  }
+
+  /**
+   * Says no more and leaves the socket open, like a machine that has lost its power. It must have
+   * no unanswered request.
+   */
+  public void fallSilent() {
+    ended = true;
+    timer.cancel();
+  }
+
+  /** Ignores all events from now on, so that closing a fleet does not set off its herds. */
+  public void forgetWatches() {
+    witness.forgetWatches();
+  }
+
+  /** Closes the session, and so removes its ephemerals. */
+  public void close(Runnable then) {
+    if (ended) {
+      link.close();
+      clients.loop().execute(then);
+      return;
+    }
+    insist(
+        Request.close(),
+        _ -> {
+          fallSilent();
+          link.close();
+          then.run();
+        });
+  }
+
+  private void connect() {
+    Receiver receiver = new Receiver();
+    link =
+        clients.network.connect(
+            clients.loop(), clients.servers.get(server), Codec.MAX_FRAME_BYTES, receiver);
+    receiver.own = link;
+    int timeoutMillis = (int) clients.sessionTimeout.toMillis();
+    transmit(
+        clients.codec.encode(
+            new ConnectRequest(0, witness.lastZxid(), timeoutMillis, id, password, false)));
+    after(timeoutNanos / clients.servers.size(), this::giveUp);
+  }
+
+  private void onHandshake(ConnectResponse response) {
+    if (response.getTimeOut() <= 0) {
+      expire();
+      giveUp();
+      return;
+    }
+    if (id != 0 && id != response.getSessionId()) {
+      clients.tally().wrong("protocol", "session " + number + " was given another id");
+    }
+    id = response.getSessionId();
+    password = response.getPasswd();
+    timeoutNanos = Duration.ofMillis(response.getTimeOut()).toNanos();
+    connected = true;
+    if (!witness.watchedPaths().isEmpty()) {
+      transmit(
+          clients.codec.encode(
+              new RequestHeader(SET_WATCHES_XID, OpCode.SET_WATCHES), witness.setWatches()));
+    }
+    calls.forEach(call -> transmit(clients.codec.encode(call.xid, call.request)));
+    keepAlive();
+  }
+
+  private void onMessage(ByteBuffer frame) throws IOException {
+    ReplyHeader header = clients.codec.next(frame, new ReplyHeader());
+    switch (header.getXid()) {
+      case PING_XID -> {}
+      case SET_WATCHES_XID -> witness.onZxid(header.getZxid());
+      case EVENT_XID -> {
+        WatcherEvent event = clients.codec.next(frame, new WatcherEvent());
+        if (event.getType() < 1 || event.getType() > EventType.values().length) {
+          throw new IOException("an event has type " + event.getType());
+        }
+        witness.onEvent(
+            new Event(EventType.ofCode(event.getType()), event.getPath(), header.getZxid()));
+      }
+      default -> onReply(header, frame);
+    }
+  }
+
+  private void onReply(ReplyHeader header, ByteBuffer frame) throws IOException {
+    Call call = calls.peek();
+    if (call == null || call.xid != header.getXid()) {
+      clients
+          .tally()
+          .wrong("ordered", "session " + number + " got reply " + header.getXid() + " out of turn");
+      giveUp();
+      return;
+    }
+    Reply reply = clients.codec.decode(frame, header, call.request);
+    calls.remove();
+    clients.tally().count(Clients.ANSWERS);
+    finish(call, reply);
+  }
+
+  private void finish(Call call, Reply reply) {
+    witness.onReply(call.request, reply, call.zxidWhenSent);
+    call.then.accept(reply);
+    clients.end();
+  }
+
+  private void keepAlive() {
+    long nowNanos = clients.nowNanos();
+    long patienceNanos = lastHeardNanos + timeoutNanos * 2 / 3 - nowNanos;
+    if (patienceNanos <= 0) {
+      giveUp();
+      return;
+    }
+    long pingGapNanos = Math.min(timeoutNanos / 3, MAX_PING_GAP_NANOS);
+    if (nowNanos - lastSentNanos >= pingGapNanos) {
+      transmit(clients.codec.encode(new RequestHeader(PING_XID, OpCode.PING)));
+    }
+    after(Math.min(patienceNanos, lastSentNanos + pingGapNanos - nowNanos), this::keepAlive);
+  }
+
+  private void giveUp() {
+    if (connected) {
+      clients.tally().count(DISCONNECTED);
+    }
+    if (id != 0 && clients.nowNanos() - lastHeardNanos > timeoutNanos * 4 / 3) {
+      expire();
+    }
+    disconnect(clients.random().nextLong(MAX_RECONNECT_PAUSE_NANOS));
+  }
+
+  private void disconnect(long pauseNanos) {
+    connected = false;
+    if (link != null) {
+      link.close();
+      link = null;
+    }
+    // A stock client shuffles the list, so the sessions of a lost server scatter over the others.
+    int servers = clients.servers.size();
+    server = (server + 1 + clients.random().nextInt(Math.max(1, servers - 1))) % servers;
+    after(pauseNanos, this::connect);
+    List<Call> lost = List.copyOf(calls);
+    calls.clear();
+    lost.forEach(call -> finish(call, Reply.LOST));
+  }
+
+  private void expire() {
+    Tally tally = clients.tally();
+    boolean wasClosing =
+        calls.stream().anyMatch(call -> call.request.opCode() == OpCode.CLOSE_SESSION);
+    if (id != 0 && !wasClosing) {
+      tally.count(EXPIRED);
+      clients.loop().execute(onReplaced);
+    }
+    id = 0;
+    password = new byte[PASSWORD_BYTES];
+    witness = new Witness(clients, number);
+  }
+
+  private void transmit(ByteBuffer frame) {
+    lastSentNanos = clients.nowNanos();
+    link.send(frame);
+  }
+
+  private void after(long nanos, Runnable task) {
+    if (timer != null) {
+      timer.cancel();
+    }
+    timer = clients.loop().schedule(Duration.ofNanos(nanos), task);
+  }
+
+  /** Hears one link, until the session has left it. */
+  private final class Receiver implements Link.Receiver {
+    private Link own;
+
+    @Override
+    public void onFrame(ByteBuffer frame) {
+      if (ended || own != link) {
+        return;
+      }
+      lastHeardNanos = clients.nowNanos();
+      try {
+        if (connected) {
+          onMessage(frame);
+        } else {
+          onHandshake(clients.codec.next(frame, new ConnectResponse()));
+        }
+      } catch (IOException | BufferUnderflowException malformed) {
+        clients.tally().wrong("protocol", "session " + number + ": " + malformed);
+        giveUp();
+      }
+    }
+
+    @Override
+    public void onClosed() {
+      if (!ended && own == link) {
+        giveUp();
+      }
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package io.signalbox.bench.fleet;
+
+import io.signalbox.bench.client.Session;
+import io.signalbox.bench.job.DataNodes;
+import io.signalbox.bench.report.Stage;
+import io.signalbox.bench.report.Tally;
+import io.signalbox.bench.run.Arrivals;
+import io.signalbox.bench.run.EventTimer;
+import io.signalbox.bench.run.Meter;
+import io.signalbox.bench.run.NodeSet;
+import io.signalbox.bench.run.Run;
+import io.signalbox.bench.run.Team;
+import io.signalbox.bench.run.Workload;
+import java.util.List;
+import java.util.Locale;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The main job. docs/benchmark.md gives the reason for each default. */
+@Command(
+    name = "fleet",
+    description = "The main job: a fleet's locks, discovery and small state updates.")
+public final class FleetCommand extends Workload {
+  private static final double TARGET_P99_MILLIS = 25;
+  private static final double TARGET_EVENT_P99_MILLIS = 100;
+
+  /** A service that acknowledges less than this part of what is offered is saturated. */
+  private static final double SATURATED_BELOW = 0.9;
+
+  @Option(
+      names = "--rate",
+      split = ",",
+      paramLabel = "WRITES",
+      defaultValue = "10000",
+      description = "Writes offered a second. Several are tried in turn, until one saturates.")
+  List<Integer> rates;
+
+  @Option(names = "--past-saturation", description = "Try every rate, even after one saturates.")
+  boolean pastSaturation;
+
+  @Option(names = "--seconds", description = "How long each rate is measured.")
+  int seconds = 60;
+
+  @Option(names = "--warmup-seconds", description = "How long each rate runs before that.")
+  int warmupSeconds = 10;
+
+  @Option(names = "--sessions", description = "Sessions, on all machines together.")
+  int sessions = 60_000;
+
+  @Option(names = "--nodes", description = "Nodes that hold data.")
+  int nodes = 3_000_000;
+
+  @Option(names = "--value-bytes", description = "The median size of a value.")
+  int valueBytes = 150;
+
+  @Option(names = "--reads-per-write", description = "Besides those of recipes and watches.")
+  double readsPerWrite = 1;
+
+  @Option(
+      names = "--mix",
+      split = ",",
+      paramLabel = "PERCENT",
+      defaultValue = "45,15,10,20,10",
+      description = "Of writes: setData, conditional set, multi, locks, registrations.")
+  List<Integer> mix;
+
+  @Option(names = "--skew", description = "Zipf's exponent for setData, multis and reads.")
+  double skew = 0.9;
+
+  @Option(names = "--conditional-skew", description = "Zipf's exponent for conditional sets.")
+  double conditionalSkew = 0.6;
+
+  @Option(names = "--locks", description = "By default, one for three sessions.")
+  Integer locks;
+
+  @Option(names = "--lock-skew", description = "Zipf's exponent for locks.")
+  double lockSkew = 0.6;
+
+  @Option(
+      names = "--services",
+      description = "Directories to register in. By default, one for two sessions.")
+  Integer services;
+
+  @Option(names = "--data-watches", description = "Standing watches on data, a session.")
+  int dataWatches = 10;
+
+  @Option(names = "--directory-watches", description = "Standing watches on services, a session.")
+  int directoryWatches = 2;
+
+  @Option(names = "--watch-skew", description = "Zipf's exponent for what is watched.")
+  double watchSkew = 0.8;
+
+  @Override
+  protected int plan() {
+    locks = locks != null ? locks : Math.ceilDiv(sessions, 3);
+    services = services != null ? services : Math.ceilDiv(sessions, 2);
+    require(
+        sessions > 0 && locks > 0 && seconds > 0,
+        "--sessions, --locks and --seconds must be positive");
+    require(rates.stream().allMatch(rate -> rate > 0), "--rate must be positive");
+    require(nodes >= Math.max(4, dataWatches), "--nodes must be at least 4, and --data-watches");
+    require(
+        services >= Math.max(1, directoryWatches),
+        "--services must be at least 1, and --directory-watches");
+    require(
+        mix.size() == 5
+            && mix.stream().allMatch(percent -> percent >= 0)
+            && mix.stream().mapToInt(percent -> percent).sum() == 100,
+        "--mix takes five percentages that add up to 100");
+    return sessions;
+  }
+
+  @Override
+  protected void script(Run run) {
+    run.referee(new EventTimer());
+    run.referee(new LockReferee());
+    DataNodes data = new DataNodes(run, "data", nodes, valueBytes);
+    NodeSet serviceNodes = run.create("services", services, NodeSet.Contents.EMPTY);
+    Locks lockNodes = new Locks(run.create("locks", locks, NodeSet.Contents.EMPTY));
+    Team<Fleet> fleet =
+        run.team(
+            "opening %,d sessions".formatted(sessions),
+            shard -> new Fleet(this, shard, data, serviceNodes, lockNodes));
+    fleet.step("registering", Fleet::register);
+    fleet.step(
+        "setting %,d watches".formatted((long) sessions * (dataWatches + directoryWatches)),
+        Fleet::watch);
+    for (int rate : rates) {
+      if (offer(run, fleet, rate) < rate * SATURATED_BELOW && !pastSaturation) {
+        break;
+      }
+    }
+    data.audit();
+  }
+
+  /** Returns the rate of acknowledged writes. */
+  private double offer(Run run, Team<Fleet> fleet, int rate) {
+    Stage stage = run.stage(String.format(Locale.ROOT, "%,d/s", rate));
+    Tally seen = stage.tally();
+    fleet.tell(part -> part.start(rate));
+    run.warmUp(warmupSeconds);
+    double elapsed = run.measure(stage, seconds);
+    double writesPerSecond = seen.total(Meter.ACKNOWLEDGED) / elapsed;
+    stage
+        .figure("offeredPerSecond", rate)
+        .figure("writesPerSecond", Math.round(writesPerSecond))
+        .figure("readsPerSecond", Math.round(seen.latency(Meter.READ).count() / elapsed))
+        .figure("eventsPerSecond", Math.round(seen.total(EventTimer.EVENTS) / elapsed));
+    double cores = seen.total(Run.CPU_MILLIS) / elapsed / 1000;
+
+    // Requests that are still on their way count towards the latency, but not towards the rate.
+    seen.add(fleet.step("waiting for the last answers", Fleet::stop));
+    double writeP99 = seen.latency(Meter.WRITE).p99Ms();
+    double readP99 = seen.latency(Meter.READ).p99Ms();
+    double eventP99 = seen.latency(EventTimer.LATENCY).p99Ms();
+    stage
+        .figure("writeP99Ms", writeP99)
+        .figure("readP99Ms", readP99)
+        .figure("writeToEventP99Ms", eventP99)
+        .figure("staleReads", seen.total(DataNodes.STALE_READS))
+        .figure("sessionsExpired", seen.total(Session.EXPIRED))
+        .figure("generatorCores", cores)
+        .figure("generatorLagP99Ms", seen.latency(Arrivals.LAG).p99Ms())
+        .figure(
+            "withinTarget",
+            Math.max(writeP99, readP99) <= TARGET_P99_MILLIS
+                && eventP99 <= TARGET_EVENT_P99_MILLIS
+                && run.whole().total(Session.EXPIRED) + run.whole().wrongAnswers() == 0);
+    return writesPerSecond;
+  }
+}

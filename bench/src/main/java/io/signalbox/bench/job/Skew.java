@@ -1,0 +1,36 @@
+package io.signalbox.bench.job;
+
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
+import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
+
+/** Draws nodes by Zipf's law. The busy ones are scattered, so that no directory has them all. */
+public final class Skew {
+  /** A prime above any count, so that multiplying by it permutes the nodes. */
+  private static final long SCATTER = 2_654_435_761L;
+
+  private final int count;
+  private final long shift;
+  private final DiscreteSampler ranks;
+
+  public Skew(int count, double exponent, RandomGenerator random) {
+    this(count, exponent, 0, random);
+  }
+
+  /** The busiest node is the one that an unshifted skew ranks at that fraction of the count. */
+  public Skew(int count, double exponent, double shift, RandomGenerator random) {
+    this.count = count;
+    this.shift = (long) (count * shift);
+    ranks = RejectionInversionZipfSampler.of(random::nextLong, count, exponent);
+  }
+
+  public int next() {
+    return (int) ((ranks.sample() - 1 + shift) % count * SCATTER % count);
+  }
+
+  /** From two to four different nodes, for a multi. There must be four to draw from. */
+  public int[] several(RandomGenerator random) {
+    return IntStream.generate(this::next).distinct().limit(random.nextInt(2, 5)).toArray();
+  }
+}

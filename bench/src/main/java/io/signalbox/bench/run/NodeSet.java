@@ -1,0 +1,86 @@
+package io.signalbox.bench.run;
+
+import io.signalbox.bench.client.Request;
+import io.signalbox.wire.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** Numbered nodes that a run creates before it starts, a thousand to a directory. */
+public record NodeSet(String base, int count) {
+  private static final int NODES_A_DIRECTORY = 1000;
+
+  /** Large enough to load quickly, and far under the frame limit at the usual sizes of value. */
+  private static final int STEPS_A_MULTI = 200;
+
+  /** For each shard. More only lengthens the queue that heartbeats wait in. */
+  private static final int MAX_MULTIS_IN_FLIGHT = 8;
+
+  /** Makes a node's first value. */
+  public interface Contents {
+    Contents EMPTY = (_, _) -> new byte[0];
+
+    byte[] of(int node, RandomGenerator random);
+  }
+
+  public String path(int node) {
+    return base + "/d" + node / NODES_A_DIRECTORY + "/n" + node;
+  }
+
+  void create(Shard shard, Contents contents) {
+    forEachDirectory(
+        shard,
+        ErrorCode.NODE_EXISTS,
+        directory -> {
+          List<Request> steps = new ArrayList<>();
+          steps.add(Request.create(base + "/d" + directory, new byte[0], Request.Mode.PERSISTENT));
+          for (int node = directory * NODES_A_DIRECTORY; node < end(directory); node++) {
+            steps.add(
+                Request.create(
+                    path(node), contents.of(node, shard.random()), Request.Mode.PERSISTENT));
+          }
+          return steps;
+        });
+  }
+
+  /** Every node must be childless: so this also shows that no ephemeral outlived its session. */
+  void remove(Shard shard) {
+    forEachDirectory(
+        shard,
+        ErrorCode.NO_NODE,
+        directory -> {
+          List<Request> steps = new ArrayList<>();
+          for (int node = directory * NODES_A_DIRECTORY; node < end(directory); node++) {
+            steps.add(Request.delete(path(node)));
+          }
+          steps.add(Request.delete(base + "/d" + directory));
+          return steps;
+        });
+  }
+
+  private int end(int directory) {
+    return Math.min(count, (directory + 1) * NODES_A_DIRECTORY);
+  }
+
+  private void forEachDirectory(
+      Shard shard, ErrorCode ifDone, Function<Integer, List<Request>> steps) {
+    shard.forEach(
+        shard.numbersOf(Math.ceilDiv(count, NODES_A_DIRECTORY)).iterator(),
+        MAX_MULTIS_IN_FLIGHT,
+        (directory, done) -> send(shard, steps.apply(directory), ifDone, done));
+  }
+
+  private static void send(Shard shard, List<Request> steps, ErrorCode ifDone, Runnable done) {
+    if (steps.isEmpty()) {
+      done.run();
+      return;
+    }
+    int size = Math.min(STEPS_A_MULTI, steps.size());
+    shard.ensure(
+        shard.janitor(),
+        Request.multi(steps.subList(0, size)),
+        ifDone,
+        () -> send(shard, steps.subList(size, steps.size()), ifDone, done));
+  }
+}

@@ -1,0 +1,305 @@
+package io.signalbox.bench.run;
+
+import io.signalbox.bench.client.Clients;
+import io.signalbox.bench.client.Request;
+import io.signalbox.bench.client.Session;
+import io.signalbox.bench.report.Latency;
+import io.signalbox.bench.report.Report;
+import io.signalbox.bench.report.Stage;
+import io.signalbox.bench.report.Tally;
+import io.signalbox.host.Host;
+import io.signalbox.runtime.Network;
+import io.signalbox.wire.ErrorCode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * What a workload's script works with. The script has a thread of its own, and blocks here while
+ * the shards' loops do the work. Calls that wait do so for every process of the run, and return the
+ * sum of what all have seen.
+ */
+public final class Run {
+  public static final String CPU_MILLIS = "load generator cpu ms";
+
+  private static final String UNFINISHED = "unfinished";
+  private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  /** Longer than any failover, and than any session timeout that ZooKeeper grants by default. */
+  private static final Duration MAX_SILENCE = Duration.ofSeconds(60);
+
+  private final Party party;
+  private final RunOptions options;
+  private final Report report;
+  private final PrintWriter out;
+  private final String root;
+  private final List<Shard> shards = new ArrayList<>();
+  private final List<NodeSet> nodeSets = new ArrayList<>();
+  private final Tally whole = new Tally();
+  private final long startNanos = System.nanoTime();
+  private Consumer<Tally> referees = _ -> {};
+  private long cpuMillis;
+  private long unfinished;
+
+  Run(Host host, Network network, Party party, RunOptions options, Report report, PrintWriter out) {
+    this.party = party;
+    this.options = options;
+    this.report = report;
+    this.out = out;
+    root = "/bench-%08x".formatted((int) party.runId());
+    int count = options.machines * options.processes * options.threads;
+    SplittableRandom seeds = new SplittableRandom(party.seed());
+    for (int index = 0; index < count; index++) {
+      SplittableRandom random = seeds.split();
+      if (index / options.threads == party.index()) {
+        shards.add(
+            new Shard(
+                index, count, party, host.newLoop("bench-" + index), network, options, random));
+      }
+    }
+  }
+
+  /** Everything that the run has seen. */
+  public Tally whole() {
+    return whole;
+  }
+
+  /** Whether the service is held to Signalbox's promises where ZooKeeper's are weaker. */
+  public boolean isStrict() {
+    return options.strict;
+  }
+
+  /** Has the leader alone record some findings, and returns them to every process. */
+  public Tally judge(Consumer<Tally> judge) {
+    return meet(referees.andThen(judge));
+  }
+
+  /** Adds a judge of the facts of all processes. It runs in the leader, at every meeting. */
+  public void referee(Consumer<Tally> referee) {
+    referees = referees.andThen(referee);
+  }
+
+  public Stage stage(String name) {
+    Stage stage = new Stage(name);
+    report.add(stage);
+    return stage;
+  }
+
+  /** Makes one member for each shard, on its loop, and waits for the work that they start. */
+  public <M> Team<M> team(String activity, Function<Shard, M> member) {
+    Team<M> team = new Team<>(this, shards, onEachShard(member));
+    settle(activity);
+    return team;
+  }
+
+  /** Starts work on every shard, and waits until all of it is finished. */
+  public Tally step(String activity, Consumer<Shard> work) {
+    shards.forEach(shard -> shard.loop().execute(() -> work.accept(shard)));
+    return settle(activity);
+  }
+
+  /** Creates nodes under the run's root, to be removed at its end. */
+  public NodeSet create(String name, int count, NodeSet.Contents contents) {
+    NodeSet nodes = new NodeSet(root + "/" + name, count);
+    nodeSets.add(nodes);
+    createOnce(nodes.base());
+    step(
+        "creating %,d nodes in /%s".formatted(count, name), shard -> nodes.create(shard, contents));
+    return nodes;
+  }
+
+  /** Waits until every request is answered and all work has ended. */
+  public Tally settle(String activity) {
+    return await(activity, _ -> unfinished == 0);
+  }
+
+  /** Waits until what has been seen since the call meets the condition. */
+  public Tally await(String activity, Predicate<Tally> condition) {
+    Tally seen = new Tally();
+    long beganNanos = System.nanoTime();
+    long answeredNanos = beganNanos;
+    long printedNanos = beganNanos;
+    while (true) {
+      Tally latest = meet();
+      if (condition.test(seen.add(latest))) {
+        print(activity, "done in %.1f s", (System.nanoTime() - beganNanos) / 1e9);
+        return seen;
+      }
+      long nowNanos = System.nanoTime();
+      if (latest.total(Clients.ANSWERS) > 0) {
+        answeredNanos = nowNanos;
+      } else if (nowNanos - answeredNanos > MAX_SILENCE.toNanos()) {
+        throw new Abandoned(
+            "no answer from " + options.connect + " for " + MAX_SILENCE.toSeconds() + " s");
+      }
+      if (nowNanos - printedNanos > 5 * SECOND_NANOS) {
+        printedNanos = nowNanos;
+        print(activity, "%,d answers so far, %,d awaited", seen.total(Clients.ANSWERS), unfinished);
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+  }
+
+  /** Lets time pass unmeasured. Answers are checked all the same. */
+  public void warmUp(int seconds) {
+    measure(new Stage("warming up"), seconds);
+  }
+
+  /** Adds all that is seen in that time to the stage, and returns how long it really took. */
+  public double measure(Stage stage, int seconds) {
+    long beganNanos = System.nanoTime();
+    meet();
+    long endedNanos = beganNanos;
+    for (int second = 1; second <= seconds; second++) {
+      while ((endedNanos = System.nanoTime()) - beganNanos < second * SECOND_NANOS) {
+        LockSupport.parkNanos(beganNanos + second * SECOND_NANOS - endedNanos);
+      }
+      Tally seen = meet();
+      stage.addSecond(seen);
+      printSecond(stage.name(), seen);
+    }
+    return (endedNanos - beganNanos) / 1e9;
+  }
+
+  /** Brings the janitors up to date, and starts work that reads through them. */
+  public Tally audit(String activity, Consumer<Shard> work) {
+    step(null, Shard::syncJanitors);
+    return step(activity, work);
+  }
+
+  void begin() {
+    print(
+        "seed " + party.seed(),
+        "%d processes of %d threads, under %s",
+        options.machines * options.processes,
+        options.threads,
+        root);
+    step("connecting", Shard::openJanitors);
+    createOnce(root);
+  }
+
+  void end() {
+    step("looking for missed events", Shard::auditWatches);
+    step(null, Shard::forgetWatches);
+    step("closing sessions", Shard::closeSessions);
+    if (!options.keep && whole.wrongAnswers() == 0) {
+      for (NodeSet nodes : nodeSets) {
+        audit("removing " + nodes.base(), nodes::remove);
+        once(Request.delete(nodes.base()), ErrorCode.NO_NODE);
+      }
+      once(Request.delete(root), ErrorCode.NO_NODE);
+    }
+    step(null, Shard::closeJanitors);
+  }
+
+  private void createOnce(String path) {
+    once(Request.create(path, new byte[0], Request.Mode.PERSISTENT), ErrorCode.NODE_EXISTS);
+  }
+
+  private void once(Request write, ErrorCode ifDone) {
+    step(
+        null,
+        shard -> {
+          if (shard.isFirst()) {
+            shard.ensure(shard.janitor(), write, ifDone, () -> {});
+          }
+        });
+  }
+
+  private Tally meet() {
+    return meet(referees);
+  }
+
+  private Tally meet(Consumer<Tally> referee) {
+    Tally own = new Tally();
+    onEachShard(
+            shard -> {
+              shard.tally().count(UNFINISHED, shard.unfinished());
+              return shard.takeTally();
+            })
+        .forEach(own::add);
+    long cpuNow =
+        ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis();
+    own.count(CPU_MILLIS, cpuNow - cpuMillis);
+    cpuMillis = cpuNow;
+    try {
+      Tally sum = party.meet(own, referee);
+      unfinished = sum.takeTotal(UNFINISHED);
+      if (whole.wrongAnswers() == 0 && sum.wrongAnswers() > 0) {
+        print("WRONG ANSWER", "%s", sum.examples().getFirst());
+      }
+      whole.add(sum);
+      return sum;
+    } catch (IOException lost) {
+      throw new Abandoned("another of its processes is gone (" + lost + ")");
+    }
+  }
+
+  private <T> List<T> onEachShard(Function<Shard, T> task) {
+    List<CompletableFuture<T>> results = new ArrayList<>();
+    for (Shard shard : shards) {
+      CompletableFuture<T> result = new CompletableFuture<>();
+      results.add(result);
+      shard.loop().execute(() -> result.complete(task.apply(shard)));
+    }
+    return results.stream().map(CompletableFuture::join).toList();
+  }
+
+  private void printSecond(String stage, Tally seen) {
+    StringBuilder line = new StringBuilder();
+    seen.latencies()
+        .forEach(
+            (name, latency) -> {
+              if (name.endsWith(Meter.WRITE)
+                  || name.endsWith(Meter.READ)
+                  || name.equals(EventTimer.LATENCY)) {
+                line.append(
+                    String.format(
+                        Locale.ROOT,
+                        "%s %,d p99 %s | ",
+                        name,
+                        latency.count(),
+                        Latency.format(latency.p99Ms())));
+              }
+            });
+    print(
+        stage,
+        "%sin flight %,d, expired %,d, wrong %,d",
+        line,
+        unfinished,
+        whole.total(Session.EXPIRED),
+        whole.wrongAnswers());
+  }
+
+  private void print(String activity, String format, Object... arguments) {
+    if (activity != null && party.index() == 0) {
+      double seconds = (System.nanoTime() - startNanos) / 1e9;
+      out.printf(
+          Locale.ROOT,
+          "%6.1f s  %s: %s%n",
+          seconds,
+          activity,
+          String.format(Locale.ROOT, format, arguments));
+      out.flush();
+    }
+  }
+
+  /** Ends a script that cannot go on. */
+  static final class Abandoned extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Abandoned(String reason) {
+      super(reason);
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package io.signalbox.bench.run;
+
+import io.signalbox.bench.client.Clients;
+import io.signalbox.bench.client.Reply;
+import io.signalbox.bench.client.Request;
+import io.signalbox.bench.client.Session;
+import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Network;
+import io.signalbox.wire.ErrorCode;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** One loop's share of a run. Every shard of every process does the same with its own sessions. */
+public final class Shard extends Clients {
+  /** Set-up jobs in flight: enough to fill a service's batches, too few to overrun a backlog. */
+  private static final int MAX_JOBS = 128;
+
+  /** Sessions for set-up, audit and removal: several, so that several servers share that work. */
+  private static final int JANITORS = 2;
+
+  private final int index;
+  private final int count;
+  private final Party party;
+  private final List<Session> sessions = new ArrayList<>();
+  private final List<Session> janitors = new ArrayList<>();
+  private int nextSessionNumber;
+
+  Shard(
+      int index,
+      int count,
+      Party party,
+      Loop loop,
+      Network network,
+      RunOptions options,
+      RandomGenerator random) {
+    super(loop, network, options.servers(), options.sessionTimeout(), random);
+    this.index = index;
+    this.count = count;
+    this.party = party;
+  }
+
+  /** Whether this is the one shard that does what must be done once. */
+  public boolean isFirst() {
+    return index == 0;
+  }
+
+  /** This shard's part of a rate. */
+  public double shareOf(double perSecond) {
+    return perSecond / count;
+  }
+
+  /** This shard's part of the numbers from zero up to the total. */
+  public IntStream numbersOf(int total) {
+    return IntStream.range(
+        (int) ((long) total * index / count), (int) ((long) total * (index + 1) / count));
+  }
+
+  /** Turns a time of this process into one of the clock that the whole run shares. */
+  public long sharedNanos(long nanos) {
+    return nanos + party.clockOffsetNanos();
+  }
+
+  public <T> T anyOf(List<T> items) {
+    return items.get(random().nextInt(items.size()));
+  }
+
+  /** Opens this shard's part of that many sessions. The list is full when the step has ended. */
+  public List<Session> open(int total) {
+    List<Session> opened = new ArrayList<>();
+    int first = nextSessionNumber;
+    nextSessionNumber += total;
+    forEach(
+        numbersOf(total).iterator(),
+        (number, done) -> {
+          Session session = new Session(this, first + number);
+          opened.add(session);
+          sessions.add(session);
+          // A sync, because a server of ZooKeeper may not have heard of the run's nodes yet.
+          session.insist(Request.sync("/"), _ -> done.run());
+        });
+    return opened;
+  }
+
+  /** A session outside the workload. */
+  public Session janitor() {
+    return anyOf(janitors);
+  }
+
+  /** Does a job for each item, a few at a time. A job says when it is done, but never at once. */
+  public <T> void forEach(Iterator<T> items, BiConsumer<T, Runnable> job) {
+    forEach(items, MAX_JOBS, job);
+  }
+
+  public <T> void forEach(Iterator<T> items, int atOnce, BiConsumer<T, Runnable> job) {
+    Runnable next =
+        new Runnable() {
+          @Override
+          public void run() {
+            if (items.hasNext()) {
+              job.accept(items.next(), this);
+            }
+          }
+        };
+    for (int started = 0; started < atOnce; started++) {
+      next.run();
+    }
+  }
+
+  /** Tells whether the request succeeded. Any answer but success or loss is a wrong one. */
+  public boolean expectOk(String path, Reply reply) {
+    if (!reply.isOk() && !reply.isLost()) {
+      tally().wrong("error", path + " was answered with error " + reply.error());
+    }
+    return reply.isOk();
+  }
+
+  /** Makes a write happen once. If an attempt is lost, the next may find that it is done. */
+  public void ensure(Session session, Request write, ErrorCode ifDone, Runnable then) {
+    Consumer<Reply> check =
+        reply -> {
+          expectOk(write.path(), reply);
+          then.run();
+        };
+    session.send(
+        write,
+        first -> {
+          if (first.isLost()) {
+            session.insist(
+                write,
+                again -> {
+                  if (again.is(ifDone)) {
+                    then.run();
+                  } else {
+                    check.accept(again);
+                  }
+                });
+          } else {
+            check.accept(first);
+          }
+        });
+  }
+
+  /** Has every session make sure that it has missed no event. */
+  public void auditWatches() {
+    forEach(
+        sessions.stream().filter(session -> !session.hasEnded()).iterator(), Session::auditWatches);
+  }
+
+  void openJanitors() {
+    for (int number = 0; number < JANITORS; number++) {
+      janitors.add(new Session(this, index * JANITORS + number));
+    }
+    nextSessionNumber = count * JANITORS;
+  }
+
+  /** Brings the janitors up to date, since ZooKeeper may answer a read from the past. */
+  void syncJanitors() {
+    janitors.forEach(janitor -> janitor.insist(Request.sync("/"), _ -> {}));
+  }
+
+  void closeSessions() {
+    forEach(sessions.iterator(), Session::close);
+  }
+
+  void forgetWatches() {
+    sessions.forEach(Session::forgetWatches);
+  }
+
+  void closeJanitors() {
+    forEach(janitors.iterator(), Session::close);
+  }
+}

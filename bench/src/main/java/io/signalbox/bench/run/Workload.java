@@ -1,0 +1,188 @@
+package io.signalbox.bench.run;
+
+import io.signalbox.bench.report.Report;
+import io.signalbox.host.Host;
+import io.signalbox.runtime.Address;
+import io.signalbox.runtime.Network;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/**
+ * A subcommand of {@code bench}. A subclass has the options and the script. This class starts the
+ * processes that the run needs on this machine, runs the script in each, and prints the report.
+ */
+@Command(
+    showDefaultValues = true,
+    abbreviateSynopsis = true,
+    sortOptions = false,
+    usageHelpAutoWidth = true)
+public abstract class Workload implements Callable<Integer> {
+  public static final int WRONG_ANSWER_STATUS = 1;
+  public static final int UNFINISHED_STATUS = 3;
+
+  /** A process may commonly open 20,000 files, and reconnecting sessions hold two for a moment. */
+  private static final int MAX_SESSIONS_A_PROCESS = 15_000;
+
+  private static final int THREADS_A_MACHINE = 8;
+
+  @Spec private CommandSpec spec;
+  @Mixin private final RunOptions options = new RunOptions();
+
+  /** Checks the options with {@link #require}, and tells how many sessions the script will open. */
+  protected abstract int plan();
+
+  /** The smallest group of sessions of which every thread needs one. */
+  protected int fewestSessions() {
+    return plan();
+  }
+
+  /** Runs in every process of the run, in step with the others. */
+  protected abstract void script(Run run);
+
+  protected final void require(boolean condition, String otherwise) {
+    if (!condition) {
+      throw new ParameterException(spec.commandLine(), otherwise);
+    }
+  }
+
+  @Override
+  public final Integer call() throws IOException, InterruptedException {
+    chooseSizes();
+    List<Process> workers = new ArrayList<>();
+    try (Host host = new Host();
+        Party party = gather(workers)) {
+      return perform(host, party);
+    } catch (IOException failure) {
+      spec.commandLine().getErr().println("The run could not go on: " + failure);
+      return UNFINISHED_STATUS;
+    } finally {
+      workers.forEach(Process::destroy);
+    }
+  }
+
+  private void chooseSizes() {
+    int sessions = plan();
+    require(options.machines >= 1, "--machines must be at least 1");
+    require(
+        options.machines == 1
+            ? options.join == null
+            : (options.listen == null) != (options.join == null),
+        "With --machines, give one machine --listen and all the others --join");
+    if (options.processes == null) {
+      options.processes =
+          Math.max(1, Math.ceilDiv(sessions, options.machines * MAX_SESSIONS_A_PROCESS));
+    }
+    require(options.processes >= 1, "--processes must be at least 1");
+    if (options.threads == null) {
+      int most = Math.max(1, fewestSessions() / (options.machines * options.processes));
+      options.threads = Math.min(most, Math.ceilDiv(THREADS_A_MACHINE, options.processes));
+    }
+    require(
+        options.threads >= 1
+            && options.machines * options.processes * options.threads <= fewestSessions(),
+        "There must be at least one thread, and no more threads than sessions");
+  }
+
+  private Party gather(List<Process> workers) throws IOException, InterruptedException {
+    String settings = spec.name() + settings();
+    if (options.worker != null) {
+      return Party.join(options.worker, settings);
+    }
+    if (options.join != null) {
+      startWorkers(options.join, workers);
+      return Party.join(options.join, settings);
+    }
+    Address listen = options.listen != null ? options.listen : new Address("127.0.0.1", 0);
+    int others = options.machines * options.processes - 1;
+    try (ServerSocket door =
+        new ServerSocket(listen.port(), others, InetAddress.getByName(listen.host()))) {
+      startWorkers(new Address(listen.host(), door.getLocalPort()), workers);
+      SplittableRandom fresh = new SplittableRandom();
+      long seed = options.seed != null ? options.seed : fresh.nextInt(Integer.MAX_VALUE);
+      return Party.lead(door, others, settings, seed, fresh.nextLong());
+    }
+  }
+
+  /** Starts copies of this process. They end when their link to the leader does. */
+  private void startWorkers(Address leader, List<Process> workers) throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    command.add(spec.parent().userObject().getClass().getName());
+    List<String> arguments = spec.commandLine().getParseResult().originalArgs();
+    command.addAll(arguments.subList(arguments.indexOf(spec.name()), arguments.size()));
+    command.add("--worker=" + leader);
+    while (workers.size() < options.processes - 1) {
+      workers.add(
+          new ProcessBuilder(command)
+              .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+              .redirectError(ProcessBuilder.Redirect.INHERIT)
+              .start());
+    }
+  }
+
+  private int perform(Host host, Party party) throws IOException {
+    Map<String, String> settings = settings();
+    settings.put("seed", Long.toString(party.seed()));
+    Report report = new Report(spec.name(), settings);
+    PrintWriter out = spec.commandLine().getOut();
+    Run run = new Run(host, network(host, party), party, options, report, out);
+    int status = 0;
+    try {
+      run.begin();
+      script(run);
+      run.end();
+    } catch (Run.Abandoned abandoned) {
+      spec.commandLine().getErr().println("The run could not go on: " + abandoned.getMessage());
+      status = UNFINISHED_STATUS;
+    }
+    if (party.index() == 0) {
+      report.print(out, run.whole());
+      if (options.output != null) {
+        Files.writeString(options.output, report.json(run.whole(), true) + "\n");
+      }
+    }
+    return run.whole().wrongAnswers() > 0 ? WRONG_ANSWER_STATUS : status;
+  }
+
+  /**
+   * One source address has some 28,000 ports for each server. Linux answers on all of 127.0.0.0/8,
+   * so there each process of a loopback run takes an address of its own.
+   */
+  private Network network(Host host, Party party) {
+    boolean loopback =
+        options.connect.stream()
+            .allMatch(server -> server.host().matches("localhost|127(\\.\\d+){3}"));
+    return loopback && System.getProperty("os.name").equals("Linux")
+        ? host.network().from("127.0.0." + (1 + party.index() % 250))
+        : host.network();
+  }
+
+  private Map<String, String> settings() {
+    Map<String, String> settings = new TreeMap<>();
+    spec.options().stream()
+        .filter(option -> !RunOptions.LOCAL.contains(option.longestName()))
+        .forEach(
+            option ->
+                settings.put(
+                    option.longestName().substring(2), String.valueOf(option.<Object>getValue())));
+    return settings;
+  }
+}
