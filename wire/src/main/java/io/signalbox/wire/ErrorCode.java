@@ -27,4 +27,13 @@ public enum ErrorCode {
   public int code() {
     return code;
   }
+
+  public static ErrorCode ofCode(int code) {
+    for (ErrorCode error : values()) {
+      if (error.code == code) {
+        return error;
+      }
+    }
+    throw new IllegalArgumentException("no error has the code " + code);
+  }
 }

@@ -1,0 +1,144 @@
+package io.signalbox.wire;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.apache.jute.InputArchive;
+import org.apache.zookeeper.proto.AuthPacket;
+import org.apache.zookeeper.proto.CheckVersionRequest;
+import org.apache.zookeeper.proto.CreateRequest;
+import org.apache.zookeeper.proto.DeleteRequest;
+import org.apache.zookeeper.proto.ExistsRequest;
+import org.apache.zookeeper.proto.GetACLRequest;
+import org.apache.zookeeper.proto.GetChildrenRequest;
+import org.apache.zookeeper.proto.GetDataRequest;
+import org.apache.zookeeper.proto.MultiHeader;
+import org.apache.zookeeper.proto.RequestHeader;
+import org.apache.zookeeper.proto.SetACLRequest;
+import org.apache.zookeeper.proto.SetDataRequest;
+import org.apache.zookeeper.proto.SetWatches;
+import org.apache.zookeeper.proto.SyncRequest;
+
+/**
+ * A request as it came off the wire.
+ *
+ * @param frame the bytes that it was read from, which nobody may change or consume
+ */
+public record Call(int xid, Request request, ByteBuffer frame) {
+  /** ZooKeeper's limit on a frame from a client. */
+  public static final int MAX_FRAME_BYTES = 0xfffff;
+
+  /** Reads any frame but the first. The result is empty if there is not even a header to answer. */
+  public static Optional<Call> decode(ByteBuffer frame) {
+    InputArchive in = Jute.reader(frame);
+    RequestHeader header;
+    try {
+      header = Jute.read(in, new RequestHeader());
+    } catch (IOException e) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(new Call(header.getXid(), request(header.getType(), in), frame));
+    } catch (IOException e) {
+      return Optional.of(new Call(header.getXid(), new Request.Malformed(), frame));
+    }
+  }
+
+  public int sizeBytes() {
+    return frame.remaining();
+  }
+
+  private static Request request(int opCode, InputArchive in) throws IOException {
+    return switch (opCode) {
+      case OpCode.CREATE, OpCode.CREATE2, OpCode.DELETE, OpCode.SET_DATA, OpCode.CHECK ->
+          step(opCode, in);
+      case OpCode.MULTI -> multi(in);
+      case OpCode.SET_ACL -> {
+        var set = Jute.read(in, new SetACLRequest());
+        yield new Request.SetAcl(text(set.getPath()), list(set.getAcl()), set.getVersion());
+      }
+      case OpCode.EXISTS -> {
+        var exists = Jute.read(in, new ExistsRequest());
+        yield new Request.Exists(text(exists.getPath()), exists.getWatch());
+      }
+      case OpCode.GET_DATA -> {
+        var get = Jute.read(in, new GetDataRequest());
+        yield new Request.GetData(text(get.getPath()), get.getWatch());
+      }
+      case OpCode.GET_CHILDREN, OpCode.GET_CHILDREN2 -> {
+        var get = Jute.read(in, new GetChildrenRequest());
+        yield new Request.GetChildren(
+            text(get.getPath()), get.getWatch(), opCode == OpCode.GET_CHILDREN2);
+      }
+      case OpCode.GET_ACL -> new Request.GetAcl(text(Jute.read(in, new GetACLRequest()).getPath()));
+      case OpCode.SYNC -> new Request.Sync(text(Jute.read(in, new SyncRequest()).getPath()));
+      case OpCode.SET_WATCHES -> {
+        var set = Jute.read(in, new SetWatches());
+        yield new Request.SetWatches(
+            set.getRelativeZxid(),
+            texts(set.getDataWatches()),
+            texts(set.getExistWatches()),
+            texts(set.getChildWatches()));
+      }
+      case OpCode.AUTH -> {
+        var auth = Jute.read(in, new AuthPacket());
+        yield new Request.Auth(text(auth.getScheme()), auth.getAuth());
+      }
+      case OpCode.PING -> new Request.Ping();
+      case OpCode.CLOSE_SESSION -> new Request.Close();
+      default -> new Request.Unknown(opCode);
+    };
+  }
+
+  private static Request.Multi multi(InputArchive in) throws IOException {
+    List<Request.Step> steps = new ArrayList<>();
+    MultiHeader header = new MultiHeader();
+    while (!Jute.read(in, header).getDone()) {
+      steps.add(step(header.getType(), in));
+    }
+    return new Request.Multi(steps);
+  }
+
+  private static Request.Step step(int opCode, InputArchive in) throws IOException {
+    return switch (opCode) {
+      case OpCode.CREATE, OpCode.CREATE2 -> {
+        var create = Jute.read(in, new CreateRequest());
+        yield new Request.Create(
+            text(create.getPath()),
+            create.getData(),
+            list(create.getAcl()),
+            create.getFlags(),
+            opCode == OpCode.CREATE2);
+      }
+      case OpCode.DELETE -> {
+        var delete = Jute.read(in, new DeleteRequest());
+        yield new Request.Delete(text(delete.getPath()), delete.getVersion());
+      }
+      case OpCode.SET_DATA -> {
+        var set = Jute.read(in, new SetDataRequest());
+        yield new Request.SetData(text(set.getPath()), set.getData(), set.getVersion());
+      }
+      case OpCode.CHECK -> {
+        var check = Jute.read(in, new CheckVersionRequest());
+        yield new Request.Check(text(check.getPath()), check.getVersion());
+      }
+      default -> throw new IOException("opcode " + opCode + " cannot be a step of a multi");
+    };
+  }
+
+  /** Some clients send an empty string or list as null. */
+  private static String text(String text) {
+    return Objects.requireNonNullElse(text, "");
+  }
+
+  private static <T> List<T> list(List<T> list) {
+    return Objects.requireNonNullElse(list, List.of());
+  }
+
+  private static List<String> texts(List<String> texts) {
+    return list(texts).stream().map(Call::text).toList();
+  }
+}

@@ -1,0 +1,44 @@
+package io.signalbox.wire;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import org.apache.jute.BinaryInputArchive;
+import org.apache.jute.BinaryOutputArchive;
+import org.apache.jute.InputArchive;
+import org.apache.jute.Record;
+
+/** ZooKeeper's records to bytes and back. */
+public final class Jute {
+  private Jute() {}
+
+  /** Reads the buffer without consuming it. No length inside may claim more than it holds. */
+  public static InputArchive reader(ByteBuffer bytes) {
+    var stream =
+        new ByteArrayInputStream(
+            bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
+    return new BinaryInputArchive(new DataInputStream(stream), bytes.remaining(), 0);
+  }
+
+  /** Fills the record from the archive, and returns it. */
+  public static <T extends Record> T read(InputArchive in, T record) throws IOException {
+    record.deserialize(in, "");
+    return record;
+  }
+
+  public static byte[] bytes(Record... records) {
+    var bytes = new ByteArrayOutputStream(128);
+    var out = BinaryOutputArchive.getArchive(bytes);
+    try {
+      for (Record record : records) {
+        record.serialize(out, "");
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("writing to memory cannot fail", e);
+    }
+    return bytes.toByteArray();
+  }
+}

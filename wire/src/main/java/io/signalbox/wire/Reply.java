@@ -1,0 +1,84 @@
+package io.signalbox.wire;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import org.apache.jute.Record;
+
+/**
+ * The answer to a request, less its header. A write's answer is decided before its zxid is known,
+ * so it remembers where its Stats lie, and can have their zxids filled in afterwards.
+ */
+public record Reply(ErrorCode error, byte[] body, int[] statOffsets) {
+  private static final int[] NO_STATS = {};
+  private static final int STAT_BYTES = 68;
+
+  /** Where czxid, mzxid and pzxid lie in a Stat. */
+  private static final int[] ZXID_OFFSETS = {0, 8, 60};
+
+  private static final int STEP_HEADER_BYTES = 9;
+
+  public static final Reply EMPTY = refusal(ErrorCode.OK);
+
+  public static Reply refusal(ErrorCode error) {
+    return new Reply(error, new byte[0], NO_STATS);
+  }
+
+  /** A response that has no Stat. */
+  public static Reply of(Record response) {
+    return new Reply(ErrorCode.OK, Jute.bytes(response), NO_STATS);
+  }
+
+  /** A response that ends with a Stat, as all do that have one. */
+  public static Reply withStat(Record response) {
+    byte[] body = Jute.bytes(response);
+    return new Reply(ErrorCode.OK, body, new int[] {body.length - STAT_BYTES});
+  }
+
+  /** The answer to a multi whose steps all succeeded. */
+  public static Reply ofMulti(List<Request.Step> steps, List<Reply> results) {
+    int bodyBytes = results.stream().mapToInt(result -> result.body.length).sum();
+    ByteBuffer body = ByteBuffer.allocate((steps.size() + 1) * STEP_HEADER_BYTES + bodyBytes);
+    int[] offsets = new int[steps.size()];
+    int stats = 0;
+    for (int i = 0; i < steps.size(); i++) {
+      body.putInt(steps.get(i).opCode()).put((byte) 0).putInt(ErrorCode.OK.code());
+      for (int offset : results.get(i).statOffsets) {
+        offsets[stats++] = body.position() + offset;
+      }
+      body.put(results.get(i).body);
+    }
+    return new Reply(ErrorCode.OK, endMulti(body), Arrays.copyOf(offsets, stats));
+  }
+
+  /** The answer to a multi that failed. Its header says OK: the errors are in the body. */
+  public static Reply ofFailedMulti(int steps, int failedStep, ErrorCode error) {
+    ByteBuffer body = ByteBuffer.allocate((steps + 1) * STEP_HEADER_BYTES + steps * Integer.BYTES);
+    for (int i = 0; i < steps; i++) {
+      ErrorCode result =
+          i < failedStep ? ErrorCode.OK : i == failedStep ? error : ErrorCode.RUNTIME_INCONSISTENCY;
+      body.putInt(OpCode.ERROR).put((byte) 0).putInt(result.code()).putInt(result.code());
+    }
+    return new Reply(ErrorCode.OK, endMulti(body), NO_STATS);
+  }
+
+  private static byte[] endMulti(ByteBuffer body) {
+    return body.putInt(OpCode.ERROR).put((byte) 1).putInt(-1).array();
+  }
+
+  public boolean isOk() {
+    return error == ErrorCode.OK;
+  }
+
+  /** This reply with each zxid of each Stat put through the function. */
+  public Reply mapZxids(LongUnaryOperator function) {
+    ByteBuffer mapped = ByteBuffer.wrap(body.clone());
+    for (int stat : statOffsets) {
+      for (int field : ZXID_OFFSETS) {
+        mapped.putLong(stat + field, function.applyAsLong(mapped.getLong(stat + field)));
+      }
+    }
+    return new Reply(error, mapped.array(), statOffsets);
+  }
+}

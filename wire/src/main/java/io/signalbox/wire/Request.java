@@ -1,0 +1,87 @@
+package io.signalbox.wire;
+
+import java.util.List;
+import org.apache.zookeeper.data.ACL;
+
+/**
+ * What a client asks. No string or list in one is null, but nothing else has been validated. Data
+ * may be null, which ZooKeeper keeps apart from empty.
+ */
+public sealed interface Request {
+  /** The version that matches every version. */
+  int ANY_VERSION = -1;
+
+  /** A request that may change the tree. */
+  sealed interface Write extends Request {}
+
+  /** A write that may be a step of a multi. */
+  sealed interface Step extends Write {
+    String path();
+
+    int opCode();
+  }
+
+  /** A request that only looks at the tree. */
+  sealed interface Read extends Request {
+    String path();
+  }
+
+  record Create(String path, byte[] data, List<ACL> acl, int flags, boolean withStat)
+      implements Step {
+    @Override
+    public int opCode() {
+      return withStat ? OpCode.CREATE2 : OpCode.CREATE;
+    }
+  }
+
+  record Delete(String path, int version) implements Step {
+    @Override
+    public int opCode() {
+      return OpCode.DELETE;
+    }
+  }
+
+  record SetData(String path, byte[] data, int version) implements Step {
+    @Override
+    public int opCode() {
+      return OpCode.SET_DATA;
+    }
+  }
+
+  record Check(String path, int version) implements Step {
+    @Override
+    public int opCode() {
+      return OpCode.CHECK;
+    }
+  }
+
+  record Multi(List<Step> steps) implements Write {}
+
+  record SetAcl(String path, List<ACL> acl, int version) implements Write {}
+
+  record Exists(String path, boolean watch) implements Read {}
+
+  record GetData(String path, boolean watch) implements Read {}
+
+  record GetChildren(String path, boolean watch, boolean withStat) implements Read {}
+
+  record GetAcl(String path) implements Read {}
+
+  record Sync(String path) implements Read {}
+
+  /** One piece of the list of watches that a client still holds after it has reconnected. */
+  record SetWatches(long relativeZxid, List<String> data, List<String> exist, List<String> child)
+      implements Request {}
+
+  record Auth(String scheme, byte[] secret) implements Request {}
+
+  record Ping() implements Request {}
+
+  record Close() implements Request {}
+
+  /** A known opcode with a body that makes no sense. */
+  record Malformed() implements Request {}
+
+  /** An opcode that Signalbox does not serve. */
+  record Unknown(int opCode) implements Request {}
+}
