@@ -1,0 +1,46 @@
+package io.signalbox.layer.data;
+
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Range;
+import io.signalbox.contract.Transaction;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The makings of a transaction: what it depends on, and what it changes. */
+public final class Effects {
+  private final List<Key> keys = new ArrayList<>();
+  private final List<Range> ranges = new ArrayList<>();
+  private final List<Mutation> mutations = new ArrayList<>();
+
+  void dependOn(Key key) {
+    keys.add(key);
+  }
+
+  void dependOn(Range range) {
+    ranges.add(range);
+  }
+
+  void add(Mutation mutation) {
+    mutations.add(mutation);
+  }
+
+  /** Adds the other's effects after these. */
+  public void addAll(Effects other) {
+    keys.addAll(other.keys);
+    ranges.addAll(other.ranges);
+    mutations.addAll(other.mutations);
+  }
+
+  public boolean changeNothing() {
+    return mutations.isEmpty();
+  }
+
+  public long sizeBytes() {
+    return Transaction.sizeBytes(keys, ranges, mutations);
+  }
+
+  public Transaction toTransaction(long readVersion, int slots) {
+    return new Transaction(readVersion, keys, ranges, mutations, slots);
+  }
+}

@@ -1,0 +1,129 @@
+package io.signalbox.layer.data;
+
+import static io.signalbox.layer.data.Keyspace.AGES;
+import static io.signalbox.layer.data.Keyspace.CLAIM;
+import static io.signalbox.layer.data.Keyspace.PRESENT;
+import static io.signalbox.layer.data.Keyspace.PULSE;
+
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Range;
+import io.signalbox.contract.Row;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The expiry index, which is every session's last heartbeat, and what its cleaners share. */
+public final class Expiry {
+  /** The index is cut into this many slices, so that cleaners can share out a lost rack. */
+  public static final int SLICES = 16;
+
+  /**
+   * A session expires this much later than its timeout says. In return one heartbeat in the store
+   * stands for all the requests of that long, and a busy session need not write one for each.
+   */
+  public static final Duration SLACK = Duration.ofMillis(1500);
+
+  private final Stamps stamps;
+
+  Expiry(Stamps stamps) {
+    this.stamps = stamps;
+  }
+
+  /** How long after its last heartbeat a session expires. */
+  public static long lifetimeNanos(int timeoutMillis) {
+    return SLACK.plusMillis(timeoutMillis).toNanos();
+  }
+
+  /** A row of the index. Its timeout is a hint for the cleaner; the session's state decides. */
+  public record Heartbeat(long session, long stamp, int timeoutMillis) {}
+
+  /** Everything up to the version was at least this old. */
+  public record Age(long version, long nanos) {}
+
+  /**
+   * What cleaners tell each other.
+   *
+   * @param ages as they were before the commit that has {@code agesStamp}
+   * @param claims for each slice, the stamp of the last claim on it, or zero
+   */
+  public record Board(long agesStamp, List<Age> ages, long[] claims) {}
+
+  public void beat(long session, int timeoutMillis, Effects into) {
+    byte[] timeout = ByteBuffer.allocate(Integer.BYTES).putInt(timeoutMillis).array();
+    into.add(new Mutation.SetStampedValue(heartbeatKey(session), 0, timeout));
+  }
+
+  public void forget(long session, Effects into) {
+    into.add(new Mutation.Clear(heartbeatKey(session)));
+  }
+
+  public void dependOnHeartbeat(long session, Effects into) {
+    into.dependOn(heartbeatKey(session));
+  }
+
+  /** The session's heartbeat, or none. */
+  public Part<List<Heartbeat>> heartbeat(long session) {
+    return heartbeats(Range.startingWith(heartbeatKey(session)));
+  }
+
+  public Part<List<Heartbeat>> slice(int slice) {
+    return heartbeats(Range.startingWith(Keyspace.heartbeats(slice)));
+  }
+
+  public Part<Board> board() {
+    return new Part<>(Keyspace.through(Keyspace.cleaners(AGES), CLAIM), Part.ALL, this::board);
+  }
+
+  /** Claims a slice. Of those who try from the same board, conflicts let one win. */
+  public void claim(int slice, Effects into) {
+    Key claim = Keyspace.cleaners(CLAIM).append((byte) slice);
+    into.dependOn(claim);
+    into.add(new Mutation.SetStampedValue(claim, 0, PRESENT));
+  }
+
+  /** A write that means nothing, but shows that the store commits, and gets a version. */
+  public void pulse(Effects into) {
+    into.add(new Mutation.SetStampedValue(Keyspace.cleaners(PULSE), 0, PRESENT));
+  }
+
+  public void publish(List<Age> ages, Effects into) {
+    ByteBuffer value = ByteBuffer.allocate(2 * Long.BYTES * ages.size());
+    ages.forEach(age -> value.putLong(age.version()).putLong(age.nanos()));
+    into.add(new Mutation.SetStampedValue(Keyspace.cleaners(AGES), 0, value.array()));
+  }
+
+  private Board board(List<Row> rows) {
+    long agesStamp = 0;
+    List<Age> ages = new ArrayList<>();
+    long[] claims = new long[SLICES];
+    for (Row row : rows) {
+      ByteBuffer value = ByteBuffer.wrap(row.value());
+      if (Keyspace.item(row.key()) == AGES) {
+        agesStamp = stamps.get(value);
+        while (value.hasRemaining()) {
+          ages.add(new Age(value.getLong(), value.getLong()));
+        }
+      } else {
+        claims[row.key().bytes()[row.key().length() - 1]] = stamps.get(value);
+      }
+    }
+    return new Board(agesStamp, ages, claims);
+  }
+
+  private Part<List<Heartbeat>> heartbeats(Range range) {
+    return new Part<>(range, Part.ALL, rows -> rows.stream().map(this::decodeHeartbeat).toList());
+  }
+
+  private Heartbeat decodeHeartbeat(Row row) {
+    long session = ByteBuffer.wrap(row.key().bytes()).getLong(row.key().length() - Long.BYTES);
+    ByteBuffer value = ByteBuffer.wrap(row.value());
+    return new Heartbeat(session, stamps.get(value), value.getInt());
+  }
+
+  private static Key heartbeatKey(long session) {
+    return Keyspace.heartbeats(Math.floorMod(session, SLICES))
+        .append(ByteBuffer.allocate(Long.BYTES).putLong(session).array());
+  }
+}

@@ -1,0 +1,112 @@
+package io.signalbox.layer.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Range;
+import java.util.HexFormat;
+
+/**
+ * Every key that the layer uses. A key is a space, a group, a zero byte, an item and perhaps a
+ * tail. No path holds a zero byte, so "/a", "/a b" and "/a/x" can never be confused.
+ *
+ * <pre>
+ * space group     item + tail        value                                 table
+ * n     path      a                  czxid, ctime, owner, aversion, ACL    Nodes
+ *                 b                  mzxid, mtime, version, length, data
+ *                 c, d               children ever created, ever deleted
+ *                 e                  pzxid
+ *                 x number           a chunk of data too big for b
+ * c     path      a name             (a child)
+ * D, C  path      a session          (follows the path's data, children)   Logs
+ * s     session   e path             (an ephemeral that it owns)           Nodes
+ *                 f kind path        (a watch that it follows)             Logs
+ *                 l stamp ordinal    an entry of its log: type, path
+ *                 m                  its bell: the last stamp to ring it
+ *                 o                  live?, epoch, timeout, password       Sessions
+ *                 r number           a chunk of its last job's receipt
+ * x     slice     a session          its last heartbeat's stamp, timeout   Expiry
+ * y               a                  published ages of stamps
+ *                 c slice            the stamp of the last claim on it
+ *                 p                  pulse: a stamp, written to keep time
+ * </pre>
+ *
+ * <p>Values that change for different reasons have different keys, so that a transaction conflicts
+ * only on what it used. Values that are read together lie together, so that one scan gets them.
+ */
+final class Keyspace {
+  static final char IDENTITY = 'a';
+  static final char CONTENT = 'b';
+  static final char CHILDREN_CREATED = 'c';
+  static final char CHILDREN_DELETED = 'd';
+  static final char LAST_CHILD_CHANGE = 'e';
+  static final char CHUNK = 'x';
+
+  static final char EPHEMERAL = 'e';
+  static final char FOLLOW = 'f';
+  static final char LOG = 'l';
+  static final char BELL = 'm';
+  static final char STATE = 'o';
+  static final char RECEIPT = 'r';
+
+  static final char AGES = 'a';
+  static final char CLAIM = 'c';
+  static final char PULSE = 'p';
+
+  /** The item of a group that holds only one kind. */
+  private static final char MEMBER = 'a';
+
+  /** The value of a key that says all by being there. */
+  static final byte[] PRESENT = {};
+
+  private Keyspace() {}
+
+  static Key node(String path, char item) {
+    return key('n', path, item);
+  }
+
+  static Key children(String path) {
+    return key('c', path, MEMBER);
+  }
+
+  static Key followers(Watch watch) {
+    return key(watch.kind() == Watch.Kind.DATA ? 'D' : 'C', watch.path(), MEMBER);
+  }
+
+  static Key session(long id, char item) {
+    return key('s', HexFormat.of().toHexDigits(id), item);
+  }
+
+  static Key heartbeats(int slice) {
+    return key('x', Integer.toString(slice), MEMBER);
+  }
+
+  static Key cleaners(char item) {
+    return key('y', "", item);
+  }
+
+  /** From an item of a group through a later one, tails included. */
+  static Range through(Key first, char lastItem) {
+    byte[] end = first.bytes().clone();
+    end[end.length - 1] = (byte) (lastItem + 1);
+    return new Range(first, new Key(end));
+  }
+
+  static char item(Key key) {
+    return (char) key.bytes()[key.groupLength() + 1];
+  }
+
+  /** The text that follows the first {@code length} bytes of a key. */
+  static String textAfter(int length, Key key) {
+    return new String(key.bytes(), length, key.length() - length, UTF_8);
+  }
+
+  private static Key key(char space, String group, char item) {
+    byte[] name = group.getBytes(UTF_8);
+    byte[] key = new byte[name.length + 3];
+    key[0] = (byte) space;
+    System.arraycopy(name, 0, key, 1, name.length);
+    key[key.length - 1] = (byte) item;
+    return new Key(key);
+  }
+}

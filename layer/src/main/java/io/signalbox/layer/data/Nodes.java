@@ -1,0 +1,231 @@
+package io.signalbox.layer.data;
+
+import static io.signalbox.layer.data.Keyspace.CHILDREN_CREATED;
+import static io.signalbox.layer.data.Keyspace.CHILDREN_DELETED;
+import static io.signalbox.layer.data.Keyspace.CHUNK;
+import static io.signalbox.layer.data.Keyspace.CONTENT;
+import static io.signalbox.layer.data.Keyspace.EPHEMERAL;
+import static io.signalbox.layer.data.Keyspace.IDENTITY;
+import static io.signalbox.layer.data.Keyspace.LAST_CHILD_CHANGE;
+import static io.signalbox.layer.data.Keyspace.PRESENT;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Range;
+import io.signalbox.contract.Row;
+import io.signalbox.layer.data.Node.Children;
+import io.signalbox.layer.data.Node.Content;
+import io.signalbox.layer.data.Node.Identity;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** The tree in the store: nodes, each one's list of children, and each session's ephemerals. */
+public final class Nodes {
+  /** Data up to this size comes with the Stat. More would slow every look at a big node. */
+  private static final int MAX_INLINE_BYTES = 16 * 1024;
+
+  private static final String CONFIG = "/zookeeper/config";
+  private static final int READ_PERMISSION = 1;
+
+  /** The nodes that an empty store already has, and their children. Nobody can delete them. */
+  private static final Map<String, List<String>> BUILT_IN =
+      Map.ofEntries(
+          Map.entry(Paths.ROOT, List.of("zookeeper")),
+          Map.entry("/zookeeper", List.of("config", "quota")),
+          Map.entry("/zookeeper/quota", List.of()),
+          Map.entry(CONFIG, List.of()));
+
+  /** How much of a node a decision rests on. */
+  public enum Aspect {
+    /** Whether it exists, its owner and its ACL. */
+    IDENTITY,
+    /** Its data and their version. */
+    CONTENT,
+    /** How many children it has ever had. */
+    SEQUENCE,
+    /** Anything at all, the list of its children included. */
+    EVERYTHING
+  }
+
+  private final Stamps stamps;
+
+  Nodes(Stamps stamps) {
+    this.stamps = stamps;
+  }
+
+  public static boolean isBuiltIn(String path) {
+    return BUILT_IN.containsKey(path);
+  }
+
+  public Part<Node> node(String path) {
+    return new Part<>(
+        Keyspace.through(Keyspace.node(path, IDENTITY), LAST_CHILD_CHANGE),
+        Part.ALL,
+        rows -> decode(path, rows));
+  }
+
+  /** The data of a node whose content is not {@linkplain Content#isAtHand at hand}. */
+  public Part<byte[]> bigData(String path) {
+    return new Part<>(chunks(path), Part.ALL, Chunks::join);
+  }
+
+  public Part<List<String>> childNames(String path) {
+    Key prefix = Keyspace.children(path);
+    return new Part<>(
+        Range.startingWith(prefix),
+        Part.ALL,
+        rows -> {
+          List<String> names = new ArrayList<>(BUILT_IN.getOrDefault(path, List.of()));
+          rows.forEach(row -> names.add(Keyspace.textAfter(prefix.length(), row.key())));
+          return names;
+        });
+  }
+
+  /** The paths of a session's first ephemerals after the given one, which may be empty. */
+  public Part<List<String>> ephemerals(long session, String after, int limit) {
+    Key prefix = Keyspace.session(session, EPHEMERAL);
+    return new Part<>(
+        Range.startingWith(prefix).after(ephemeral(session, after)),
+        limit,
+        rows -> rows.stream().map(row -> Keyspace.textAfter(prefix.length(), row.key())).toList());
+  }
+
+  /** Adds to {@code into} what a transaction must conflict on if it used that much of a node. */
+  public void dependOn(String path, Aspect aspect, Effects into) {
+    switch (aspect) {
+      case IDENTITY -> into.dependOn(Keyspace.node(path, IDENTITY));
+      case CONTENT -> into.dependOn(Keyspace.node(path, CONTENT));
+      case SEQUENCE -> into.dependOn(Keyspace.node(path, CHILDREN_CREATED));
+      case EVERYTHING -> into.dependOn(node(path).range());
+    }
+  }
+
+  /** Adds to {@code into} the mutations that turn one state of a path into another. */
+  public void write(String path, Node before, Node after, Effects into) {
+    boolean sameNode =
+        before.exists() && after.exists() && before.identity().czxid() == after.identity().czxid();
+    if (before.exists() && !sameNode) {
+      into.add(new Mutation.ClearRange(Keyspace.through(Keyspace.node(path, IDENTITY), CHUNK)));
+      listings(path, before).forEach(key -> into.add(new Mutation.Clear(key)));
+    }
+    if (after.exists()) {
+      if (!sameNode) {
+        listings(path, after).forEach(key -> into.add(new Mutation.Set(key, PRESENT)));
+      }
+      update(path, sameNode ? before : Node.NONE, after, into);
+    }
+  }
+
+  private void update(String path, Node before, Node after, Effects into) {
+    if (after.identity() != before.identity()) {
+      Identity identity = after.identity();
+      ByteBuffer value = ByteBuffer.allocate(20 + identity.acl().length);
+      value.putLong(identity.ctime()).putLong(identity.owner()).putInt(identity.aversion());
+      value.put(identity.acl());
+      into.add(stamps.set(Keyspace.node(path, IDENTITY), identity.czxid(), value.array()));
+    }
+    if (after.content() != before.content()) {
+      if (before.exists() && before.content().length() > MAX_INLINE_BYTES) {
+        into.add(new Mutation.ClearRange(chunks(path)));
+      }
+      writeContent(path, after.content(), into);
+    }
+    if (after.children() != before.children()) {
+      long created = after.children().created() - before.children().created();
+      long deleted = after.children().deleted() - before.children().deleted();
+      if (created > 0) {
+        into.add(new Mutation.Add(Keyspace.node(path, CHILDREN_CREATED), created));
+      }
+      if (deleted > 0) {
+        into.add(new Mutation.Add(Keyspace.node(path, CHILDREN_DELETED), deleted));
+      }
+      into.add(stamps.set(Keyspace.node(path, LAST_CHILD_CHANGE), after.pzxid(), PRESENT));
+    }
+  }
+
+  private void writeContent(String path, Content content, Effects into) {
+    boolean big = content.length() > MAX_INLINE_BYTES;
+    byte[] inline = big || content.data() == null ? PRESENT : content.data();
+    ByteBuffer value = ByteBuffer.allocate(16 + inline.length);
+    value.putLong(content.mtime()).putInt(content.version()).putInt(content.length()).put(inline);
+    into.add(stamps.set(Keyspace.node(path, CONTENT), content.mzxid(), value.array()));
+    if (big) {
+      for (Row chunk : Chunks.split(Keyspace.node(path, CHUNK), content.data())) {
+        into.add(new Mutation.Set(chunk.key(), chunk.value()));
+      }
+    }
+  }
+
+  /** The keys that list a node: under its parent, and under its owner. */
+  private static List<Key> listings(String path, Node node) {
+    Key child = Keyspace.children(Paths.parent(path)).append(Paths.name(path).getBytes(UTF_8));
+    long owner = node.identity().owner();
+    return owner == 0 ? List.of(child) : List.of(child, ephemeral(owner, path));
+  }
+
+  private static Key ephemeral(long session, String path) {
+    return Keyspace.session(session, EPHEMERAL).append(path.getBytes(UTF_8));
+  }
+
+  private static Range chunks(String path) {
+    return Range.startingWith(Keyspace.node(path, CHUNK));
+  }
+
+  private Node decode(String path, List<Row> rows) {
+    Node blank = isBuiltIn(path) ? builtIn(path) : Node.NONE;
+    Identity identity = blank.identity();
+    Content content = blank.content();
+    long created = 0;
+    long deleted = 0;
+    long pzxid = 0;
+    for (Row row : rows) {
+      ByteBuffer value = ByteBuffer.wrap(row.value());
+      switch (Keyspace.item(row.key())) {
+        case IDENTITY ->
+            identity =
+                new Identity(
+                    stamps.get(value),
+                    value.getLong(),
+                    value.getLong(),
+                    value.getInt(),
+                    rest(value));
+        case CONTENT -> content = decodeContent(value);
+        case CHILDREN_CREATED -> created = value.order(LITTLE_ENDIAN).getLong();
+        case CHILDREN_DELETED -> deleted = value.order(LITTLE_ENDIAN).getLong();
+        default -> pzxid = stamps.get(value);
+      }
+    }
+    return identity == null
+        ? Node.NONE
+        : new Node(
+            identity, content, new Children(blank.children().builtIn(), created, deleted, pzxid));
+  }
+
+  private Content decodeContent(ByteBuffer value) {
+    long mzxid = stamps.get(value);
+    long mtime = value.getLong();
+    int version = value.getInt();
+    int length = value.getInt();
+    return new Content(
+        mzxid, mtime, version, length, length == value.remaining() ? rest(value) : null);
+  }
+
+  private static Node builtIn(String path) {
+    Identity identity =
+        path.equals(CONFIG)
+            ? new Identity(0, 0, 0, -1, Acls.encode(Acls.anyone(READ_PERMISSION)).orElseThrow())
+            : new Identity(0, 0, 0, 0, Acls.OPEN);
+    return new Node(
+        identity, Content.of(0, 0, 0, PRESENT), new Children(BUILT_IN.get(path).size(), 0, 0, 0));
+  }
+
+  private static byte[] rest(ByteBuffer value) {
+    byte[] rest = new byte[value.remaining()];
+    value.get(rest);
+    return rest;
+  }
+}

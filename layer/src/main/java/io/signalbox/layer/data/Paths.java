@@ -1,0 +1,57 @@
+package io.signalbox.layer.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/** ZooKeeper's rules for paths. */
+public final class Paths {
+  public static final String ROOT = "/";
+
+  /** Ours, not ZooKeeper's: a path is part of its keys, and a key may have 10,000 bytes. */
+  public static final int MAX_PATH_BYTES = 8192;
+
+  private Paths() {}
+
+  /** Whether a node could have this path. */
+  public static boolean isValid(String path) {
+    if (!path.startsWith(ROOT) || isTooLong(path)) {
+      return false;
+    }
+    int nameStart = 1;
+    for (int i = 1; i < path.length(); i++) {
+      char c = path.charAt(i);
+      if (c == '/') {
+        if (!isName(path, nameStart, i)) {
+          return false;
+        }
+        nameStart = i + 1;
+      } else if (Character.isISOControl(c) || (c >= 0xd800 && c <= 0xf8ff) || c >= 0xfff0) {
+        return false;
+      }
+    }
+    return path.length() == 1 || isName(path, nameStart, path.length());
+  }
+
+  /** Whether ZooKeeper gets as far as looking for the parent, before it checks the rest. */
+  public static boolean hasParent(String path) {
+    return path.indexOf('/') >= 0 && path.indexOf('\0') < 0 && !isTooLong(path);
+  }
+
+  /** What comes before the last slash. The root is its own parent. */
+  public static String parent(String path) {
+    int slash = path.lastIndexOf('/');
+    return slash <= 0 ? ROOT : path.substring(0, slash);
+  }
+
+  public static String name(String path) {
+    return path.substring(path.lastIndexOf('/') + 1);
+  }
+
+  private static boolean isTooLong(String path) {
+    return path.length() * 3 > MAX_PATH_BYTES && path.getBytes(UTF_8).length > MAX_PATH_BYTES;
+  }
+
+  /** Neither empty, nor "." nor "..". */
+  private static boolean isName(String path, int from, int to) {
+    return to - from > 2 || !path.regionMatches(from, "..", 0, to - from);
+  }
+}

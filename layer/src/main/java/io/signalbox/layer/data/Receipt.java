@@ -1,0 +1,21 @@
+package io.signalbox.layer.data;
+
+import io.signalbox.wire.Reply;
+import java.util.List;
+
+/**
+ * What came of a job. It is written by the job's own transaction, so it is there exactly if the job
+ * happened, and a server that never heard the outcome can still answer its client.
+ *
+ * @param replies to the job's first requests; the rest were not executed
+ * @param firstZxid that of the first reply; the others count up from it
+ * @param big whether it takes more than one key
+ */
+public record Receipt(long epoch, long sequence, long firstZxid, List<Reply> replies, boolean big) {
+  static final Receipt NONE = new Receipt(0, 0, 0, List.of(), false);
+
+  /** Whether the job has happened, given that its epoch is still the session's. */
+  public boolean covers(JobId job) {
+    return epoch == job.epoch() && sequence >= job.sequence();
+  }
+}

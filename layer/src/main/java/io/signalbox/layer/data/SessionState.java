@@ -1,0 +1,21 @@
+package io.signalbox.layer.data;
+
+/**
+ * A session's record in the store.
+ *
+ * @param live turns false once, and for good, when the session is closed or expires
+ * @param epoch rises with each new connection, which fences all the earlier ones
+ */
+public record SessionState(boolean live, long epoch, int timeoutMillis, byte[] password) {
+  /** The state of a session that never was, or of which nothing is left. */
+  public static final SessionState NONE = new SessionState(false, 0, 0, new byte[0]);
+
+  /** Whether the connection that was given this epoch may still act for the session. */
+  public boolean admits(long connectionEpoch) {
+    return live && epoch == connectionEpoch;
+  }
+
+  public SessionState ended() {
+    return new SessionState(false, epoch, timeoutMillis, password);
+  }
+}

@@ -1,0 +1,34 @@
+package io.signalbox.layer.tree;
+
+import io.signalbox.layer.data.Nodes.Aspect;
+import io.signalbox.layer.data.Paths;
+import io.signalbox.wire.ErrorCode;
+import io.signalbox.wire.Reply;
+import io.signalbox.wire.Request;
+
+/** Succeeds if a node exists, with the given version. */
+record Check(Request.Check request) implements Operation {
+  @Override
+  public void prefetch(Draft draft) {
+    draft.want(request.path());
+  }
+
+  @Override
+  public Reply apply(Draft draft, long session) {
+    if (!Paths.isValid(request.path())) {
+      return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
+    }
+    if (!draft.node(request.path(), Aspect.IDENTITY).exists()) {
+      return Reply.refusal(ErrorCode.NO_NODE);
+    }
+    return hasVersion(draft, request.path(), request.version())
+        ? Reply.EMPTY
+        : Reply.refusal(ErrorCode.BAD_VERSION);
+  }
+
+  /** For a node that exists. */
+  static boolean hasVersion(Draft draft, String path, int version) {
+    return version == Request.ANY_VERSION
+        || draft.node(path, Aspect.CONTENT).content().version() == version;
+  }
+}

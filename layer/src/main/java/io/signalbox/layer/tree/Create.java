@@ -1,0 +1,83 @@
+package io.signalbox.layer.tree;
+
+import io.signalbox.layer.data.Acls;
+import io.signalbox.layer.data.Node;
+import io.signalbox.layer.data.Nodes.Aspect;
+import io.signalbox.layer.data.Paths;
+import io.signalbox.wire.ErrorCode;
+import io.signalbox.wire.EventType;
+import io.signalbox.wire.Reply;
+import io.signalbox.wire.Request;
+import java.util.Optional;
+import org.apache.zookeeper.proto.Create2Response;
+import org.apache.zookeeper.proto.CreateResponse;
+
+/** Creates a node. Like every operation, it makes its checks in ZooKeeper's order. */
+record Create(Request.Create request) implements Operation {
+  private static final int EPHEMERAL = 1;
+  private static final int SEQUENTIAL = 2;
+  private static final int CONTAINER = 4;
+  private static final int LAST_MODE = 6;
+
+  /** Clients rely on the width of a suffix, so a parent that has used up ten digits is full. */
+  private static final int SUFFIX_DIGITS = 10;
+
+  @Override
+  public void prefetch(Draft draft) {
+    draft.want(Paths.parent(request.path()), EventType.CHILDREN_CHANGED);
+    if (!isSequential()) {
+      draft.want(request.path(), EventType.CREATED);
+    }
+  }
+
+  @Override
+  public Reply apply(Draft draft, long session) {
+    int mode = request.flags();
+    if (mode >= CONTAINER && mode <= LAST_MODE) {
+      return Reply.refusal(ErrorCode.UNIMPLEMENTED);
+    }
+    if (mode < 0 || mode > LAST_MODE || !Paths.hasParent(request.path())) {
+      return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
+    }
+    Optional<byte[]> acl = Acls.encode(request.acl());
+    if (acl.isEmpty()) {
+      return Reply.refusal(ErrorCode.INVALID_ACL);
+    }
+    String parentPath = Paths.parent(request.path());
+    Node parent = draft.node(parentPath, Aspect.IDENTITY);
+    if (!parent.exists()) {
+      return Reply.refusal(ErrorCode.NO_NODE);
+    }
+    String path = request.path();
+    if (isSequential()) {
+      String number = Long.toString(draft.node(parentPath, Aspect.SEQUENCE).children().created());
+      if (number.length() > SUFFIX_DIGITS) {
+        return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
+      }
+      path += "0".repeat(SUFFIX_DIGITS - number.length()) + number;
+    }
+    if (!Paths.isValid(path)) {
+      return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
+    }
+    if (draft.node(path, Aspect.IDENTITY).exists()) {
+      return Reply.refusal(ErrorCode.NODE_EXISTS);
+    }
+    if (parent.identity().owner() != 0) {
+      return Reply.refusal(ErrorCode.NO_CHILDREN_FOR_EPHEMERALS);
+    }
+    long owner = (mode & EPHEMERAL) != 0 ? session : 0;
+    Node node =
+        new Node(
+            new Node.Identity(draft.zxid(), draft.nowMillis(), owner, 0, acl.get()),
+            Node.Content.of(draft.zxid(), draft.nowMillis(), 0, request.data()),
+            Node.Children.NEVER_ANY);
+    draft.putChild(path, node);
+    return request.withStat()
+        ? Reply.withStat(new Create2Response(path, node.stat()))
+        : Reply.of(new CreateResponse(path));
+  }
+
+  private boolean isSequential() {
+    return (request.flags() & SEQUENTIAL) != 0;
+  }
+}

@@ -1,0 +1,221 @@
+package io.signalbox.layer.tree;
+
+import io.signalbox.layer.data.Change;
+import io.signalbox.layer.data.Effects;
+import io.signalbox.layer.data.Node;
+import io.signalbox.layer.data.Nodes;
+import io.signalbox.layer.data.Nodes.Aspect;
+import io.signalbox.layer.data.Paths;
+import io.signalbox.layer.data.Snapshot;
+import io.signalbox.layer.data.Stamps;
+import io.signalbox.layer.data.Tables;
+import io.signalbox.layer.data.Watch;
+import io.signalbox.wire.EventType;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The tree as one transaction sees it: a snapshot, with the transaction's own changes on top.
+ *
+ * <p>Each request takes a slot, and so a zxid, of its own, and sees those before it. The draft
+ * remembers how much of each node was looked at, which becomes the transaction's conflicts. Only
+ * each node's last state is written, so a thousand writes to a hot node cost the store one.
+ */
+public final class Draft {
+  private final Snapshot snapshot;
+  private final long nowMillis;
+  private final Map<String, Entry> entries = new LinkedHashMap<>();
+  private final List<Undo> undoLog = new ArrayList<>();
+  private final Announcements announcements;
+  private final Effects others = new Effects();
+  private int slots;
+
+  /** The time goes into Stats, and decides nothing. */
+  public Draft(Snapshot snapshot, long nowMillis) {
+    this.snapshot = snapshot;
+    this.nowMillis = nowMillis;
+    this.announcements = new Announcements(snapshot);
+  }
+
+  /** About what a create or a delete adds to a transaction: the path is in some ten keys. */
+  public static int weightBytes(String path) {
+    return 10 * (path.length() + 20);
+  }
+
+  public Snapshot snapshot() {
+    return snapshot;
+  }
+
+  public Tables tables() {
+    return snapshot.tables();
+  }
+
+  /** For whatever the transaction does outside the tree. */
+  public Effects effects() {
+    return others;
+  }
+
+  /** Begins the next request. */
+  public void nextSlot() {
+    slots++;
+    undoLog.clear();
+    announcements.keep();
+  }
+
+  public int slots() {
+    return slots;
+  }
+
+  /** Makes the session follow the watch, this transaction's later changes included. */
+  public void follow(long session, Watch watch) {
+    tables().logs().follow(session, watch, others);
+    announcements.addFollower(watch, session);
+  }
+
+  /** Notes that somebody arms the watch at this point, and must hear of the next change. */
+  public void arm(Watch watch) {
+    announcements.arm(watch);
+  }
+
+  /** Everything that the transaction depends on and does. It may miss, as a decision may. */
+  public Effects finish() {
+    Effects effects = new Effects();
+    Nodes nodes = tables().nodes();
+    entries.forEach(
+        (path, entry) -> {
+          if (entry.used.contains(Aspect.EVERYTHING)) {
+            nodes.dependOn(path, Aspect.EVERYTHING, effects);
+          } else {
+            entry.used.forEach(aspect -> nodes.dependOn(path, aspect, effects));
+          }
+          if (entry.node != entry.stored) {
+            nodes.write(path, entry.stored, entry.node, effects);
+          }
+        });
+    announcements.deliver(effects);
+    // Last, so that the removal of a session also removes what was just appended to its log.
+    effects.addAll(others);
+    return effects;
+  }
+
+  /** The current request's zxid, which is pending. */
+  long zxid() {
+    return Stamps.pending(slots - 1);
+  }
+
+  long nowMillis() {
+    return nowMillis;
+  }
+
+  /** Asks ahead of need for a node, and for the followers of a change that may be made to it. */
+  void want(String path, EventType change) {
+    if (Paths.isValid(path)) {
+      snapshot.want(tables().nodes().node(path));
+      announcements.want(change, path);
+    }
+  }
+
+  void want(String path) {
+    if (Paths.isValid(path)) {
+      snapshot.want(tables().nodes().node(path));
+    }
+  }
+
+  /** The node at any string at all. The caller may rely only on the aspect that it names. */
+  Node node(String path, Aspect aspect) {
+    Entry entry = entries.get(path);
+    if (entry == null) {
+      if (!Paths.isValid(path)) {
+        return Node.NONE;
+      }
+      entry = new Entry(snapshot.get(tables().nodes().node(path)));
+      entries.put(path, entry);
+    }
+    entry.used.add(aspect);
+    return entry.node;
+  }
+
+  /** The data of a node that has been looked at. */
+  byte[] data(String path) {
+    Node.Content content = entries.get(path).node.content();
+    return content.isAtHand() ? content.data() : snapshot.get(tables().nodes().bigData(path));
+  }
+
+  /** The children of a node of which {@linkplain Aspect#EVERYTHING everything} was looked at. */
+  List<String> childNames(String path) {
+    List<String> stored = snapshot.get(tables().nodes().childNames(path));
+    Set<String> touched = entries.get(path).touchedChildren;
+    if (touched.isEmpty()) {
+      return stored;
+    }
+    Set<String> names = new LinkedHashSet<>(stored);
+    for (String child : touched) {
+      if (entries.get(child).node.exists()) {
+        names.add(Paths.name(child));
+      } else {
+        names.remove(Paths.name(child));
+      }
+    }
+    return List.copyOf(names);
+  }
+
+  /** Replaces a node that has been looked at. */
+  void put(String path, Node node) {
+    Entry entry = entries.get(path);
+    undoLog.add(new Undo(entry, entry.node));
+    entry.node = node;
+  }
+
+  /** Creates a node, or deletes it if given none, with all that this means for its parent. */
+  void putChild(String path, Node node) {
+    String parentPath = Paths.parent(path);
+    Node parent = node(parentPath, Aspect.IDENTITY);
+    Node.Children children = parent.children();
+    put(path, node);
+    put(
+        parentPath,
+        parent.with(node.exists() ? children.plusOne(zxid()) : children.minusOne(zxid())));
+    entries.get(parentPath).touch(path);
+    announce(node.exists() ? EventType.CREATED : EventType.DELETED, path);
+    announce(EventType.CHILDREN_CHANGED, parentPath);
+  }
+
+  void announce(EventType type, String path) {
+    announcements.add(new Change(zxid(), announcements.size(), type, path));
+  }
+
+  /** Takes back all that the current request changed. What it looked at still counts. */
+  void rollBack() {
+    for (Undo undo : undoLog.reversed()) {
+      undo.entry.node = undo.node;
+    }
+    undoLog.clear();
+    announcements.rollBack();
+  }
+
+  private record Undo(Entry entry, Node node) {}
+
+  private static final class Entry {
+    private final Node stored;
+    private final Set<Aspect> used = EnumSet.noneOf(Aspect.class);
+    private Set<String> touchedChildren = Set.of();
+    private Node node;
+
+    Entry(Node stored) {
+      this.stored = stored;
+      this.node = stored;
+    }
+
+    void touch(String child) {
+      if (touchedChildren.isEmpty()) {
+        touchedChildren = new LinkedHashSet<>();
+      }
+      touchedChildren.add(child);
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package io.signalbox.layer.tree;
+
+import io.signalbox.layer.data.Acls;
+import io.signalbox.layer.data.Node;
+import io.signalbox.layer.data.Nodes.Aspect;
+import io.signalbox.layer.data.Paths;
+import io.signalbox.wire.ErrorCode;
+import io.signalbox.wire.Reply;
+import io.signalbox.wire.Request;
+import org.apache.zookeeper.proto.ExistsResponse;
+import org.apache.zookeeper.proto.GetACLResponse;
+import org.apache.zookeeper.proto.GetChildren2Response;
+import org.apache.zookeeper.proto.GetChildrenResponse;
+import org.apache.zookeeper.proto.GetDataResponse;
+import org.apache.zookeeper.proto.SyncResponse;
+
+/** Looks at one node. Every read is fresh already, so a sync has nothing to wait for. */
+record Read(Request.Read request) implements Operation {
+  @Override
+  public void prefetch(Draft draft) {
+    if (!(request instanceof Request.Sync)) {
+      draft.want(path());
+    }
+    if (request instanceof Request.GetChildren && Paths.isValid(path())) {
+      draft.snapshot().want(draft.tables().nodes().childNames(path()));
+    }
+  }
+
+  @Override
+  public Reply apply(Draft draft, long session) {
+    if (request instanceof Request.Sync) {
+      return Reply.of(new SyncResponse(request.path()));
+    }
+    String path = path();
+    if (request instanceof Request.Exists && path.indexOf('\0') >= 0) {
+      return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
+    }
+    Node node = draft.node(path, Aspect.EVERYTHING);
+    if (!node.exists()) {
+      return Reply.refusal(ErrorCode.NO_NODE);
+    }
+    return switch (request) {
+      case Request.GetData _ -> Reply.withStat(new GetDataResponse(draft.data(path), node.stat()));
+      case Request.GetChildren get when get.withStat() ->
+          Reply.withStat(new GetChildren2Response(draft.childNames(path), node.stat()));
+      case Request.GetChildren _ -> Reply.of(new GetChildrenResponse(draft.childNames(path)));
+      case Request.GetAcl _ ->
+          Reply.withStat(new GetACLResponse(Acls.decode(node.identity().acl()), node.stat()));
+      case Request.Exists _, Request.Sync _ -> Reply.withStat(new ExistsResponse(node.stat()));
+    };
+  }
+
+  /** To ZooKeeper's reads, the empty path is another name for the root. */
+  private String path() {
+    return request.path().isEmpty() ? Paths.ROOT : request.path();
+  }
+}

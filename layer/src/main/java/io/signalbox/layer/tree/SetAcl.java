@@ -1,0 +1,44 @@
+package io.signalbox.layer.tree;
+
+import io.signalbox.layer.data.Acls;
+import io.signalbox.layer.data.Node;
+import io.signalbox.layer.data.Nodes.Aspect;
+import io.signalbox.layer.data.Paths;
+import io.signalbox.wire.ErrorCode;
+import io.signalbox.wire.Reply;
+import io.signalbox.wire.Request;
+import java.util.Optional;
+import org.apache.zookeeper.proto.SetACLResponse;
+
+/** Replaces a node's ACL, which fires no watch. */
+record SetAcl(Request.SetAcl request) implements Operation {
+  @Override
+  public void prefetch(Draft draft) {
+    draft.want(request.path());
+  }
+
+  @Override
+  public Reply apply(Draft draft, long session) {
+    if (!Paths.isValid(request.path())) {
+      return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
+    }
+    Optional<byte[]> acl = Acls.encode(request.acl());
+    if (acl.isEmpty()) {
+      return Reply.refusal(ErrorCode.INVALID_ACL);
+    }
+    Node node = draft.node(request.path(), Aspect.EVERYTHING);
+    if (!node.exists()) {
+      return Reply.refusal(ErrorCode.NO_NODE);
+    }
+    Node.Identity old = node.identity();
+    if (request.version() != Request.ANY_VERSION && request.version() != old.aversion()) {
+      return Reply.refusal(ErrorCode.BAD_VERSION);
+    }
+    Node changed =
+        node.with(
+            new Node.Identity(
+                old.czxid(), old.ctime(), old.owner(), old.aversion() + 1, acl.get()));
+    draft.put(request.path(), changed);
+    return Reply.withStat(new SetACLResponse(changed.stat()));
+  }
+}

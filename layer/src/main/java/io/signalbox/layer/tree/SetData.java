@@ -1,0 +1,33 @@
+package io.signalbox.layer.tree;
+
+import io.signalbox.layer.data.Node;
+import io.signalbox.layer.data.Nodes.Aspect;
+import io.signalbox.wire.EventType;
+import io.signalbox.wire.Reply;
+import io.signalbox.wire.Request;
+import org.apache.zookeeper.proto.SetDataResponse;
+
+/** Replaces a node's data. */
+record SetData(Request.SetData request) implements Operation {
+  @Override
+  public void prefetch(Draft draft) {
+    draft.want(request.path(), EventType.DATA_CHANGED);
+  }
+
+  @Override
+  public Reply apply(Draft draft, long session) {
+    String path = request.path();
+    Reply checked = new Check(new Request.Check(path, request.version())).apply(draft, session);
+    if (!checked.isOk()) {
+      return checked;
+    }
+    // The Stat shows the children too, and must not be older than an event already sent.
+    Node node = draft.node(path, Aspect.EVERYTHING);
+    int version = node.content().version() + 1;
+    Node changed =
+        node.with(Node.Content.of(draft.zxid(), draft.nowMillis(), version, request.data()));
+    draft.put(path, changed);
+    draft.announce(EventType.DATA_CHANGED, path);
+    return Reply.withStat(new SetDataResponse(changed.stat()));
+  }
+}
