@@ -1,0 +1,25 @@
+package io.signalbox.layer;
+
+import java.time.Duration;
+
+/** What an operator may choose about the layer. */
+public record LayerSettings(Duration minSessionTimeout, Duration maxSessionTimeout) {
+  /** ZooKeeper's. */
+  public static final LayerSettings DEFAULTS =
+      new LayerSettings(Duration.ofSeconds(4), Duration.ofSeconds(40));
+
+  public LayerSettings {
+    if (minSessionTimeout.toMillis() < 1
+        || minSessionTimeout.compareTo(maxSessionTimeout) > 0
+        || maxSessionTimeout.toMillis() > Integer.MAX_VALUE) {
+      throw new IllegalArgumentException(
+          "session timeouts cannot range from " + minSessionTimeout + " to " + maxSessionTimeout);
+    }
+  }
+
+  /** The timeout that a client gets when it asks for the given one. */
+  public int negotiate(int askedMillis) {
+    return Math.clamp(
+        askedMillis, (int) minSessionTimeout.toMillis(), (int) maxSessionTimeout.toMillis());
+  }
+}

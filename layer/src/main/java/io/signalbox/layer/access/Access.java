@@ -1,0 +1,21 @@
+package io.signalbox.layer.access;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.signalbox.contract.Store;
+import io.signalbox.layer.data.Tables;
+import io.signalbox.runtime.Loop;
+import java.time.InstantSource;
+
+/** One loop's access to the store. */
+public record Access(Loop loop, Store store, Tables tables, Reader reader, Committer committer) {
+  public static Access of(Loop loop, Store store, InstantSource wallClock, MeterRegistry meters) {
+    Tables tables = Tables.of(store.stamps());
+    Versions versions = new Versions(loop, store);
+    return new Access(
+        loop,
+        store,
+        tables,
+        new Reader(loop, store, tables, versions),
+        new Committer(store, tables, versions, wallClock, meters));
+  }
+}

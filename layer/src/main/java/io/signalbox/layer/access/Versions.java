@@ -1,0 +1,51 @@
+package io.signalbox.layer.access;
+
+import io.signalbox.contract.Store;
+import io.signalbox.runtime.Loop;
+import java.time.Duration;
+import java.util.function.LongConsumer;
+
+/** The newest version that one loop knows of. */
+final class Versions {
+  /** Starting from a version older than this risks more in conflicts than it saves in asking. */
+  private static final Duration RECENT = Duration.ofMillis(5);
+
+  private final Loop loop;
+  private final Store store;
+  private long newest;
+  private long learnedNanos;
+
+  Versions(Loop loop, Store store) {
+    this.loop = loop;
+    this.store = store;
+    this.learnedNanos = loop.nowNanos() - RECENT.toNanos();
+  }
+
+  /** Notes a version that the store has only just given out. */
+  void learn(long version) {
+    newest = Math.max(newest, version);
+    learnedNanos = loop.nowNanos();
+  }
+
+  /** Gets a version that includes everything that anyone has seen by now. */
+  void fresh(LongConsumer then, Runnable failed) {
+    store.freshVersion(
+        version -> {
+          if (version.isPresent()) {
+            learn(version.getAsLong());
+            then.accept(newest);
+          } else {
+            failed.run();
+          }
+        });
+  }
+
+  /** Gets a version that is good enough to start a transaction from, perhaps inside this call. */
+  void recent(long atLeast, LongConsumer then, Runnable failed) {
+    if (loop.nowNanos() - learnedNanos < RECENT.toNanos()) {
+      then.accept(Math.max(newest, atLeast));
+    } else {
+      fresh(then, failed);
+    }
+  }
+}

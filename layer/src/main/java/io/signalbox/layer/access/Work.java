@@ -1,0 +1,41 @@
+package io.signalbox.layer.access;
+
+import io.signalbox.layer.tree.Draft;
+
+/**
+ * Something to do in one transaction, which it may share with other work.
+ *
+ * <p>Work is tried again after any failure, an unknown outcome included. So it must be able to tell
+ * from the store that it has already happened, and must conflict with its own earlier attempts.
+ */
+public interface Work {
+  /** The least version at which it makes sense. */
+  long minVersion();
+
+  /** Asks for what {@link #apply} is likely to read. */
+  void prefetch(Draft draft);
+
+  /** Decides and drafts. Of all its runs only the last one counts. */
+  void apply(Draft draft);
+
+  /** The last run has committed, or changed nothing. The version shows the result. */
+  void done(long version);
+
+  /** Even alone it was too big for a transaction, and must attempt less. */
+  void shrink();
+
+  /** Work that is no longer wanted is dropped between attempts. */
+  default boolean isWanted() {
+    return true;
+  }
+
+  /** The most slots that it takes. */
+  default int slots() {
+    return 1;
+  }
+
+  /** A guess at its share of a transaction's size. */
+  default int weightBytes() {
+    return 0;
+  }
+}

@@ -1,0 +1,105 @@
+package io.signalbox.layer.expiry;
+
+import io.signalbox.layer.data.Expiry.Age;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Knows a least age for any stamp, with no trust in anyone's wall clock: whatever a version
+ * includes is at least as old as the moment at which that version was first seen.
+ *
+ * <p>Its clock runs only while the store is seen to commit. Nobody can send a heartbeat during an
+ * outage, so an outage must not make a session older.
+ */
+final class Ages {
+  /** The most that the time between two pulses counts for. The rest of it was an outage. */
+  static final Duration MAX_STEP = Duration.ofMillis(500);
+
+  /** Marks are kept this close together, which is by how much an age may be too low. */
+  private static final Duration FINEST = Duration.ofMillis(150);
+
+  /** Very long timeouts get coarser marks, so that all the marks fit in one value. */
+  private static final int MAX_INTERVALS = 2000;
+
+  private record Mark(long version, long seenNanos) {}
+
+  /** In order of version, and so of time. */
+  private List<Mark> marks = new ArrayList<>();
+
+  private long horizonNanos;
+  private long clockNanos;
+  private long lastPulseNanos;
+
+  /** Ages will be told apart at least up to the horizon. */
+  Ages(Duration horizon) {
+    horizonNanos = horizon.toNanos();
+  }
+
+  void extendHorizon(long nanos) {
+    horizonNanos = Math.max(horizonNanos, nanos);
+  }
+
+  /** Notes that the store has just committed something, at this version. */
+  void pulse(long version, long nowNanos) {
+    if (!marks.isEmpty()) {
+      clockNanos += Math.min(nowNanos - lastPulseNanos, MAX_STEP.toNanos());
+    }
+    lastPulseNanos = nowNanos;
+    if (marks.isEmpty() || version > marks.getLast().version) {
+      marks.add(new Mark(version, clockNanos));
+    }
+    if (marks.size() > 2 * MAX_INTERVALS) {
+      thin();
+    }
+  }
+
+  /** How old the stamp was, at least, at the last pulse. */
+  long nanosSince(long stamp) {
+    int found =
+        Collections.binarySearch(
+            marks, new Mark(stamp, 0), Comparator.comparingLong(Mark::version));
+    int first = found >= 0 ? found : -found - 1;
+    return first == marks.size() ? 0 : clockNanos - marks.get(first).seenNanos;
+  }
+
+  List<Age> toPublish() {
+    thin();
+    return marks.stream().map(mark -> new Age(mark.version, clockNanos - mark.seenNanos)).toList();
+  }
+
+  /** Takes in what another has published, in the commit that has the given stamp. */
+  void learn(List<Age> published, long stamp) {
+    long publishedNanos = clockNanos - nanosSince(stamp);
+    List<Mark> all = new ArrayList<>(marks);
+    published.forEach(age -> all.add(new Mark(age.version(), publishedNanos - age.nanos())));
+    all.sort(Comparator.comparingLong((Mark mark) -> -mark.version).thenComparing(Mark::seenNanos));
+    List<Mark> newestFirst = new ArrayList<>();
+    for (Mark mark : all) {
+      // A mark says nothing if a later version was seen no later.
+      if (newestFirst.isEmpty() || mark.seenNanos < newestFirst.getLast().seenNanos) {
+        newestFirst.add(mark);
+      }
+    }
+    marks = new ArrayList<>(newestFirst.reversed());
+    thin();
+  }
+
+  /** Drops marks that are not needed. That can only make a stamp seem younger. */
+  private void thin() {
+    long spacingNanos = Math.max(FINEST.toNanos(), horizonNanos / (MAX_INTERVALS - 10));
+    List<Mark> kept = new ArrayList<>();
+    for (int i = 0; i < marks.size() - 1; i++) {
+      long nextNanos = marks.get(i + 1).seenNanos;
+      boolean beyondHorizon = clockNanos - nextNanos > horizonNanos;
+      boolean crowded = !kept.isEmpty() && nextNanos - kept.getLast().seenNanos <= spacingNanos;
+      if (!beyondHorizon && !crowded) {
+        kept.add(marks.get(i));
+      }
+    }
+    kept.add(marks.getLast());
+    marks = kept;
+  }
+}

@@ -1,0 +1,227 @@
+package io.signalbox.layer.expiry;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.signalbox.contract.Outcome;
+import io.signalbox.contract.Store;
+import io.signalbox.layer.LayerSettings;
+import io.signalbox.layer.access.Access;
+import io.signalbox.layer.data.Effects;
+import io.signalbox.layer.data.Expiry;
+import io.signalbox.layer.data.Expiry.Board;
+import io.signalbox.layer.data.Expiry.Heartbeat;
+import io.signalbox.layer.data.Snapshot;
+import io.signalbox.runtime.Loop;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedList;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds sessions that have fallen silent, and expires them. Each server runs one, on one loop.
+ *
+ * <p>About once a second every slice of the expiry index is free to be claimed, and conflicts let
+ * one cleaner win it. The winner scans it, and looks after those who are due before the next claim.
+ * The election only saves work: safety comes from the conflicts of each {@link Ending}.
+ */
+public final class Cleaner {
+  private static final Logger LOG = LoggerFactory.getLogger(Cleaner.class);
+
+  /** How often the clock of {@link Ages} moves, and so how late an expiry may begin. */
+  private static final Duration PULSE = Duration.ofMillis(100);
+
+  /** How long a claim lasts, and so how long a slice waits when its cleaner has died. */
+  private static final Duration CLAIM = Duration.ofSeconds(1);
+
+  /** Whoever is due this soon after a scan is remembered. It outlasts a missed claim. */
+  private static final Duration LOOK_AHEAD = Duration.ofMillis(2500);
+
+  /** Few, so that slices spread over the cleaners; enough for one to keep up alone. */
+  private static final int MAX_CLAIMS_A_PULSE = 3;
+
+  /** Endings in flight: enough to hide the round trips, too few to crowd out clients. */
+  private static final int MAX_ENDINGS = 256;
+
+  private final Access access;
+  private final Expiry expiry;
+  private final RandomGenerator random;
+  private final Ages ages;
+  private final List<Slice> slices =
+      IntStream.range(0, Expiry.SLICES).mapToObj(Slice::new).toList();
+  private final Counter expirations;
+  private long learnedAgesStamp;
+  private int endings;
+
+  public Cleaner(
+      Loop loop,
+      Store store,
+      LayerSettings settings,
+      InstantSource wallClock,
+      RandomGenerator random,
+      MeterRegistry meters) {
+    this.access = Access.of(loop, store, wallClock, meters);
+    this.expiry = access.tables().expiry();
+    this.random = random;
+    this.ages = new Ages(settings.maxSessionTimeout().plus(Expiry.SLACK));
+    this.expirations = meters.counter("signalbox.sessions.expired");
+  }
+
+  /** Starts to clean, for as long as the loop runs. Call it on that loop. */
+  public void start() {
+    pulse();
+  }
+
+  private void pulse() {
+    Effects pulse = new Effects();
+    expiry.pulse(pulse);
+    access
+        .store()
+        .commit(
+            pulse.toTransaction(0, 1),
+            outcome -> {
+              if (outcome instanceof Outcome.Committed(long _, long version)) {
+                ages.pulse(version, access.loop().nowNanos());
+                slices.forEach(Slice::expireDue);
+                readBoard(version);
+              } else {
+                access.loop().schedule(PULSE, this::pulse);
+              }
+            });
+  }
+
+  private void readBoard(long version) {
+    record Seen(long version, Board board) {}
+    access
+        .reader()
+        .read(
+            version,
+            () -> true,
+            snapshot -> new Seen(snapshot.version(), snapshot.get(expiry.board())),
+            seen -> {
+              consult(seen.board, seen.version);
+              access.loop().schedule(PULSE, this::pulse);
+            });
+  }
+
+  private void consult(Board board, long version) {
+    if (board.agesStamp() != learnedAgesStamp) {
+      learnedAgesStamp = board.agesStamp();
+      ages.learn(board.ages(), board.agesStamp());
+    }
+    List<Slice> free = new ArrayList<>();
+    for (Slice slice : slices) {
+      long claim = board.claims()[slice.number];
+      long ageNanos = claim == 0 ? Long.MAX_VALUE : ages.nanosSince(claim);
+      if (slice.claiming || claim < slice.ownClaim) {
+        continue;
+      }
+      if (claim > slice.ownClaim) {
+        slice.soonDue.clear();
+      }
+      if (claim == slice.ownClaim && !slice.ending.isEmpty() && ageNanos >= CLAIM.toNanos() / 2) {
+        slice.claim(version);
+      } else if (ageNanos >= CLAIM.toNanos()) {
+        free.add(slice);
+      }
+    }
+    Collections.shuffle(free, random);
+    free.stream().limit(MAX_CLAIMS_A_PULSE).forEach(slice -> slice.claim(version));
+  }
+
+  private final class Slice {
+    private final int number;
+    private final Set<Long> ending = new HashSet<>();
+    private List<Heartbeat> soonDue = new LinkedList<>();
+    private long scanVersion;
+    private long ownClaim;
+    private boolean claiming;
+
+    Slice(int number) {
+      this.number = number;
+    }
+
+    void claim(long readVersion) {
+      Effects claim = new Effects();
+      expiry.claim(number, claim);
+      if (number == 0) {
+        expiry.publish(ages.toPublish(), claim);
+      }
+      claiming = true;
+      access
+          .store()
+          .commit(
+              claim.toTransaction(readVersion, 1),
+              outcome -> {
+                if (outcome instanceof Outcome.Committed(long stamp, long version)) {
+                  ownClaim = stamp;
+                  scanVersion = version;
+                  access.reader().read(version, () -> true, this::scan, this::remember);
+                } else {
+                  claiming = false;
+                }
+              });
+    }
+
+    private List<Heartbeat> scan(Snapshot snapshot) {
+      return snapshot.get(expiry.slice(number));
+    }
+
+    private void remember(List<Heartbeat> heartbeats) {
+      claiming = false;
+      soonDue = new LinkedList<>();
+      for (Heartbeat heartbeat : heartbeats) {
+        ages.extendHorizon(Expiry.lifetimeNanos(heartbeat.timeoutMillis()));
+        if (nanosLeft(heartbeat) <= LOOK_AHEAD.toNanos()) {
+          soonDue.add(heartbeat);
+        }
+      }
+      expireDue();
+    }
+
+    void expireDue() {
+      for (Iterator<Heartbeat> each = soonDue.iterator();
+          each.hasNext() && endings < MAX_ENDINGS; ) {
+        Heartbeat heartbeat = each.next();
+        if (nanosLeft(heartbeat) <= 0) {
+          each.remove();
+          expire(heartbeat.session());
+        }
+      }
+    }
+
+    private void expire(long session) {
+      if (!ending.add(session)) {
+        return;
+      }
+      endings++;
+      Ending.expire(
+          access.committer(),
+          session,
+          scanVersion,
+          ages::nanosSince,
+          gone -> {
+            if (gone.isPresent()) {
+              LOG.debug("Session 0x{} has expired", Long.toHexString(session));
+              expirations.increment();
+            }
+            ending.remove(session);
+            if (endings-- == MAX_ENDINGS) {
+              slices.forEach(Slice::expireDue);
+            }
+          });
+    }
+
+    private long nanosLeft(Heartbeat heartbeat) {
+      return Expiry.lifetimeNanos(heartbeat.timeoutMillis()) - ages.nanosSince(heartbeat.stamp());
+    }
+  }
+}

@@ -1,0 +1,205 @@
+package io.signalbox.layer.expiry;
+
+import io.signalbox.layer.access.Committer;
+import io.signalbox.layer.access.Work;
+import io.signalbox.layer.data.Expiry;
+import io.signalbox.layer.data.Expiry.Heartbeat;
+import io.signalbox.layer.data.SessionState;
+import io.signalbox.layer.data.Snapshot;
+import io.signalbox.layer.data.Tables;
+import io.signalbox.layer.data.Watch;
+import io.signalbox.layer.tree.DeleteEphemeral;
+import io.signalbox.layer.tree.Draft;
+import io.signalbox.runtime.Invariant;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * Ends a session, and then removes what it leaves, in as many bounded steps as that takes.
+ *
+ * <p>The first step changes the session's state for good, and conflicts with anything that would
+ * have saved it. Each step decides afresh from the store and conflicts on all that it used. So any
+ * number of endings may race, or sleep for an hour between steps, and do no harm.
+ */
+public final class Ending implements Work {
+  /** The most ephemerals, and the most follows, that one step removes. */
+  private static final int MAX_STEP_ITEMS = 2000;
+
+  /** Decides whether a live session ends, and makes the draft depend on why. */
+  private interface Cause {
+    boolean ends(SessionState state, Draft draft);
+
+    /** Whether to clear up after a session that is found to have ended already. */
+    default boolean goesOn() {
+      return true;
+    }
+  }
+
+  private enum Progress {
+    SPARED,
+    UNFINISHED,
+    FINISHED
+  }
+
+  private final Committer committer;
+  private final long session;
+  private final Cause cause;
+  private final Consumer<OptionalLong> ended;
+  private long minVersion;
+  private int stepItems = MAX_STEP_ITEMS;
+  private String removedThrough = "";
+  private String draftedThrough;
+  private Progress progress;
+
+  private Ending(
+      Committer committer,
+      long session,
+      long minVersion,
+      Cause cause,
+      Consumer<OptionalLong> ended) {
+    this.committer = committer;
+    this.session = session;
+    this.minVersion = minVersion;
+    this.cause = cause;
+    this.ended = ended;
+  }
+
+  /**
+   * Closes a session at the request of the connection that has the given epoch.
+   *
+   * @param closed gets a version at which all is gone, or nothing if that connection was too late
+   */
+  public static void close(
+      Committer committer,
+      long session,
+      long epoch,
+      long minVersion,
+      Consumer<OptionalLong> closed) {
+    Cause request =
+        new Cause() {
+          private boolean inTime;
+
+          @Override
+          public boolean ends(SessionState state, Draft draft) {
+            inTime = state.admits(epoch);
+            return inTime;
+          }
+
+          @Override
+          public boolean goesOn() {
+            return inTime;
+          }
+        };
+    committer.submit(new Ending(committer, session, minVersion, request, closed));
+  }
+
+  /** Expires a session, if the store still shows no heartbeat for its whole timeout. */
+  static void expire(
+      Committer committer,
+      long session,
+      long minVersion,
+      LongUnaryOperator ageNanos,
+      Consumer<OptionalLong> expired) {
+    Cause silence =
+        (state, draft) -> {
+          Expiry expiry = draft.tables().expiry();
+          expiry.dependOnHeartbeat(session, draft.effects());
+          List<Heartbeat> last = draft.snapshot().get(expiry.heartbeat(session));
+          return !last.isEmpty()
+              && ageNanos.applyAsLong(last.getFirst().stamp())
+                  >= Expiry.lifetimeNanos(state.timeoutMillis());
+        };
+    committer.submit(new Ending(committer, session, minVersion, silence, expired));
+  }
+
+  @Override
+  public long minVersion() {
+    return minVersion;
+  }
+
+  @Override
+  public void prefetch(Draft draft) {
+    Tables tables = draft.tables();
+    draft.snapshot().want(tables.sessions().state(session));
+    draft.snapshot().want(tables.expiry().heartbeat(session));
+    draft.snapshot().want(tables.nodes().ephemerals(session, removedThrough, stepItems));
+    draft.snapshot().want(tables.logs().follows(session, stepItems));
+  }
+
+  @Override
+  public void apply(Draft draft) {
+    Tables tables = draft.tables();
+    long misses = draft.snapshot().misses();
+    SessionState state = draft.snapshot().get(tables.sessions().state(session)).state();
+    if (draft.snapshot().misses() != misses
+        || !(state.live() ? cause.ends(state, draft) : cause.goesOn())) {
+      progress = Progress.SPARED;
+      return;
+    }
+    tables.sessions().dependOnStanding(session, draft.effects());
+    draft.nextSlot();
+    if (removeEphemerals(draft) && removeFollows(draft)) {
+      tables.sessions().forget(session, draft.effects());
+      tables.expiry().forget(session, draft.effects());
+      progress = Progress.FINISHED;
+      return;
+    }
+    if (state.live()) {
+      tables.sessions().write(session, state.ended(), draft.effects());
+      tables.logs().ring(session, draft.effects());
+      // Due almost at once, so that a cleaner takes over if this server dies.
+      tables.expiry().beat(session, 0, draft.effects());
+    }
+    progress = Progress.UNFINISHED;
+  }
+
+  /** Removes as many as fit in one step, and tells whether that was all. */
+  private boolean removeEphemerals(Draft draft) {
+    Snapshot snapshot = draft.snapshot();
+    List<String> paths =
+        snapshot.get(draft.tables().nodes().ephemerals(session, removedThrough, stepItems));
+    List<DeleteEphemeral> deletes = fitting(paths).stream().map(DeleteEphemeral::new).toList();
+    deletes.forEach(delete -> delete.prefetch(draft));
+    deletes.forEach(delete -> delete.apply(draft, session));
+    draftedThrough = deletes.isEmpty() ? removedThrough : deletes.getLast().path();
+    return deletes.size() == paths.size() && paths.size() < stepItems;
+  }
+
+  private boolean removeFollows(Draft draft) {
+    List<Watch> follows = draft.snapshot().get(draft.tables().logs().follows(session, stepItems));
+    int count = fitting(follows.stream().map(Watch::path).toList()).size();
+    for (Watch watch : follows.subList(0, count)) {
+      draft.tables().logs().unfollow(session, watch, draft.effects());
+    }
+    return count == follows.size() && count < stepItems;
+  }
+
+  private static List<String> fitting(List<String> paths) {
+    int count = 0;
+    for (long bytes = 0; count < paths.size() && bytes < Committer.MAX_FOLD_BYTES; count++) {
+      bytes += Draft.weightBytes(paths.get(count));
+    }
+    return paths.subList(0, count);
+  }
+
+  @Override
+  public void shrink() {
+    Invariant.check(stepItems > 1, "one delete fits in a transaction");
+    stepItems /= 2;
+  }
+
+  @Override
+  public void done(long version) {
+    switch (progress) {
+      case SPARED -> ended.accept(OptionalLong.empty());
+      case FINISHED -> ended.accept(OptionalLong.of(version));
+      case UNFINISHED -> {
+        minVersion = version;
+        removedThrough = draftedThrough;
+        committer.submit(this);
+      }
+    }
+  }
+}

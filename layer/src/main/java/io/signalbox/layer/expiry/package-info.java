@@ -1,0 +1,2 @@
+/** How sessions end, and how their ephemerals go. */
+package io.signalbox.layer.expiry;

@@ -1,0 +1,83 @@
+package io.signalbox.layer.session;
+
+import io.signalbox.layer.LayerSettings;
+import io.signalbox.layer.access.Access;
+import io.signalbox.layer.access.Reader;
+import io.signalbox.layer.data.Snapshot;
+import io.signalbox.runtime.Link;
+import io.signalbox.wire.Handshake;
+import java.util.random.RandomGenerator;
+
+/** Turns one loop's new links into sessions. */
+public final class Admission {
+  private final Access access;
+  private final Heartbeats heartbeats;
+  private final LayerSettings settings;
+  private final RandomGenerator random;
+
+  /** Passwords are drawn from the random source. */
+  public Admission(Access access, LayerSettings settings, RandomGenerator random) {
+    this.access = access;
+    this.heartbeats = new Heartbeats(access);
+    this.settings = settings;
+    this.random = random;
+  }
+
+  public Link.Receiver accept(Link link) {
+    return new Connection(access.loop(), link, this::greet);
+  }
+
+  private void greet(Connection connection, Handshake handshake) {
+    access
+        .reader()
+        .read(
+            Reader.FRESH,
+            connection::isOpen,
+            Snapshot::version,
+            fresh -> {
+              if (handshake.lastZxidSeen() > fresh) {
+                // It has seen another store's future. Only "expired" could be said, and is unknown.
+                connection.close();
+              } else {
+                attach(connection, handshake, fresh);
+              }
+            });
+  }
+
+  private void attach(Connection connection, Handshake handshake, long freshVersion) {
+    boolean isNew = handshake.sessionId() == 0;
+    long id = isNew ? random.nextLong(1, Long.MAX_VALUE) : handshake.sessionId();
+    byte[] password = isNew ? newPassword() : handshake.password();
+    int timeoutMillis = settings.negotiate(handshake.timeoutMillis());
+    var claim = new Attach.Claim(id, password, timeoutMillis, isNew);
+    Attach.Listener listener =
+        new Attach.Listener() {
+          @Override
+          public void attached(long epoch, long beatNanos, long version) {
+            Lease lease = new Lease(heartbeats, connection, id, epoch, timeoutMillis, beatNanos);
+            Session session = new Session(access, connection, lease, handshake);
+            connection.admit(
+                lease, handshake.accept(timeoutMillis, id, password), session::advance);
+            session.start(version);
+          }
+
+          @Override
+          public void refused() {
+            if (isNew) {
+              connection.close();
+            } else {
+              connection.closeWith(handshake.refuse());
+            }
+          }
+        };
+    access
+        .committer()
+        .submit(new Attach(access.loop(), claim, freshVersion, connection::isOpen, listener));
+  }
+
+  private byte[] newPassword() {
+    byte[] password = new byte[Handshake.PASSWORD_BYTES];
+    random.nextBytes(password);
+    return password;
+  }
+}

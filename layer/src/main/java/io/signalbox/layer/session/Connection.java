@@ -1,0 +1,256 @@
+package io.signalbox.layer.session;
+
+import io.signalbox.layer.data.Change;
+import io.signalbox.layer.data.Expiry;
+import io.signalbox.runtime.Link;
+import io.signalbox.runtime.Loop;
+import io.signalbox.wire.Call;
+import io.signalbox.wire.Frames;
+import io.signalbox.wire.Handshake;
+import io.signalbox.wire.Reply;
+import io.signalbox.wire.Request;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.BiConsumer;
+
+/**
+ * One client's link: the calls that wait for its session, and the frames that wait for its {@link
+ * Lease}. It answers pings itself, ahead of slower replies, as all clients allow.
+ *
+ * <p>Both queues are bounded. A full inbox stops reading, and the session takes no step while
+ * anything is unsent, so a client that never reads gets no service and in the end expires.
+ */
+final class Connection implements Link.Receiver {
+  /** Twice the deepest pipeline that known applications keep. */
+  private static final int MAX_WAITING_CALLS = 2048;
+
+  private static final int MAX_WAITING_BYTES = 2 * Call.MAX_FRAME_BYTES;
+
+  /** How long a client has for its handshake, and the store for admitting it. */
+  private static final Duration MAX_GREETING = Duration.ofSeconds(20);
+
+  private enum State {
+    NEW,
+    GREETED,
+    SERVING,
+    /** It has asked for its session to end, and waits only to be told that it has. */
+    PARTING,
+    CLOSED
+  }
+
+  /** A call that has not been answered. */
+  record Waiting(Call call, long arrivedNanos) {}
+
+  /** A frame that has not been sent. A null frame closes the link. */
+  private record Unsent(ByteBuffer frame, long answersNanos, long zxid) {}
+
+  private final Loop loop;
+  private final Link link;
+  private final BiConsumer<Connection, Handshake> greeter;
+  private final Deque<Waiting> inbox = new ArrayDeque<>(2);
+  private final Deque<Unsent> outbox = new ArrayDeque<>(2);
+  private final long openedNanos;
+  private State state = State.NEW;
+  private Lease lease;
+  private Runnable onChange = () -> {};
+  private Loop.Timer watchdog;
+  private long waitingBytes;
+  private boolean throttled;
+  private long heardNanos;
+  private long pongsOwed;
+  private long oldestPingNanos;
+  private long newestPingNanos;
+  private boolean hasPinged;
+  private long sentZxid;
+
+  Connection(Loop loop, Link link, BiConsumer<Connection, Handshake> greeter) {
+    this.loop = loop;
+    this.link = link;
+    this.greeter = greeter;
+    this.openedNanos = loop.nowNanos();
+    this.heardNanos = openedNanos;
+    this.watchdog = loop.schedule(MAX_GREETING, this::close);
+  }
+
+  @Override
+  public void onFrame(ByteBuffer frame) {
+    heardNanos = loop.nowNanos();
+    switch (state) {
+      case NEW -> {
+        state = State.GREETED;
+        Handshake.decode(frame).ifPresentOrElse(hello -> greeter.accept(this, hello), this::close);
+      }
+      case GREETED, SERVING -> Call.decode(frame).ifPresentOrElse(this::receive, this::close);
+      case PARTING, CLOSED -> {}
+    }
+  }
+
+  private void receive(Call call) {
+    if (call.request() instanceof Request.Ping) {
+      oldestPingNanos = pongsOwed++ == 0 ? heardNanos : oldestPingNanos;
+      newestPingNanos = heardNanos;
+      hasPinged = true;
+    } else {
+      inbox.add(new Waiting(call, heardNanos));
+      waitingBytes += call.sizeBytes();
+      throttle();
+    }
+    if (state == State.SERVING) {
+      lease.renewIfDue();
+      flush();
+    }
+  }
+
+  @Override
+  public void onWritable() {
+    flush();
+  }
+
+  @Override
+  public void onClosed() {
+    close();
+  }
+
+  /**
+   * Begins to serve, with the answer to the handshake.
+   *
+   * @param changed runs whenever there may be a step for the session to take, and on closing
+   */
+  void admit(Lease granted, ByteBuffer answer, Runnable changed) {
+    state = State.SERVING;
+    lease = granted;
+    onChange = changed;
+    watchdog.cancel();
+    watchForSilence();
+    outbox.add(new Unsent(answer, openedNanos, 0));
+    lease.renewIfDue();
+    flush();
+  }
+
+  boolean isOpen() {
+    return state != State.CLOSED;
+  }
+
+  boolean isServing() {
+    return state == State.SERVING;
+  }
+
+  /** Whether all that was queued has gone out, and the client is keeping up. */
+  boolean isReady() {
+    return state == State.SERVING && outbox.isEmpty() && link.isWritable();
+  }
+
+  /** When the client last gave a sign of life. */
+  long heardNanos() {
+    return heardNanos;
+  }
+
+  boolean hasPinged() {
+    return hasPinged;
+  }
+
+  /** The unanswered calls, oldest first. */
+  Iterable<Waiting> waiting() {
+    return inbox;
+  }
+
+  /** The oldest unanswered call, or null. */
+  Call nextCall() {
+    return inbox.isEmpty() ? null : inbox.getFirst().call;
+  }
+
+  /** Queues the reply to the oldest unanswered call. Clients ignore a zxid of zero. */
+  void answer(long zxid, Reply reply) {
+    Waiting answered = inbox.remove();
+    waitingBytes -= answered.call.sizeBytes();
+    if (throttled) {
+      // Its pings may be stuck behind calls that we have chosen not to read.
+      heardNanos = loop.nowNanos();
+      lease.renewIfDue();
+    }
+    outbox.add(
+        new Unsent(Frames.reply(answered.call.xid(), zxid, reply), answered.arrivedNanos, zxid));
+  }
+
+  /** Queues an event. */
+  void tell(Change change) {
+    outbox.add(
+        new Unsent(Frames.event(change.zxid(), change.type(), change.path()), openedNanos, 0));
+  }
+
+  /** Closes once all that is queued has gone out. */
+  void closeAfterQueued() {
+    outbox.add(new Unsent(null, openedNanos, 0));
+  }
+
+  /** Sends what the lease allows, and lets the session go on. */
+  void flush() {
+    if (state != State.SERVING) {
+      return;
+    }
+    if (lease.allowsFrameAt(loop.nowNanos())) {
+      sendCovered();
+    }
+    throttle();
+    onChange.run();
+  }
+
+  private void sendCovered() {
+    while (!outbox.isEmpty() && lease.coversRequestAt(outbox.getFirst().answersNanos)) {
+      Unsent unsent = outbox.remove();
+      if (unsent.frame == null) {
+        close();
+        return;
+      }
+      link.send(unsent.frame);
+      sentZxid = Math.max(sentZxid, unsent.zxid);
+    }
+    while (pongsOwed > 0 && link.isWritable() && lease.coversRequestAt(oldestPingNanos)) {
+      link.send(Frames.pong(sentZxid));
+      pongsOwed--;
+      oldestPingNanos = newestPingNanos;
+    }
+  }
+
+  private void throttle() {
+    boolean full = inbox.size() >= MAX_WAITING_CALLS || waitingBytes >= MAX_WAITING_BYTES;
+    if (full != throttled && isOpen()) {
+      throttled = full;
+      link.setReading(!full);
+    }
+  }
+
+  /** Hangs up on a client that has been silent for so long that its session must be over. */
+  private void watchForSilence() {
+    long limitNanos = Expiry.lifetimeNanos(lease.timeoutMillis());
+    boolean waitsForUs = throttled && link.isWritable();
+    long leftNanos = waitsForUs ? limitNanos : heardNanos + limitNanos - loop.nowNanos();
+    if (leftNanos > 0) {
+      watchdog = loop.schedule(Duration.ofNanos(leftNanos), this::watchForSilence);
+    } else {
+      close();
+    }
+  }
+
+  /** Stops listening and renewing, and waits for {@link #closeWith}. */
+  void part() {
+    state = State.PARTING;
+  }
+
+  /** Sends a last frame that says the session is over, which needs no lease. */
+  void closeWith(ByteBuffer frame) {
+    link.send(frame);
+    close();
+  }
+
+  void close() {
+    if (state != State.CLOSED) {
+      state = State.CLOSED;
+      watchdog.cancel();
+      link.close();
+      onChange.run();
+    }
+  }
+}

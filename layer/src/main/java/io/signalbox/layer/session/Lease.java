@@ -1,0 +1,94 @@
+package io.signalbox.layer.session;
+
+import io.signalbox.layer.data.Expiry;
+import java.time.Duration;
+
+/**
+ * One connection's right to speak to its client.
+ *
+ * <p>A client takes every answered request for a heartbeat, and acts as the owner of its locks for
+ * two thirds of its timeout after any frame at all. So nothing may be sent unless a heartbeat in
+ * the store keeps the session alive for at least that long.
+ */
+final class Lease {
+  /** A heartbeat this old is renewed ahead of need, so that a busy client seldom waits for one. */
+  private static final Duration RENEW_AFTER = Duration.ofSeconds(1);
+
+  private final Heartbeats heartbeats;
+  private final Connection connection;
+  private final long session;
+  private final long epoch;
+  private final int timeoutMillis;
+
+  /** When the last heartbeat that is known to have counted was sent. */
+  private long beatNanos;
+
+  private boolean renewing;
+
+  Lease(
+      Heartbeats heartbeats,
+      Connection connection,
+      long session,
+      long epoch,
+      int timeoutMillis,
+      long beatNanos) {
+    this.heartbeats = heartbeats;
+    this.connection = connection;
+    this.session = session;
+    this.epoch = epoch;
+    this.timeoutMillis = timeoutMillis;
+    this.beatNanos = beatNanos;
+  }
+
+  long session() {
+    return session;
+  }
+
+  long epoch() {
+    return epoch;
+  }
+
+  int timeoutMillis() {
+    return timeoutMillis;
+  }
+
+  long timeoutNanos() {
+    return timeoutMillis * 1_000_000L;
+  }
+
+  boolean isWanted() {
+    return connection.isServing();
+  }
+
+  /** Whether the session would outlive the client's belief in a frame that is sent now. */
+  boolean allowsFrameAt(long nowNanos) {
+    return nowNanos - beatNanos <= Expiry.SLACK.toNanos() + timeoutNanos() / 3;
+  }
+
+  /** Whether the session will live for a full timeout after a request that arrived then. */
+  boolean coversRequestAt(long arrivedNanos) {
+    return arrivedNanos - beatNanos <= Expiry.SLACK.toNanos();
+  }
+
+  /** Only a sign of life from the client renews a lease, or a dead one would keep its locks. */
+  void renewIfDue() {
+    if (!renewing && connection.heardNanos() - beatNanos > RENEW_AFTER.toNanos()) {
+      renewing = true;
+      heartbeats.send(this);
+    }
+  }
+
+  void renewed(long sentNanos) {
+    renewing = false;
+    beatNanos = sentNanos;
+    renewIfDue();
+    connection.flush();
+  }
+
+  /** The session has ended or moved. */
+  void lost() {
+    if (isWanted()) {
+      connection.close();
+    }
+  }
+}

@@ -1,0 +1,170 @@
+package io.signalbox.layer.session;
+
+import io.signalbox.layer.data.Change;
+import io.signalbox.layer.data.Node;
+import io.signalbox.layer.data.Paths;
+import io.signalbox.layer.data.Snapshot;
+import io.signalbox.layer.data.Watch;
+import io.signalbox.runtime.Loop;
+import io.signalbox.wire.EventType;
+import io.signalbox.wire.Handshake;
+import io.signalbox.wire.Request.SetWatches;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Hears a reconnected client's list of the watches that it still holds, and decides when that list
+ * is over. Nothing on the wire says so, and it may come in pieces, late or never.
+ *
+ * <p>Java and C send every piece ahead of anything else, and kazoo sends none, so any other request
+ * ends the list. Go, known by its shorter handshake, may send requests first. Its events cannot
+ * wait, so it is sent all that it might be owed, and ignores those that it has had.
+ */
+final class Relisting {
+  /** Clients cut their lists into pieces of this many characters of paths. */
+  private static final int PIECE_CHARS = 128 * 1024;
+
+  /** How long to wait for another piece when no stock client would send one. */
+  private static final Duration QUIET = Duration.ofMillis(250);
+
+  /**
+   * A listed watch.
+   *
+   * @param evident the change that the node itself shows to have been missed, or null
+   */
+  record Listed(Watch watch, Change evident) {}
+
+  /** What the store has to say about one piece. */
+  record Findings(long sinceZxid, List<Change> log, List<Listed> listed) {}
+
+  private final Loop loop;
+  private final Watches watches;
+  private final boolean mayListLate;
+  private final Runnable ended;
+  private boolean open;
+  private boolean fitsOnePiece;
+  private boolean heardPiece;
+  private Loop.Timer quiet = () -> {};
+
+  /** The callback runs if the list is ended by silence. */
+  Relisting(Loop loop, Watches watches, Handshake handshake, Runnable ended) {
+    this.loop = loop;
+    this.watches = watches;
+    this.mayListLate = !handshake.hasReadOnlyByte();
+    this.ended = ended;
+  }
+
+  /** Begins to wait, once the session's follows have been restored. */
+  void begin() {
+    long chars = watches.unlistedPathChars();
+    open = chars > 0;
+    fitsOnePiece = chars < PIECE_CHARS;
+  }
+
+  boolean isOpen() {
+    return open;
+  }
+
+  /** Whether a ping shows that the list is over. */
+  boolean endsAtPing() {
+    return !mayListLate;
+  }
+
+  /** Another piece has arrived. */
+  void keepWaiting() {
+    quiet.cancel();
+  }
+
+  void end() {
+    if (open) {
+      open = false;
+      quiet.cancel();
+      watches.endList(mayListLate && !(heardPiece && fitsOnePiece));
+    }
+  }
+
+  /** Arms the watches of a piece, and queues what they have missed. */
+  void accept(Findings findings) {
+    findings.log.forEach(watches::add);
+    for (Listed listed : findings.listed) {
+      Change evident = listed.evident;
+      long since =
+          evident == null ? findings.sinceZxid : Math.min(findings.sinceZxid, evident.zxid() - 1);
+      if (watches.relist(listed.watch, since) && evident != null) {
+        watches.add(evident);
+      }
+    }
+    heardPiece = true;
+    if (open && watches.unlistedPathChars() < PIECE_CHARS) {
+      quiet =
+          loop.schedule(
+              QUIET,
+              () -> {
+                end();
+                ended.run();
+              });
+    }
+  }
+
+  static List<Watch> watchesOf(SetWatches piece) {
+    return Stream.of(
+            valid(piece.data()).map(Watch::data),
+            valid(piece.exist()).map(Watch::data),
+            valid(piece.child()).map(Watch::children))
+        .flatMap(Function.identity())
+        .toList();
+  }
+
+  /**
+   * The log tells exactly what each watch has missed. But a watch may be older than the log, or
+   * unknown to it, so ZooKeeper's rule is applied as well: compare the node with the client's zxid.
+   * What that finds is never earlier than the log's entry, if there is one, and so loses to it.
+   */
+  static Findings examine(SetWatches piece, long session, Snapshot snapshot) {
+    long since = Math.clamp(piece.relativeZxid(), 0, snapshot.version());
+    var nodes = snapshot.tables().nodes();
+    List<Listed> listed = new ArrayList<>();
+    for (String path : valid(piece.data()).toList()) {
+      Node node = snapshot.get(nodes.node(path));
+      listed.add(
+          new Listed(
+              Watch.data(path),
+              node.exists()
+                  ? after(since, node.content().mzxid(), EventType.DATA_CHANGED, path)
+                  : evident(snapshot.version(), EventType.DELETED, path)));
+    }
+    for (String path : valid(piece.exist()).toList()) {
+      Node node = snapshot.get(nodes.node(path));
+      listed.add(
+          new Listed(
+              Watch.data(path),
+              node.exists() ? evident(node.identity().czxid(), EventType.CREATED, path) : null));
+    }
+    for (String path : valid(piece.child()).toList()) {
+      Node node = snapshot.get(nodes.node(path));
+      listed.add(
+          new Listed(
+              Watch.children(path),
+              node.exists()
+                  ? after(since, node.pzxid(), EventType.CHILDREN_CHANGED, path)
+                  : evident(snapshot.version(), EventType.DELETED, path)));
+    }
+    var log = snapshot.get(snapshot.tables().sessions().news(session, since, false)).log();
+    return new Findings(since, log, listed);
+  }
+
+  private static Change after(long since, long zxid, EventType type, String path) {
+    return zxid > since ? evident(zxid, type, path) : null;
+  }
+
+  private static Change evident(long zxid, EventType type, String path) {
+    return new Change(zxid, Integer.MAX_VALUE, type, path);
+  }
+
+  private static Stream<String> valid(List<String> paths) {
+    return paths.stream().filter(Paths::isValid);
+  }
+}

@@ -1,0 +1,77 @@
+package io.signalbox.layer.session;
+
+import io.signalbox.layer.data.Snapshot;
+import io.signalbox.layer.tree.Draft;
+import io.signalbox.layer.tree.Operation;
+import io.signalbox.wire.Call;
+import io.signalbox.wire.Reply;
+import io.signalbox.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
+
+/** How many of a session's pipelined calls are served together. */
+final class Runs {
+  /** Calls in one run. A deep pipeline goes out in a few runs, and no one step takes long. */
+  private static final int MAX_CALLS = 1024;
+
+  /** The weight of a run that is committed. It must leave room in a fold for others. */
+  private static final int MAX_WRITE_BYTES = 512 * 1024;
+
+  /** Reads in one run. Each may bring 16 kB before its reply is known to be wanted. */
+  private static final int MAX_READS = 256;
+
+  /** Listings in one run. Each may bring a whole directory. */
+  private static final int MAX_LISTINGS = 16;
+
+  /** After replies of this size the rest of a run of reads is left for the next step. */
+  private static final int MAX_REPLY_BYTES = 1024 * 1024;
+
+  private Runs() {}
+
+  /**
+   * The calls to serve next, given that the first is a read or a write: either reads alone, or
+   * everything from one write to another.
+   */
+  static List<Call> next(Iterable<Connection.Waiting> waiting, int maxSlots) {
+    List<Call> run = new ArrayList<>(1);
+    int lastWrite = -1;
+    int reads = 0;
+    int listings = 0;
+    long bytes = 0;
+    for (Connection.Waiting each : waiting) {
+      Request request = each.call().request();
+      boolean write = request instanceof Request.Write;
+      reads += write ? 0 : 1;
+      listings += request instanceof Request.GetChildren ? 1 : 0;
+      bytes += Order.weightBytes(each.call());
+      boolean fits =
+          (write ? lastWrite >= 0 : request instanceof Request.Read)
+              && run.size() < (lastWrite >= 0 ? Math.min(MAX_CALLS, maxSlots) : MAX_CALLS)
+              && reads <= MAX_READS
+              && listings <= MAX_LISTINGS
+              && bytes <= MAX_WRITE_BYTES;
+      if (!fits && !run.isEmpty()) {
+        break;
+      }
+      lastWrite = write ? run.size() : lastWrite;
+      run.add(each.call());
+    }
+    return lastWrite >= 0 ? run.subList(0, lastWrite + 1) : run;
+  }
+
+  /** The replies to the first reads of a run. */
+  static List<Reply> read(List<Call> reads, long session, Snapshot snapshot) {
+    long misses = snapshot.misses();
+    Draft draft = new Draft(snapshot, 0);
+    reads.forEach(call -> Operation.of(call.request()).prefetch(draft));
+    List<Reply> replies = new ArrayList<>(reads.size());
+    int bytes = 0;
+    while (replies.size() < reads.size()
+        && bytes < MAX_REPLY_BYTES
+        && snapshot.misses() == misses) {
+      replies.add(Operation.of(reads.get(replies.size()).request()).apply(draft, session));
+      bytes += replies.getLast().body().length;
+    }
+    return replies;
+  }
+}

@@ -1,0 +1,330 @@
+package io.signalbox.layer.session;
+
+import io.signalbox.contract.Store;
+import io.signalbox.layer.access.Access;
+import io.signalbox.layer.access.Reader;
+import io.signalbox.layer.data.JobId;
+import io.signalbox.layer.data.Logs;
+import io.signalbox.layer.data.Receipt;
+import io.signalbox.layer.data.Sessions;
+import io.signalbox.layer.data.Snapshot;
+import io.signalbox.layer.data.Watch;
+import io.signalbox.layer.expiry.Ending;
+import io.signalbox.runtime.Invariant;
+import io.signalbox.wire.Call;
+import io.signalbox.wire.ErrorCode;
+import io.signalbox.wire.Frames;
+import io.signalbox.wire.Handshake;
+import io.signalbox.wire.Reply;
+import io.signalbox.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+
+/**
+ * Serves one session on one connection, a step at a time.
+ *
+ * <p>Every step ends by {@linkplain #observe observing} the store at one version: the session's
+ * state, its log since the last step, and whatever the step came for. A reply with zxid Z is then
+ * queued after every event through Z, and before any later one. That one rule keeps the promises
+ * <i>ordered</i> and <i>event-first</i>, and the state keeps <i>final</i>. The bell only makes
+ * events prompt.
+ */
+final class Session {
+  /** Bounds the follows that one job adds or drops. Even short paths then stay under 1 MB. */
+  private static final int MAX_UPKEEP_PATH_CHARS = 64 * 1024;
+
+  private static final Set<String> AUTH_SCHEMES = Set.of("digest", "ip");
+
+  private final Access access;
+  private final Connection connection;
+  private final Lease lease;
+  private final long id;
+  private final Watches watches = new Watches();
+  private final Relisting relisting;
+
+  /** The log has been read through here. */
+  private long cursor;
+
+  private long jobs;
+  private boolean stepping = true;
+
+  private Store.Watch bell;
+  private byte[] bellValue;
+  private long rangAt;
+
+  /** When the last upkeep began, and how far the log had been delivered by then, if at all. */
+  private long upkeepNanos;
+
+  private long deliveredAtUpkeep;
+  private boolean logHasGrown;
+
+  Session(Access access, Connection connection, Lease lease, Handshake handshake) {
+    this.access = access;
+    this.connection = connection;
+    this.lease = lease;
+    this.id = lease.session();
+    this.relisting = new Relisting(access.loop(), watches, handshake, this::deliverBacklog);
+    this.cursor = Math.max(0, handshake.lastZxidSeen());
+    this.upkeepNanos = access.loop().nowNanos();
+    this.logHasGrown = handshake.sessionId() != 0;
+  }
+
+  /** Picks up where earlier connections left off, at a version that shows this one attached. */
+  void start(long version) {
+    long lastZxidSeen = cursor;
+    observe(
+        version,
+        false,
+        snapshot -> snapshot.get(access.tables().logs().follows(id, Integer.MAX_VALUE)),
+        (follows, _) -> {
+          watches.restore(follows, lastZxidSeen);
+          relisting.begin();
+        });
+  }
+
+  /** Takes the next step, if one is due and none is under way. */
+  void advance() {
+    if (!connection.isServing() && bell != null) {
+      bell.cancel();
+      bell = null;
+    }
+    if (!stepping && connection.isReady()) {
+      stepping = true;
+      if (!beginStep()) {
+        stepping = false;
+      }
+    }
+  }
+
+  private boolean beginStep() {
+    Call call = connection.nextCall();
+    Request request = call == null ? null : call.request();
+    if (relisting.isOpen() && endsList(request)) {
+      relisting.end();
+      finishStep();
+      return true;
+    }
+    if (connection.heardNanos() - upkeepNanos >= lease.timeoutNanos() && beginUpkeep()) {
+      return true;
+    }
+    switch (request) {
+      case null -> {
+        if (rangAt <= cursor) {
+          return false;
+        }
+        observe(rangAt, false, _ -> true, (_, _) -> {});
+      }
+      case Request.Read _, Request.Write _ ->
+          serve(Runs.next(connection.waiting(), access.store().stamps().maxSlots()));
+      case Request.SetWatches piece -> relist(piece);
+      case Request.Close _ -> close(call);
+      case Request.Auth auth when AUTH_SCHEMES.contains(auth.scheme()) -> dismiss(ErrorCode.OK);
+      case Request.Auth _ -> dismissAndHangUp(ErrorCode.AUTH_FAILED);
+      case Request.Malformed _ -> dismiss(ErrorCode.MARSHALLING_ERROR);
+      case Request.Unknown _, Request.Ping _ -> dismissAndHangUp(ErrorCode.UNIMPLEMENTED);
+    }
+    return true;
+  }
+
+  private boolean endsList(Request next) {
+    return switch (next) {
+      case Request.SetWatches _, Request.Auth _ -> false;
+      case null ->
+          connection.hasPinged()
+              && (relisting.endsAtPing()
+                  || connection.heardNanos() - upkeepNanos >= lease.timeoutNanos());
+      default -> true;
+    };
+  }
+
+  private void serve(List<Call> run) {
+    List<Watch> asked = new ArrayList<>(0);
+    run.forEach(call -> Watch.askedFor(call.request()).ifPresent(asked::add));
+    var upkeep = Order.Upkeep.following(watches.follow(asked, Integer.MAX_VALUE));
+    if (run.getFirst().request() instanceof Request.Write) {
+      submit(run, upkeep, this::collect);
+    } else if (upkeep.follow().isEmpty()) {
+      read(run, Reader.FRESH);
+    } else {
+      // The follow depends on no node, so no writer can starve it. Its version is a fresh one.
+      submit(List.of(), upkeep, version -> read(run, version));
+    }
+  }
+
+  private void read(List<Call> run, long version) {
+    observe(
+        version,
+        false,
+        snapshot -> Runs.read(run, id, snapshot),
+        (replies, _) -> replies.forEach(reply -> answer(cursor, reply)));
+  }
+
+  /** Answers the calls of the job that has just happened, from its receipt. */
+  private void collect(long version) {
+    observe(
+        version,
+        true,
+        _ -> true,
+        (_, view) -> {
+          Receipt receipt = view.receipt();
+          Invariant.check(receipt.covers(lastJob()), "a job that is done has left its receipt");
+          long zxid = receipt.firstZxid();
+          for (Reply reply : receipt.replies()) {
+            answer(zxid++, reply);
+          }
+        });
+  }
+
+  private void answer(long zxid, Reply reply) {
+    watches.deliver(zxid, connection::tell);
+    Request request = connection.nextCall().request();
+    if (reply.isOk() || (reply.error() == ErrorCode.NO_NODE && request instanceof Request.Exists)) {
+      Watch.askedFor(request).ifPresent(watch -> watches.arm(watch, zxid));
+    }
+    connection.answer(zxid, reply);
+  }
+
+  private void relist(Request.SetWatches piece) {
+    relisting.keepWaiting();
+    List<Watch> unknown = watches.follow(Relisting.watchesOf(piece), MAX_UPKEEP_PATH_CHARS);
+    if (!unknown.isEmpty()) {
+      submit(List.of(), Order.Upkeep.following(unknown), _ -> relist(piece));
+      return;
+    }
+    observe(
+        Reader.FRESH,
+        false,
+        snapshot -> Relisting.examine(piece, id, snapshot),
+        (findings, _) -> {
+          relisting.accept(findings);
+          watches.deliver(cursor, connection::tell);
+          // A zxid here would tell the client that it has had the later pieces' events too.
+          connection.answer(0, Reply.EMPTY);
+        });
+  }
+
+  /**
+   * Drops what the client no longer needs. It has been heard from a whole timeout after the last
+   * upkeep, so it has what was sent before that: without it, it would have hung up by now.
+   */
+  private boolean beginUpkeep() {
+    if (relisting.isOpen()) {
+      return false;
+    }
+    var upkeep =
+        new Order.Upkeep(List.of(), watches.dropUnused(MAX_UPKEEP_PATH_CHARS), deliveredAtUpkeep);
+    upkeepNanos = access.loop().nowNanos();
+    deliveredAtUpkeep = logHasGrown ? cursor : 0;
+    logHasGrown = false;
+    if (upkeep.unfollow().isEmpty() && upkeep.trimThrough() == 0) {
+      return false;
+    }
+    submit(List.of(), upkeep, this::collect);
+    return true;
+  }
+
+  /** As in ZooKeeper, the reply waits until the ephemerals are gone. */
+  private void close(Call call) {
+    connection.part();
+    Ending.close(
+        access.committer(),
+        id,
+        lease.epoch(),
+        cursor,
+        closed ->
+            closed.ifPresentOrElse(
+                version -> connection.closeWith(Frames.reply(call.xid(), version, Reply.EMPTY)),
+                connection::close));
+  }
+
+  /** Answers a call that needs nothing of the store. */
+  private void dismiss(ErrorCode error) {
+    connection.answer(0, Reply.refusal(error));
+    access.loop().execute(this::finishQuietly);
+  }
+
+  private void dismissAndHangUp(ErrorCode error) {
+    dismiss(error);
+    connection.closeAfterQueued();
+  }
+
+  private void submit(List<Call> calls, Order.Upkeep upkeep, LongConsumer done) {
+    jobs++;
+    Order order = new Order(lastJob(), cursor, calls, upkeep);
+    Job job = new Job(order, connection::isOpen, done);
+    String focus = order.focus();
+    if (focus == null) {
+      access.committer().submit(job);
+    } else {
+      access.committer().submit(focus, job);
+    }
+  }
+
+  private JobId lastJob() {
+    return new JobId(id, lease.epoch(), jobs);
+  }
+
+  /** Ends a step, by looking at the given version or a later one. */
+  private <T> void observe(
+      long version,
+      boolean withReceipt,
+      Function<Snapshot, T> look,
+      BiConsumer<T, Sessions.View> then) {
+    record Sight<T>(long version, Sessions.View view, T seen) {}
+    var news = access.tables().sessions().news(id, cursor, withReceipt);
+    access
+        .reader()
+        .read(
+            version,
+            connection::isOpen,
+            snapshot -> new Sight<>(snapshot.version(), snapshot.get(news), look.apply(snapshot)),
+            sight -> {
+              if (!sight.view.state().admits(lease.epoch())) {
+                // It will reconnect, and be told the truth by the handshake.
+                connection.close();
+                return;
+              }
+              Invariant.check(sight.version >= cursor, "a session's versions never fall");
+              cursor = sight.version;
+              bellValue = sight.view.bell();
+              logHasGrown |= !sight.view.log().isEmpty();
+              sight.view.log().forEach(watches::add);
+              then.accept(sight.seen, sight.view);
+              listen();
+              finishStep();
+            });
+  }
+
+  private void finishStep() {
+    watches.deliver(cursor, connection::tell);
+    finishQuietly();
+  }
+
+  private void finishQuietly() {
+    stepping = false;
+    connection.flush();
+  }
+
+  private void deliverBacklog() {
+    if (!stepping) {
+      finishStep();
+    }
+  }
+
+  private void listen() {
+    if (bell == null && rangAt <= cursor && connection.isServing()) {
+      bell = access.store().watch(Logs.bell(id), bellValue, cursor, this::onBell);
+    }
+  }
+
+  private void onBell(long version) {
+    bell = null;
+    rangAt = version;
+    listen();
+    advance();
+  }
+}
