@@ -1,6 +1,11 @@
 package io.signalbox.bench;
 
 import io.signalbox.bench.fleet.FleetCommand;
+import io.signalbox.bench.stress.HerdCommand;
+import io.signalbox.bench.stress.HotKeysCommand;
+import io.signalbox.bench.stress.PipelineCommand;
+import io.signalbox.bench.stress.RackLossCommand;
+import io.signalbox.bench.stress.StormCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -12,6 +17,11 @@ import picocli.CommandLine.Command;
     mixinStandardHelpOptions = true,
     subcommands = {
       FleetCommand.class,
+      RackLossCommand.class,
+      HerdCommand.class,
+      StormCommand.class,
+      HotKeysCommand.class,
+      PipelineCommand.class,
     })
 public final class BenchCommand {
   /** Where the worker processes of a large run begin. */

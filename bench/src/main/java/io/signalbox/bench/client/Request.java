@@ -86,7 +86,7 @@ public record Request(
     return of(OpCode.CLOSE_SESSION, "", null);
   }
 
-  boolean isWrite() {
+  public boolean isWrite() {
     return switch (opCode) {
       case OpCode.CREATE, OpCode.CREATE2, OpCode.DELETE, OpCode.SET_DATA, OpCode.MULTI -> true;
       default -> false;

@@ -134,9 +134,9 @@ public final class Session {
         });
   }
 
-  /** Drops the connection with whatever is on its way, and reconnects to another server at once. */
-  public void move() {
-    disconnect(0);
+  /** Drops the connection with whatever is on its way, and comes back on another server. */
+  public void move(Duration away) {
+    disconnect(away.toNanos());
   }
 
   /**

@@ -101,7 +101,9 @@ final class Fleet {
     LongConsumer conditional =
         due -> data.readThenSet(meter, anyone(), contested.next(), due, ignore);
     LongConsumer multi =
-        due -> data.setAll(meter, anyone(), busyNodes.several(shard.random()), due, ignore);
+        due ->
+            data.setAll(
+                meter, anyone(), Skew.several(busyNodes::next, shard.random()), due, ignore);
     LongConsumer lock = due -> locks.contend(meter, anyone(), busyLocks.next(), due);
     LongConsumer registration = due -> shard.anyOf(changing).toggle(due);
     double percent = rate / 100.0;

@@ -8,6 +8,7 @@ import io.signalbox.bench.run.Arrivals;
 import io.signalbox.bench.run.EventTimer;
 import io.signalbox.bench.run.Meter;
 import io.signalbox.bench.run.NodeSet;
+import io.signalbox.bench.run.Rates;
 import io.signalbox.bench.run.Run;
 import io.signalbox.bench.run.Team;
 import io.signalbox.bench.run.Workload;
@@ -51,7 +52,7 @@ public final class FleetCommand extends Workload {
   int nodes = 3_000_000;
 
   @Option(names = "--value-bytes", description = "The median size of a value.")
-  int valueBytes = 150;
+  int valueBytes = DataNodes.USUAL_MEDIAN_BYTES;
 
   @Option(names = "--reads-per-write", description = "Besides those of recipes and watches.")
   double readsPerWrite = 1;
@@ -134,19 +135,13 @@ public final class FleetCommand extends Workload {
   }
 
   /** Returns the rate of acknowledged writes. */
-  private double offer(Run run, Team<Fleet> fleet, int rate) {
+  private long offer(Run run, Team<Fleet> fleet, int rate) {
     Stage stage = run.stage(String.format(Locale.ROOT, "%,d/s", rate));
     Tally seen = stage.tally();
     fleet.tell(part -> part.start(rate));
     run.warmUp(warmupSeconds);
-    double elapsed = run.measure(stage, seconds);
-    double writesPerSecond = seen.total(Meter.ACKNOWLEDGED) / elapsed;
-    stage
-        .figure("offeredPerSecond", rate)
-        .figure("writesPerSecond", Math.round(writesPerSecond))
-        .figure("readsPerSecond", Math.round(seen.latency(Meter.READ).count() / elapsed))
-        .figure("eventsPerSecond", Math.round(seen.total(EventTimer.EVENTS) / elapsed));
-    double cores = seen.total(Run.CPU_MILLIS) / elapsed / 1000;
+    Rates rates = run.measure(stage, seconds);
+    long writesPerSecond = rates.perSecond(Meter.ACKNOWLEDGED);
 
     // Requests that are still on their way count towards the latency, but not towards the rate.
     seen.add(fleet.step("waiting for the last answers", Fleet::stop));
@@ -154,12 +149,16 @@ public final class FleetCommand extends Workload {
     double readP99 = seen.latency(Meter.READ).p99Ms();
     double eventP99 = seen.latency(EventTimer.LATENCY).p99Ms();
     stage
+        .figure("offeredPerSecond", rate)
+        .figure("writesPerSecond", writesPerSecond)
+        .figure("readsPerSecond", rates.perSecond(Meter.READS_ANSWERED))
+        .figure("eventsPerSecond", rates.perSecond(EventTimer.EVENTS))
         .figure("writeP99Ms", writeP99)
         .figure("readP99Ms", readP99)
         .figure("writeToEventP99Ms", eventP99)
         .figure("staleReads", seen.total(DataNodes.STALE_READS))
         .figure("sessionsExpired", seen.total(Session.EXPIRED))
-        .figure("generatorCores", cores)
+        .figure("generatorCores", rates.perSecond(Run.CPU_MILLIS) / 1000.0)
         .figure("generatorLagP99Ms", seen.latency(Arrivals.LAG).p99Ms())
         .figure(
             "withinTarget",

@@ -20,6 +20,7 @@ import org.apache.zookeeper.data.Stat;
  * each node: no later write may be at or below it, and a later read that is below it is stale.
  */
 public final class DataNodes {
+  public static final int USUAL_MEDIAN_BYTES = 150;
   public static final String STALE_READS = "stale reads";
 
   private static final String VERSIONS_ADDED = "versions added";

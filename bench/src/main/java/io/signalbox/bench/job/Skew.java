@@ -1,5 +1,6 @@
 package io.signalbox.bench.job;
 
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
@@ -26,11 +27,16 @@ public final class Skew {
   }
 
   public int next() {
-    return (int) ((ranks.sample() - 1 + shift) % count * SCATTER % count);
+    return ranked(ranks.sample() - 1);
+  }
+
+  /** The node that has that many busier ones. */
+  public int ranked(int rank) {
+    return (int) ((rank + shift) % count * SCATTER % count);
   }
 
   /** From two to four different nodes, for a multi. There must be four to draw from. */
-  public int[] several(RandomGenerator random) {
-    return IntStream.generate(this::next).distinct().limit(random.nextInt(2, 5)).toArray();
+  public static int[] several(IntSupplier nodes, RandomGenerator random) {
+    return IntStream.generate(nodes).distinct().limit(random.nextInt(2, 5)).toArray();
   }
 }

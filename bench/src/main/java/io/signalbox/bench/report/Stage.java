@@ -30,6 +30,12 @@ public final class Stage {
     tally.add(second);
   }
 
+  /** Adds a later stage's tally and timeline to this one's. */
+  public void append(Stage later) {
+    timeline.addAll(later.timeline);
+    tally.add(later.tally);
+  }
+
   /** Names a result. The name ends in its unit, and one that ends in "Ms" is a latency. */
   public Stage figure(String figure, Object value) {
     figures.put(figure, value);

@@ -13,12 +13,14 @@ import java.util.function.Consumer;
 public final class Meter {
   public static final String WRITE = "write";
   public static final String READ = "read";
+  public static final String READS_ANSWERED = "reads answered";
   public static final String ACKNOWLEDGED = "writes acknowledged";
 
   private final Shard shard;
   private final String write;
   private final String read;
   private final String acknowledged;
+  private final String answered;
   private final String refused;
   private final String lost;
   private final String shed;
@@ -29,6 +31,7 @@ public final class Meter {
     write = prefix + WRITE;
     read = prefix + READ;
     acknowledged = prefix + ACKNOWLEDGED;
+    answered = prefix + READS_ANSWERED;
     refused = prefix + "writes refused";
     lost = prefix + "requests lost";
     shed = prefix + "requests never sent";
@@ -63,6 +66,7 @@ public final class Meter {
             shard.tally().count(lost);
             shard.tally().late(read, 1);
           } else {
+            shard.tally().count(answered);
             shard.tally().time(read, shard.nowNanos() - intendedNanos);
           }
           then.accept(reply);

@@ -11,9 +11,6 @@ import java.util.random.RandomGenerator;
 public record NodeSet(String base, int count) {
   private static final int NODES_A_DIRECTORY = 1000;
 
-  /** Large enough to load quickly, and far under the frame limit at the usual sizes of value. */
-  private static final int STEPS_A_MULTI = 200;
-
   /** For each shard. More only lengthens the queue that heartbeats wait in. */
   private static final int MAX_MULTIS_IN_FLIGHT = 8;
 
@@ -68,19 +65,7 @@ public record NodeSet(String base, int count) {
     shard.forEach(
         shard.numbersOf(Math.ceilDiv(count, NODES_A_DIRECTORY)).iterator(),
         MAX_MULTIS_IN_FLIGHT,
-        (directory, done) -> send(shard, steps.apply(directory), ifDone, done));
-  }
-
-  private static void send(Shard shard, List<Request> steps, ErrorCode ifDone, Runnable done) {
-    if (steps.isEmpty()) {
-      done.run();
-      return;
-    }
-    int size = Math.min(STEPS_A_MULTI, steps.size());
-    shard.ensure(
-        shard.janitor(),
-        Request.multi(steps.subList(0, size)),
-        ifDone,
-        () -> send(shard, steps.subList(size, steps.size()), ifDone, done));
+        (directory, done) ->
+            shard.ensureAll(shard.janitor(), steps.apply(directory), ifDone, done));
   }
 }

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -32,6 +33,7 @@ public final class Run {
   public static final String CPU_MILLIS = "load generator cpu ms";
 
   private static final String UNFINISHED = "unfinished";
+  private static final String LEADER_NANOS = "leader nanos";
   private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
@@ -50,6 +52,8 @@ public final class Run {
   private Consumer<Tally> referees = _ -> {};
   private long cpuMillis;
   private long unfinished;
+  private long talliedNanos;
+  private long leaderNanos;
 
   Run(Host host, Network network, Party party, RunOptions options, Report report, PrintWriter out) {
     this.party = party;
@@ -144,7 +148,8 @@ public final class Run {
       }
       if (nowNanos - printedNanos > 5 * SECOND_NANOS) {
         printedNanos = nowNanos;
-        print(activity, "%,d answers so far, %,d awaited", seen.total(Clients.ANSWERS), unfinished);
+        print(
+            activity, "%,d answers so far, %,d in flight", seen.total(Clients.ANSWERS), unfinished);
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
@@ -155,20 +160,35 @@ public final class Run {
     measure(new Stage("warming up"), seconds);
   }
 
-  /** Adds all that is seen in that time to the stage, and returns how long it really took. */
-  public double measure(Stage stage, int seconds) {
-    long beganNanos = System.nanoTime();
-    meet();
-    long endedNanos = beganNanos;
-    for (int second = 1; second <= seconds; second++) {
-      while ((endedNanos = System.nanoTime()) - beganNanos < second * SECOND_NANOS) {
-        LockSupport.parkNanos(beganNanos + second * SECOND_NANOS - endedNanos);
+  /** Lets time pass, with less said. */
+  public void pass(String activity, Duration time) {
+    long endNanos = agreeOnTime(time);
+    await(activity, _ -> leaderNanos - endNanos >= 0);
+  }
+
+  /** A time on the shared clock, that long after the last meeting: the same in every process. */
+  public long agreeOnTime(Duration ahead) {
+    return leaderNanos + ahead.toNanos();
+  }
+
+  /** Adds all that is seen in that time to the stage. */
+  public Rates measure(Stage stage, int seconds) {
+    return measure(stage, second -> second >= seconds);
+  }
+
+  /** Adds one second after another to the stage, until the count of them is enough. */
+  public Rates measure(Stage stage, IntPredicate isEnough) {
+    long beganNanos = talliedNanos;
+    for (int second = 0; !isEnough.test(second); second++) {
+      long dueNanos = beganNanos + (second + 1) * SECOND_NANOS;
+      while (System.nanoTime() - dueNanos < 0) {
+        LockSupport.parkNanos(dueNanos - System.nanoTime());
       }
       Tally seen = meet();
       stage.addSecond(seen);
       printSecond(stage.name(), seen);
     }
-    return (endedNanos - beganNanos) / 1e9;
+    return new Rates(stage.tally().totals(), (talliedNanos - beganNanos) / 1e9);
   }
 
   /** Brings the janitors up to date, and starts work that reads through them. */
@@ -228,12 +248,15 @@ public final class Run {
               return shard.takeTally();
             })
         .forEach(own::add);
+    talliedNanos = System.nanoTime();
     long cpuNow =
         ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis();
     own.count(CPU_MILLIS, cpuNow - cpuMillis);
     cpuMillis = cpuNow;
     try {
-      Tally sum = party.meet(own, referee);
+      Tally sum =
+          party.meet(own, referee.andThen(all -> all.count(LEADER_NANOS, System.nanoTime())));
+      leaderNanos = sum.takeTotal(LEADER_NANOS);
       unfinished = sum.takeTotal(UNFINISHED);
       if (whole.wrongAnswers() == 0 && sum.wrongAnswers() > 0) {
         print("WRONG ANSWER", "%s", sum.examples().getFirst());

@@ -20,6 +20,9 @@ public final class Shard extends Clients {
   /** Set-up jobs in flight: enough to fill a service's batches, too few to overrun a backlog. */
   private static final int MAX_JOBS = 128;
 
+  /** Large enough to load quickly, and far under the frame limit at the usual sizes of value. */
+  private static final int STEPS_A_MULTI = 200;
+
   /** Sessions for set-up, audit and removal: several, so that several servers share that work. */
   private static final int JANITORS = 2;
 
@@ -143,6 +146,21 @@ public final class Shard extends Clients {
             check.accept(first);
           }
         });
+  }
+
+  /** Makes the writes happen once, in order, in multis. */
+  public void ensureAll(Session session, List<Request> writes, ErrorCode ifDone, Runnable then) {
+    if (writes.isEmpty()) {
+      then.run();
+      return;
+    }
+    int size = Math.min(STEPS_A_MULTI, writes.size());
+    List<Request> rest = writes.subList(size, writes.size());
+    ensure(
+        session,
+        Request.multi(writes.subList(0, size)),
+        ifDone,
+        () -> ensureAll(session, rest, ifDone, then));
   }
 
   /** Has every session make sure that it has missed no event. */
