@@ -35,7 +35,7 @@ public final class Run {
   private static final String UNFINISHED = "unfinished";
   private static final String LEADER_NANOS = "leader nanos";
   private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(50);
 
   /** Longer than any failover, and than any session timeout that ZooKeeper grants by default. */
   private static final Duration MAX_SILENCE = Duration.ofSeconds(60);
@@ -151,7 +151,7 @@ public final class Run {
         print(
             activity, "%,d answers so far, %,d in flight", seen.total(Clients.ANSWERS), unfinished);
       }
-      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      LockSupport.parkNanos(Math.min(nowNanos - beganNanos, MAX_POLL_INTERVAL.toNanos()));
     }
   }
 

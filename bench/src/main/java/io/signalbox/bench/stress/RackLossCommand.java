@@ -34,6 +34,9 @@ public final class RackLossCommand extends Workload {
   /** A node that is still there this long after the timeout is taken to be there for good. */
   private static final int MAX_SECONDS = 120;
 
+  /** Measuring begins this early, so as not to miss the first deletions. */
+  private static final Duration HEAD_START = Duration.ofMillis(250);
+
   private static final String SILENT = "sessions silent";
   private static final String TIMEOUT_MILLIS = "timeout ms";
 
@@ -85,8 +88,8 @@ public final class RackLossCommand extends Workload {
 
     team.tell(Part::fallSilent);
     Tally silence = run.await("falling silent", seen -> seen.total(SILENT) == sessions);
-    run.pass(
-        "waiting for the timeout", Duration.ofMillis(silence.total(TIMEOUT_MILLIS) / sessions));
+    Duration timeout = Duration.ofMillis(silence.total(TIMEOUT_MILLIS) / sessions);
+    run.pass("waiting for the timeout", timeout.minus(HEAD_START));
     Stage stage = run.stage("rack loss");
     run.measure(
         stage,

@@ -1,0 +1,223 @@
+package io.signalbox.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.signalbox.wire.OpCode;
+import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Every workload runs on a real ZooKeeper, and accuses it of nothing, even through faults. */
+class HonestServiceTest {
+  private Rig rig;
+
+  @BeforeEach
+  void start(@TempDir Path directory) throws Exception {
+    rig = new Rig(directory);
+  }
+
+  @AfterEach
+  void stop() {
+    rig.close();
+  }
+
+  @Test
+  void fleetStepsThroughItsRatesAndLeavesNothingBehind() {
+    int nodesBefore = rig.server().getZKDatabase().getNodeCount();
+
+    Rig.Result result = passed(rig.run(Rig.SMALL_FLEET + " --rate 200 --past-saturation --strict"));
+
+    assertThat(result.stage(0).get("offeredPerSecond").getAsInt()).isEqualTo(1000);
+    assertThat(result.stage(1).get("offeredPerSecond").getAsInt()).isEqualTo(200);
+    assertThat(result.stage(0).getAsJsonObject("latencies").keySet())
+        .contains("write", "read", "write to event", "lock wait");
+    assertThat(result.count("versions found"))
+        .isPositive()
+        .isEqualTo(result.count("data versions added"));
+    assertThat(rig.server().getZKDatabase().getNodeCount()).isEqualTo(nodesBefore);
+  }
+
+  @Test
+  void twoMachinesOfTwoProcessesShareOneRunAndOneReport() throws Exception {
+    int port;
+    try (ServerSocket free = new ServerSocket(0)) {
+      port = free.getLocalPort();
+    }
+    String shared = Rig.SMALL_FLEET + " --machines 2 --processes 2 --mix 100,0,0,0,0 ";
+    var follower =
+        CompletableFuture.supplyAsync(() -> rig.run(shared + "--join 127.0.0.1:" + port));
+
+    Rig.Result leader = passed(rig.run(shared + "--listen 127.0.0.1:" + port));
+
+    assertThat(follower.join().status()).isZero();
+    assertThat(follower.join().output()).isEmpty();
+    assertThat(leader.count("versions found"))
+        .isPositive()
+        .isEqualTo(leader.count("data versions added"));
+    assertThat(leader.figure("writesPerSecond")).isPositive();
+  }
+
+  @Test
+  void sessionsKeepTheirWatchesAndLocksAcrossBrokenConnections() {
+    AtomicInteger deletes = new AtomicInteger();
+    AtomicInteger creates = new AtomicInteger();
+
+    Rig.Result result =
+        passed(
+            rig.run(
+                Rig.SMALL_FLEET,
+                () ->
+                    new Relay() {
+                      @Override
+                      void onReply(int opCode, ByteBuffer frame) {
+                        if ((opCode == OpCode.DELETE && deletes.incrementAndGet() % 10 == 0)
+                            || (opCode == OpCode.CREATE2 && creates.incrementAndGet() % 20 == 0)) {
+                          client.close();
+                        }
+                        client.send(frame);
+                      }
+                    }));
+
+    assertThat(result.count("connections lost")).isPositive();
+    assertThat(result.count("requests lost")).isPositive();
+    assertThat(result.count("sessions expired")).isZero();
+  }
+
+  @Test
+  void anExpiryIsCountedAndFailsTheTarget() {
+    AtomicInteger sets = new AtomicInteger();
+
+    Rig.Result result =
+        passed(
+            rig.run(
+                Rig.SMALL_FLEET,
+                () ->
+                    new Relay() {
+                      private long sessionId;
+
+                      @Override
+                      void onHandshakeReply(ByteBuffer frame) {
+                        sessionId = frame.getLong(8);
+                        client.send(frame);
+                      }
+
+                      @Override
+                      void onReply(int opCode, ByteBuffer frame) {
+                        if (opCode == OpCode.SET_DATA && sets.incrementAndGet() == 1) {
+                          client.close();
+                          rig.server().expire(sessionId);
+                        }
+                        client.send(frame);
+                      }
+                    }));
+
+    assertThat(result.count("sessions expired")).isOne();
+    assertThat(result.stage(0).get("withinTarget").getAsBoolean()).isFalse();
+  }
+
+  @Test
+  void aRefusedWriteIsLateAndIsNotAcknowledged() {
+    Rig.Result result =
+        passed(
+            rig.run(
+                Rig.SMALL_FLEET + " --mix 0,100,0,0,0",
+                () ->
+                    new Relay() {
+                      @Override
+                      void onRequest(int opCode, ByteBuffer frame) {
+                        if (opCode == OpCode.SET_DATA) {
+                          frame.putInt(frame.limit() - Integer.BYTES, Integer.MAX_VALUE);
+                        }
+                        server.send(frame);
+                      }
+                    }));
+
+    assertThat(result.count("writes refused")).isPositive();
+    assertThat(result.figure("writesPerSecond")).isZero();
+    assertThat(result.figure("writeP99Ms")).isEqualTo(3_600_000);
+  }
+
+  @Test
+  void rackLossSeesEveryEphemeralGo() {
+    Rig.Result result =
+        passed(
+            rig.run(
+                "rack-loss --sessions 10 --ephemerals 30 --watchers 7 --bystanders 4 --bystander-rate 100 --timeout-ms 4000"));
+
+    assertThat(result.figure("ephemeralsDeleted")).isEqualTo(300);
+    assertThat(result.figure("bystanderWriteP99Ms")).isPositive();
+  }
+
+  @Test
+  void herdCatchesUpThroughUndoneChangesAndMoves() {
+    Rig.Result result =
+        passed(
+            rig.run(
+                "herd --sessions 50 --rounds 2 --warmup-rounds 0 --watch both --aba --move 0.5 --bystanders 4 --bystander-rate 100"));
+
+    assertThat(
+            result
+                .stage(0)
+                .getAsJsonObject("latencies")
+                .getAsJsonObject("change to relist")
+                .get("count")
+                .getAsInt())
+        .isEqualTo(50 * 2 * 2);
+    assertThat(result.figure("watchersMoved")).isPositive();
+  }
+
+  @Test
+  void stormAllowsForCreatesWhoseRepliesWereLost() {
+    AtomicInteger creates = new AtomicInteger();
+
+    Rig.Result result =
+        passed(
+            rig.run(
+                "storm --sessions 20 --seconds 2 --warmup-seconds 0",
+                () ->
+                    new Relay() {
+                      @Override
+                      void onReply(int opCode, ByteBuffer frame) {
+                        if (opCode == OpCode.CREATE2 && creates.incrementAndGet() == 10) {
+                          client.close();
+                        }
+                        client.send(frame);
+                      }
+                    }));
+
+    assertThat(result.figure("createsLost")).isOne();
+    assertThat(result.figure("sequentialPerSecond")).isPositive();
+  }
+
+  @Test
+  void hotKeysAnswersItsContenders() {
+    Rig.Result result =
+        passed(
+            rig.run(
+                "hot-keys --sessions 10 --nodes 100 --contenders 2 --seconds 1 --warmup-seconds 0"));
+
+    assertThat(result.figure("conditionalsAnswered")).isPositive();
+    assertThat(result.figure("multisCommitted")).isPositive();
+  }
+
+  @Test
+  void pipelinesAreAnsweredInOrder() {
+    Rig.Result result = passed(rig.run("pipeline --sessions 2 --seconds 1 --warmup-seconds 0"));
+
+    assertThat(result.count("writes acknowledged"))
+        .isCloseTo(4 * result.count("reads answered"), withinPercentage(5));
+    assertThat(result.count("reads answered")).isPositive();
+  }
+
+  private static Rig.Result passed(Rig.Result result) {
+    assertThat(result.status()).as(result.output()).isZero();
+    return result;
+  }
+}
