@@ -1,0 +1,194 @@
+package io.signalbox.fakes;
+
+import io.signalbox.runtime.Disk;
+import io.signalbox.runtime.DiskException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/**
+ * A disk in memory that keeps no more than {@link Disk} promises. It outlives the simulated
+ * processes that use it, and its calls take no time.
+ */
+public final class SimulatedDisk implements Disk {
+  /** Small, so that even small writes are torn. */
+  private static final int SECTOR_BYTES = 32;
+
+  private final RandomGenerator random;
+  private final TreeMap<String, Contents> files = new TreeMap<>();
+  private long capacityBytes = Long.MAX_VALUE;
+  private long changesBeforeFailure = Long.MAX_VALUE;
+  private Runnable onSync = () -> {};
+
+  public SimulatedDisk(RandomGenerator random) {
+    this.random = random;
+  }
+
+  /** Of the bytes that were never synced, keeps some, loses some and scrambles some. */
+  public void losePower() {
+    files.values().removeIf(contents -> !contents.named && random.nextBoolean());
+    files.values().forEach(Contents::losePower);
+    changesBeforeFailure = Long.MAX_VALUE;
+  }
+
+  /** The disk as it is now, to bring back later as an old one. */
+  public SimulatedDisk copy() {
+    SimulatedDisk copy = new SimulatedDisk(random);
+    files.forEach((name, contents) -> copy.files.put(name, copy.new Contents(contents)));
+    return copy;
+  }
+
+  /** Flips one bit, chosen at random, of a file that is not empty. */
+  public void flipBit(String name) {
+    flipBit(name, random.nextInt(contents(name).size));
+  }
+
+  public void flipBit(String name, int offset) {
+    contents(name).bytes[offset] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+  }
+
+  /** A write past this total is cut short, and fails. */
+  public void setCapacityBytes(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  /**
+   * Lets this many more changes through, and then fails every one until {@link #losePower}. That
+   * stops a process in the middle of a task, which killing it cannot.
+   */
+  public void failAfterChanges(long changes) {
+    changesBeforeFailure = changes;
+  }
+
+  /** Runs inside each sync, where a test can let time pass. */
+  public void onSync(Runnable action) {
+    onSync = action;
+  }
+
+  public long usedBytes() {
+    return files.values().stream().mapToLong(contents -> contents.size).sum();
+  }
+
+  @Override
+  public List<String> list() {
+    return List.copyOf(files.keySet());
+  }
+
+  @Override
+  public File open(String name) {
+    return contents(name);
+  }
+
+  @Override
+  public File create(String name) {
+    change();
+    Contents contents = new Contents();
+    files.put(name, contents);
+    return contents;
+  }
+
+  @Override
+  public void rename(String from, String to) {
+    change();
+    Contents contents = contents(from);
+    contents.named = true;
+    files.remove(from);
+    files.put(to, contents);
+  }
+
+  @Override
+  public void delete(String name) {
+    change();
+    files.remove(name);
+  }
+
+  private Contents contents(String name) {
+    Contents contents = files.get(name);
+    if (contents == null) {
+      throw new DiskException("there is no file " + name);
+    }
+    return contents;
+  }
+
+  private void change() {
+    if (changesBeforeFailure-- <= 0) {
+      throw new DiskException("the disk has lost power");
+    }
+  }
+
+  private final class Contents implements File {
+    private byte[] bytes = new byte[0];
+    private int size;
+    private int syncedSize;
+    private boolean named;
+
+    Contents() {}
+
+    Contents(Contents original) {
+      bytes = Arrays.copyOf(original.bytes, original.size);
+      size = original.size;
+      syncedSize = original.size;
+      named = true;
+    }
+
+    void losePower() {
+      size = random.nextInt(syncedSize, size + 1);
+      boolean scrambled = random.nextBoolean();
+      for (int start = syncedSize; scrambled && start < size; start += SECTOR_BYTES) {
+        if (random.nextInt(4) == 0) {
+          byte junk = (byte) (random.nextBoolean() ? 0 : random.nextInt());
+          Arrays.fill(bytes, start, Math.min(size, start + SECTOR_BYTES), junk);
+        }
+      }
+      syncedSize = size;
+    }
+
+    @Override
+    public long size() {
+      return size;
+    }
+
+    @Override
+    public ByteBuffer read(long offset, int length) {
+      if (offset + length > size) {
+        throw new DiskException("a file ends before byte " + (offset + length));
+      }
+      return ByteBuffer.wrap(Arrays.copyOfRange(bytes, (int) offset, (int) offset + length));
+    }
+
+    @Override
+    public void append(ByteBuffer... parts) {
+      change();
+      for (ByteBuffer part : parts) {
+        int length = Math.clamp(capacityBytes - usedBytes(), 0, part.remaining());
+        if (size + length > bytes.length) {
+          bytes = Arrays.copyOf(bytes, Math.max(size + length, 2 * bytes.length));
+        }
+        part.get(part.position(), bytes, size, length);
+        size += length;
+        if (length < part.remaining()) {
+          throw new DiskException("cannot write: No space left on device");
+        }
+      }
+    }
+
+    @Override
+    public void truncate(long newSize) {
+      change();
+      size = (int) newSize;
+      syncedSize = size;
+    }
+
+    @Override
+    public void sync() {
+      change();
+      onSync.run();
+      syncedSize = size;
+    }
+
+    @Override
+    public void close() {}
+  }
+}

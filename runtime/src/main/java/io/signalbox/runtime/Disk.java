@@ -1,0 +1,51 @@
+package io.signalbox.runtime;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * A flat directory of append-only files. Calls block, may come from any loop, and throw {@link
+ * DiskException} when they fail.
+ *
+ * <p>Changes to names are durable when they return. A file's bytes are durable only once synced: a
+ * power loss may keep any part of the rest, in any order.
+ */
+public interface Disk {
+  /** The names of all files, sorted. */
+  List<String> list();
+
+  /** Opens a file that exists. */
+  File open(String name);
+
+  /** Makes an empty file, in place of any of that name. It is durable once it has been renamed. */
+  File create(String name);
+
+  /** Gives a file another name at one stroke, in place of any of that name. */
+  void rename(String from, String to);
+
+  /** Harmless if there is no such file. */
+  void delete(String name);
+
+  /**
+   * An open file, which outlives a change to its name. One loop reads and writes it, while another
+   * may sync and close it.
+   */
+  interface File extends AutoCloseable {
+    long size();
+
+    /** Reads a part of the file, which must all be there, into a new array. */
+    ByteBuffer read(long offset, int length);
+
+    /** Writes the buffers' remaining bytes at the end, and leaves their positions alone. */
+    void append(ByteBuffer... parts);
+
+    /** Cuts the file short, durably. */
+    void truncate(long size);
+
+    /** Makes durable all that was appended before this call. */
+    void sync();
+
+    @Override
+    void close();
+  }
+}
