@@ -7,6 +7,8 @@
   </appender>
   <!-- The setting log.level moves this one. -->
   <logger name="io.signalbox" level="info"/>
+  <!-- Raft warns of every ordinary election. Lanes log what an operator needs of those. -->
+  <logger name="io.microraft" level="error"/>
   <root level="warn">
     <appender-ref ref="stderr"/>
   </root>

@@ -1,0 +1,172 @@
+package io.signalbox.store;
+
+import io.signalbox.contract.Limits;
+import io.signalbox.contract.Transaction;
+import io.signalbox.runtime.Link;
+import io.signalbox.runtime.Loop;
+import io.signalbox.store.lane.Bundle;
+import io.signalbox.store.lane.Lane;
+import io.signalbox.store.protocol.BatchFormat;
+import io.signalbox.store.protocol.Caller;
+import io.signalbox.store.protocol.Calls;
+import io.signalbox.store.protocol.Codec;
+import io.signalbox.store.protocol.Message;
+import io.signalbox.store.protocol.RecordCodec;
+import io.signalbox.store.protocol.Rounds;
+import io.signalbox.store.protocol.Ticket;
+import io.signalbox.store.protocol.Writer;
+import io.signalbox.store.replica.Lookup;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/**
+ * A node's end of one client's link, on a front loop. It checks every call in full before any other
+ * part sees it, so that nothing malformed can reach a log, and hands it to the loop that owns the
+ * answer. It stops reading from a client that has too much under way, or does not take its answers.
+ */
+final class ClientLink implements Caller {
+  /** How much of one client's work may wait for other loops. */
+  private static final int MAX_UNSETTLED_COST = 16 << 20;
+
+  /** What a task for another loop costs besides its bytes, so that their number is bounded too. */
+  private static final int TASK_COST = 4 << 10;
+
+  /** A client that leaves this much unread is not merely slow. */
+  private static final int MAX_UNREAD_BYTES = 256 << 20;
+
+  /** Leaves room in a frame for what else goes with one transaction, however it grew in hashing. */
+  private static final int MAX_BUNDLE_BYTES = Calls.MAX_FRAME_BYTES - (8 << 20);
+
+  private final Loop loop;
+  private final Link link;
+  private final Parts parts;
+  private final int salt;
+  private long unsettledCost;
+  private long unreadBytes;
+
+  ClientLink(Loop loop, Link link, Parts parts, int salt) {
+    this.loop = loop;
+    this.link = link;
+    this.parts = parts;
+    this.salt = salt;
+  }
+
+  /** Throws as {@link Codec} does, if the frame is malformed. */
+  void onFrame(ByteBuffer frame) {
+    switch (frame.get()) {
+      case Calls.LOOKUPS -> onLookups(frame);
+      case Calls.COMMITS -> onCommits(parts.lane(frame.get()), frame);
+      case Calls.FRESH ->
+          parts
+              .lane(frame.get())
+              .freshVersion(new Ticket(this, new long[] {frame.getLong()}, charge(0)));
+      default -> Codec.require(false, "a known kind of frame");
+    }
+    updateReading();
+  }
+
+  void onWritable() {
+    unreadBytes = 0;
+    updateReading();
+  }
+
+  void onClosed() {
+    parts.shards().forEach(shard -> shard.forget(this));
+  }
+
+  void sendNews(long round, List<Integer> leaderTerms) {
+    var layout = parts.layout();
+    var news = new Message.News(layout.clusterId(), layout.nodes(), salt, round, leaderTerms);
+    send(RecordCodec.put(new Writer(64).putByte(Calls.NEWS), news).finish());
+  }
+
+  @Override
+  public void answer(ByteBuffer answers, int settledCost) {
+    loop.execute(
+        () -> {
+          if (answers.remaining() > 1) {
+            send(answers);
+          }
+          unsettledCost -= settledCost;
+          updateReading();
+        });
+  }
+
+  private void send(ByteBuffer frame) {
+    unreadBytes += link.isWritable() ? 0 : frame.remaining();
+    link.send(frame);
+    if (unreadBytes > MAX_UNREAD_BYTES) {
+      link.close();
+    }
+  }
+
+  private void updateReading() {
+    link.setReading(unsettledCost < MAX_UNSETTLED_COST && link.isWritable());
+  }
+
+  private int charge(int bytes) {
+    unsettledCost += TASK_COST + bytes;
+    return TASK_COST + bytes;
+  }
+
+  private void onLookups(ByteBuffer frame) {
+    int shards = parts.shards().size();
+    List<List<Lookup>> byShard = new ArrayList<>(shards);
+    for (int shard = 0; shard < shards; shard++) {
+      byShard.add(new ArrayList<>());
+    }
+    int[] bytes = new int[shards];
+    while (frame.hasRemaining()) {
+      int start = frame.position();
+      Lookup lookup = lookup(frame);
+      Integer shard = parts.shardOf().get(lookup.partition());
+      Codec.require(shard != null, "a partition of this node");
+      byShard.get(shard).add(lookup);
+      bytes[shard] += frame.position() - start;
+    }
+    for (int shard = 0; shard < shards; shard++) {
+      if (bytes[shard] > 0) {
+        parts.shards().get(shard).serve(this, byShard.get(shard), charge(bytes[shard]));
+      }
+    }
+  }
+
+  private static Lookup lookup(ByteBuffer in) {
+    long id = in.getLong();
+    int partition = in.getShort();
+    return switch (in.get()) {
+      case Calls.READ -> new Lookup.Read(id, partition, in.getLong(), Codec.query(in));
+      case Calls.CANCEL -> new Lookup.Cancel(id, partition);
+      case Calls.WATCH -> {
+        var watch =
+            new Lookup.Watch(id, partition, in.getLong(), Codec.key(in), Codec.valueOrNull(in));
+        Codec.require(watch.key().length() <= Limits.MAX_KEY_BYTES, "a shorter key");
+        yield watch;
+      }
+      default -> throw new IllegalArgumentException("malformed input: no such lookup");
+    };
+  }
+
+  private void onCommits(Lane lane, ByteBuffer frame) {
+    while (frame.hasRemaining()) {
+      Writer body = new Writer(Math.min(2 * frame.remaining(), 1 << 20));
+      LongStream.Builder ids = LongStream.builder();
+      int slots = 0;
+      // Any one transaction more still fits in a batch.
+      while (frame.hasRemaining() && slots <= Rounds.STAMPS.maxSlots() && body.size() < 1 << 20) {
+        ids.add(frame.getLong());
+        Transaction transaction = Codec.transaction(frame);
+        BatchFormat.put(body, transaction, parts.layout());
+        slots += transaction.slots();
+      }
+      Ticket ticket = new Ticket(this, ids.build().toArray(), charge(body.size()));
+      if (body.size() > MAX_BUNDLE_BYTES) {
+        ticket.answerAll(Calls.BUSY);
+      } else {
+        lane.commit(new Bundle(ticket, slots, body.finish()));
+      }
+    }
+  }
+}

@@ -1,0 +1,242 @@
+package io.signalbox.store.client;
+
+import io.signalbox.runtime.Address;
+import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Network;
+import io.signalbox.store.protocol.Calls;
+import io.signalbox.store.protocol.Layout;
+import io.signalbox.store.protocol.Message;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Gets each call of one client to a node that can answer it, and sees that it ends exactly once. A
+ * call with nowhere to go waits, so that a failover delays it rather than fails it.
+ */
+public final class Dispatcher {
+  /** Long enough for two failovers in a row. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  /** With this much under way further calls are refused, watches excepted. */
+  private static final int MAX_COST_BYTES = 128 << 20;
+
+  private final Loop loop;
+  private final Nodes nodes;
+
+  /** Calls to send at the end of this turn. */
+  private List<Call> ready = new ArrayList<>();
+
+  /** Calls to try again at the next tick, or when something changes for the better. */
+  private List<Call> blocked = new ArrayList<>();
+
+  /** Calls to refuse, after the pause that the contract promises. */
+  private List<Call> refused = new ArrayList<>();
+
+  private long costBytes;
+  private int nextLane;
+  private boolean started;
+  private boolean flushScheduled;
+  private boolean closed;
+
+  public Dispatcher(Loop loop, Network network, String cluster, List<Address> addresses) {
+    this.loop = loop;
+    this.nodes =
+        new Nodes(
+            addresses.size(),
+            node ->
+                new Connection(
+                    this,
+                    receiver ->
+                        network.connect(loop, addresses.get(node), Calls.MAX_FRAME_BYTES, receiver),
+                    cluster));
+  }
+
+  public void submit(Call call) {
+    if (!started) {
+      started = true;
+      nodes.tick();
+      loop.schedule(Nodes.TICK, this::tick);
+    }
+    call.deadlineNanos = loop.nowNanos() + TIMEOUT.toNanos();
+    costBytes += call.costBytes();
+    if (costBytes > MAX_COST_BYTES && !(call instanceof WatchCall)) {
+      refuseSoon(call);
+    } else {
+      ready.add(call);
+      scheduleFlush();
+    }
+  }
+
+  public void cancel(WatchCall watch) {
+    watch.cancelled = true;
+    if (watch.connection != null) {
+      watch.connection.cancel(watch);
+      scheduleFlush();
+    }
+  }
+
+  public void close() {
+    closed = true;
+    if (started) {
+      nodes.connections().forEach(Connection::close);
+    }
+    started = true;
+  }
+
+  boolean recognizes(Message.News news, Address address) {
+    return nodes.recognizes(news, address);
+  }
+
+  /** The call is about to end. */
+  void settle(Call call) {
+    costBytes -= call.costBytes();
+  }
+
+  void retry() {
+    if (!blocked.isEmpty()) {
+      blocked.addAll(ready);
+      ready = blocked;
+      blocked = new ArrayList<>();
+      scheduleFlush();
+    }
+  }
+
+  /** The node has said that the call had no effect. */
+  void onTurnedAway(Connection connection, Call call, byte answer) {
+    if (call instanceof PartitionCall) {
+      if (answer == Calls.ELSEWHERE) {
+        nodes.shun(connection);
+      }
+      blocked.add(call);
+    } else if (answer == Calls.BUSY) {
+      refuseSoon(call);
+    } else {
+      connection.disownsLeadership = true;
+      ready.add(call);
+      scheduleFlush();
+    }
+  }
+
+  /** The calls' link has closed. All can be asked again, except that a commit may have happened. */
+  void onLost(List<Call> calls) {
+    for (Call call : calls) {
+      if (!(call instanceof CommitCall)) {
+        ready.add(call);
+      } else if (!closed) {
+        settle(call);
+        call.giveUp();
+      }
+    }
+    scheduleFlush();
+  }
+
+  private void refuseSoon(Call call) {
+    settle(call);
+    if (refused.isEmpty()) {
+      loop.schedule(
+          Nodes.TICK,
+          () -> {
+            List<Call> due = refused;
+            refused = new ArrayList<>();
+            due.forEach(Call::refuse);
+          });
+    }
+    refused.add(call);
+  }
+
+  private void tick() {
+    if (closed) {
+      return;
+    }
+    loop.schedule(Nodes.TICK, this::tick);
+    nodes.tick();
+    for (Connection connection : nodes.connections()) {
+      for (Call call : connection.takeOverdue(loop.nowNanos())) {
+        settle(call);
+        call.giveUp();
+      }
+    }
+    retry();
+  }
+
+  private void scheduleFlush() {
+    if (!flushScheduled) {
+      flushScheduled = true;
+      loop.execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    flushScheduled = false;
+    if (closed) {
+      return;
+    }
+    List<Call> calls = ready;
+    ready = new ArrayList<>();
+    long nowNanos = loop.nowNanos();
+    nextLane++;
+    for (Call call : calls) {
+      if (call instanceof WatchCall watch) {
+        if (!watch.cancelled) {
+          sendOrBlock(watch);
+        }
+      } else if (nowNanos - call.deadlineNanos >= 0) {
+        refuseSoon(call);
+      } else {
+        sendOrBlock(call);
+      }
+    }
+    nodes.connections().forEach(Connection::flush);
+  }
+
+  private void sendOrBlock(Call call) {
+    if (call instanceof FreshCall fresh) {
+      fresh.closed = true;
+    }
+    boolean sent =
+        nodes.layout() != null
+            && (call instanceof PartitionCall lookup ? sendToReplica(lookup) : sendToLeader(call));
+    if (!sent) {
+      blocked.add(call);
+    }
+  }
+
+  private boolean sendToReplica(PartitionCall call) {
+    Layout layout = nodes.layout();
+    if (call instanceof ReadCall read && read.needsEveryPartition()) {
+      read.partition = 0;
+      for (int partition = 1; partition < layout.partitions(); partition++) {
+        ReadCall other = read.alsoTo(partition);
+        costBytes += other.costBytes();
+        sendOrBlock(other);
+      }
+    } else if (call.partition == PartitionCall.UNKNOWN) {
+      call.partition = layout.partitionOf(layout.hashOfGroup(call.key()));
+    }
+    Connection replica = nodes.replicaOf(call.partition);
+    if (replica == null || !replica.isWritable()) {
+      return false;
+    }
+    replica.send(call);
+    return true;
+  }
+
+  /** Any lane will do. A turn's calls go to one, and turns take the lanes in rotation. */
+  private boolean sendToLeader(Call call) {
+    int lanes = nodes.layout().lanes();
+    for (int i = 0; i < lanes; i++) {
+      int lane = Math.floorMod(nextLane + i, lanes);
+      Connection leader = nodes.leaderOf(lane);
+      if (leader != null && leader.isWritable()) {
+        if (call instanceof CommitCall commit) {
+          leader.send(commit, lane);
+        } else {
+          leader.send((FreshCall) call, lane);
+        }
+        return true;
+      }
+    }
+    return false;
+  }
+}

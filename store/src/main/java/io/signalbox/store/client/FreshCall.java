@@ -1,0 +1,46 @@
+package io.signalbox.store.client;
+
+import io.signalbox.store.protocol.Calls;
+import io.signalbox.store.protocol.Codec;
+import io.signalbox.store.protocol.Writer;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/** One question for a fresh version, shared by all who asked before it was first considered. */
+public final class FreshCall extends Call {
+  private final List<Consumer<OptionalLong>> callers = new ArrayList<>();
+
+  /** Set once the turn in which it was made has ended. */
+  boolean closed;
+
+  public FreshCall(Consumer<OptionalLong> done) {
+    callers.add(done);
+  }
+
+  public boolean tryJoin(Consumer<OptionalLong> done) {
+    return !closed && callers.add(done);
+  }
+
+  @Override
+  void put(Writer out) {}
+
+  @Override
+  Runnable answer(byte answer, ByteBuffer in) {
+    Codec.require(answer == Calls.VERSION, "a version");
+    OptionalLong version = OptionalLong.of(in.getLong());
+    return () -> end(version);
+  }
+
+  @Override
+  void refuse() {
+    end(OptionalLong.empty());
+  }
+
+  private void end(OptionalLong version) {
+    closed = true;
+    callers.forEach(done -> done.accept(version));
+  }
+}

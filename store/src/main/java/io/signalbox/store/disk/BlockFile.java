@@ -1,0 +1,141 @@
+package io.signalbox.store.disk;
+
+import io.signalbox.runtime.Disk;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * A file of checksummed blocks that is written once and appears all at once, so that any flaw in it
+ * is {@link Damage}. A block is its length, its checksum and its bytes. An empty one ends the file.
+ */
+public final class BlockFile {
+  /** Ends the name of a file that is still being written. */
+  public static final String DRAFT = ".draft";
+
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+  /** Little is left for any one sync to write, since that would hold up the logs' syncs. */
+  private static final int MAX_UNSYNCED_BYTES = 1 << 20;
+
+  private BlockFile() {}
+
+  public static void write(Disk disk, String name, List<ByteBuffer> blocks) {
+    Draft draft = new Draft(disk, name);
+    blocks.forEach(draft::add);
+    draft.finish();
+    draft.publish();
+  }
+
+  public static ByteBuffer readFirstBlock(Disk disk, String name) {
+    try (Reader reader = new Reader(disk, name)) {
+      return reader.next();
+    }
+  }
+
+  /** Covers the bytes' place as well, so that nothing is valid anywhere else, nor are zeros. */
+  public static int checksum(ByteBuffer bytes, long place) {
+    CRC32C crc = new CRC32C();
+    crc.update(ByteBuffer.allocate(Long.BYTES).putLong(0, place));
+    crc.update(bytes.duplicate());
+    return (int) crc.getValue();
+  }
+
+  /** A file being written. */
+  public static final class Draft {
+    private final Disk disk;
+    private final String name;
+    private final Disk.File file;
+    private long syncedBytes;
+
+    public Draft(Disk disk, String name) {
+      this.disk = disk;
+      this.name = name;
+      this.file = disk.create(name + DRAFT);
+    }
+
+    /** The offset of the next block. */
+    public long size() {
+      return file.size();
+    }
+
+    /** Empty blocks are left out. */
+    public void add(ByteBuffer block) {
+      if (block.hasRemaining()) {
+        append(block);
+      }
+      if (file.size() - syncedBytes >= MAX_UNSYNCED_BYTES) {
+        file.sync();
+        syncedBytes = file.size();
+      }
+    }
+
+    public void finish() {
+      append(ByteBuffer.allocate(0));
+      file.sync();
+      file.close();
+    }
+
+    /** Puts the finished draft in the place of any file of its name. */
+    public void publish() {
+      disk.rename(name + DRAFT, name);
+    }
+
+    public void discard() {
+      file.close();
+      disk.delete(name + DRAFT);
+    }
+
+    private void append(ByteBuffer block) {
+      ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+      file.append(header.putInt(block.remaining()).putInt(checksum(block, size())).flip(), block);
+    }
+  }
+
+  /** Reads blocks in order. */
+  public static final class Reader implements AutoCloseable {
+    private final String name;
+    private final Disk.File file;
+    private long offset;
+
+    public Reader(Disk disk, String name) {
+      if (!disk.list().contains(name)) {
+        throw new Damage(name, "it is missing");
+      }
+      this.name = name;
+      this.file = disk.open(name);
+    }
+
+    public long size() {
+      return file.size();
+    }
+
+    /** Goes on from a block's offset. */
+    public void seek(long blockOffset) {
+      offset = blockOffset;
+    }
+
+    /** The next block, which is empty at the end of the file. */
+    public ByteBuffer next() {
+      if (offset + HEADER_BYTES > file.size()) {
+        throw new Damage(name, "it ends too soon");
+      }
+      ByteBuffer header = file.read(offset, HEADER_BYTES);
+      int length = header.getInt();
+      if (length < 0 || offset + HEADER_BYTES + length > file.size()) {
+        throw new Damage(name, "a bad length at byte " + offset);
+      }
+      ByteBuffer block = file.read(offset + HEADER_BYTES, length);
+      if (header.getInt() != checksum(block, offset)) {
+        throw new Damage(name, "a bad checksum at byte " + offset);
+      }
+      offset += HEADER_BYTES + length;
+      return block;
+    }
+
+    @Override
+    public void close() {
+      file.close();
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package io.signalbox.store.lane;
+
+import io.signalbox.store.protocol.View;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Gives a lane's leadership away when another replica would lead better. A stalled lane stalls the
+ * whole store, so a leader goes if its disk is slow or its node lags. And with several lanes, each
+ * returns to its first replica, which spreads the leaders out.
+ */
+final class Handover {
+  /** Appends are held no longer than this for the successor to catch up. */
+  private static final Duration MAX_HOLD = Duration.ofMillis(50);
+
+  /** The least time between attempts, and so between changes that nothing forces. */
+  private static final Duration URGENT_PAUSE = Duration.ofMillis(200);
+
+  private static final Duration ROUTINE_PAUSE = Duration.ofSeconds(5);
+
+  /** A successor must be this close to the end of the log before appends are held for it. */
+  private static final int MAX_SUCCESSOR_LAG_ENTRIES = 64;
+
+  private static final int NOBODY = -1;
+
+  private final Replica replica;
+  private final Consensus consensus;
+  private final Map<Integer, Long> matchIndexes = new HashMap<>();
+  private int successor = NOBODY;
+  private long lastAttemptNanos;
+
+  Handover(Replica replica, Consensus consensus) {
+    this.replica = replica;
+    this.consensus = consensus;
+    this.lastAttemptNanos = replica.loop().nowNanos();
+  }
+
+  void onAppended(int node, long index) {
+    matchIndexes.merge(node, index, Math::max);
+  }
+
+  void onView(View view) {
+    boolean urgent = !isFit(view, replica.self());
+    if (successor != NOBODY || !hasPassed(urgent ? URGENT_PAUSE : ROUTINE_PAUSE)) {
+      return;
+    }
+    List<Integer> order = replica.layout().laneReplicas(replica.lane());
+    replica.peers().stream()
+        .filter(peer -> urgent || (replica.layout().lanes() > 1 && peer.equals(order.getFirst())))
+        .filter(peer -> isFit(view, peer) && lagEntries(peer) <= MAX_SUCCESSOR_LAG_ENTRIES)
+        .min(Comparator.comparingInt(order::indexOf))
+        .ifPresent(
+            peer -> {
+              successor = peer;
+              lastAttemptNanos = replica.loop().nowNanos();
+            });
+  }
+
+  /** Raft hands over only to a replica that has the whole log, so appends must pause first. */
+  boolean holdsAppends() {
+    if (successor == NOBODY) {
+      return false;
+    }
+    if (lagEntries(successor) == 0 && replica.log().commitIndex() == replica.log().lastIndex()) {
+      consensus.handOver(successor);
+      successor = NOBODY;
+    } else if (hasPassed(MAX_HOLD)) {
+      successor = NOBODY;
+    }
+    return successor != NOBODY;
+  }
+
+  private boolean isFit(View view, int node) {
+    return view.isKeepingUp(node) && view.isSound(node, replica.lane());
+  }
+
+  private long lagEntries(int node) {
+    return replica.log().lastIndex() - matchIndexes.getOrDefault(node, 0L);
+  }
+
+  private boolean hasPassed(Duration duration) {
+    return replica.loop().nowNanos() - lastAttemptNanos >= duration.toNanos();
+  }
+}

@@ -1,0 +1,182 @@
+package io.signalbox.store.lane;
+
+import io.signalbox.store.protocol.Calls;
+import io.signalbox.store.protocol.Message;
+import io.signalbox.store.protocol.Message.Report;
+import io.signalbox.store.protocol.Rounds;
+import io.signalbox.store.protocol.Ticket;
+import io.signalbox.store.protocol.View;
+import io.signalbox.store.protocol.Writer;
+import io.signalbox.store.replica.Proposal;
+import io.signalbox.store.replica.Sequencer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What a replica does during one term as its lane's leader: it turns waiting transactions into
+ * batches, and seals the rounds that other lanes have used.
+ *
+ * <p>One batch is under way at a time, and the next leaves the moment that it commits. So batches
+ * grow with the load, and an idle lane adds no delay.
+ */
+final class Leader {
+  /** Even an idle lane appends this often: rounds are the store's clock and its sign of life. */
+  private static final Duration MAX_IDLE = Duration.ofMillis(100);
+
+  /** A batch takes no more bundles past this, so that one write never holds a lane for long. */
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  /** With this much appended but not yet judged, the lane waits for the rest of the store. */
+  private static final int MAX_UNJUDGED_BYTES = 4 << 20;
+
+  /** Transactions are refused once this much is waiting: a tenth of a second at full speed. */
+  private static final int MAX_QUEUED_BYTES = 16 << 20;
+
+  /** Longer than a failover, and short enough that the client is still listening for a refusal. */
+  private static final Duration MAX_QUEUE_TIME = Duration.ofMillis(1500);
+
+  /** Transactions wait while most replicas of some partition are this many periods behind. */
+  private static final int MAX_LAG_PERIODS = 2;
+
+  final int term;
+  final Freshness freshness;
+  final Handover handover;
+  private final Replica replica;
+  private final LaneLog log;
+  private final Consensus consensus;
+  private final RoundClock clock;
+  private final Sequencer sequencer;
+  private final RaftTime.Turns turns;
+  private final ArrayDeque<Queued> queue = new ArrayDeque<>();
+  private final int[] otherLeaders;
+  private Proposal lastProposal;
+  private long queuedBytes;
+  private long unjudgedBytes;
+  private long lastAppendNanos;
+  private boolean partitionsLag;
+
+  private record Queued(Bundle bundle, long sinceNanos) {}
+
+  Leader(
+      Replica replica,
+      Consensus consensus,
+      RoundClock clock,
+      Sequencer sequencer,
+      RaftTime.Turns turns) {
+    this.term = consensus.term();
+    this.replica = replica;
+    this.log = replica.log();
+    this.consensus = consensus;
+    this.clock = clock;
+    this.sequencer = sequencer;
+    this.turns = turns;
+    this.freshness = new Freshness(replica, term, sequencer);
+    this.handover = new Handover(replica, consensus);
+    this.otherLeaders = new int[replica.layout().lanes()];
+    this.lastAppendNanos = replica.loop().nowNanos();
+  }
+
+  void offer(Bundle bundle) {
+    if (queuedBytes > MAX_QUEUED_BYTES) {
+      bundle.ticket().answerAll(Calls.BUSY);
+    } else {
+      queuedBytes += bundle.body().remaining();
+      queue.add(new Queued(bundle, replica.loop().nowNanos()));
+    }
+  }
+
+  void onView(View view) {
+    for (int lane = 0; lane < otherLeaders.length; lane++) {
+      otherLeaders[lane] = view.leader(lane).orElse(view.layout().laneReplicas(lane).getFirst());
+    }
+    long applied = view.reachedByMajority(Report::appliedRound);
+    partitionsLag = Rounds.period(log.lastRound()) - Rounds.period(applied) >= MAX_LAG_PERIODS;
+    handover.onView(view);
+  }
+
+  void tick() {
+    long oldestNanos = replica.loop().nowNanos() - MAX_QUEUE_TIME.toNanos();
+    while (!queue.isEmpty() && queue.peek().sinceNanos - oldestNanos < 0) {
+      dequeue().ticket().answerAll(Calls.BUSY);
+    }
+    freshness.tick();
+  }
+
+  /** Does whatever has become possible. */
+  void advance() {
+    freshness.advance();
+    if (handover.holdsAppends() || log.commitIndex() < log.lastIndex()) {
+      return;
+    }
+    boolean hasWork = !queue.isEmpty() && unjudgedBytes < MAX_UNJUDGED_BYTES && !partitionsLag;
+    boolean awaited = clock.highestRound() > log.lastRound();
+    if (hasWork || awaited || replica.loop().nowNanos() - lastAppendNanos >= MAX_IDLE.toNanos()) {
+      append(hasWork ? takeBundles() : List.of());
+    }
+  }
+
+  void stepDown() {
+    while (!queue.isEmpty()) {
+      dequeue().ticket().answerAll(Calls.ELSEWHERE);
+    }
+    freshness.stepDown();
+    if (lastProposal != null && lastProposal.round() > log.round(log.commitIndex())) {
+      // If this node is cut off it will not learn how that ended, and its clients must move on.
+      sequencer.abandon(lastProposal);
+    }
+  }
+
+  private List<Bundle> takeBundles() {
+    List<Bundle> bundles = new ArrayList<>();
+    int bytes = 0;
+    int slots = 0;
+    while (!queue.isEmpty()
+        && bytes < MAX_BATCH_BYTES
+        && slots + queue.peek().bundle.slots() <= Rounds.MAX_BATCH_SLOTS) {
+      bundles.add(dequeue());
+      bytes += bundles.getLast().body().remaining();
+      slots += bundles.getLast().slots();
+    }
+    return bundles;
+  }
+
+  private void append(List<Bundle> bundles) {
+    int bytes = 0;
+    List<Ticket> tickets = new ArrayList<>(bundles.size());
+    for (Bundle bundle : bundles) {
+      bytes += bundle.body().remaining();
+      tickets.add(bundle.ticket());
+    }
+    Writer body = new Writer(bytes);
+    bundles.forEach(bundle -> body.put(bundle.body()));
+    long round = clock.roundAfter(log.lastRound());
+    if (!consensus.append(round, body.finish())) {
+      tickets.forEach(ticket -> ticket.answerAll(Calls.ELSEWHERE));
+      return;
+    }
+    lastAppendNanos = replica.loop().nowNanos();
+    if (round > clock.highestRound()) {
+      clock.hear(round);
+      for (int lane = 0; lane < otherLeaders.length; lane++) {
+        if (lane != replica.lane()) {
+          replica.post().send(otherLeaders[lane], new Message.Seal(lane, round));
+        }
+      }
+    }
+    if (!tickets.isEmpty()) {
+      unjudgedBytes += body.size();
+      Runnable judged =
+          () -> replica.loop().execute(() -> turns.take(() -> unjudgedBytes -= body.size()));
+      lastProposal = new Proposal(replica.lane(), term, round, tickets, judged);
+      sequencer.expect(lastProposal);
+    }
+  }
+
+  private Bundle dequeue() {
+    Bundle bundle = queue.remove().bundle;
+    queuedBytes -= bundle.body().remaining();
+    return bundle;
+  }
+}

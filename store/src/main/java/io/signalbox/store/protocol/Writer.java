@@ -1,0 +1,78 @@
+package io.signalbox.store.protocol;
+
+import java.nio.ByteBuffer;
+
+/** A buffer that grows as it is written to. */
+public final class Writer {
+  private ByteBuffer buffer;
+
+  public Writer(int expectedBytes) {
+    buffer = ByteBuffer.allocate(expectedBytes);
+  }
+
+  public int size() {
+    return buffer.position();
+  }
+
+  public Writer putByte(int value) {
+    room(Byte.BYTES).put((byte) value);
+    return this;
+  }
+
+  public Writer putShort(int value) {
+    room(Short.BYTES).putShort((short) value);
+    return this;
+  }
+
+  public Writer putInt(int value) {
+    room(Integer.BYTES).putInt(value);
+    return this;
+  }
+
+  public Writer putLong(long value) {
+    room(Long.BYTES).putLong(value);
+    return this;
+  }
+
+  public Writer put(byte[] bytes) {
+    room(bytes.length).put(bytes);
+    return this;
+  }
+
+  /** Copies the remaining bytes, and leaves the source's position alone. */
+  public Writer put(ByteBuffer bytes) {
+    return put(bytes, bytes.position(), bytes.remaining());
+  }
+
+  public Writer put(ByteBuffer bytes, int offset, int length) {
+    room(length).put(bytes.array(), bytes.arrayOffset() + offset, length);
+    return this;
+  }
+
+  /** Leaves room for a number that {@link #fillInt} supplies later, and tells where. */
+  public int reserveInt() {
+    return putInt(0).size() - Integer.BYTES;
+  }
+
+  public void fillInt(int offset, int value) {
+    buffer.putInt(offset, value);
+  }
+
+  /** Fills a reserved number with how many bytes have been written after it. */
+  public void fillLength(int offset) {
+    fillInt(offset, size() - offset - Integer.BYTES);
+  }
+
+  /** What was written. */
+  public ByteBuffer finish() {
+    return buffer.slice(0, size());
+  }
+
+  private ByteBuffer room(int bytes) {
+    if (buffer.remaining() < bytes) {
+      int capacity = Math.max(size() + bytes, 2 * buffer.capacity());
+      buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
+    }
+    return buffer;
+  }
+}

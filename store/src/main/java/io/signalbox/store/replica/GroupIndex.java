@@ -1,0 +1,98 @@
+package io.signalbox.store.replica;
+
+import java.util.function.Consumer;
+
+/**
+ * A partition's groups by hash. The hash's top bits choose the bucket, and the table only ever
+ * doubles, so a walk in hash order can be resumed whatever has changed in between. That, and having
+ * no node objects, is why this is not a {@code HashMap}.
+ */
+final class GroupIndex {
+  private static final int MIN_BITS = 4;
+
+  private Group[] buckets;
+  private int shift;
+  private int size;
+
+  GroupIndex(int expectedGroups) {
+    int bits = Math.max(MIN_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(expectedGroups));
+    buckets = new Group[1 << bits];
+    shift = Long.SIZE - bits;
+  }
+
+  int size() {
+    return size;
+  }
+
+  Group find(long hash) {
+    Group group = buckets[bucketOf(hash)];
+    while (group != null && group.hash != hash) {
+      group = group.next;
+    }
+    return group;
+  }
+
+  Group findOrAdd(long hash) {
+    Group group = find(hash);
+    if (group == null) {
+      if (++size > buckets.length) {
+        grow();
+      }
+      group = new Group(hash);
+      link(group);
+    }
+    return group;
+  }
+
+  void remove(Group group) {
+    int bucket = bucketOf(group.hash);
+    if (buckets[bucket] == group) {
+      buckets[bucket] = group.next;
+    } else {
+      Group before = buckets[bucket];
+      while (before.next != group) {
+        before = before.next;
+      }
+      before.next = group.next;
+    }
+    size--;
+  }
+
+  /** Visits the bucket that starts at a hash, and gives the start of the next: zero at the end. */
+  long visitBucket(long firstHash, Consumer<Group> visitor) {
+    for (Group group = buckets[bucketOf(firstHash)]; group != null; group = group.next) {
+      visitor.accept(group);
+    }
+    return firstHash + (1L << shift);
+  }
+
+  void forEach(Consumer<Group> visitor) {
+    long hash = 0;
+    do {
+      hash = visitBucket(hash, visitor);
+    } while (hash != 0);
+  }
+
+  private void grow() {
+    Group[] old = buckets;
+    buckets = new Group[2 * old.length];
+    shift--;
+    for (Group group : old) {
+      while (group != null) {
+        Group next = group.next;
+        link(group);
+        group = next;
+      }
+    }
+  }
+
+  private void link(Group group) {
+    int bucket = bucketOf(group.hash);
+    group.next = buckets[bucket];
+    buckets[bucket] = group;
+  }
+
+  private int bucketOf(long hash) {
+    return (int) (hash >>> shift);
+  }
+}

@@ -1,0 +1,6 @@
+package io.signalbox.store.replica;
+
+import io.signalbox.store.protocol.Batch;
+
+/** A batch of a complete round, with the {@link Resolver}'s verdict on each transaction. */
+record Judged(int lane, Batch batch, byte[] verdicts) {}

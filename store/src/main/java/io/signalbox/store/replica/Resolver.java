@@ -1,0 +1,125 @@
+package io.signalbox.store.replica;
+
+import io.signalbox.store.protocol.Batch;
+import io.signalbox.store.protocol.BatchFormat;
+import io.signalbox.store.protocol.Calls;
+import io.signalbox.store.protocol.Rounds;
+import java.io.ByteArrayOutputStream;
+
+/**
+ * Decides which transactions commit. Its verdicts depend on nothing but the batches that it is
+ * given, so every node reaches the same ones without a message. It may find a conflict where there
+ * is none, but never misses one.
+ *
+ * <p>Its whole state is one array. Each bucket of eight longs holds the latest eight writes whose
+ * hashes fall in it, each as a round and a few more bits of the hash. A write that was pushed out
+ * is no newer than the oldest that remains.
+ */
+final class Resolver {
+  private static final int BUCKET_LONGS = 8;
+  private static final int TAG_BITS = 18;
+  private static final long TAG_MASK = (1L << TAG_BITS) - 1;
+
+  private final long[] state;
+  private final int bucketMask;
+
+  /** Where the state holds the rounds of the last write, and of the last clear across groups. */
+  private final int lastWrite;
+
+  private final int lastWideClear;
+
+  /** Takes over a state that came from {@link #emptyState} or {@link #copyState}. */
+  Resolver(long[] state) {
+    this.state = state;
+    this.bucketMask = state.length / BUCKET_LONGS - 1;
+    this.lastWrite = state.length - 2;
+    this.lastWideClear = state.length - 1;
+  }
+
+  static long[] emptyState(int buckets) {
+    return new long[buckets * BUCKET_LONGS + 2];
+  }
+
+  long[] copyState() {
+    return state.clone();
+  }
+
+  /** Gives each transaction's verdict as an answer of {@link Calls}. */
+  byte[] judge(Batch batch) {
+    ByteArrayOutputStream verdicts = new ByteArrayOutputStream();
+    for (var transaction = new BatchFormat.Cursor(batch); transaction.nextTransaction(); ) {
+      byte verdict = judge(transaction, batch.round());
+      if (verdict == Calls.COMMITTED) {
+        remember(transaction, batch.round());
+      }
+      verdicts.write(verdict);
+    }
+    return verdicts.toByteArray();
+  }
+
+  private byte judge(BatchFormat.Cursor transaction, long round) {
+    if (transaction.isBlind()) {
+      return Calls.COMMITTED;
+    }
+    long readRound = transaction.readRound();
+    // A version from this round or a later one was never given out.
+    if (readRound < Rounds.oldestAlive(round) || readRound >= round) {
+      return Calls.TOO_OLD;
+    }
+    if (state[transaction.readsWide() ? lastWrite : lastWideClear] > readRound) {
+      return Calls.CONFLICT;
+    }
+    for (int i = transaction.readCount() - 1; i >= 0; i--) {
+      if (mayBeWrittenAfter(transaction.readHash(i), readRound)) {
+        return Calls.CONFLICT;
+      }
+    }
+    return Calls.COMMITTED;
+  }
+
+  private void remember(BatchFormat.Cursor transaction, long round) {
+    state[lastWrite] = round;
+    if (transaction.clearsWide()) {
+      state[lastWideClear] = round;
+    }
+    for (int i = transaction.writeCount() - 1; i >= 0; i--) {
+      remember(transaction.writeHash(i), round);
+    }
+  }
+
+  private boolean mayBeWrittenAfter(long hash, long readRound) {
+    int bucket = bucketOf(hash);
+    boolean allAreNewer = true;
+    for (int slot = bucket; slot < bucket + BUCKET_LONGS; slot++) {
+      boolean isNewer = state[slot] >>> TAG_BITS > readRound;
+      if (isNewer && hasTag(slot, hash)) {
+        return true;
+      }
+      allAreNewer &= isNewer;
+    }
+    return allAreNewer;
+  }
+
+  private void remember(long hash, long round) {
+    int bucket = bucketOf(hash);
+    int target = bucket;
+    for (int slot = bucket; slot < bucket + BUCKET_LONGS; slot++) {
+      if (hasTag(slot, hash)) {
+        target = slot;
+        break;
+      }
+      if (state[slot] < state[target]) {
+        target = slot;
+      }
+    }
+    state[target] = round << TAG_BITS | hash & TAG_MASK;
+  }
+
+  private boolean hasTag(int slot, long hash) {
+    return ((state[slot] ^ hash) & TAG_MASK) == 0;
+  }
+
+  private int bucketOf(long hash) {
+    return ((int) (hash >>> Integer.SIZE) & bucketMask) * BUCKET_LONGS;
+  }
+}

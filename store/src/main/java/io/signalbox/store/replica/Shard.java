@@ -1,0 +1,262 @@
+package io.signalbox.store.replica;
+
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Query;
+import io.signalbox.runtime.Disk;
+import io.signalbox.runtime.Loop;
+import io.signalbox.store.disk.Damage;
+import io.signalbox.store.protocol.BatchFormat;
+import io.signalbox.store.protocol.Caller;
+import io.signalbox.store.protocol.Calls;
+import io.signalbox.store.protocol.Codec;
+import io.signalbox.store.protocol.Layout;
+import io.signalbox.store.protocol.Rounds;
+import io.signalbox.store.protocol.Writer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * A loop and the partitions that it owns. It applies complete rounds to them, and answers reads and
+ * watches at any version that it has reached. Its methods may be called from any loop.
+ */
+public final class Shard {
+  /** A call waits this long for its version, and is then better off at another replica. */
+  private static final Duration MAX_WAIT = Duration.ofMillis(100);
+
+  /** A page ends at whichever of these it reaches first. */
+  private static final int MAX_PAGE_BYTES = 256 << 10;
+
+  private static final int MAX_PAGE_ROWS = 10_000;
+
+  /** Small calls can have large answers. Past this, the rest of a frame's calls are sent back. */
+  private static final int MAX_ANSWER_BYTES = 4 << 20;
+
+  private final Loop loop;
+  private final Layout layout;
+  private final List<Integer> numbers;
+
+  /** By number: null for another shard's, and for all while they are not loaded. */
+  private final Partition[] partitions;
+
+  private final Watches watches = new Watches();
+  private List<Waiting> waiting = new ArrayList<>();
+  private boolean timerIsSet;
+  private long appliedRound;
+
+  private record Waiting(Caller caller, List<Lookup> lookups, int cost, long sinceNanos) {}
+
+  public Shard(Loop loop, Layout layout, List<Integer> numbers) {
+    this.loop = loop;
+    this.layout = layout;
+    this.numbers = numbers;
+    this.partitions = new Partition[layout.partitions()];
+  }
+
+  /** The numbers of its partitions. */
+  public List<Integer> numbers() {
+    return numbers;
+  }
+
+  public void serve(Caller caller, List<Lookup> lookups, int cost) {
+    loop.execute(() -> serve(new Waiting(caller, lookups, cost, loop.nowNanos())));
+  }
+
+  /** The caller's link has closed. */
+  public void forget(Caller caller) {
+    loop.execute(
+        () -> {
+          waiting.removeIf(calls -> calls.caller == caller);
+          watches.cancelAll(caller);
+        });
+  }
+
+  /** Applies all the batches through a round, and then calls back on the shard's loop. */
+  void apply(List<Judged> batches, long round, Runnable applied) {
+    loop.execute(
+        () -> {
+          batches.forEach(this::apply);
+          appliedRound = round;
+          applied.run();
+          watches.fire(Rounds.version(round));
+          serveWaiting();
+          for (int number : numbers) {
+            partitions[number].forget(Rounds.oldestAlive(round));
+          }
+        });
+  }
+
+  /**
+   * Replaces its partitions with their checkpoints, to go on from a round: with empty ones, if that
+   * is zero. Calls back on the shard's loop.
+   */
+  void load(Disk disk, long round, Consumer<Optional<Damage>> done) {
+    loop.execute(
+        () -> {
+          Arrays.fill(partitions, null);
+          watches.returnAll();
+          appliedRound = round;
+          try {
+            numbers.forEach(number -> partitions[number] = load(disk, number, round));
+            done.accept(Optional.empty());
+          } catch (Damage damage) {
+            done.accept(Optional.of(damage));
+          }
+        });
+  }
+
+  /** Calls back on the shard's loop, where the file's blocks must be made too. */
+  void beginCheckpoint(int number, int blockBytes, Consumer<PartitionFile> begun) {
+    loop.execute(
+        () -> {
+          Partition partition = partitions[number];
+          long round = Math.max(appliedRound, partition.firstRound);
+          begun.accept(new PartitionFile(partition, round, blockBytes));
+        });
+  }
+
+  Loop loop() {
+    return loop;
+  }
+
+  private Partition load(Disk disk, int number, long round) {
+    if (round == 0) {
+      return new Partition(layout, 0, 0, watches::onChange);
+    }
+    Partition partition = PartitionFile.load(disk, number, layout, watches::onChange);
+    if (partition.firstRound < round) {
+      throw new Damage(PartitionFile.name(number), "it is older than the rest of its checkpoint");
+    }
+    return partition;
+  }
+
+  private void apply(Judged judged) {
+    long round = judged.batch().round();
+    for (var cursor = new BatchFormat.Cursor(judged.batch()); cursor.nextTransaction(); ) {
+      if (judged.verdicts()[cursor.index()] != Calls.COMMITTED) {
+        continue;
+      }
+      long stamp = Rounds.stamp(round, judged.lane(), cursor.position());
+      while (cursor.nextMutation()) {
+        if (cursor.partition() != BatchFormat.EVERY_PARTITION) {
+          apply(partitions[cursor.partition()], cursor, stamp);
+        } else {
+          for (int number : numbers) {
+            apply(partitions[number], cursor, stamp);
+          }
+        }
+      }
+    }
+  }
+
+  private void apply(Partition partition, BatchFormat.Cursor cursor, long stamp) {
+    if (partition != null && Rounds.ofVersion(stamp) > partition.firstRound) {
+      partition.apply(cursor.mutation(), stamp);
+    }
+  }
+
+  private void serve(Waiting calls) {
+    boolean mayWait = loop.nowNanos() - calls.sinceNanos < MAX_WAIT.toNanos();
+    Writer out = Calls.answers(64 * calls.lookups.size());
+    List<Lookup> early = new ArrayList<>();
+    for (Lookup lookup : calls.lookups) {
+      if (lookup instanceof Lookup.Cancel) {
+        watches.cancel(calls.caller, lookup.id());
+        withdraw(calls.caller, lookup.id(), early);
+      } else if (out.size() > MAX_ANSWER_BYTES) {
+        out.putLong(lookup.id()).putByte(Calls.BUSY);
+      } else if (!tryAnswer(calls.caller, lookup, out)) {
+        if (mayWait) {
+          early.add(lookup);
+        } else {
+          out.putLong(lookup.id()).putByte(Calls.ELSEWHERE);
+        }
+      }
+    }
+    if (early.isEmpty() || out.size() > 1) {
+      calls.caller.answer(out.finish(), early.isEmpty() ? calls.cost : 0);
+    }
+    if (!early.isEmpty()) {
+      waiting.add(new Waiting(calls.caller, early, calls.cost, calls.sinceNanos));
+      setTimer();
+    }
+  }
+
+  /** A watch may be cancelled while it still waits for its version. */
+  private void withdraw(Caller caller, long id, List<Lookup> early) {
+    early.removeIf(lookup -> lookup.id() == id);
+    for (Waiting calls : waiting) {
+      if (calls.caller == caller) {
+        calls.lookups.removeIf(lookup -> lookup.id() == id);
+      }
+    }
+  }
+
+  private void serveWaiting() {
+    if (!waiting.isEmpty()) {
+      List<Waiting> before = waiting;
+      waiting = new ArrayList<>();
+      before.forEach(this::serve);
+    }
+  }
+
+  private void setTimer() {
+    if (!timerIsSet) {
+      timerIsSet = true;
+      loop.schedule(
+          MAX_WAIT.dividedBy(4),
+          () -> {
+            timerIsSet = false;
+            serveWaiting();
+          });
+    }
+  }
+
+  /** Tells whether the partition has come far enough. */
+  private boolean tryAnswer(Caller caller, Lookup lookup, Writer out) {
+    Partition partition = partitions[lookup.partition()];
+    if (partition == null || partition.firstRound > appliedRound) {
+      return false;
+    }
+    if (lookup instanceof Lookup.Read read && Rounds.ofVersion(read.version()) <= appliedRound) {
+      answer(partition, read, out.putLong(read.id()));
+      return true;
+    }
+    if (lookup instanceof Lookup.Watch watch && Rounds.ofVersion(watch.version()) <= appliedRound) {
+      if (!Arrays.equals(watch.value(), partition.get(watch.key(), appliedRound))) {
+        out.putLong(watch.id()).putByte(Calls.VERSION).putLong(Rounds.version(appliedRound));
+      } else if (!watches.add(caller, watch.id(), watch.key())) {
+        out.putLong(watch.id()).putByte(Calls.BUSY);
+      }
+      return true;
+    }
+    return false;
+  }
+
+  private void answer(Partition partition, Lookup.Read read, Writer out) {
+    long round = Rounds.ofVersion(read.version());
+    if (round < Math.max(partition.firstRound, Rounds.oldestAlive(appliedRound))) {
+      out.putByte(Calls.TOO_OLD);
+      return;
+    }
+    switch (read.query()) {
+      case Query.Get get ->
+          Codec.putValueOrNull(out.putByte(Calls.VALUE), partition.get(get.key(), round));
+      case Query.Scan scan -> {
+        int limit = Math.min(scan.limit(), MAX_PAGE_ROWS);
+        int count = out.putByte(Calls.ROWS).reserveInt();
+        int rows = 0;
+        var cells = partition.scan(scan.range(), limit + 1, round).iterator();
+        for (; cells.hasNext() && rows < limit && out.size() - count < MAX_PAGE_BYTES; rows++) {
+          Cell cell = cells.next();
+          Codec.putKey(out, new Key(cell.key));
+          Codec.putValue(out, cell.valueAt(round));
+        }
+        out.putByte(cells.hasNext() ? 1 : 0).fillInt(count, rows);
+      }
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package io.signalbox.store.replica;
+
+import io.signalbox.store.protocol.Batch;
+import io.signalbox.store.protocol.Context;
+import io.signalbox.store.protocol.Message;
+import io.signalbox.store.protocol.View;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * One lane's committed batches as they reach a node: in order, without gaps, from whichever replica
+ * serves best. Any replica will do, since committed batches are the same on all.
+ */
+final class Subscription {
+  /** An idle lane sends a batch every other tick, so a source this quiet is worth replacing. */
+  private static final int MAX_SILENT_TICKS = 4;
+
+  /** The source hears of progress at least this often, which is well within its window. */
+  private static final int RENEWAL_BYTES = 512 << 10;
+
+  /** Batches that wait for their rounds to be complete. */
+  private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+
+  private final ArrayDeque<Batch> unapplied = new ArrayDeque<>();
+  private final int lane;
+  private final Context context;
+  private final List<Integer> replicas;
+  private long receivedRound;
+  private long appliedRound;
+  private long id;
+  private int source = -1;
+  private int preferred = -1;
+  private int silentTicks;
+  private int detours;
+  private long bytesSinceRenewal;
+
+  Subscription(int lane, Context context, long afterRound) {
+    this.lane = lane;
+    this.context = context;
+    this.replicas = context.layout().laneReplicas(lane);
+    this.receivedRound = afterRound;
+    this.appliedRound = afterRound;
+  }
+
+  /** The lane has no batch through this round that has not been received. */
+  long receivedRound() {
+    return receivedRound;
+  }
+
+  void receive(Message.Feed feed) {
+    if (feed.previousRound() <= receivedRound && feed.batch().round() > receivedRound) {
+      batches.add(feed.batch());
+      receivedRound = feed.batch().round();
+      silentTicks = 0;
+    }
+  }
+
+  /** Takes the next batch, whose round is complete. */
+  Batch take() {
+    unapplied.add(batches.peek());
+    return batches.remove();
+  }
+
+  /** The next batch, or null. */
+  Batch peek() {
+    return batches.peek();
+  }
+
+  void onApplied(long round) {
+    appliedRound = round;
+    while (!unapplied.isEmpty() && unapplied.peek().round() <= round) {
+      bytesSinceRenewal += unapplied.remove().weight();
+    }
+    if (bytesSinceRenewal >= RENEWAL_BYTES) {
+      renew();
+    }
+  }
+
+  void onView(View view, boolean isTick) {
+    boolean silent = isTick && appliedRound == receivedRound && ++silentTicks > MAX_SILENT_TICKS;
+    int best = bestSource(view);
+    if (silent) {
+      // Asking afresh mends a lost message. Asking another mends whatever the view cannot see.
+      subscribe(replicas.get((replicas.indexOf(best) + detours++) % replicas.size()));
+    } else if (best != preferred) {
+      detours = 0;
+      subscribe(best);
+    } else if (isTick) {
+      renew();
+    }
+    preferred = best;
+  }
+
+  /**
+   * A replica on this node costs no traffic. Otherwise the leader is soonest, which matters to a
+   * node that answers commits; the other nodes spare the leader's network by spreading out.
+   */
+  private int bestSource(View view) {
+    int self = context.self();
+    if (view.isSound(self, lane)) {
+      return self;
+    }
+    int leader = view.leader(lane).orElse(replicas.getFirst());
+    boolean leads =
+        IntStream.range(0, context.layout().lanes())
+            .anyMatch(each -> view.leader(each).orElse(-1) == self);
+    int spread = replicas.get(self % replicas.size());
+    return !leads && view.isSound(spread, lane) ? spread : leader;
+  }
+
+  private void subscribe(int node) {
+    source = node;
+    id = context.random().nextLong();
+    silentTicks = 0;
+    renew();
+  }
+
+  private void renew() {
+    bytesSinceRenewal = 0;
+    context.post().send(source, new Message.Follow(lane, id, receivedRound, appliedRound));
+  }
+}

@@ -1,0 +1,89 @@
+package io.signalbox.store.replica;
+
+import io.signalbox.contract.Key;
+import io.signalbox.store.protocol.Caller;
+import io.signalbox.store.protocol.Calls;
+import io.signalbox.store.protocol.Writer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The key watches of one shard. They live only as long as their links: clients renew them. */
+final class Watches {
+  /** For one link and one shard. Far more than a server needs, and small enough for any heap. */
+  private static final int MAX_WATCHES_PER_CALLER = 1 << 20;
+
+  private final Map<Key, Set<Watcher>> byKey = new HashMap<>();
+  private final Map<Caller, Map<Long, Watcher>> byCaller = new LinkedHashMap<>();
+  private final List<Watcher> due = new ArrayList<>();
+
+  private record Watcher(Caller caller, long id, Key key) {}
+
+  /** Tells whether there was room. */
+  boolean add(Caller caller, long id, Key key) {
+    cancel(caller, id);
+    Map<Long, Watcher> own = byCaller.computeIfAbsent(caller, _ -> new HashMap<>());
+    if (own.size() >= MAX_WATCHES_PER_CALLER) {
+      return false;
+    }
+    Watcher watcher = new Watcher(caller, id, key);
+    own.put(id, watcher);
+    byKey.computeIfAbsent(key, _ -> new LinkedHashSet<>(2)).add(watcher);
+    return true;
+  }
+
+  void cancel(Caller caller, long id) {
+    if (byCaller.get(caller) instanceof Map<Long, Watcher> own
+        && own.remove(id) instanceof Watcher watcher) {
+      unlink(watcher);
+    }
+  }
+
+  void cancelAll(Caller caller) {
+    if (byCaller.remove(caller) instanceof Map<Long, Watcher> own) {
+      own.values().forEach(this::unlink);
+    }
+  }
+
+  void onChange(Cell cell) {
+    if (!byKey.isEmpty() && byKey.remove(new Key(cell.key)) instanceof Set<Watcher> watchers) {
+      due.addAll(watchers);
+    }
+  }
+
+  /** Fires the watches on every key that has changed since the last call. */
+  void fire(long version) {
+    Map<Caller, Writer> frames = new LinkedHashMap<>();
+    for (Watcher watcher : due) {
+      byCaller.get(watcher.caller).remove(watcher.id);
+      Writer out = frames.computeIfAbsent(watcher.caller, _ -> Calls.answers(64));
+      out.putLong(watcher.id).putByte(Calls.VERSION).putLong(version);
+    }
+    due.clear();
+    frames.forEach((caller, out) -> caller.answer(out.finish(), 0));
+  }
+
+  /** Gives every watch back, to be placed again. */
+  void returnAll() {
+    byCaller.forEach(
+        (caller, own) -> {
+          Writer out = Calls.answers(own.size() * (Long.BYTES + 1));
+          own.keySet().forEach(id -> out.putLong(id).putByte(Calls.ELSEWHERE));
+          caller.answer(out.finish(), 0);
+        });
+    byCaller.clear();
+    byKey.clear();
+  }
+
+  private void unlink(Watcher watcher) {
+    Set<Watcher> watchers = byKey.get(watcher.key);
+    watchers.remove(watcher);
+    if (watchers.isEmpty()) {
+      byKey.remove(watcher.key);
+    }
+  }
+}

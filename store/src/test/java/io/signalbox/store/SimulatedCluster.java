@@ -1,0 +1,111 @@
+package io.signalbox.store;
+
+import io.signalbox.checker.Client;
+import io.signalbox.fakes.SimulatedDisk;
+import io.signalbox.fakes.SimulatedNetwork;
+import io.signalbox.fakes.Simulation;
+import io.signalbox.runtime.Address;
+import io.signalbox.runtime.Loop;
+import io.signalbox.store.protocol.Tuning;
+import io.signalbox.suite.StoreUnderTest;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Store nodes on simulated hosts and disks, all in the test's thread. Nodes count from zero. */
+public final class SimulatedCluster implements StoreUnderTest {
+  /** So small that a few writes roll segments, take checkpoints, trim logs and split copies. */
+  public static final Tuning TINY =
+      new Tuning(1 << 10, 4 << 10, 8 << 10, 1 << 20, 2 << 10, 512, 40);
+
+  public final Simulation simulation;
+  public final SimulatedNetwork network;
+  public final StoreSettings settings;
+  public final SimulatedDisk[] disks;
+  private final Simulation.Process[] processes;
+  private int clients;
+
+  public SimulatedCluster(long seed, int nodes, int lanes, Tuning tuning) {
+    simulation = new Simulation(seed);
+    network = new SimulatedNetwork(simulation);
+    List<Address> addresses =
+        IntStream.range(0, nodes).mapToObj(node -> new Address(host(node), 2281)).toList();
+    settings =
+        StoreSettings.of("test", addresses).withLanes(lanes).withLoops(2, 2).withTuning(tuning);
+    disks = new SimulatedDisk[nodes];
+    processes = new Simulation.Process[nodes];
+    for (int node = 0; node < nodes; node++) {
+      wipe(node);
+      start(node);
+    }
+  }
+
+  public static String host(int node) {
+    return "store-" + (node + 1);
+  }
+
+  public void start(int node) {
+    Simulation.Process process = simulation.newProcess();
+    processes[node] = process;
+    StoreNode.start(
+        settings,
+        node,
+        _ -> process.newLoop(),
+        network.host(host(node)),
+        disks[node],
+        simulation.random());
+  }
+
+  /** The node's process, to pause, resume or kill. */
+  public Simulation.Process process(int node) {
+    return processes[node];
+  }
+
+  public void losePower(int node) {
+    processes[node].kill();
+    disks[node].losePower();
+  }
+
+  public void wipe(int node) {
+    disks[node] = new SimulatedDisk(simulation.random());
+  }
+
+  /** Cuts a node off from the other nodes, though not from clients. */
+  public void cut(int node) {
+    IntStream.range(0, disks.length)
+        .filter(other -> other != node)
+        .forEach(other -> network.cut(host(node), host(other)));
+  }
+
+  /** The host is named {@code client-1}, {@code client-2} and so on. */
+  @Override
+  public Client connect() {
+    Loop loop = simulation.newProcess().newLoop();
+    return new Client(
+        loop, new StoreClient(loop, network.host("client-" + ++clients), "test", settings.nodes()));
+  }
+
+  @Override
+  public void runUntil(CompletableFuture<?> future, Duration limit) {
+    simulation.runUntil(future::isDone, limit);
+  }
+
+  @Override
+  public long nowNanos() {
+    return simulation.nowNanos();
+  }
+
+  @Override
+  public void crash() {
+    IntStream.range(0, disks.length).forEach(this::losePower);
+  }
+
+  @Override
+  public void restart() {
+    IntStream.range(0, disks.length).forEach(this::start);
+  }
+
+  @Override
+  public void close() {}
+}
