@@ -3,6 +3,9 @@ package io.signalbox.cli;
 import io.signalbox.bench.BenchCommand;
 import io.signalbox.cli.config.ConfigCommand;
 import io.signalbox.cli.local.LocalCommand;
+import io.signalbox.cli.node.DevCommand;
+import io.signalbox.cli.node.ServerCommand;
+import io.signalbox.cli.node.StoreCommand;
 import java.io.UncheckedIOException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -14,7 +17,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
     name = "signalbox",
     description = "A coordination service that speaks ZooKeeper's protocol and scales out.",
-    subcommands = {LocalCommand.class, ConfigCommand.class, BenchCommand.class})
+    subcommands = {DevCommand.class, StoreCommand.class, ServerCommand.class, LocalCommand.class, ConfigCommand.class, BenchCommand.class})
 public final class Signalbox {
   @Mixin private HelpOption help;
 

@@ -1,0 +1,49 @@
+package io.signalbox.cli.node;
+
+import io.signalbox.cli.CommandFailure;
+import io.signalbox.cli.HelpOption;
+import io.signalbox.cli.config.Configuration;
+import io.signalbox.cli.config.ConfigurationOptions;
+import io.signalbox.cli.config.Settings;
+import io.signalbox.cli.local.Supervision;
+import io.signalbox.runtime.Address;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code signalbox dev}. */
+@Command(name = "dev", description = "Serves from one process, with an embedded durable store.")
+public final class DevCommand implements Runnable {
+  /** It shares a developer's machine with everything else. */
+  private static final int DEFAULT_LOOPS = 2;
+
+  @Mixin private HelpOption help;
+  @Mixin private ConfigurationOptions options;
+
+  @Option(names = "--port", paramLabel = "P", description = "The port for clients. Default: 2181.")
+  private Integer port;
+
+  @Option(names = "--dir", paramLabel = "D", description = "Where the data is. Default: data.")
+  private Path directory;
+
+  @Override
+  public void run() {
+    Configuration configuration =
+        options
+            .load()
+            .with(Settings.SERVER_PORT, port)
+            .with(Settings.STORE_DIR, directory)
+            .withDefault(Settings.SERVER_LOOPS, DEFAULT_LOOPS);
+    if (configuration.isGiven(Settings.STORE_NODES)) {
+      throw new CommandFailure("dev has a store of its own: use 'server' with store.nodes");
+    }
+    NodeProcess process = new NodeProcess(configuration, new Supervision());
+    List<Address> store = List.of(process.startStore(List.of(new Address("127.0.0.1", 0)), 0));
+    process.awaitStore(store);
+    Address address = process.startServers(store);
+    Path data = Path.of(configuration.get(Settings.STORE_DIR)).toAbsolutePath();
+    process.run("Signalbox is serving on " + address + ", with its data in " + data);
+  }
+}

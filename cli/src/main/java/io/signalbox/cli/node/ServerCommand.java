@@ -1,0 +1,32 @@
+package io.signalbox.cli.node;
+
+import io.signalbox.cli.HelpOption;
+import io.signalbox.cli.config.Configuration;
+import io.signalbox.cli.config.ConfigurationOptions;
+import io.signalbox.cli.config.Settings;
+import io.signalbox.cli.local.Supervision;
+import io.signalbox.runtime.Address;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code signalbox server}. */
+@Command(name = "server", description = "Runs one server, which serves clients from the store.")
+public final class ServerCommand implements Runnable {
+  @Mixin private HelpOption help;
+  @Mixin private ConfigurationOptions options;
+  @Mixin private Supervision supervision;
+
+  @Option(names = "--port", paramLabel = "P", description = "Short for --set server.port=P.")
+  private Integer port;
+
+  @Override
+  public void run() {
+    Configuration configuration = options.load().with(Settings.SERVER_PORT, port);
+    List<Address> store = configuration.get(Settings.STORE_NODES);
+    NodeProcess process = new NodeProcess(configuration, supervision);
+    Address address = process.startServers(store);
+    process.run("The server is listening on " + address + ", with the store at " + store);
+  }
+}

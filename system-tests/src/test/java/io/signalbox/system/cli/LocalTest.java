@@ -1,0 +1,115 @@
+package io.signalbox.system.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.signalbox.system.Launcher;
+import io.signalbox.system.LocalCluster;
+import io.signalbox.system.PortBlock;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LocalTest {
+  @TempDir Path directory;
+
+  @Test
+  void nodesComeBackWithTheirDataUnlessTheyAreWiped() throws Exception {
+    try (LocalCluster cluster = LocalCluster.up(directory, 1, 2)) {
+      Clients.create(cluster.server(1), "/kept");
+      assertThat(cluster.local("wipe", "store-1").output()).contains("store-1 is running");
+      assertThat(cluster.local("kill", "store-2").output()).contains("no node 'store-2'");
+      assertThat(cluster.local("up").output()).contains("is running");
+
+      cluster.kill("store-1");
+      cluster.kill("server-2");
+      assertThat(cluster.status())
+          .containsPattern("store-1 +stopped")
+          .containsPattern("server-1 +running")
+          .containsPattern("server-2 +stopped");
+      cluster.start("server-2");
+      cluster.start("store-1");
+      assertThat(Clients.exists(cluster.server(2), "/kept")).isTrue();
+
+      cluster.pause("server-1");
+      cluster.down();
+      assertThat(cluster.status()).doesNotContain("running", "paused");
+      cluster.up();
+      assertThat(Clients.exists(cluster.connectString(), "/kept")).isTrue();
+
+      cluster.down();
+      cluster.wipe("store-1");
+      assertThat(cluster.disk("store-1")).isEmptyDirectory();
+      cluster.up();
+      assertThat(Clients.exists(cluster.connectString(), "/kept")).isFalse();
+    }
+  }
+
+  @Test
+  void aPauseOrACutHoldsARequestUntilItEnds() throws Exception {
+    try (LocalCluster cluster = LocalCluster.up(directory, 1, 1)) {
+      ZooKeeper client = Clients.connect(cluster.connectString());
+      cluster.pause("store-1");
+      assertThat(cluster.status()).containsPattern("store-1 +paused");
+      assertHeldUntil(client, () -> cluster.resume("store-1"));
+      cluster.cut("server-1");
+      assertThat(cluster.status()).containsPattern("server-1 +running .* both");
+      assertHeldUntil(client, () -> cluster.heal("server-1"));
+      cluster.cutIncoming("store-1");
+      assertHeldUntil(client, () -> cluster.heal("store-1"));
+      cluster.cutOutgoing("store-1");
+      assertHeldUntil(client, () -> cluster.heal("store-1"));
+      client.close();
+    }
+  }
+
+  @Test
+  void aStrangerWithADeadNodesPidIsLeftAlone() throws Exception {
+    Process stranger = new ProcessBuilder("cat").start();
+    try (LocalCluster cluster = LocalCluster.up(directory, 1, 0)) {
+      cluster.kill("store-1");
+      Files.writeString(directory.resolve("run/store-1.pid"), stranger.pid() + "\n");
+      assertThat(cluster.status()).containsPattern("store-1 +stopped");
+      cluster.kill("store-1");
+      cluster.down();
+      assertThat(stranger.isAlive()).isTrue();
+    } finally {
+      stranger.destroy();
+    }
+  }
+
+  @Test
+  void upNamesAPortInUseAndLeavesNothingRunning() throws Exception {
+    try (PortBlock ports = PortBlock.reserve();
+        ServerSocket taken = new ServerSocket(ports.first(), 1, InetAddress.getLoopbackAddress())) {
+      int port = taken.getLocalPort();
+      Launcher.Result up = Launcher.run("local", "up", "--dir", directory, "--port", port);
+      String status = Launcher.run("local", "status", "--dir", directory).orThrow();
+      Launcher.run("local", "down", "--dir", directory);
+      assertThat(up.output()).contains("server-1", port + ": Address already in use");
+      assertThat(up.status()).isEqualTo(1);
+      assertThat(status).doesNotContain("running");
+      assertThat(directory.resolve("connect")).doesNotExist();
+    }
+  }
+
+  /** Silence can only be seen by waiting. A slow machine may hide a defect here, never feign one. */
+  private static void assertHeldUntil(ZooKeeper client, Runnable repair) {
+    CompletableFuture<Stat> answer = new CompletableFuture<>();
+    client.exists("/", false, (_, _, _, stat) -> answer.complete(stat), null);
+    assertThatThrownBy(() -> answer.get(500, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+    repair.run();
+    assertThat(answer.join()).isNotNull();
+  }
+}

@@ -1,0 +1,44 @@
+package io.signalbox.system.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.system.Launcher;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MistakesTest {
+  /** So that no test's output includes the news of a build. */
+  @BeforeAll
+  static void build() {
+    Launcher.run("--help").orThrow();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          server --set server.prot=1                       | Did you mean 'server.port'?
+          dev --port 70000                                 | server.port=70000: expected
+          store --config /no/such/file                     | cannot read /no/such/file: no such file
+          store --set store.nodes=127.0.0.1:1,127.0.0.1:2  | say with --id
+          store --id 2                                     | --id must be from 1 to 1
+          local status --dir /no/such/cluster              | there is no cluster in /no/such/cluster
+          local up --dir /dev/null/d --set log.levle=debug | Did you mean 'log.level'?
+          local up --dir /dev/null/d --stores 0            | needs a store node
+          """)
+  void aMistakeIsExplainedInOneLine(String command, String explanation) {
+    Launcher.Result result = Launcher.run((Object[]) command.split(" "));
+    assertThat(result.output()).hasLineCount(1).startsWith("signalbox: ").contains(explanation);
+    assertThat(result.status()).isEqualTo(1);
+  }
+
+  @Test
+  void aMisspeltCommandGetsASuggestion() {
+    Launcher.Result result = Launcher.run("sevrer");
+    assertThat(result.output()).contains("Did you mean", "server");
+    assertThat(result.status()).isEqualTo(2);
+  }
+}
