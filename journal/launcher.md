@@ -11,3 +11,6 @@ call it while Maven is running them, and other machines get a copy with no Maven
 - **ZGC for nodes.** A stalled lane stalls every write, and the goal is a p99 of 25 ms, so the
   default is the collector without long pauses. This is reasoning, not yet a measurement: it costs
   compressed pointers and some throughput, and `SIGNALBOX_JAVA_OPTS=-XX:+UseG1GC` tries the other.
+- **A small initial heap.** A server took 1.4 s to listen under ZGC and 0.7 s under G1. ZGC commits
+  the whole initial heap at once, and the default is a 64th of the machine: 2 GB for each node here.
+  With `-Xms64m` it took 0.7 s. A node that must not pay for growth under load should be given `-Xms`.
