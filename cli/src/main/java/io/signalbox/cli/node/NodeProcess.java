@@ -17,6 +17,8 @@ import io.signalbox.runtime.Network;
 import io.signalbox.store.StoreClient;
 import io.signalbox.store.StoreNode;
 import io.signalbox.store.StoreSettings;
+import io.signalbox.wire.Call;
+import io.signalbox.layer.expiry.Cleaner;
 import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -34,9 +36,6 @@ import org.slf4j.LoggerFactory;
  * on the main thread. There is no way to stop: a node must survive a crash, so that is how it ends.
  */
 final class NodeProcess {
-  /** ZooKeeper's jute.maxbuffer, which its clients are built around. */
-  private static final int MAX_CLIENT_FRAME_BYTES = 0xfffff;
-
   private static final int MAX_DEFAULT_LOOPS = 16;
 
   private final Configuration configuration;
@@ -63,21 +62,21 @@ final class NodeProcess {
         .address();
   }
 
-  /** Starts a server on each loop, and tells where they listen for clients. */
+  /** Starts a server on each loop and one cleaner, and tells where they listen for clients. */
   Address startServers(List<Address> storeNodes) {
     List<Network.Acceptor> acceptors = new ArrayList<>();
     for (int number = 1; number <= loopCount(); number++) {
       Loop loop = host.newLoop("server-" + number);
       Server server = CompletableFuture.supplyAsync(() -> newServer(loop, storeNodes), loop).join();
-      loop.execute(server::start);
       acceptors.add(new Network.Acceptor(loop, server::accept));
     }
     Address address =
         new Address(
             configuration.get(Settings.SERVER_HOST), configuration.get(Settings.SERVER_PORT));
-    return host.network()
-        .listen(address, MAX_CLIENT_FRAME_BYTES, acceptors, Map.of("ruok", () -> "imok"))
-        .address();
+    Network.Listener listener = host.network().listen(address, Call.MAX_FRAME_BYTES, acceptors, Map.of("ruok", () -> "imok"));
+    Loop cleanerLoop = host.newLoop("cleaner");
+    cleanerLoop.execute(() -> newCleaner(cleanerLoop, storeNodes).start());
+    return listener.address();
   }
 
   /** Returns once the store has answered. */
@@ -104,12 +103,19 @@ final class NodeProcess {
   }
 
   private Server newServer(Loop loop, List<Address> storeNodes) {
-    LayerSettings settings =
-        new LayerSettings(
+    StoreClient store = newStoreClient(loop, storeNodes);
+    return new Server(loop, store, layerSettings(), InstantSource.system(), new SecureRandom(), meters);
+  }
+
+  private Cleaner newCleaner(Loop loop, List<Address> storeNodes) {
+    StoreClient store = newStoreClient(loop, storeNodes);
+    return new Cleaner(loop, store, layerSettings(), InstantSource.system(), new SecureRandom(), meters);
+  }
+
+  private LayerSettings layerSettings() {
+    return new LayerSettings(
             configuration.get(Settings.SESSION_MIN_TIMEOUT),
             configuration.get(Settings.SESSION_MAX_TIMEOUT));
-    StoreClient store = newStoreClient(loop, storeNodes);
-    return new Server(loop, store, settings, InstantSource.system(), new SecureRandom(), meters);
   }
 
   private StoreClient newStoreClient(Loop loop, List<Address> storeNodes) {
