@@ -6,6 +6,7 @@ import io.signalbox.cli.local.LocalCommand;
 import io.signalbox.cli.node.DevCommand;
 import io.signalbox.cli.node.ServerCommand;
 import io.signalbox.cli.node.StoreCommand;
+import io.signalbox.runtime.DiskException;
 import java.io.UncheckedIOException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -17,7 +18,14 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
     name = "signalbox",
     description = "A coordination service that speaks ZooKeeper's protocol and scales out.",
-    subcommands = {DevCommand.class, StoreCommand.class, ServerCommand.class, LocalCommand.class, ConfigCommand.class, BenchCommand.class})
+    subcommands = {
+      DevCommand.class,
+      StoreCommand.class,
+      ServerCommand.class,
+      LocalCommand.class,
+      ConfigCommand.class,
+      BenchCommand.class
+    })
 public final class Signalbox {
   @Mixin private HelpOption help;
 
@@ -42,7 +50,9 @@ public final class Signalbox {
 
   /** What the operator can put right takes one line. Only a bug earns a stack trace. */
   private static int reportFailure(Exception failure) throws Exception {
-    if (!(failure instanceof CommandFailure || failure instanceof UncheckedIOException)) {
+    if (!(failure instanceof CommandFailure
+        || failure instanceof DiskException
+        || failure instanceof UncheckedIOException)) {
       throw failure;
     }
     System.err.println("signalbox: " + failure.getMessage());

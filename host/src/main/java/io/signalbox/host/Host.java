@@ -1,5 +1,6 @@
 package io.signalbox.host;
 
+import io.signalbox.runtime.DiskException;
 import io.signalbox.runtime.Loop;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -59,10 +60,14 @@ public final class Host implements AutoCloseable {
 
   /** Skips the shutdown hooks: they would run on state that can no longer be trusted. */
   private static void halt(Throwable failure) {
+    boolean forOperator = failure instanceof DiskException;
     try {
-      LoggerFactory.getLogger(Host.class).error("Stopping: {}", failure.getMessage(), failure);
+      LoggerFactory.getLogger(Host.class)
+          .atError()
+          .setCause(forOperator ? null : failure)
+          .log("Stopping: {}", failure.getMessage());
     } finally {
-      Runtime.getRuntime().halt(BROKEN_STATUS);
+      Runtime.getRuntime().halt(forOperator ? 1 : BROKEN_STATUS);
     }
   }
 }

@@ -11,6 +11,7 @@ import io.signalbox.host.FileDisk;
 import io.signalbox.host.Host;
 import io.signalbox.layer.LayerSettings;
 import io.signalbox.layer.Server;
+import io.signalbox.layer.expiry.Cleaner;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
@@ -18,7 +19,6 @@ import io.signalbox.store.StoreClient;
 import io.signalbox.store.StoreNode;
 import io.signalbox.store.StoreSettings;
 import io.signalbox.wire.Call;
-import io.signalbox.layer.expiry.Cleaner;
 import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -73,7 +73,9 @@ final class NodeProcess {
     Address address =
         new Address(
             configuration.get(Settings.SERVER_HOST), configuration.get(Settings.SERVER_PORT));
-    Network.Listener listener = host.network().listen(address, Call.MAX_FRAME_BYTES, acceptors, Map.of("ruok", () -> "imok"));
+    Network.Listener listener =
+        host.network()
+            .listen(address, Call.MAX_FRAME_BYTES, acceptors, Map.of("ruok", () -> "imok"));
     Loop cleanerLoop = host.newLoop("cleaner");
     cleanerLoop.execute(() -> newCleaner(cleanerLoop, storeNodes).start());
     return listener.address();
@@ -104,18 +106,20 @@ final class NodeProcess {
 
   private Server newServer(Loop loop, List<Address> storeNodes) {
     StoreClient store = newStoreClient(loop, storeNodes);
-    return new Server(loop, store, layerSettings(), InstantSource.system(), new SecureRandom(), meters);
+    return new Server(
+        loop, store, layerSettings(), InstantSource.system(), new SecureRandom(), meters);
   }
 
   private Cleaner newCleaner(Loop loop, List<Address> storeNodes) {
     StoreClient store = newStoreClient(loop, storeNodes);
-    return new Cleaner(loop, store, layerSettings(), InstantSource.system(), new SecureRandom(), meters);
+    return new Cleaner(
+        loop, store, layerSettings(), InstantSource.system(), new SecureRandom(), meters);
   }
 
   private LayerSettings layerSettings() {
     return new LayerSettings(
-            configuration.get(Settings.SESSION_MIN_TIMEOUT),
-            configuration.get(Settings.SESSION_MAX_TIMEOUT));
+        configuration.get(Settings.SESSION_MIN_TIMEOUT),
+        configuration.get(Settings.SESSION_MAX_TIMEOUT));
   }
 
   private StoreClient newStoreClient(Loop loop, List<Address> storeNodes) {

@@ -46,7 +46,8 @@ public final class StoreCommand implements Runnable {
   }
 
   private static int findSelf(List<Address> nodes) {
-    List<Address> here = nodes.size() == 1 ? nodes : nodes.stream().filter(StoreCommand::isHere).toList();
+    List<Address> here =
+        nodes.size() == 1 ? nodes : nodes.stream().filter(StoreCommand::isHere).toList();
     if (here.size() != 1) {
       throw new CommandFailure(
           here.size() + " of store.nodes are on this machine: say with --id which one this is");

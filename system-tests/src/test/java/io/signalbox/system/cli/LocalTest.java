@@ -103,7 +103,9 @@ class LocalTest {
     }
   }
 
-  /** Silence can only be seen by waiting. A slow machine may hide a defect here, never feign one. */
+  /**
+   * Silence can only be seen by waiting. A slow machine may hide a defect here, never feign one.
+   */
   private static void assertHeldUntil(ZooKeeper client, Runnable repair) {
     CompletableFuture<Stat> answer = new CompletableFuture<>();
     client.exists("/", false, (_, _, _, stat) -> answer.complete(stat), null);
