@@ -25,6 +25,7 @@
     <module>wire</module>
     <module>layer</module>
     <module>bench</module>
+    <module>history</module>
     <module>cli</module>
     <module>system-tests</module>
   </modules>
@@ -87,6 +88,16 @@
       <dependency>
         <groupId>io.signalbox</groupId>
         <artifactId>signalbox-bench</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.signalbox</groupId>
+        <artifactId>signalbox-history</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.signalbox</groupId>
+        <artifactId>signalbox-chaos</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,0 +1,16 @@
+package io.signalbox.history;
+
+/** The ways in which clients differ when they reconnect. */
+public enum ClientKind {
+  /** Sends its whole watch list before any other request, as the Java and C clients do. */
+  JAVA,
+  /** Forgets its watches when a connection ends. */
+  KAZOO,
+  /** Sends its watch list in pieces among other requests, and no read-only byte. */
+  GO,
+  /**
+   * The official Java client. It is recorded at a relay, so it may not have read the last frames
+   * that the record shows on a broken connection.
+   */
+  OFFICIAL
+}

@@ -1,0 +1,11 @@
+package io.signalbox.history;
+
+import io.signalbox.wire.EventType;
+
+/** A watch event. Its zxid is -1 if the server made it up from a watch list. */
+public record Event(long zxid, EventType type, String path) {
+  @Override
+  public String toString() {
+    return type + " " + path + " at zxid " + zxid;
+  }
+}

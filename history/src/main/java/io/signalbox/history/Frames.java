@@ -1,0 +1,258 @@
+package io.signalbox.history;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.signalbox.history.Reply.Result;
+import io.signalbox.history.Request.WatchList;
+import io.signalbox.wire.EventType;
+import io.signalbox.wire.OpCode;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.jute.BinaryInputArchive;
+import org.apache.jute.BinaryOutputArchive;
+import org.apache.jute.InputArchive;
+import org.apache.jute.Record;
+import org.apache.zookeeper.data.ACL;
+import org.apache.zookeeper.data.Id;
+import org.apache.zookeeper.data.Stat;
+import org.apache.zookeeper.proto.CheckVersionRequest;
+import org.apache.zookeeper.proto.ConnectRequest;
+import org.apache.zookeeper.proto.ConnectResponse;
+import org.apache.zookeeper.proto.Create2Response;
+import org.apache.zookeeper.proto.CreateRequest;
+import org.apache.zookeeper.proto.CreateResponse;
+import org.apache.zookeeper.proto.DeleteRequest;
+import org.apache.zookeeper.proto.ErrorResponse;
+import org.apache.zookeeper.proto.GetChildrenResponse;
+import org.apache.zookeeper.proto.GetDataRequest;
+import org.apache.zookeeper.proto.GetDataResponse;
+import org.apache.zookeeper.proto.MultiHeader;
+import org.apache.zookeeper.proto.ReplyHeader;
+import org.apache.zookeeper.proto.RequestHeader;
+import org.apache.zookeeper.proto.SetDataRequest;
+import org.apache.zookeeper.proto.SetWatches;
+import org.apache.zookeeper.proto.SyncRequest;
+import org.apache.zookeeper.proto.WatcherEvent;
+
+/**
+ * The client's side of the protocol. It shares no code with the server's side, so that a mistake
+ * there cannot cancel out here. A malformed frame throws {@link UncheckedIOException}.
+ */
+public final class Frames {
+  public static final int EVENT_XID = -1;
+  public static final int PING_XID = -2;
+  public static final int AUTH_XID = -4;
+  public static final int SET_WATCHES_XID = -8;
+
+  /** What the Go client accepts, which is more than the others do. */
+  public static final int MAX_BYTES = 1536 * 1024;
+
+  private static final int EVERY_PERMISSION = 31;
+
+  private Frames() {}
+
+  public static byte[] encode(ConnectRequest handshake, boolean withReadOnlyByte) {
+    byte[] frame = write(List.of(handshake));
+    return withReadOnlyByte ? frame : Arrays.copyOf(frame, frame.length - 1);
+  }
+
+  public static ConnectRequest handshake(byte[] frame) {
+    return read(withSpareByte(frame), new ConnectRequest());
+  }
+
+  public static ConnectResponse welcome(byte[] frame) {
+    return read(withSpareByte(frame), new ConnectResponse());
+  }
+
+  /** The xid of any frame after the first. */
+  public static int xid(byte[] frame) {
+    return ByteBuffer.wrap(frame).getInt();
+  }
+
+  public static byte[] encode(int xid, Request request) {
+    List<Record> parts = new ArrayList<>(List.of(new RequestHeader(xid, request.op())));
+    for (Step step : request.steps()) {
+      if (request.isMulti()) {
+        parts.add(new MultiHeader(step.op(), false, -1));
+      }
+      parts.add(body(step));
+    }
+    if (request.isMulti()) {
+      parts.add(new MultiHeader(OpCode.ERROR, true, -1));
+    }
+    if (request.watches() instanceof WatchList list) {
+      parts.add(new SetWatches(list.relativeZxid(), list.data(), list.exist(), list.children()));
+    }
+    return write(parts);
+  }
+
+  /** An operation that the checker does not model comes back without steps. */
+  public static Request request(byte[] frame) {
+    InputArchive in = archive(frame);
+    int op = read(in, new RequestHeader()).getType();
+    if (op == OpCode.SET_WATCHES) {
+      SetWatches list = read(in, new SetWatches());
+      return Request.setWatches(
+          new WatchList(
+              list.getRelativeZxid(),
+              list.getDataWatches(),
+              list.getExistWatches(),
+              list.getChildWatches()));
+    }
+    if (op != OpCode.MULTI) {
+      Step step = step(op, in);
+      return step == null ? new Request(op, List.of(), null) : Request.of(step);
+    }
+    List<Step> steps = new ArrayList<>();
+    for (MultiHeader header = new MultiHeader(); !read(in, header).getDone(); ) {
+      steps.add(step(header.getType(), in));
+    }
+    return Request.multi(steps);
+  }
+
+  public static Event event(byte[] frame) {
+    InputArchive in = archive(frame);
+    long zxid = read(in, new ReplyHeader()).getZxid();
+    WatcherEvent event = read(in, new WatcherEvent());
+    return new Event(zxid, EventType.ofCode(event.getType()), event.getPath());
+  }
+
+  public static Reply reply(Request request, byte[] frame) {
+    InputArchive in = archive(frame);
+    ReplyHeader header = read(in, new ReplyHeader());
+    if (header.getErr() != 0) {
+      return new Reply(header.getZxid(), header.getErr(), List.of(Result.of(header.getErr())));
+    }
+    if (!request.isMulti()) {
+      return new Reply(header.getZxid(), 0, List.of(result(request.op(), in)));
+    }
+    List<Result> results = new ArrayList<>();
+    for (MultiHeader step = new MultiHeader(); !read(in, step).getDone(); ) {
+      results.add(
+          step.getType() == OpCode.ERROR
+              ? Result.of(read(in, new ErrorResponse()).getErr())
+              : result(step.getType(), in));
+    }
+    int error = results.stream().mapToInt(Result::error).filter(e -> e != 0).findFirst().orElse(0);
+    return new Reply(header.getZxid(), error, List.copyOf(results));
+  }
+
+  /** The records, one after another. */
+  public static byte[] write(List<? extends Record> parts) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    BinaryOutputArchive out = BinaryOutputArchive.getArchive(bytes);
+    try {
+      for (Record part : parts) {
+        part.serialize(out, "");
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  public static byte[] bytes(String data) {
+    return data == null ? null : data.getBytes(ISO_8859_1);
+  }
+
+  public static String text(byte[] data) {
+    return data == null ? null : new String(data, ISO_8859_1);
+  }
+
+  /** The bytes that a link delivered. */
+  public static byte[] copy(ByteBuffer frame) {
+    byte[] bytes = new byte[frame.remaining()];
+    frame.get(frame.position(), bytes);
+    return bytes;
+  }
+
+  private static Record body(Step step) {
+    return switch (step.op()) {
+      case OpCode.CREATE, OpCode.CREATE2 -> {
+        List<ACL> open = List.of(new ACL(EVERY_PERMISSION, new Id("world", "anyone")));
+        yield new CreateRequest(step.path(), bytes(step.data()), open, step.flags());
+      }
+      case OpCode.DELETE -> new DeleteRequest(step.path(), step.version());
+      case OpCode.CHECK -> new CheckVersionRequest(step.path(), step.version());
+      case OpCode.SET_DATA -> new SetDataRequest(step.path(), bytes(step.data()), step.version());
+      case OpCode.SYNC -> new SyncRequest(step.path());
+      // All four reads are a path and a flag.
+      default -> new GetDataRequest(step.path(), step.watch());
+    };
+  }
+
+  private static Step step(int op, InputArchive in) {
+    return switch (op) {
+      case OpCode.CREATE, OpCode.CREATE2 -> {
+        CreateRequest body = read(in, new CreateRequest());
+        String path = body.getPath().intern();
+        yield new Step(op, path, text(body.getData()), Step.ANY_VERSION, body.getFlags(), false);
+      }
+      case OpCode.DELETE, OpCode.CHECK -> {
+        DeleteRequest body = read(in, new DeleteRequest());
+        yield new Step(op, body.getPath().intern(), null, body.getVersion(), 0, false);
+      }
+      case OpCode.SET_DATA -> {
+        SetDataRequest body = read(in, new SetDataRequest());
+        yield Step.setData(body.getPath().intern(), text(body.getData()), body.getVersion());
+      }
+      case OpCode.SYNC -> Step.read(op, read(in, new SyncRequest()).getPath(), false);
+      case OpCode.EXISTS, OpCode.GET_DATA, OpCode.GET_CHILDREN, OpCode.GET_CHILDREN2 -> {
+        GetDataRequest body = read(in, new GetDataRequest());
+        yield Step.read(op, body.getPath().intern(), body.getWatch());
+      }
+      default -> null;
+    };
+  }
+
+  private static Result result(int op, InputArchive in) {
+    return switch (op) {
+      case OpCode.CREATE ->
+          new Result(0, read(in, new CreateResponse()).getPath(), null, null, null);
+      case OpCode.CREATE2 -> {
+        Create2Response body = read(in, new Create2Response());
+        yield new Result(0, body.getPath(), null, body.getStat(), null);
+      }
+      case OpCode.SET_DATA, OpCode.EXISTS -> new Result(0, null, null, read(in, new Stat()), null);
+      case OpCode.GET_DATA -> {
+        GetDataResponse body = read(in, new GetDataResponse());
+        yield new Result(0, null, text(body.getData()), body.getStat(), null);
+      }
+      case OpCode.GET_CHILDREN, OpCode.GET_CHILDREN2 -> {
+        // Interned, because a long history lists the same names millions of times.
+        List<String> names =
+            read(in, new GetChildrenResponse()).getChildren().stream()
+                .map(String::intern)
+                .sorted()
+                .toList();
+        Stat stat = op == OpCode.GET_CHILDREN2 ? read(in, new Stat()) : null;
+        yield new Result(0, null, null, stat, names);
+      }
+      default -> Result.of(0);
+    };
+  }
+
+  /** The read-only byte at the end of a handshake is optional. */
+  private static InputArchive withSpareByte(byte[] frame) {
+    return archive(Arrays.copyOf(frame, frame.length + 1));
+  }
+
+  private static InputArchive archive(byte[] frame) {
+    return BinaryInputArchive.getArchive(new ByteArrayInputStream(frame));
+  }
+
+  private static <T extends Record> T read(InputArchive in, T record) {
+    try {
+      record.deserialize(in, "");
+      return record;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package io.signalbox.history;
+
+import io.signalbox.wire.OpCode;
+import java.util.List;
+
+/** A request: one step, the steps of a multi, a piece of a watch list, or just its opcode. */
+public record Request(int op, List<Step> steps, WatchList watches) {
+  public static final Request PING = new Request(OpCode.PING, List.of(), null);
+  public static final Request CLOSE = new Request(OpCode.CLOSE_SESSION, List.of(), null);
+
+  public static Request of(Step step) {
+    return new Request(step.op(), List.of(step), null);
+  }
+
+  public static Request multi(List<Step> steps) {
+    return new Request(OpCode.MULTI, List.copyOf(steps), null);
+  }
+
+  public static Request setWatches(WatchList watches) {
+    return new Request(OpCode.SET_WATCHES, List.of(), watches);
+  }
+
+  public boolean isMulti() {
+    return op == OpCode.MULTI;
+  }
+
+  public boolean isWrite() {
+    return steps.stream().anyMatch(Step::changes);
+  }
+
+  @Override
+  public String toString() {
+    return isMulti() ? "multi" + steps : steps.isEmpty() ? "op " + op : steps.getFirst().toString();
+  }
+
+  /** The watches that a client says it still holds. */
+  public record WatchList(
+      long relativeZxid, List<String> data, List<String> exist, List<String> children) {}
+}

@@ -1,0 +1,37 @@
+package io.signalbox.history;
+
+import io.signalbox.wire.ErrorCode;
+import io.signalbox.wire.OpCode;
+import java.util.List;
+import java.util.Optional;
+
+/** A one-shot watch, on a node or on its children, by the rules that every client follows. */
+public record Watch(String path, boolean onChildren) {
+  /** The watch that the request asks for. */
+  public static Optional<Watch> askedBy(Request request) {
+    return request.steps().stream()
+        .filter(Step::watch)
+        .findFirst()
+        .map(step -> new Watch(step.path(), step.listsChildren()));
+  }
+
+  /** The watch that a client holds once it has this reply. */
+  public static Optional<Watch> setBy(Request request, Reply reply) {
+    boolean isSet = reply.isOk() || (request.op() == OpCode.EXISTS && reply.is(ErrorCode.NO_NODE));
+    return isSet ? askedBy(request) : Optional.empty();
+  }
+
+  /** The watches that a client gives up when the event arrives. */
+  public static List<Watch> firedBy(Event event) {
+    return switch (event.type()) {
+      case CREATED, DATA_CHANGED -> List.of(new Watch(event.path(), false));
+      case CHILDREN_CHANGED -> List.of(new Watch(event.path(), true));
+      case DELETED -> List.of(new Watch(event.path(), false), new Watch(event.path(), true));
+    };
+  }
+
+  @Override
+  public String toString() {
+    return (onChildren ? "child watch on " : "watch on ") + path;
+  }
+}

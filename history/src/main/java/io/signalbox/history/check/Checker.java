@@ -1,0 +1,44 @@
+package io.signalbox.history.check;
+
+import io.signalbox.history.Entry;
+import java.util.function.Consumer;
+
+/**
+ * Checks a history against every promise. Give it the entries in order, then ask once for the
+ * verdict. It holds the whole history in memory.
+ *
+ * <p>It assumes that only the recorded clients touch the paths that they use, and that those paths
+ * did not exist before. It models persistent, ephemeral and sequential nodes and one-shot watches.
+ * It is most exact if no two writes carry the same data and the history ends by reading every node.
+ */
+public final class Checker implements Consumer<Entry> {
+  private final Verdict verdict = new Verdict();
+  private final Transcript transcript = new Transcript(verdict);
+
+  @Override
+  public void accept(Entry entry) {
+    transcript.add(entry);
+  }
+
+  public Verdict verdict() {
+    Timeline timeline = new Timeline(transcript);
+    Writes writes = new Writes(transcript, timeline, verdict);
+    Tree tree = new Tree(transcript, writes, verdict);
+    Lifetimes lifetimes = new Lifetimes(transcript, timeline, verdict);
+    Causes causes = new Causes(tree, lifetimes, verdict);
+    for (Node node : tree.nodes()) {
+      new Replay(node, tree.doubtsAbout(node.path), causes, lifetimes, verdict).run();
+    }
+    causes.findForEveryChange();
+    for (Node node : tree.nodes()) {
+      new ChildCounters(node, verdict).check();
+    }
+    for (Session session : transcript.sessions()) {
+      new Deliveries(session, tree, timeline, verdict).check();
+      lifetimes.check(session);
+    }
+    new RealTime(transcript, timeline, verdict).check();
+    new Locks(transcript, verdict).check();
+    return verdict;
+  }
+}

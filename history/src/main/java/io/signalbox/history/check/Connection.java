@@ -1,0 +1,44 @@
+package io.signalbox.history.check;
+
+import io.signalbox.history.Entry;
+import io.signalbox.history.Event;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.apache.zookeeper.proto.ConnectRequest;
+
+/** One connection's part of a history. */
+final class Connection {
+  final Entry.Opened opened;
+  final List<Call> calls = new ArrayList<>();
+  final List<Arrival> arrivals = new ArrayList<>();
+  final Deque<Call> awaitingReply = new ArrayDeque<>();
+  final Deque<Call> awaitingPong = new ArrayDeque<>();
+  ConnectRequest handshake;
+  long handshakeNanos;
+  boolean handshakeAnswered;
+
+  /** Null unless the handshake succeeded. */
+  Session session;
+
+  Connection(Entry.Opened opened) {
+    this.opened = opened;
+  }
+
+  @Override
+  public String toString() {
+    return "%s client %d, connection %d to %s"
+        .formatted(opened.kind(), opened.client(), opened.connection(), opened.server());
+  }
+
+  /** What came from the server after the handshake: a call's reply, or an event. */
+  sealed interface Arrival permits Call, Notice {}
+
+  record Notice(Event event, long nanos, Connection connection) implements Arrival {
+    @Override
+    public String toString() {
+      return "event '%s' (%s)".formatted(event, connection);
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package io.signalbox.history.check;
+
+import java.time.Duration;
+import java.util.List;
+
+/** Relates real time to zxids, and knows when the cluster was stalled or under a fault. */
+final class Timeline {
+  /** If no client has a write acknowledged for this long, the store may have been unable to. */
+  private static final long STALL_NANOS = Duration.ofMillis(500).toNanos();
+
+  private final List<Transcript.Fault> faults;
+  private final List<Call> placedCalls;
+  private final long[] leastZxidFrom;
+  private final Longs acknowledgedNanos = new Longs();
+  private final long[] stalledNanosBefore;
+
+  Timeline(Transcript transcript) {
+    faults = transcript.faults;
+    placedCalls = transcript.calls.stream().filter(Call::isPlaced).toList();
+    leastZxidFrom = new long[placedCalls.size() + 1];
+    leastZxidFrom[placedCalls.size()] = Long.MAX_VALUE;
+    acknowledgedNanos.add(0);
+    for (int i = placedCalls.size() - 1; i >= 0; i--) {
+      Call call = placedCalls.get(i);
+      leastZxidFrom[i] = Math.min(leastZxidFrom[i + 1], call.reply.zxid());
+      if (call.isAcknowledgedWrite()) {
+        acknowledgedNanos.add(call.answeredNanos);
+      }
+    }
+    stalledNanosBefore = new long[acknowledgedNanos.size()];
+    for (int i = 1; i < stalledNanosBefore.length; i++) {
+      long gapNanos = acknowledgedNanos.get(i) - acknowledgedNanos.get(i - 1);
+      stalledNanosBefore[i] = stalledNanosBefore[i - 1] + (gapNanos > STALL_NANOS ? gapNanos : 0);
+    }
+  }
+
+  /** A zxid no lower than that of anything committed by this time. */
+  long zxidCeilingAt(long nanos) {
+    return leastZxidFrom[Search.firstAbove(placedCalls, call -> call.sentNanos, nanos)];
+  }
+
+  /** A time by which this zxid had been committed, or {@link Session#NEVER}. */
+  long committedByNanos(long zxid) {
+    int index = Search.firstAbove(placedCalls, call -> call.floorZxid, zxid - 1);
+    return index == placedCalls.size() ? Session.NEVER : placedCalls.get(index).sentNanos;
+  }
+
+  /** The time between two moments in which the store could surely commit. */
+  long workingNanos(long fromNanos, long toNanos) {
+    return workingNanosBefore(toNanos) - workingNanosBefore(fromNanos);
+  }
+
+  /** The latest that a heartbeat can have reached the store, if it left a server in this span. */
+  long heldUntilNanos(long fromNanos, long toNanos) {
+    long latestNanos = fromNanos;
+    for (Transcript.Fault fault : faults) {
+      long holdNanos = fault.began.maxHoldNanos();
+      if (holdNanos > 0 && fault.began.nanos() <= toNanos && fault.endNanos > fromNanos) {
+        latestNanos = Math.max(latestNanos, Math.min(fault.endNanos, toNanos + holdNanos));
+      }
+    }
+    return latestNanos;
+  }
+
+  boolean isUnderFault(long nanos) {
+    return faults.stream().anyMatch(fault -> fault.began.nanos() < nanos && nanos < fault.endNanos);
+  }
+
+  boolean hasFaultAfter(long nanos) {
+    return faults.stream().anyMatch(fault -> nanos < fault.endNanos);
+  }
+
+  private long workingNanosBefore(long nanos) {
+    int last = acknowledgedNanos.countUpTo(nanos) - 1;
+    long lastNanos = acknowledgedNanos.get(last);
+    boolean stalled =
+        last + 1 == acknowledgedNanos.size()
+            || stalledNanosBefore[last + 1] > stalledNanosBefore[last];
+    return (stalled ? lastNanos : nanos) - stalledNanosBefore[last];
+  }
+}

@@ -1,0 +1,175 @@
+package io.signalbox.history.check;
+
+import io.signalbox.history.Entry;
+import io.signalbox.history.Event;
+import io.signalbox.history.Frames;
+import io.signalbox.wire.ErrorCode;
+import io.signalbox.wire.OpCode;
+import java.io.UncheckedIOException;
+import java.nio.BufferUnderflowException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.zookeeper.proto.ConnectResponse;
+
+/** Turns frames into sessions, calls and events. A reply out of turn breaks <i>ordered</i>. */
+final class Transcript {
+  /** In the order of sending. */
+  final List<Call> calls = new ArrayList<>();
+
+  final List<Connection.Notice> notices = new ArrayList<>();
+  final List<Fault> faults = new ArrayList<>();
+  long calmNanos = Session.NEVER;
+
+  private final Verdict verdict;
+  private final Map<Integer, Connection> connections = new LinkedHashMap<>();
+  private final Map<Long, Session> sessions = new LinkedHashMap<>();
+  private final Map<String, Fault> openFaults = new HashMap<>();
+  private long highestZxid;
+
+  Transcript(Verdict verdict) {
+    this.verdict = verdict;
+  }
+
+  Collection<Session> sessions() {
+    return sessions.values();
+  }
+
+  Collection<Connection> connections() {
+    return connections.values();
+  }
+
+  void add(Entry entry) {
+    switch (entry) {
+      case Entry.Opened opened -> connections.put(opened.connection(), new Connection(opened));
+      case Entry.Sent sent -> onSent(connections.get(sent.connection()), sent);
+      case Entry.Received received -> onReceived(connections.get(received.connection()), received);
+      case Entry.Closed _ -> verdict.count("connections ended");
+      case Entry.FaultBegan began -> {
+        faults.add(new Fault(began));
+        openFaults.put(began.what(), faults.getLast());
+        verdict.count("node faults");
+      }
+      case Entry.FaultEnded ended -> openFaults.remove(ended.what()).endNanos = ended.nanos();
+      case Entry.Calm calm -> calmNanos = calm.nanos();
+    }
+  }
+
+  private void onSent(Connection connection, Entry.Sent sent) {
+    if (connection.handshake == null) {
+      connection.handshake = Frames.handshake(sent.frame());
+      connection.handshakeNanos = sent.nanos();
+      Session resumed = sessions.get(connection.handshake.getSessionId());
+      if (resumed != null) {
+        resumed.sentNanos.add(sent.nanos());
+      }
+      return;
+    }
+    int xid = Frames.xid(sent.frame());
+    Call call = new Call(connection, xid, Frames.request(sent.frame()), sent.nanos(), highestZxid);
+    if (xid == Frames.AUTH_XID || connection.session == null) {
+      return;
+    }
+    calls.add(call);
+    connection.calls.add(call);
+    (xid == Frames.PING_XID ? connection.awaitingPong : connection.awaitingReply).add(call);
+    Session session = connection.session;
+    session.sentNanos.add(sent.nanos());
+    if (call.request.op() == OpCode.CLOSE_SESSION) {
+      session.closeSentNanos = Math.min(session.closeSentNanos, sent.nanos());
+    }
+  }
+
+  private void onReceived(Connection connection, Entry.Received received) {
+    byte[] frame = received.frame();
+    try {
+      if (!connection.handshakeAnswered) {
+        onWelcome(connection, Frames.welcome(frame), received.nanos());
+      } else if (Frames.xid(frame) == Frames.EVENT_XID) {
+        Event event = Frames.event(frame);
+        notices.add(new Connection.Notice(event, received.nanos(), connection));
+        connection.arrivals.add(notices.getLast());
+        highestZxid = Math.max(highestZxid, event.zxid());
+      } else if (Frames.xid(frame) != Frames.AUTH_XID) {
+        onReply(connection, frame, received.nanos());
+      }
+    } catch (UncheckedIOException | BufferUnderflowException | IndexOutOfBoundsException e) {
+      verdict.violated(Promise.ORDERED, received.nanos(), connection + " got a bad frame: " + e);
+    }
+  }
+
+  private void onWelcome(Connection connection, ConnectResponse welcome, long nanos) {
+    connection.handshakeAnswered = true;
+    long askedId = connection.handshake.getSessionId();
+    if (welcome.getTimeOut() <= 0) {
+      if (sessions.get(askedId) instanceof Session session) {
+        session.toldExpiredNanos = Math.min(session.toldExpiredNanos, nanos);
+      }
+      return;
+    }
+    if (askedId == 0
+        ? sessions.containsKey(welcome.getSessionId())
+        : askedId != welcome.getSessionId()) {
+      verdict.violated(Promise.FINAL, nanos, connection + " was given another session's id");
+    }
+    Session session = sessions.computeIfAbsent(welcome.getSessionId(), Session::new);
+    connection.session = session;
+    session.connections.add(connection);
+    session.timeoutNanos =
+        Math.min(session.timeoutNanos, TimeUnit.MILLISECONDS.toNanos(welcome.getTimeOut()));
+    session.honouredNanos.add(connection.handshakeNanos);
+    if (askedId == 0) {
+      session.sentNanos.add(nanos);
+      verdict.count("sessions");
+    }
+  }
+
+  private void onReply(Connection connection, byte[] frame, long nanos) {
+    int xid = Frames.xid(frame);
+    var waiting = xid == Frames.PING_XID ? connection.awaitingPong : connection.awaitingReply;
+    Call call = waiting.stream().filter(sent -> sent.xid == xid).findFirst().orElse(null);
+    if (call == null || call != waiting.peek()) {
+      verdict.violated(
+          Promise.ORDERED,
+          nanos,
+          "%s got a reply to xid %d while waiting for %s"
+              .formatted(connection, xid, waiting.isEmpty() ? "nothing" : waiting.peek()));
+      if (call == null) {
+        return;
+      }
+    }
+    waiting.remove(call);
+    call.reply = Frames.reply(call.request, frame);
+    call.answeredNanos = nanos;
+    connection.arrivals.add(call);
+    Session session = connection.session;
+    if (call.reply.is(ErrorCode.SESSION_EXPIRED)) {
+      session.toldExpiredNanos = Math.min(session.toldExpiredNanos, nanos);
+    } else if (!call.reply.isDecided()) {
+      verdict.count("replies with error " + call.reply.error());
+    } else if (call.request.op() == OpCode.CLOSE_SESSION) {
+      session.closeAnsweredNanos = Math.min(session.closeAnsweredNanos, nanos);
+    } else {
+      session.honouredNanos.add(call.sentNanos);
+    }
+    if (call.isPlaced()) {
+      highestZxid = Math.max(highestZxid, call.reply.zxid());
+      session.highestReplyZxid = Math.max(session.highestReplyZxid, call.reply.zxid());
+      verdict.count("requests answered");
+    }
+  }
+
+  /** Something that was done to a node, and for how long. */
+  static final class Fault {
+    final Entry.FaultBegan began;
+    long endNanos = Session.NEVER;
+
+    Fault(Entry.FaultBegan began) {
+      this.began = began;
+    }
+  }
+}

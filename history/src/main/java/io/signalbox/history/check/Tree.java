@@ -1,0 +1,294 @@
+package io.signalbox.history.check;
+
+import io.signalbox.history.Event;
+import io.signalbox.history.Reply.Result;
+import io.signalbox.history.Step;
+import io.signalbox.history.check.Node.Change;
+import io.signalbox.history.check.Node.Condition;
+import io.signalbox.history.check.Node.Sighting;
+import io.signalbox.wire.ErrorCode;
+import io.signalbox.wire.EventType;
+import io.signalbox.wire.OpCode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.zookeeper.data.Stat;
+
+/** Files every write, answer and event of a history under the paths that it says something of. */
+final class Tree {
+  static final int SUFFIX_DIGITS = 10;
+
+  private final Map<String, Node> nodes = new LinkedHashMap<>();
+  private final Map<String, List<Change>> doubtsByPath = new HashMap<>();
+  private final Map<String, List<Change>> doubtsByPrefix = new HashMap<>();
+  private final Set<Event> exactChanges = new HashSet<>();
+  private final Map<Node, List<Change>> childWatchChanges = new HashMap<>();
+  private final Writes writes;
+  private final Verdict verdict;
+
+  Tree(Transcript transcript, Writes writes, Verdict verdict) {
+    this.writes = writes;
+    this.verdict = verdict;
+    nodes.put("/", new Node("/", null));
+    writes.commits.forEach(commit -> addCommit(commit.call(), commit.zxid()));
+    for (Writes.Unanswered write : writes.inDoubt) {
+      for (Step step : write.call().request.steps()) {
+        addDoubt(write.call(), step, write.call().floorZxid, write.latestZxid());
+      }
+    }
+    for (Call call : transcript.calls) {
+      if (call.isPlaced() && !call.isAcknowledgedWrite()) {
+        addAnswer(call);
+      }
+    }
+    for (Node node : nodes()) {
+      node.sightings.forEach(sighting -> addClaims(node, sighting));
+      node.listings.sort(Comparator.comparingLong(Node.Listing::zxid));
+    }
+    transcript.notices.forEach(this::addClaim);
+  }
+
+  /** All but the root, which was there before the history and has other users. */
+  List<Node> nodes() {
+    return nodes.values().stream().filter(node -> node.parent != null).toList();
+  }
+
+  /** The steps of writes in doubt that would have changed this path. */
+  List<Change> doubtsAbout(String path) {
+    List<Change> doubts = new ArrayList<>(doubtsByPath.getOrDefault(path, List.of()));
+    if (suffixOf(path) >= 0) {
+      String prefix = path.substring(0, path.length() - SUFFIX_DIGITS);
+      doubts.addAll(doubtsByPrefix.getOrDefault(prefix, List.of()));
+    }
+    return doubts;
+  }
+
+  /** The changes that fire a watch, in order. Call it once every node has been replayed. */
+  List<Change> changesFor(String path, boolean onChildren) {
+    Node node = node(path);
+    return onChildren
+        ? childWatchChanges.computeIfAbsent(node, Tree::findChildWatchChanges)
+        : node.changes;
+  }
+
+  /** The number that ends a sequential name, or -1. */
+  static long suffixOf(String path) {
+    String suffix = path.substring(Math.max(0, path.length() - SUFFIX_DIGITS));
+    boolean isNumber =
+        suffix.length() == SUFFIX_DIGITS && suffix.chars().allMatch(c -> c >= '0' && c <= '9');
+    return isNumber ? Long.parseLong(suffix) : -1;
+  }
+
+  static String parentOf(String path) {
+    return path.substring(0, Math.max(1, path.lastIndexOf('/')));
+  }
+
+  private static List<Change> findChildWatchChanges(Node node) {
+    Stream<Change> below =
+        Stream.concat(node.childChanges.stream(), node.claimedChildChanges.stream())
+            .map(
+                change ->
+                    new Change(
+                        EventType.CHILDREN_CHANGED,
+                        change.afterZxid(),
+                        change.zxid(),
+                        change.position(),
+                        change.step(),
+                        change.source()));
+    Stream<Change> own = node.changes.stream().filter(c -> c.type() == EventType.DELETED);
+    return Stream.concat(below, own).sorted(Node.IN_COMMIT_ORDER).toList();
+  }
+
+  private Node node(String path) {
+    Node node = nodes.get(path);
+    if (node == null) {
+      node = new Node(path, node(parentOf(path)));
+      nodes.put(path, node);
+    }
+    return node;
+  }
+
+  private void addCommit(Call call, long zxid) {
+    List<Step> steps = call.request.steps();
+    Map<Node, Integer> createdUnder = new HashMap<>();
+    for (int i = 0; i < steps.size(); i++) {
+      Step step = steps.get(i);
+      Result result = call.isPlaced() ? call.reply.results().get(i) : Result.of(0);
+      String path = step.path();
+      if (step.creates()) {
+        Node parent = node(parentOf(path));
+        parent.sightings.add(new Sighting(zxid, 3 * i, true, null, null, call));
+        int earlier = createdUnder.merge(parent, 1, Integer::sum) - 1;
+        path =
+            !step.isSequential() ? path : call.isPlaced() ? result.path() : writes.pathMadeBy(step);
+        if (path == null) {
+          addDoubt(call, step, zxid - 1, zxid);
+          continue;
+        }
+        checkName(call, step, result.path() == null ? path : result.path());
+        if (step.isSequential()) {
+          parent.suffixes.add(new Node.Count(zxid - 1, suffixOf(path) - earlier, call));
+        }
+      }
+      addStep(node(path), new Change(typeOf(step), zxid - 1, zxid, 3 * i + 1, step, call), result);
+    }
+    if (call.request.op() == OpCode.DELETE) {
+      node(steps.getFirst().path()).listings.add(new Node.Listing(zxid - 1, List.of(), call));
+    }
+  }
+
+  private void addStep(Node node, Change change, Result result) {
+    Step step = change.step();
+    Call call = (Call) change.source();
+    long zxid = change.zxid();
+    if (step.version() != Step.ANY_VERSION || !step.changes()) {
+      node.sightings.add(
+          new Sighting(zxid, change.position() - 1, true, null, conditionOf(step, true), call));
+    }
+    if (step.changes()) {
+      node.add(change);
+      exactChanges.add(new Event(zxid, change.type(), node.path));
+      if (change.type() != EventType.DATA_CHANGED) {
+        exactChanges.add(new Event(zxid, EventType.CHILDREN_CHANGED, node.parent.path));
+      }
+    }
+    if (result.stat() != null) {
+      node.sightings.add(
+          new Sighting(zxid, change.position() + 1, true, result.stat(), null, call));
+    }
+  }
+
+  private void checkName(Call call, Step step, String path) {
+    boolean isRight = path.equals(step.path());
+    if (step.isSequential()) {
+      verdict.exercised(Promise.SEQUENTIAL);
+      isRight =
+          path.startsWith(step.path())
+              && path.length() == step.path().length() + SUFFIX_DIGITS
+              && suffixOf(path) >= 0;
+    }
+    if (!isRight) {
+      verdict.violated(Promise.SEQUENTIAL, Node.nanosOf(call), call + " made the path " + path);
+    }
+  }
+
+  private void addDoubt(Call call, Step step, long afterZxid, long zxid) {
+    if (!step.changes()) {
+      return;
+    }
+    Change doubt = new Change(typeOf(step), afterZxid, zxid, 0, step, call);
+    (step.isSequential() ? doubtsByPrefix : doubtsByPath)
+        .computeIfAbsent(step.path(), _ -> new ArrayList<>())
+        .add(doubt);
+    if (doubt.type() != EventType.DATA_CHANGED) {
+      node(parentOf(step.path())).possibleChildChanges.add(doubt);
+    }
+    if (step.creates() && !step.isSequential()) {
+      node(step.path()).hasDoubtfulCreate = true;
+    }
+  }
+
+  /** A read or a refusal. A step of a failed multi counts unless an earlier one bears on it. */
+  private void addAnswer(Call call) {
+    List<Step> steps = call.request.steps();
+    Set<String> touched = new HashSet<>();
+    for (int i = 0; i < Math.min(steps.size(), call.reply.results().size()); i++) {
+      Step step = steps.get(i);
+      Result result = call.reply.results().get(i);
+      if (!touched.contains(step.path()) && !touched.contains(parentOf(step.path()))) {
+        addOutcome(call, step, result);
+      }
+      if (result.error() != 0) {
+        return;
+      }
+      if (step.changes()) {
+        touched.add(step.path());
+      }
+    }
+  }
+
+  private void addOutcome(Call call, Step step, Result result) {
+    long zxid = call.reply.zxid();
+    int error = result.error();
+    String path = step.path();
+    boolean present = error != ErrorCode.NO_NODE.code();
+    Condition condition = null;
+    if (step.op() == OpCode.SYNC) {
+      return;
+    } else if (!step.creates()) {
+      condition = present ? conditionOf(step, error != ErrorCode.BAD_VERSION.code()) : null;
+    } else if (step.isSequential() && error == ErrorCode.NODE_EXISTS.code()) {
+      verdict.violated(Promise.SEQUENTIAL, call.answeredNanos, call + " was given a used name");
+      return;
+    } else if (!present || step.isSequential()) {
+      path = parentOf(path);
+    } else {
+      present = error == ErrorCode.NODE_EXISTS.code();
+    }
+    Node node = node(path);
+    node.sightings.add(
+        new Sighting(zxid, Node.AFTER_EVERY_STEP, present, result.stat(), condition, call));
+    if (result.children() != null && node.parent != null) {
+      node.listings.add(new Node.Listing(zxid, result.children(), call));
+      for (String name : result.children()) {
+        Node child = node(path + "/" + name);
+        child.firstListedZxid = Math.min(child.firstListedZxid, zxid);
+        child.lastListedZxid = Math.max(child.lastListedZxid, zxid);
+      }
+    }
+  }
+
+  /** The zxids in a Stat name changes, which may be those of writes that were never answered. */
+  private void addClaims(Node node, Sighting sighting) {
+    Stat stat = sighting.stat();
+    if (stat == null) {
+      return;
+    }
+    List<Event> claims = new ArrayList<>();
+    claims.add(new Event(stat.getCzxid(), EventType.CREATED, node.path));
+    if (stat.getMzxid() != stat.getCzxid()) {
+      claims.add(new Event(stat.getMzxid(), EventType.DATA_CHANGED, node.path));
+    }
+    if (stat.getPzxid() != stat.getCzxid()) {
+      claims.add(new Event(stat.getPzxid(), EventType.CHILDREN_CHANGED, node.path));
+    }
+    claims.forEach(claim -> addClaim(claim, sighting.source()));
+  }
+
+  /** An event that contradicts the write with its zxid is no evidence: {@link Deliveries} sees. */
+  private void addClaim(Connection.Notice notice) {
+    Event event = notice.event();
+    Call write = writes.at(event.zxid());
+    if (event.zxid() > 0 && (write == null || !write.isPlaced()) && !event.path().equals("/")) {
+      addClaim(event, notice);
+    }
+  }
+
+  private void addClaim(Event claim, Connection.Arrival source) {
+    if (!exactChanges.add(claim)) {
+      return;
+    }
+    Change change = Change.inferred(claim.type(), claim.zxid() - 1, claim.zxid(), source);
+    if (claim.type() == EventType.CHILDREN_CHANGED) {
+      node(claim.path()).claimedChildChanges.add(change);
+    } else {
+      node(claim.path()).add(change);
+    }
+  }
+
+  private static Condition conditionOf(Step step, boolean met) {
+    return step.version() == Step.ANY_VERSION && met ? null : new Condition(step.version(), met);
+  }
+
+  private static EventType typeOf(Step step) {
+    return step.creates()
+        ? EventType.CREATED
+        : step.op() == OpCode.DELETE ? EventType.DELETED : EventType.DATA_CHANGED;
+  }
+}
