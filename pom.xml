@@ -26,6 +26,7 @@
     <module>layer</module>
     <module>bench</module>
     <module>history</module>
+    <module>chaos</module>
     <module>cli</module>
     <module>system-tests</module>
   </modules>

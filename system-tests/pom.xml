@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>io.signalbox</groupId>
+      <artifactId>signalbox-history</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.signalbox</groupId>
       <artifactId>signalbox-cli</artifactId>
       <scope>test</scope>
     </dependency>

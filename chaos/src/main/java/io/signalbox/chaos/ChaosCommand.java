@@ -1,0 +1,283 @@
+package io.signalbox.chaos;
+
+import io.signalbox.history.HistoryFile;
+import io.signalbox.history.check.Checker;
+import io.signalbox.history.check.Verdict;
+import io.signalbox.history.load.Load;
+import io.signalbox.runtime.Address;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code signalbox chaos}: records a load while nodes fail, and checks it against each promise. */
+@Command(
+    name = "signalbox chaos",
+    description = {
+      "Starts a cluster and harms its nodes and its clients' connections under load. Records all"
+          + " that the clients send and receive, and checks the record against each promise."
+    },
+    sortOptions = false,
+    showDefaultValues = true,
+    exitCodeListHeading = "%nExit status:%n",
+    exitCodeList = {
+      "0:every promise was put to the test, and held",
+      "1:a promise was broken, a node stopped by itself, or the run failed",
+      "3:nothing was broken, but some promise was never put to the test"
+    })
+public final class ChaosCommand implements Callable<Integer> {
+  private static final int BROKEN = 1;
+  private static final int INCOMPLETE = 3;
+  private static final Duration FIRST_RACK_LOSS = Duration.ofSeconds(3);
+  private static final Duration TIME_BETWEEN_RACK_LOSSES = Duration.ofSeconds(60);
+
+  @Option(
+      names = "--dir",
+      paramLabel = "D",
+      description = "Where the cluster and the file 'history' go. Default: a new temporary one.")
+  private Path directory;
+
+  @Option(names = "--seconds", description = "How long faults go on.")
+  private int seconds = 60;
+
+  @Option(names = "--stores", description = "Store nodes.")
+  private int stores = 3;
+
+  @Option(names = "--servers", description = "Servers.")
+  private int servers = 3;
+
+  @Option(names = "--port", description = "The first of the cluster's 100 ports.")
+  private int port = 2381;
+
+  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for the cluster.")
+  private List<String> settings;
+
+  @Option(
+      names = "--faults",
+      split = ",",
+      paramLabel = "FAULT",
+      description = "What is done to nodes. Disks are lost only if there are 3 stores or more.")
+  private List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
+
+  @Option(names = "--clients", description = "Sessions at a time. One in five is the official's.")
+  private int clients = 50;
+
+  @Option(names = "--rate", description = "Moves a second, of about three requests each.")
+  private int movesPerSecond = 400;
+
+  @Option(names = "--session-seconds", description = "The session timeout that clients ask for.")
+  private int sessionSeconds = 6;
+
+  @Option(names = "--cut-seconds", description = "Mean time between harms to one client.")
+  private int cutSeconds = 6;
+
+  @Option(names = "--seed", description = "Chooses faults and requests, but not their timing.")
+  private Long seed;
+
+  @Option(
+      names = "--connect",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description =
+          "Records against these servers and starts none. Harm the nodes yourself, and stop"
+              + " when the time is up.")
+  private List<Address> outsideServers;
+
+  @Option(
+      names = "--longest-freeze-seconds",
+      description = "With --connect: the longest that you will pause a node or cut it off.")
+  private int longestFreezeSeconds = 10;
+
+  @Option(names = "--check", paramLabel = "FILE", description = "Only checks a saved history.")
+  private Path savedHistory;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Show this help.")
+  private boolean help;
+
+  private final List<String> complaints = new ArrayList<>();
+  private long startNanos;
+
+  public static void main(String[] arguments) {
+    System.exit(
+        new CommandLine(new ChaosCommand())
+            .registerConverter(Address.class, Address::parse)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setExecutionExceptionHandler((failure, _, _) -> report(failure))
+            .execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (savedHistory != null) {
+      return check(savedHistory);
+    }
+    if (seconds < 1 || clients < 1 || movesPerSecond < 1 || sessionSeconds < 1 || cutSeconds < 1) {
+      throw new ChaosFailure("times, clients and the rate must be at least 1");
+    }
+    directory =
+        directory == null ? Files.createTempDirectory("chaos") : Files.createDirectories(directory);
+    seed = seed == null ? new SplittableRandom().nextInt(1_000_000) : seed;
+    Path history = directory.resolve("history");
+    System.out.println("Seed " + seed + ", recording to " + history);
+    if (outsideServers != null) {
+      record(history, outsideServers, null);
+    } else {
+      try (Cluster cluster = Cluster.up(directory, clusterOptions())) {
+        record(history, cluster.servers(), cluster);
+      }
+    }
+    return check(history);
+  }
+
+  private List<String> clusterOptions() {
+    List<String> options =
+        new ArrayList<>(List.of("--stores=" + stores, "--servers=" + servers, "--port=" + port));
+    if (settings != null) {
+      settings.forEach(setting -> options.add("--set=" + setting));
+    }
+    return options;
+  }
+
+  /** The cluster is null if it is not ours to harm. */
+  private void record(Path history, List<Address> addresses, Cluster cluster)
+      throws IOException, InterruptedException {
+    SplittableRandom random = new SplittableRandom(seed);
+    Load load =
+        new Load(
+            addresses,
+            "/chaos-" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX),
+            clients,
+            movesPerSecond,
+            Duration.ofSeconds(sessionSeconds),
+            Duration.ofSeconds(cutSeconds));
+    startNanos = System.nanoTime();
+    try (Recording recording = new Recording(history, load, random.split())) {
+      if (!recording.start()) {
+        throw new ChaosFailure("nothing serves at " + addresses);
+      }
+      progress("the clients have started");
+      harm(recording, cluster, random);
+      progress("no more faults: waiting for every client to be served");
+      if (!recording.finish()) {
+        complaints.add("the cluster did not recover, so the final tree was not read");
+      }
+    }
+  }
+
+  private void harm(Recording recording, Cluster cluster, SplittableRandom random)
+      throws InterruptedException {
+    long endNanos = System.nanoTime() + Duration.ofSeconds(seconds).toNanos();
+    List<Callable<List<String>>> tasks = new ArrayList<>();
+    if (cluster == null) {
+      tasks.add(() -> awaitOutsideFaults(recording));
+    } else {
+      tasks.add(nemesis(cluster, recording, true, random.split(), endNanos));
+      tasks.add(nemesis(cluster, recording, false, random.split(), endNanos));
+    }
+    tasks.add(() -> loseRacks(recording, endNanos));
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      for (Future<List<String>> outcome : threads.invokeAll(tasks)) {
+        try {
+          complaints.addAll(outcome.get());
+        } catch (ExecutionException e) {
+          // What has been recorded is still worth checking.
+          complaints.add(e.getCause().getMessage());
+        }
+      }
+    }
+  }
+
+  private Callable<List<String>> nemesis(
+      Cluster cluster,
+      Recording recording,
+      boolean onServers,
+      SplittableRandom random,
+      long endNanos) {
+    List<String> nodes =
+        IntStream.rangeClosed(1, onServers ? servers : stores)
+            .mapToObj(number -> (onServers ? "server-" : "store-") + number)
+            .toList();
+    List<Fault> own =
+        faults.stream()
+            .filter(
+                fault -> fault.hitsServers() == onServers && (stores >= 3 || !fault.losesDisk()))
+            .toList();
+    Duration maxLength = Duration.ofSeconds(2L * sessionSeconds);
+    Nemesis nemesis = new Nemesis(cluster, recording, nodes, maxLength, random, this::progress);
+    return () -> nemesis.run(own, endNanos);
+  }
+
+  private List<String> awaitOutsideFaults(Recording recording) throws InterruptedException {
+    String what = "whatever was done from outside";
+    recording.faultBegan(what, Duration.ofSeconds(longestFreezeSeconds).toNanos());
+    Thread.sleep(Duration.ofSeconds(seconds));
+    recording.faultEnded(what);
+    return List.of();
+  }
+
+  private List<String> loseRacks(Recording recording, long endNanos) throws InterruptedException {
+    for (Duration gap = FIRST_RACK_LOSS;
+        System.nanoTime() + gap.toNanos() < endNanos;
+        gap = TIME_BETWEEN_RACK_LOSSES) {
+      Thread.sleep(gap);
+      progress("a quarter of the clients vanish");
+      recording.loseRack();
+    }
+    return List.of();
+  }
+
+  private int check(Path history) throws IOException {
+    Checker checker = new Checker();
+    try (InputStream in = Files.newInputStream(history)) {
+      HistoryFile.read(in, checker);
+    }
+    Verdict verdict = checker.verdict();
+    System.out.println("\n" + verdict.render() + "\n");
+    complaints.forEach(complaint -> System.out.println("FAILED: " + complaint));
+    if (!verdict.broken().isEmpty()) {
+      System.out.println("BROKEN: " + verdict.broken());
+    }
+    if (!complaints.isEmpty() || !verdict.broken().isEmpty()) {
+      return BROKEN;
+    }
+    if (!verdict.unexercised().isEmpty()) {
+      System.out.println("Nothing was broken, but never tested: " + verdict.unexercised());
+      return INCOMPLETE;
+    }
+    System.out.println("Every promise held.");
+    return 0;
+  }
+
+  private void progress(String news) {
+    System.out.printf(Locale.ROOT, "%8.1f s  %s%n", (System.nanoTime() - startNanos) / 1e9, news);
+  }
+
+  private static int report(Exception failure) throws Exception {
+    if (!(failure instanceof ChaosFailure
+        || failure instanceof IOException
+        || failure instanceof UncheckedIOException)) {
+      throw failure;
+    }
+    System.err.println(
+        "signalbox: " + (failure instanceof ChaosFailure ? failure.getMessage() : failure));
+    return BROKEN;
+  }
+}

@@ -1,0 +1,114 @@
+package io.signalbox.chaos;
+
+import io.signalbox.runtime.Address;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A cluster on this machine, driven through {@code signalbox local} as an operator would. */
+final class Cluster implements AutoCloseable {
+  private final Path directory;
+  private final Thread stopOnExit = new Thread(() -> local("down"));
+
+  private Cluster(Path directory) {
+    this.directory = directory;
+  }
+
+  static Cluster up(Path directory, List<String> options) {
+    Cluster cluster = new Cluster(directory);
+    cluster.local("up", options.toArray(String[]::new));
+    // The nodes are detached, and would outlive a run that is interrupted.
+    Runtime.getRuntime().addShutdownHook(cluster.stopOnExit);
+    return cluster;
+  }
+
+  List<Address> servers() throws IOException {
+    String connectString = Files.readString(directory.resolve("connect")).strip();
+    return Arrays.stream(connectString.split(",")).map(Address::parse).toList();
+  }
+
+  List<String> stoppedNodes() {
+    return local("status")
+        .lines()
+        .map(line -> line.split(" +"))
+        .filter(columns -> columns.length > 1 && columns[1].equals("stopped"))
+        .map(columns -> columns[0])
+        .toList();
+  }
+
+  /** Whether the store says that it is whole, and so can lose a disk. */
+  boolean isStoreWhole() {
+    return run(List.of("status", "--config=" + directory.resolve("signalbox.properties"))).status()
+        == 0;
+  }
+
+  Path log(String node) {
+    return directory.resolve(node + ".log");
+  }
+
+  /** Keeps a copy of a stopped or paused node's disk. */
+  void saveDisk(String node) {
+    transfer(directory.resolve(node), savedDisk(node), (from, to) -> Files.copy(from, to));
+  }
+
+  /** Gives a stopped node the copy in place of its disk. */
+  void restoreDisk(String node) {
+    local("wipe", node);
+    transfer(savedDisk(node), directory.resolve(node), (from, to) -> Files.move(from, to));
+  }
+
+  String local(String verb, String... arguments) {
+    List<String> command = new ArrayList<>(List.of("local", verb, "--dir=" + directory));
+    command.addAll(List.of(arguments));
+    Result result = run(command);
+    if (result.status() != 0) {
+      throw new ChaosFailure(String.join(" ", command) + " failed: " + result.output().strip());
+    }
+    return result.output();
+  }
+
+  @Override
+  public void close() {
+    local("down");
+    Runtime.getRuntime().removeShutdownHook(stopOnExit);
+  }
+
+  private Path savedDisk(String node) {
+    return directory.resolve(node + ".old");
+  }
+
+  private static void transfer(Path from, Path to, FileTransfer transfer) {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Path target = to.resolve(from.relativize(file));
+        Files.createDirectories(target.getParent());
+        transfer.apply(file, target);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Result run(List<String> arguments) {
+    List<String> command = new ArrayList<>(List.of(System.getProperty("signalbox.launcher")));
+    command.addAll(arguments);
+    try {
+      Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+      String output = process.inputReader().readAllAsString();
+      return new Result(process.onExit().join().exitValue(), output);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private record Result(int status, String output) {}
+
+  private interface FileTransfer {
+    void apply(Path from, Path to) throws IOException;
+  }
+}

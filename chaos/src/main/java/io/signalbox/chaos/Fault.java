@@ -1,0 +1,31 @@
+package io.signalbox.chaos;
+
+import java.util.Locale;
+
+/** What can be done to the nodes. */
+enum Fault {
+  KILL_SERVER,
+  PAUSE_SERVER,
+  CUT_SERVER,
+  KILL_ALL_SERVERS,
+  KILL_STORE,
+  PAUSE_STORE,
+  CUT_STORE,
+  KILL_ALL_STORES,
+  EMPTY_DISK,
+  OLD_DISK;
+
+  boolean hitsServers() {
+    return compareTo(KILL_STORE) < 0;
+  }
+
+  /** Only a store with copies on other nodes can survive it. */
+  boolean losesDisk() {
+    return this == EMPTY_DISK || this == OLD_DISK;
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

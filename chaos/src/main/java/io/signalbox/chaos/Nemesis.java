@@ -1,0 +1,153 @@
+package io.signalbox.chaos;
+
+import io.signalbox.history.Entry.FaultBegan;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * Does one fault after another to some nodes, and undoes each. Faults are dealt from a shuffled
+ * deck, so that even a short run has many kinds. A run has one of these for the servers and one for
+ * the store, each on its own thread, so that their faults overlap.
+ */
+final class Nemesis {
+  private static final Duration MIN_GAP = Duration.ofSeconds(2);
+  private static final Duration MAX_EXTRA_GAP = Duration.ofSeconds(10);
+  private static final Duration MAX_CATCH_UP = Duration.ofSeconds(60);
+  private static final List<String> DIRECTIONS = List.of("both", "both", "incoming", "outgoing");
+
+  private final Cluster cluster;
+  private final Recording recording;
+  private final List<String> nodes;
+  private final Duration maxLength;
+  private final RandomGenerator random;
+  private final Consumer<String> progress;
+  private final List<String> complaints = new ArrayList<>();
+
+  Nemesis(
+      Cluster cluster,
+      Recording recording,
+      List<String> nodes,
+      Duration maxLength,
+      RandomGenerator random,
+      Consumer<String> progress) {
+    this.cluster = cluster;
+    this.recording = recording;
+    this.nodes = nodes;
+    this.maxLength = maxLength;
+    this.random = random;
+    this.progress = progress;
+  }
+
+  /** Returns what went wrong that the clients cannot see, such as a node that stopped by itself. */
+  List<String> run(List<Fault> faults, long endNanos) throws InterruptedException {
+    List<Fault> deck = new ArrayList<>();
+    while (!faults.isEmpty()) {
+      Duration gap = MIN_GAP.plus(upTo(MAX_EXTRA_GAP));
+      if (System.nanoTime() + gap.toNanos() > endNanos) {
+        break;
+      }
+      Thread.sleep(gap);
+      if (deck.isEmpty()) {
+        deck.addAll(faults);
+        Collections.shuffle(deck, random);
+      }
+      restartCrashedNodes();
+      inflict(deck.removeLast(), nodes.get(random.nextInt(nodes.size())));
+    }
+    Thread.sleep(Duration.ofNanos(endNanos - System.nanoTime()));
+    restartCrashedNodes();
+    return complaints;
+  }
+
+  private void inflict(Fault fault, String node) throws InterruptedException {
+    if (fault.losesDisk() && !awaitWholeStore()) {
+      return;
+    }
+    // Half are over before anybody gives up on the node, and half outlast some timeout.
+    Duration length = upTo(random.nextBoolean() ? maxLength.dividedBy(6) : maxLength);
+    boolean hitsAll = fault == Fault.KILL_ALL_SERVERS || fault == Fault.KILL_ALL_STORES;
+    List<String> victims = hitsAll ? nodes : List.of(node);
+    String way = DIRECTIONS.get(random.nextInt(DIRECTIONS.size()));
+    String what = fault + " " + String.join(" ", victims);
+    progress.accept(
+        what + (fault == Fault.CUT_SERVER || fault == Fault.CUT_STORE ? " " + way : ""));
+    switch (fault) {
+      case PAUSE_SERVER, PAUSE_STORE -> {
+        recording.faultBegan(what, FaultBegan.UNTIL_IT_ENDS);
+        cluster.local("pause", node);
+        Thread.sleep(length);
+        cluster.local("resume", node);
+      }
+      case CUT_SERVER, CUT_STORE -> {
+        recording.faultBegan(what, FaultBegan.UNTIL_IT_ENDS);
+        cluster.local("cut", node, "--direction=" + way);
+        Thread.sleep(length);
+        cluster.local("heal", node);
+      }
+      default -> {
+        if (fault == Fault.OLD_DISK) {
+          saveDiskAndLetItAge(node);
+        }
+        recording.faultBegan(what, 0);
+        crash(fault, victims, length);
+      }
+    }
+    recording.faultEnded(what);
+  }
+
+  private void saveDiskAndLetItAge(String node) throws InterruptedException {
+    String what = "pause to copy the disk of " + node;
+    recording.faultBegan(what, FaultBegan.UNTIL_IT_ENDS);
+    cluster.local("pause", node);
+    cluster.saveDisk(node);
+    cluster.local("resume", node);
+    recording.faultEnded(what);
+    Thread.sleep(MIN_GAP.plus(upTo(MAX_EXTRA_GAP)));
+  }
+
+  private void crash(Fault fault, List<String> victims, Duration length)
+      throws InterruptedException {
+    victims.parallelStream().forEach(node -> cluster.local("kill", node));
+    if (fault == Fault.EMPTY_DISK) {
+      cluster.local("wipe", victims.getFirst());
+    } else if (fault == Fault.OLD_DISK) {
+      cluster.restoreDisk(victims.getFirst());
+    }
+    Thread.sleep(length);
+    victims.parallelStream().forEach(node -> cluster.local("start", node));
+  }
+
+  /** Losing a disk while the last one is still being refilled could lose every copy. */
+  private boolean awaitWholeStore() {
+    long endNanos = System.nanoTime() + MAX_CATCH_UP.toNanos();
+    while (!cluster.isStoreWhole()) {
+      if (System.nanoTime() > endNanos) {
+        complain("the store was not whole " + MAX_CATCH_UP.toSeconds() + " s after its last fault");
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void restartCrashedNodes() {
+    for (String node : cluster.stoppedNodes()) {
+      if (nodes.contains(node)) {
+        complain(node + " stopped by itself: see " + cluster.log(node));
+        cluster.local("start", node);
+      }
+    }
+  }
+
+  private void complain(String complaint) {
+    progress.accept(complaint);
+    complaints.add(complaint);
+  }
+
+  private Duration upTo(Duration limit) {
+    return Duration.ofNanos(random.nextLong(limit.toNanos()));
+  }
+}

@@ -1,0 +1,71 @@
+package io.signalbox.chaos;
+
+import io.signalbox.history.HistoryFile;
+import io.signalbox.history.Recorder;
+import io.signalbox.history.load.Load;
+import io.signalbox.history.load.Workload;
+import io.signalbox.host.Host;
+import io.signalbox.runtime.Loop;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** A workload on real sockets that is being recorded to a file. Any thread may call it. */
+final class Recording implements AutoCloseable {
+  /** Longer than the checker allows for recovery, with time to read the whole tree after it. */
+  private static final Duration MAX_WAIT = Duration.ofSeconds(90);
+
+  private final Host host = new Host();
+  private final Loop loop = host.newLoop("load");
+  private final HistoryFile file;
+  private final Recorder recorder;
+  private final Workload workload;
+
+  Recording(Path path, Load load, RandomGenerator random) throws IOException {
+    file = new HistoryFile(Files.newOutputStream(path));
+    recorder = new Recorder(loop, file);
+    workload = new Workload(loop, host.network(), recorder, load, random);
+    workload.includeOfficialClients(
+        (network, owner) -> new OfficialClient(loop, network, load, random, owner));
+  }
+
+  /** Tells whether the cluster let the clients start. */
+  boolean start() {
+    return await(workload::start);
+  }
+
+  /** Tells whether the cluster served every client again, and let the tree be read. */
+  boolean finish() {
+    return await(workload::finish);
+  }
+
+  void loseRack() {
+    loop.execute(workload::loseRack);
+  }
+
+  /** Returns once it is on record, so that the fault cannot come first. */
+  void faultBegan(String what, long maxHoldNanos) {
+    CompletableFuture.runAsync(() -> recorder.faultBegan(what, maxHoldNanos), loop).join();
+  }
+
+  void faultEnded(String what) {
+    loop.execute(() -> recorder.faultEnded(what));
+  }
+
+  @Override
+  public void close() throws IOException {
+    host.close();
+    file.close();
+  }
+
+  private boolean await(Consumer<Runnable> work) {
+    CompletableFuture<Boolean> done = new CompletableFuture<>();
+    loop.execute(() -> work.accept(() -> done.complete(true)));
+    return done.completeOnTimeout(false, MAX_WAIT.toMillis(), TimeUnit.MILLISECONDS).join();
+  }
+}

@@ -1,0 +1,191 @@
+package io.signalbox.history.load;
+
+import io.signalbox.history.ClientKind;
+import io.signalbox.history.Event;
+import io.signalbox.history.Request;
+import io.signalbox.history.Step;
+import io.signalbox.history.Watch;
+import io.signalbox.runtime.Loop;
+import io.signalbox.wire.OpCode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * One client through all its sessions. It keeps ephemerals and standing watches, takes locks and
+ * makes {@link Moves}. Some sessions only watch, so that their events cannot ride on replies.
+ */
+final class Actor implements Client.Owner {
+  /** A client that is not being answered stops adding to its queue here. */
+  private static final int MAX_OUTSTANDING = 60;
+
+  private static final int STANDING_WATCHES = 6;
+  private static final int MAX_RENEWAL_DELAY_MILLIS = 800;
+
+  /** One session in ten has this many ephemerals, so that its cleanup takes several steps. */
+  private static final int MANY_EPHEMERALS = 150;
+
+  private final int number;
+  private final ClientKind kind;
+  private final Client.Factory factory;
+  private final Tap tap;
+  private final Loop loop;
+  private final Paths paths;
+  private final RandomGenerator random;
+  private final Moves moves;
+  private final List<Watch> standing = new ArrayList<>();
+  private Caller caller;
+  private Locker locker;
+  private boolean isNewSession;
+  private boolean onlyWatches;
+  private boolean dozing;
+  private Runnable onFinished;
+  private boolean wasServedLast;
+
+  Actor(int number, ClientKind kind, Client.Factory factory, Tap tap, Loop loop, Paths paths) {
+    this.number = number;
+    this.kind = kind;
+    this.factory = factory;
+    this.tap = tap;
+    this.loop = loop;
+    this.paths = paths;
+    random = paths.random();
+    moves = new Moves(number, paths, random);
+    openSession();
+  }
+
+  Tap tap() {
+    return tap;
+  }
+
+  void move() {
+    if (onlyWatches || dozing || !caller.isConnected() || caller.outstanding() > MAX_OUTSTANDING) {
+      return;
+    }
+    if (random.nextInt(12) == 0) {
+      locker.tryTurn(paths.lock(), moves.tag());
+    } else {
+      moves.makeOne(caller);
+    }
+  }
+
+  /** Falls silent with its connection open, then carries on as if nothing had happened. */
+  void doze(Duration duration) {
+    if (!dozing && caller.client() instanceof WireClient client) {
+      dozing = true;
+      client.setDozing(true);
+      loop.schedule(
+          duration,
+          () -> {
+            dozing = false;
+            client.setDozing(false);
+            caller.send(moves.anyRead(false));
+            move();
+          });
+    }
+  }
+
+  void closeSession() {
+    if (caller.isConnected()) {
+      onlyWatches = true;
+      caller.insist(Request.CLOSE, _ -> {});
+    }
+  }
+
+  /** Has one more write acknowledged, which also brings out every event, and closes. */
+  void finish(Runnable onFinished) {
+    this.onFinished = onFinished;
+    writeLast();
+  }
+
+  @Override
+  public void onConnected() {
+    if (onFinished != null) {
+      return;
+    }
+    if (isNewSession) {
+      settleIn();
+    }
+    if (isNewSession || kind == ClientKind.KAZOO) {
+      standing.forEach(this::renew);
+      locker.onWatchGone();
+    } else if (!onlyWatches && random.nextBoolean()) {
+      // At once, to race the events that it missed.
+      renew(standing.get(random.nextInt(standing.size())));
+    }
+    isNewSession = false;
+  }
+
+  @Override
+  public void onDisconnected() {}
+
+  @Override
+  public void onEvent(Event event) {
+    locker.onEvent(event);
+    Caller session = caller;
+    for (Watch watch : Watch.firedBy(event)) {
+      int delayMillis = random.nextInt(4) == 0 ? 0 : random.nextInt(MAX_RENEWAL_DELAY_MILLIS);
+      if (standing.contains(watch) && !(onlyWatches && random.nextInt(3) == 0)) {
+        loop.schedule(
+            Duration.ofMillis(delayMillis),
+            () -> {
+              if (caller == session && !dozing && onFinished == null) {
+                renew(watch);
+              }
+            });
+      }
+    }
+  }
+
+  @Override
+  public void onEnded() {
+    if (wasServedLast) {
+      onFinished.run();
+      return;
+    }
+    openSession();
+    if (onFinished != null) {
+      writeLast();
+    }
+  }
+
+  private void openSession() {
+    caller = new Caller(factory, tap, this);
+    locker = new Locker(loop, caller);
+    isNewSession = true;
+    onlyWatches = random.nextInt(8) == 0;
+    standing.clear();
+    for (int i = 0; i < STANDING_WATCHES; i++) {
+      boolean onChildren = i % 3 == 2;
+      standing.add(new Watch(onChildren ? paths.anyParent() : paths.anyNode(), onChildren));
+    }
+  }
+
+  private void settleIn() {
+    int ephemerals = random.nextInt(10) == 0 ? MANY_EPHEMERALS : 1 + random.nextInt(4);
+    for (int i = 0; i < ephemerals; i++) {
+      String tag = moves.tag();
+      caller.send(Step.create(paths.members(number) + "/" + tag, tag, Step.EPHEMERAL));
+    }
+    if (kind == ClientKind.OFFICIAL && random.nextInt(3) == 0) {
+      for (int i = 0; i < Paths.HOARD; i++) {
+        standing.add(new Watch(paths.hoard(i), false));
+      }
+    }
+  }
+
+  private void renew(Watch watch) {
+    int op = watch.onChildren() ? OpCode.GET_CHILDREN2 : OpCode.EXISTS;
+    caller.insist(Step.read(op, watch.path(), true), _ -> {});
+  }
+
+  private void writeLast() {
+    caller.insist(
+        Step.setData(paths.hot(), "last", Step.ANY_VERSION),
+        _ -> {
+          wasServedLast = true;
+          caller.insist(Request.CLOSE, _ -> {});
+        });
+  }
+}
