@@ -18,6 +18,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
     name = "signalbox",
     description = "A coordination service that speaks ZooKeeper's protocol and scales out.",
+    // The launcher runs it, on a classpath of its own.
+    footer = "  chaos   Harms a cluster under load, and checks each promise.",
     subcommands = {
       DevCommand.class,
       StoreCommand.class,

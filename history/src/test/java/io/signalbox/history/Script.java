@@ -1,0 +1,199 @@
+package io.signalbox.history;
+
+import io.signalbox.history.check.Checker;
+import io.signalbox.history.check.Verdict;
+import io.signalbox.wire.ErrorCode;
+import io.signalbox.wire.EventType;
+import io.signalbox.wire.OpCode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.jute.Record;
+import org.apache.zookeeper.data.Stat;
+import org.apache.zookeeper.proto.ConnectRequest;
+import org.apache.zookeeper.proto.ConnectResponse;
+import org.apache.zookeeper.proto.CreateResponse;
+import org.apache.zookeeper.proto.ErrorResponse;
+import org.apache.zookeeper.proto.GetChildrenResponse;
+import org.apache.zookeeper.proto.GetDataResponse;
+import org.apache.zookeeper.proto.MultiHeader;
+import org.apache.zookeeper.proto.ReplyHeader;
+import org.apache.zookeeper.proto.WatcherEvent;
+
+/** Writes a history by hand, frame by frame. Sessions have a timeout of four seconds. */
+final class Script {
+  private static final int TIMEOUT_MILLIS = 4_000;
+  private static final int CONNECTED = 3;
+
+  final List<Entry> entries = new ArrayList<>();
+  private long nanos;
+  private int connections;
+  private int clients;
+
+  /** The Stat of a childless node whose data is one character. */
+  static Stat stat(long czxid, long mzxid, int version) {
+    return new Stat(czxid, mzxid, 0, 0, version, 0, 0, 0, 1, 0, czxid);
+  }
+
+  static Step set(String path, String data) {
+    return Step.setData(path, data, Step.ANY_VERSION);
+  }
+
+  Peer open() {
+    return open(ClientKind.JAVA);
+  }
+
+  Peer open(ClientKind kind) {
+    return new Peer(++clients, kind);
+  }
+
+  /** Time in which the store is seen to work, at ten zxids a second. */
+  void work(int seconds, long firstZxid) {
+    Peer busy = open();
+    for (long zxid = firstZxid; zxid < firstZxid + 10L * seconds; zxid++) {
+      pass(Duration.ofMillis(100));
+      busy.create("/busy-" + zxid, null, zxid);
+    }
+  }
+
+  void pass(Duration duration) {
+    nanos += duration.toNanos();
+  }
+
+  void beginFault(long maxHoldNanos) {
+    entries.add(new Entry.FaultBegan(++nanos, "fault", maxHoldNanos));
+  }
+
+  void endFault() {
+    entries.add(new Entry.FaultEnded(++nanos, "fault"));
+  }
+
+  void calm() {
+    entries.add(new Entry.Calm(++nanos));
+  }
+
+  Verdict verdict() {
+    Checker checker = new Checker();
+    entries.forEach(checker);
+    return checker.verdict();
+  }
+
+  /** A client with one session, whose id is the client's number. */
+  final class Peer {
+    private final int id;
+    private final ClientKind kind;
+    private int connection;
+    private int lastXid;
+
+    private Peer(int id, ClientKind kind) {
+      this.id = id;
+      this.kind = kind;
+      handshake(0, 0, TIMEOUT_MILLIS);
+    }
+
+    void reconnect(long lastZxid) {
+      handshake(id, lastZxid, TIMEOUT_MILLIS);
+    }
+
+    void isToldExpired() {
+      handshake(id, 0, 0);
+    }
+
+    int send(Step step) {
+      return send(Request.of(step));
+    }
+
+    int send(Request request) {
+      entries.add(new Entry.Sent(++nanos, connection, Frames.encode(++lastXid, request)));
+      return lastXid;
+    }
+
+    void answer(int xid, long zxid, Record... body) {
+      List<Record> parts = new ArrayList<>(List.of(new ReplyHeader(xid, zxid, 0)));
+      parts.addAll(List.of(body));
+      receive(parts);
+    }
+
+    void isRefused(Step step, long zxid, ErrorCode error) {
+      receive(List.of(new ReplyHeader(send(step), zxid, error.code())));
+    }
+
+    void multiFails(long zxid, Step first, Step second, ErrorCode error) {
+      answer(
+          send(Request.multi(List.of(first, second))),
+          zxid,
+          new MultiHeader(OpCode.ERROR, false, 0),
+          new ErrorResponse(0),
+          new MultiHeader(OpCode.ERROR, false, error.code()),
+          new ErrorResponse(error.code()),
+          new MultiHeader(OpCode.ERROR, true, -1));
+    }
+
+    void create(String path, String data, long zxid) {
+      create(Step.create(path, data, Step.PERSISTENT), path, zxid);
+    }
+
+    void create(Step step, String made, long zxid) {
+      answer(send(step), zxid, new CreateResponse(made));
+    }
+
+    void delete(String path, long zxid) {
+      answer(send(Step.delete(path, Step.ANY_VERSION)), zxid);
+    }
+
+    void write(String path, String data, Stat stat) {
+      answer(send(set(path, data)), stat.getMzxid(), stat);
+    }
+
+    void read(String path, long zxid, String data, Stat stat) {
+      int xid = send(Step.read(OpCode.GET_DATA, path, false));
+      answer(xid, zxid, new GetDataResponse(Frames.bytes(data), stat));
+    }
+
+    void miss(String path, long zxid) {
+      isRefused(Step.read(OpCode.EXISTS, path, false), zxid, ErrorCode.NO_NODE);
+    }
+
+    void watchMissing(String path, long zxid) {
+      isRefused(Step.read(OpCode.EXISTS, path, true), zxid, ErrorCode.NO_NODE);
+    }
+
+    void list(String path, long zxid, String... names) {
+      int xid = send(Step.read(OpCode.GET_CHILDREN, path, false));
+      answer(xid, zxid, new GetChildrenResponse(List.of(names)));
+    }
+
+    void listWatches(long zxid, String... missingPaths) {
+      var list = new Request.WatchList(zxid, List.of(), List.of(missingPaths), List.of());
+      answer(send(Request.setWatches(list)), 0);
+    }
+
+    void ping() {
+      entries.add(
+          new Entry.Sent(++nanos, connection, Frames.encode(Frames.PING_XID, Request.PING)));
+      answer(Frames.PING_XID, 0);
+    }
+
+    void hears(EventType type, String path, long zxid) {
+      receive(
+          List.of(
+              new ReplyHeader(Frames.EVENT_XID, zxid, 0),
+              new WatcherEvent(type.code(), CONNECTED, path)));
+    }
+
+    private void handshake(long sessionId, long lastZxid, int grantedMillis) {
+      connection = connections++;
+      byte[] password = new byte[16];
+      var request = new ConnectRequest(0, lastZxid, TIMEOUT_MILLIS, sessionId, password, false);
+      entries.add(new Entry.Opened(++nanos, connection, id, kind, "server"));
+      entries.add(new Entry.Sent(++nanos, connection, Frames.encode(request, true)));
+      receive(
+          List.of(
+              new ConnectResponse(0, grantedMillis, grantedMillis > 0 ? id : 0, password, false)));
+    }
+
+    private void receive(List<? extends Record> parts) {
+      entries.add(new Entry.Received(++nanos, connection, Frames.write(parts)));
+    }
+  }
+}

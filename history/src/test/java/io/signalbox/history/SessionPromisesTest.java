@@ -1,0 +1,168 @@
+package io.signalbox.history;
+
+import static io.signalbox.history.Twins.assertCaught;
+import static io.signalbox.history.check.Promise.FINAL;
+import static io.signalbox.history.check.Promise.LOCK_EXCLUSION;
+import static io.signalbox.history.check.Promise.NO_EARLY_EXPIRY;
+import static io.signalbox.history.check.Promise.PROMPT_CLEANUP;
+import static io.signalbox.history.check.Promise.RECOVERY;
+
+import io.signalbox.history.Script.Peer;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class SessionPromisesTest {
+  @Test
+  void aSessionIsToldTooSoonThatItHasExpired() {
+    assertCaught(
+        NO_EARLY_EXPIRY,
+        (script, lie) -> {
+          Peer owner = script.open();
+          script.pass(Duration.ofSeconds(3));
+          owner.ping();
+          script.pass(Duration.ofMillis(lie ? 3_999 : 4_000));
+          owner.isToldExpired();
+        });
+  }
+
+  @Test
+  void anEphemeralGoesTooSoon() {
+    assertCaught(
+        NO_EARLY_EXPIRY,
+        (script, lie) -> {
+          ownEphemeral(script);
+          script.pass(Duration.ofMillis(lie ? 3_999 : 4_000));
+          script.open().list("/d", 9);
+        });
+  }
+
+  @Test
+  void aCleanerDeletesTheNodeOfTheNextOwner() {
+    assertCaught(
+        NO_EARLY_EXPIRY,
+        (script, lie) -> {
+          ownEphemeral(script);
+          script.pass(Duration.ofSeconds(5));
+          Peer next = script.open();
+          next.delete("/d/e", 3);
+          next.create(Step.create("/d/e", "c", Step.EPHEMERAL), "/d/e", 4);
+          script.open().list("/d", 9, lie ? new String[0] : new String[] {"e"});
+        });
+  }
+
+  @Test
+  void anEphemeralStaysTooLong() {
+    assertCaught(
+        PROMPT_CLEANUP,
+        (script, lie) -> {
+          ownEphemeral(script);
+          script.work(lie ? 10 : 8, 100);
+          script.open().list("/d", 999, "e");
+        });
+  }
+
+  @Test
+  void theCleanupClockStopsOnlyWhileNothingCommits() {
+    assertCaught(
+        PROMPT_CLEANUP,
+        (script, lie) -> {
+          ownEphemeral(script);
+          script.work(4, 100);
+          if (lie) {
+            script.work(20, 200);
+          } else {
+            script.pass(Duration.ofSeconds(20));
+          }
+          script.work(4, 500);
+          script.open().list("/d", 999, "e");
+        });
+  }
+
+  @Test
+  void aPausedServerMayBringALateHeartbeatButADeadOneMayNot() {
+    assertCaught(
+        PROMPT_CLEANUP,
+        (script, lie) -> {
+          ownEphemeral(script);
+          script.beginFault(lie ? 0 : Entry.FaultBegan.UNTIL_IT_ENDS);
+          script.work(3, 100);
+          script.endFault();
+          script.work(8, 200);
+          script.open().list("/d", 999, "e");
+        });
+  }
+
+  @Test
+  void anEphemeralOutlivesACleanClose() {
+    assertCaught(
+        PROMPT_CLEANUP,
+        (script, lie) -> {
+          Peer owner = ownEphemeral(script);
+          owner.answer(owner.send(Request.CLOSE), 4);
+          script.open().list("/d", 5, lie ? new String[] {"e"} : new String[0]);
+        });
+  }
+
+  @Test
+  void aSessionResumesAfterItWasToldThatItHadExpired() {
+    assertCaught(
+        FINAL,
+        (script, lie) -> {
+          Peer owner = script.open();
+          script.pass(Duration.ofSeconds(5));
+          owner.isToldExpired();
+          if (lie) {
+            owner.reconnect(0);
+          }
+        });
+  }
+
+  @Test
+  void aSessionReadsAfterItsEphemeralsHaveGone() {
+    assertCaught(
+        FINAL,
+        (script, lie) -> {
+          Peer owner = ownEphemeral(script);
+          script.pass(Duration.ofSeconds(5));
+          Peer other = script.open();
+          other.list("/d", 9);
+          (lie ? owner : other).miss("/x", 9);
+        });
+  }
+
+  @Test
+  void twoSessionsHoldALock() {
+    assertCaught(
+        LOCK_EXCLUSION,
+        (script, lie) -> {
+          Step join = Step.create("/d/lock-", "a", Step.EPHEMERAL | Step.SEQUENTIAL);
+          Peer first = script.open();
+          first.create("/d", "b", 1);
+          first.create(join, "/d/lock-0000000000", 2);
+          first.list("/d", 2, "lock-0000000000");
+          Peer second = script.open();
+          second.create(join, "/d/lock-0000000001", 3);
+          script.pass(Duration.ofSeconds(lie ? 3 : 5));
+          second.list("/d", 5, "lock-0000000001");
+        });
+  }
+
+  @Test
+  void aClientIsNotServedOnceTheFaultsHaveStopped() {
+    assertCaught(
+        RECOVERY,
+        (script, lie) -> {
+          Peer client = script.open();
+          script.calm();
+          script.pass(Duration.ofSeconds(lie ? 31 : 29));
+          client.create("/n", "a", 1);
+        });
+  }
+
+  private static Peer ownEphemeral(Script script) {
+    Peer owner = script.open();
+    owner.create("/d", "a", 1);
+    owner.create(Step.create("/d/e", "b", Step.EPHEMERAL), "/d/e", 2);
+    return owner;
+  }
+}

@@ -1,0 +1,208 @@
+package io.signalbox.history;
+
+import static io.signalbox.history.Script.set;
+import static io.signalbox.history.Script.stat;
+import static io.signalbox.history.Twins.assertCaught;
+import static io.signalbox.history.check.Promise.ATOMIC;
+import static io.signalbox.history.check.Promise.DURABLE;
+import static io.signalbox.history.check.Promise.FRESH;
+import static io.signalbox.history.check.Promise.ORDERED;
+import static io.signalbox.history.check.Promise.SEQUENTIAL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.history.Script.Peer;
+import io.signalbox.history.check.Promise;
+import io.signalbox.wire.ErrorCode;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.zookeeper.data.Stat;
+import org.junit.jupiter.api.Test;
+
+class TreePromisesTest {
+  @Test
+  void anAcknowledgedWriteIsLost() {
+    assertCaught(
+        DURABLE,
+        (script, lie) -> {
+          Peer a = script.open();
+          a.create("/n", "a", 1);
+          a.write("/n", "b", stat(1, 2, 1));
+          a.read("/n", 3, lie ? "a" : "b", lie ? stat(1, 1, 0) : stat(1, 2, 1));
+        });
+  }
+
+  @Test
+  void aListingOmitsANode() {
+    assertCaught(
+        DURABLE,
+        (script, lie) -> {
+          Peer a = script.open();
+          a.create("/d", "a", 1);
+          a.create("/d/n", "b", 2);
+          a.list("/d", 3, lie ? new String[0] : new String[] {"n"});
+        });
+  }
+
+  @Test
+  void anUnansweredWriteIsAppliedTwice() {
+    assertCaught(
+        DURABLE,
+        (script, lie) -> {
+          Peer a = script.open();
+          a.create("/n", "a", 1);
+          a.send(set("/n", "b"));
+          script.open().write("/n", "c", stat(1, 5, lie ? 3 : 2));
+        });
+  }
+
+  @Test
+  void aParentMiscountsItsChildren() {
+    assertCaught(
+        DURABLE,
+        (script, lie) -> {
+          Peer a = script.open();
+          a.create("/d", "a", 1);
+          a.create("/d/n", "b", 2);
+          a.delete("/d/n", 3);
+          a.read("/d", 3, "a", new Stat(1, 1, 0, 0, 0, lie ? 1 : 2, 0, 0, 1, lie ? 1 : 0, 3));
+        });
+  }
+
+  @Test
+  void aConditionalWriteIsRefusedThoughItsVersionIsRight() {
+    assertCaught(
+        DURABLE,
+        (script, lie) -> {
+          Peer a = script.open();
+          a.create("/n", "a", 1);
+          a.isRefused(Step.setData("/n", "b", lie ? 0 : 1), 2, ErrorCode.BAD_VERSION);
+        });
+  }
+
+  @Test
+  void anUnansweredMultiIsTorn() {
+    assertCaught(
+        ATOMIC,
+        (script, lie) -> {
+          Peer a = script.open();
+          a.create("/x", "a", 1);
+          a.create("/y", "b", 2);
+          a.send(Request.multi(List.of(set("/x", "c"), set("/y", "d"))));
+          a.reconnect(2);
+          a.read("/x", 4, "c", stat(1, 3, 1));
+          a.read("/y", 4, lie ? "b" : "d", lie ? stat(2, 2, 0) : stat(2, 3, 1));
+        });
+  }
+
+  @Test
+  void aRefusedMultiLeavesItsFirstStep() {
+    assertCaught(
+        ATOMIC,
+        (script, lie) -> {
+          Peer a = script.open();
+          a.create("/x", "a", 1);
+          a.multiFails(2, set("/x", "b"), set("/y", "c"), ErrorCode.NO_NODE);
+          a.read("/x", 2, lie ? "b" : "a", lie ? stat(1, 2, 1) : stat(1, 1, 0));
+        });
+  }
+
+  @Test
+  void aWriteFromAnOldConnectionLandsAfterTheReconnect() {
+    assertCaught(
+        ORDERED,
+        (script, lie) -> {
+          Peer a = script.open();
+          a.create("/d", "a", 1);
+          a.send(Step.create("/d/n", "b", Step.PERSISTENT));
+          a.reconnect(1);
+          a.list("/d", 5, lie ? new String[0] : new String[] {"n"});
+          a.read("/d/n", 9, "b", lie ? stat(7, 7, 0) : stat(3, 3, 0));
+        });
+  }
+
+  @Test
+  void aSuffixIsSkippedOrUsedAgain() {
+    for (String wrong : List.of("/q/m-0000000000", "/q/m-0000000002")) {
+      assertCaught(
+          SEQUENTIAL,
+          (script, lie) -> {
+            Peer a = script.open();
+            a.create("/q", "a", 1);
+            a.create(Step.create("/q/n-", "b", Step.SEQUENTIAL), "/q/n-0000000000", 2);
+            a.create(
+                Step.create("/q/m-", "c", Step.SEQUENTIAL), lie ? wrong : "/q/m-0000000001", 3);
+          });
+    }
+  }
+
+  @Test
+  void anUnansweredCreateMayTakeOneSuffixButNotTwo() {
+    assertCaught(
+        SEQUENTIAL,
+        (script, lie) -> {
+          Peer a = script.open();
+          a.create("/q", "a", 1);
+          script.open().send(Step.create("/q/n-", "b", Step.SEQUENTIAL));
+          String made = lie ? "/q/n-0000000002" : "/q/n-0000000001";
+          a.create(Step.create("/q/n-", "c", Step.SEQUENTIAL), made, 5);
+        });
+  }
+
+  @Test
+  void aReadIsAnsweredFromThePast() {
+    assertCaught(
+        FRESH,
+        (script, lie) -> {
+          Peer a = script.open();
+          a.create("/n", "a", 1);
+          a.write("/n", "b", stat(1, 2, 1));
+          script.open().read("/n", lie ? 1 : 2, lie ? "a" : "b", stat(1, lie ? 1 : 2, lie ? 0 : 1));
+        });
+  }
+
+  @Test
+  void staleDataComesUnderAFreshZxid() {
+    assertCaught(
+        FRESH,
+        (script, lie) -> {
+          Peer a = script.open();
+          a.create("/n", "a", 1);
+          a.write("/n", "b", stat(1, 2, 1));
+          a.read("/n", 2, lie ? "a" : "b", lie ? stat(1, 1, 0) : stat(1, 2, 1));
+          a.read("/n", 3, "b", stat(1, 2, 1));
+        });
+  }
+
+  @Test
+  void aQuietRunExercisesNothing() {
+    Script script = new Script();
+    script.open().create("/n", "a", 1);
+    assertThat(script.verdict().unexercised()).containsExactly(Promise.values());
+    assertThat(script.verdict().render()).doesNotContain("held").contains("not exercised");
+  }
+
+  @Test
+  void aSavedHistoryReadsBackUpToItsTornEnd() throws IOException {
+    Script script = new Script();
+    script.open().create("/n", "a", 1);
+    script.beginFault(7);
+    script.endFault();
+    script.entries.add(new Entry.Closed(99, 0));
+    script.calm();
+    script.open();
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (HistoryFile file = new HistoryFile(bytes)) {
+      script.entries.forEach(file);
+    }
+    List<Entry> read = new ArrayList<>();
+    HistoryFile.read(
+        new ByteArrayInputStream(Arrays.copyOf(bytes.toByteArray(), bytes.size() - 1)), read::add);
+    assertThat(read)
+        .usingRecursiveComparison()
+        .isEqualTo(script.entries.subList(0, script.entries.size() - 1));
+  }
+}

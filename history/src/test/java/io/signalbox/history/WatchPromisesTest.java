@@ -1,0 +1,165 @@
+package io.signalbox.history;
+
+import static io.signalbox.history.Script.stat;
+import static io.signalbox.history.Twins.assertCaught;
+import static io.signalbox.history.check.Promise.EVENT_FIRST;
+import static io.signalbox.history.check.Promise.ORDERED;
+import static io.signalbox.history.check.Promise.RESUMABLE;
+import static io.signalbox.wire.EventType.CREATED;
+import static io.signalbox.wire.EventType.DELETED;
+
+import io.signalbox.history.Script.Peer;
+import io.signalbox.wire.OpCode;
+import org.junit.jupiter.api.Test;
+
+class WatchPromisesTest {
+  @Test
+  void repliesOvertakeEachOther() {
+    assertCaught(
+        ORDERED,
+        (script, lie) -> {
+          Peer a = script.open();
+          int first = a.send(Step.read(OpCode.SYNC, "/n", false));
+          int second = a.send(Step.read(OpCode.SYNC, "/n", false));
+          a.answer(lie ? second : first, 1);
+          a.answer(lie ? first : second, 1);
+        });
+  }
+
+  @Test
+  void eventsOvertakeEachOther() {
+    assertCaught(
+        ORDERED,
+        (script, lie) -> {
+          Peer watcher = script.open();
+          watcher.watchMissing("/x", 1);
+          watcher.watchMissing("/y", 1);
+          Peer writer = script.open();
+          writer.create("/x", "a", 2);
+          writer.create("/y", "b", 3);
+          watcher.hears(CREATED, lie ? "/y" : "/x", lie ? 3 : 2);
+          watcher.hears(CREATED, lie ? "/x" : "/y", lie ? 2 : 3);
+        });
+  }
+
+  @Test
+  void aReadShowsAChangeBeforeItsEvent() {
+    assertCaught(
+        EVENT_FIRST,
+        (script, lie) -> {
+          Peer watcher = script.open();
+          watcher.watchMissing("/n", 1);
+          script.open().create("/n", "a", 2);
+          if (lie) {
+            watcher.read("/n", 2, "a", stat(2, 2, 0));
+          }
+          watcher.hears(CREATED, "/n", 2);
+          watcher.read("/n", 2, "a", stat(2, 2, 0));
+        });
+  }
+
+  @Test
+  void anIdleSessionNeverHearsItsEvent() {
+    assertCaught(
+        EVENT_FIRST,
+        (script, lie) -> {
+          Peer watcher = script.open();
+          watcher.watchMissing("/n", 1);
+          script.open().create("/n", "a", 2);
+          if (!lie) {
+            watcher.hears(CREATED, "/n", 2);
+          }
+          script.work(6, 100);
+          watcher.ping();
+        });
+  }
+
+  @Test
+  void aCreateThenDeleteWhileAwayIsLost() {
+    assertCaught(
+        RESUMABLE,
+        (script, lie) -> {
+          Peer watcher = awayDuringCreateThenDelete(script);
+          if (!lie) {
+            watcher.hears(CREATED, "/n", 2);
+          }
+          watcher.miss("/n", 3);
+        });
+  }
+
+  @Test
+  void aCreateThenDeleteWhileAwayIsToldAsItsSecondHalf() {
+    assertCaught(
+        RESUMABLE,
+        (script, lie) ->
+            awayDuringCreateThenDelete(script).hears(lie ? DELETED : CREATED, "/n", lie ? 3 : 2));
+  }
+
+  @Test
+  void anEventIsRepeatedOnTheWireThoughOnlyGoClientsMaySeeThat() {
+    assertCaught(
+        RESUMABLE,
+        (script, lie) -> {
+          Peer watcher = heardThenReconnected(script, lie ? ClientKind.JAVA : ClientKind.GO);
+          watcher.hears(CREATED, "/n", 2);
+        });
+  }
+
+  @Test
+  void theOfficialClientHearsAnEventAgainOnlyIfItStillListsTheWatch() {
+    assertCaught(
+        RESUMABLE,
+        (script, lie) -> {
+          Peer watcher = heardThenReconnected(script, ClientKind.OFFICIAL);
+          watcher.listWatches(1, lie ? "/other" : "/n");
+          watcher.hears(CREATED, "/n", 2);
+        });
+  }
+
+  @Test
+  void anOldEventFiresANewWatch() {
+    assertCaught(
+        EVENT_FIRST,
+        (script, lie) -> {
+          Peer watcher = heardThenReconnected(script, ClientKind.GO);
+          Peer writer = script.open();
+          writer.delete("/n", 3);
+          watcher.watchMissing("/n", 3);
+          writer.create("/n", "b", 4);
+          watcher.hears(CREATED, "/n", lie ? 2 : 4);
+        });
+  }
+
+  @Test
+  void onlyKazooForgetsItsWatches() {
+    assertCaught(
+        RESUMABLE,
+        (script, lie) -> {
+          Peer watcher = script.open(lie ? ClientKind.GO : ClientKind.KAZOO);
+          watcher.watchMissing("/n", 1);
+          script.open().create("/n", "a", 2);
+          watcher.reconnect(1);
+          watcher.read("/n", 2, "a", stat(2, 2, 0));
+        });
+  }
+
+  private static Peer awayDuringCreateThenDelete(Script script) {
+    Peer watcher = script.open();
+    watcher.watchMissing("/n", 1);
+    Peer writer = script.open();
+    writer.create("/n", "a", 2);
+    writer.delete("/n", 3);
+    watcher.reconnect(1);
+    watcher.listWatches(1, "/n");
+    return watcher;
+  }
+
+  private static Peer heardThenReconnected(Script script, ClientKind kind) {
+    Peer watcher = script.open(kind);
+    watcher.watchMissing("/n", 1);
+    script.open().create("/n", "a", 2);
+    watcher.hears(CREATED, "/n", 2);
+    watcher.reconnect(1);
+    return watcher;
+  }
+}
