@@ -1,0 +1,146 @@
+package io.signalbox.layer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Transaction;
+import io.signalbox.fakes.ModelStore;
+import io.signalbox.fakes.SimulatedNetwork;
+import io.signalbox.fakes.Simulation;
+import io.signalbox.layer.expiry.Cleaner;
+import io.signalbox.runtime.Address;
+import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Network;
+import io.signalbox.wire.Call;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+
+/** Servers over a model store, and scripted clients, in virtual time. */
+final class Rig {
+  final Simulation simulation;
+  final ModelStore store;
+  final SimulatedNetwork network;
+  final MeterRegistry meters = new SimpleMeterRegistry();
+  final Loop clientLoop;
+  private final List<Node> servers = new ArrayList<>();
+
+  /** A server's process. Its cleaner is a process apart, so that a test can stop either. */
+  record Node(Simulation.Process process, Simulation.Process cleaner, ModelStore.Handle store) {
+    void kill() {
+      process.kill();
+      cleaner.kill();
+    }
+
+    void pause() {
+      process.pause();
+      cleaner.pause();
+    }
+
+    void resume() {
+      process.resume();
+      cleaner.resume();
+    }
+  }
+
+  Rig(int serverCount) {
+    this(1, serverCount);
+  }
+
+  Rig(long seed, int serverCount) {
+    simulation = new Simulation(seed);
+    store = new ModelStore(simulation);
+    network = new SimulatedNetwork(simulation);
+    clientLoop = simulation.newProcess().newLoop();
+    for (int i = 0; i < serverCount; i++) {
+      startServer();
+    }
+    runFor(Duration.ofSeconds(1));
+  }
+
+  /** Starts another server, and returns its number. */
+  int startServer() {
+    int number = servers.size();
+    InstantSource clock = () -> Instant.ofEpochMilli(simulation.nowNanos() / 1_000_000);
+    Simulation.Process process = simulation.newProcess();
+    Loop loop = process.newLoop();
+    ModelStore.Handle handle = store.connect(loop);
+    Network host = network.host(address(number).host());
+    Server server =
+        new Server(loop, handle, LayerSettings.DEFAULTS, clock, simulation.random(), meters);
+    host.listen(
+        address(number), Call.MAX_FRAME_BYTES, List.of(new Network.Acceptor(loop, server::accept)));
+    Simulation.Process cleaning = simulation.newProcess();
+    Loop cleanerLoop = cleaning.newLoop();
+    Cleaner cleaner =
+        new Cleaner(
+            cleanerLoop,
+            store.connect(cleanerLoop),
+            LayerSettings.DEFAULTS,
+            clock,
+            simulation.random(),
+            meters);
+    cleanerLoop.execute(cleaner::start);
+    servers.add(new Node(process, cleaning, handle));
+    return number;
+  }
+
+  Node server(int number) {
+    return servers.get(number);
+  }
+
+  static Address address(int server) {
+    return new Address("server-" + server, 2181);
+  }
+
+  /** A new session of ten seconds, which pings as a stock client does. */
+  Client connect(int server) {
+    Client client = new Client(this, 10_000);
+    assertThat(client.connect(server)).isTrue();
+    return client;
+  }
+
+  void runFor(Duration duration) {
+    simulation.runFor(duration);
+  }
+
+  void await(BooleanSupplier condition) {
+    assertThat(simulation.runUntil(condition, Duration.ofSeconds(60)))
+        .as("the awaited condition holds within a virtual minute")
+        .isTrue();
+  }
+
+  Duration now() {
+    return Duration.ofNanos(simulation.nowNanos());
+  }
+
+  /** The keys in the store, as text, that match. */
+  List<String> keys(Predicate<String> matches) {
+    return store.contents().keySet().stream().map(Key::toString).filter(matches).toList();
+  }
+
+  /** Matches a transaction that changes the node. */
+  static Predicate<Transaction> touching(String path) {
+    return transaction ->
+        transaction.mutations().stream()
+            .anyMatch(mutation -> key(mutation).toString().startsWith("n" + path + "\\x00"));
+  }
+
+  static Key key(Mutation mutation) {
+    return switch (mutation) {
+      case Mutation.Set set -> set.key();
+      case Mutation.Clear clear -> clear.key();
+      case Mutation.ClearRange clear -> clear.range().begin();
+      case Mutation.Add add -> add.key();
+      case Mutation.SetStampedKey set -> set.prefix();
+      case Mutation.SetStampedValue set -> set.key();
+    };
+  }
+}

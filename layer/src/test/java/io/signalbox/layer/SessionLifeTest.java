@@ -1,0 +1,268 @@
+package io.signalbox.layer;
+
+import static io.signalbox.layer.Client.EPHEMERAL;
+import static io.signalbox.layer.Client.PERSISTENT;
+import static io.signalbox.layer.Client.close;
+import static io.signalbox.layer.Client.create;
+import static io.signalbox.layer.Client.delete;
+import static io.signalbox.layer.Client.exists;
+import static io.signalbox.layer.Client.get;
+import static io.signalbox.layer.Client.list;
+import static io.signalbox.layer.Client.set;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Transaction;
+import io.signalbox.fakes.ModelStore;
+import io.signalbox.wire.ErrorCode;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The promises <i>no-early-expiry</i>, <i>prompt-cleanup</i> and <i>final</i>. */
+class SessionLifeTest {
+  private static final Duration TIMEOUT = ofSeconds(10);
+  private static final Predicate<Transaction> DELETES_LOCK =
+      Rig.touching("/lock")
+          .and(txn -> txn.mutations().stream().anyMatch(Mutation.ClearRange.class::isInstance));
+
+  private final Rig rig = new Rig(2);
+  private final Client owner = rig.connect(0);
+  private final Client observer = rig.connect(1);
+
+  @Test
+  void aSilentSessionLastsItsTimeoutAndLittleLonger() {
+    holdLockAndFallSilent();
+
+    assertThat(timeUntilLockIsGone()).isBetween(TIMEOUT, TIMEOUT.plusSeconds(2));
+    assertThat(owner.connect(1)).isFalse();
+    assertThat(rig.keys(key -> key.contains("%016x".formatted(owner.session)))).isEmpty();
+  }
+
+  @Test
+  void requestsAreHeartbeatsThoughFewOfThemAreWritten() {
+    owner.pinging = false;
+    owner.must(create("/lock", EPHEMERAL));
+    for (int i = 0; i < 137; i++) {
+      rig.runFor(ofMillis(200));
+      owner.must(get("/lock", false));
+    }
+    observer.must(exists("/lock", true));
+
+    assertThat(timeUntilLockIsGone()).isGreaterThanOrEqualTo(TIMEOUT);
+  }
+
+  @Test
+  void aClientStopsHearingFromACutOffServerWellBeforeItsLockGoes() {
+    owner.must(create("/lock", EPHEMERAL));
+    observer.must(exists("/lock", true));
+    rig.server(0).store().setCut(true);
+
+    rig.await(() -> !observer.events().isEmpty());
+    assertThat(rig.now().minus(owner.lastHeard))
+        .isGreaterThan(TIMEOUT.multipliedBy(2).dividedBy(3));
+  }
+
+  @Test
+  void eventsDoNotKeepASilentClientBelievingInItsLock() {
+    observer.must(create("/d", PERSISTENT));
+    IntStream.range(0, 30).forEach(i -> owner.call(exists("/d/" + i, true)));
+    holdLockAndFallSilent();
+    for (int i = 0; observer.events().isEmpty(); i++) {
+      observer.must(create("/d/" + i, PERSISTENT));
+      rig.runFor(ofMillis(500));
+    }
+
+    assertThat(owner.events()).isNotEmpty();
+    assertThat(rig.now().minus(owner.lastHeard))
+        .isGreaterThan(TIMEOUT.multipliedBy(2).dividedBy(3));
+  }
+
+  @Test
+  void anOutageLongerThanTheTimeoutExpiresNobody() {
+    owner.must(create("/lock", EPHEMERAL));
+    rig.runFor(ofSeconds(3));
+    rig.store.setOutage(true);
+    owner.cut();
+    rig.runFor(TIMEOUT.multipliedBy(5));
+    rig.store.setOutage(false);
+    rig.runFor(ofSeconds(4));
+
+    assertThat(owner.connect(1)).isTrue();
+    owner.must(get("/lock", false));
+  }
+
+  @Test
+  void anUnreachableStoreIsNeverReportedAsExpiry() {
+    rig.store.setOutage(true);
+    owner.beginToConnect(1);
+    rig.await(() -> !owner.isConnected());
+
+    assertThat(owner.wasAnswered()).isFalse();
+  }
+
+  @Test
+  void aServerThatStartsLateInheritsTheAgesOfStamps() {
+    holdLockAndFallSilent();
+    rig.runFor(ofSeconds(9));
+    rig.server(0).cleaner().kill();
+    rig.server(1).cleaner().kill();
+    rig.startServer();
+
+    assertThat(timeUntilLockIsGone()).isBetween(TIMEOUT, TIMEOUT.plusSeconds(5));
+  }
+
+  @Test
+  void aPausedCleanerSparesASessionThatHasSinceBeenHeardFrom() {
+    holdLockAndFallSilent();
+    owner.cut();
+    ModelStore.Hold expiry = rig.store.holdNext(DELETES_LOCK);
+    rig.await(expiry::hasCaught);
+    assertThat(owner.connect(1)).isTrue();
+    owner.pinging = true;
+
+    expiry.release();
+    rig.runFor(TIMEOUT.multipliedBy(2));
+    owner.must(get("/lock", false));
+  }
+
+  @Test
+  void aPausedCleanerSparesASuccessorsNodeOfTheSameName() {
+    holdLockAndFallSilent();
+    ModelStore.Hold expiry = rig.store.holdNext(DELETES_LOCK);
+    rig.await(expiry::hasCaught);
+    observer.must(delete("/lock"), create("/lock", EPHEMERAL));
+
+    expiry.release();
+    rig.runFor(TIMEOUT);
+    assertThat(observer.call(exists("/lock", false)).stat().getEphemeralOwner())
+        .isEqualTo(observer.session);
+    assertThat(owner.connect(1)).isFalse();
+  }
+
+  @Test
+  void aHeartbeatThatCommitsAfterTheExpiryCoversNothingAndHarmsNobodyElse() {
+    Client neighbour = rig.connect(0);
+    holdLockAndFallSilent();
+    neighbour.pinging = false;
+    rig.runFor(ofSeconds(9));
+    neighbour.must(get("/", false));
+    rig.runFor(ofMillis(2000));
+    ModelStore.Hold batch = rig.store.holdNext(txn -> txn.isBlind() && txn.mutations().size() == 2);
+    int late = owner.send(get("/", false));
+    int healthy = neighbour.send(get("/", false));
+    rig.await(batch::hasCaught);
+    rig.await(() -> !observer.events().isEmpty());
+    batch.release();
+
+    assertThat(neighbour.reply(healthy).error()).isEqualTo(ErrorCode.OK);
+    rig.await(() -> !owner.isConnected());
+    assertThat(owner.hasReply(late)).isFalse();
+    assertThat(owner.connect(1)).isFalse();
+    neighbour.pinging = true;
+    rig.runFor(TIMEOUT.plusSeconds(3));
+    assertThat(rig.keys(key -> key.startsWith("x"))).hasSize(2);
+  }
+
+  @Test
+  void aServerThatWakesAfterTheExpiryServesTheSessionNoMore() {
+    owner.must(create("/lock", EPHEMERAL));
+    observer.must(exists("/lock", true));
+    rig.server(0).pause();
+    int read = owner.send(get("/", false));
+    int write = owner.send(create("/late", PERSISTENT));
+    rig.await(() -> !observer.events().isEmpty());
+    rig.server(0).resume();
+    rig.await(() -> !owner.isConnected());
+
+    assertThat(owner.hasReply(read) || owner.hasReply(write)).isFalse();
+    assertThat(observer.call(get("/late", false)).error()).isEqualTo(ErrorCode.NO_NODE);
+  }
+
+  @Test
+  void closeIsAnsweredOnlyWhenAllOfManyEphemeralsAreGoneInBoundedSteps() {
+    createManyEphemerals();
+    owner.must(close());
+
+    assertThat(observer.call(list("/many", false)).children()).isEmpty();
+    assertThat(observer.call(exists("/many", false)).stat().getCversion()).isEqualTo(20_000);
+    assertThat(rig.store.counts().largestTransactionBytes()).isLessThan(1_100_000);
+  }
+
+  @Test
+  void aCloseWhoseServerDiesHalfWayIsFinishedByACleaner() {
+    createManyEphemerals();
+    observer.must(list("/many", true));
+    owner.send(close());
+    rig.await(() -> !observer.events().isEmpty());
+    rig.server(0).kill();
+    assertThat(observer.call(list("/many", false)).children()).isNotEmpty();
+    assertThat(owner.connect(1)).isFalse();
+
+    rig.runFor(ofSeconds(5));
+    assertThat(observer.call(list("/many", false)).children()).isEmpty();
+  }
+
+  @Test
+  void aWrongPasswordIsToldExpiredAndCostsTheSessionNothing() {
+    Client thief = new Client(rig, 10_000);
+    thief.session = owner.session;
+
+    assertThat(thief.connect(1)).isFalse();
+    owner.must(get("/", false));
+  }
+
+  @Test
+  void aClientFromTheFutureIsNotAnswered() {
+    owner.lastZxid = Long.MAX_VALUE;
+    owner.beginToConnect(1);
+    rig.await(() -> !owner.isConnected());
+
+    assertThat(owner.wasAnswered()).isFalse();
+  }
+
+  @Test
+  void aClientThatNeverReadsCostsLittleAndExpires() {
+    owner.must(create("/lock", EPHEMERAL), set("/lock", "v".repeat(500_000)));
+    observer.must(exists("/lock", true));
+    owner.stopReading();
+    long readsBefore = rig.store.counts().reads();
+    IntStream.range(0, 20_000).forEach(_ -> owner.send(get("/lock", false)));
+    rig.runFor(ofSeconds(1));
+
+    assertThat(rig.store.counts().reads() - readsBefore).isLessThan(500);
+    rig.await(() -> observer.events().equals(List.of("DELETED /lock")));
+  }
+
+  @Test
+  void aPipelineDeeperThanTheInboxOutlastsTheTimeout() {
+    rig.store.setMaxDelay(ofMillis(20));
+    Duration start = rig.now();
+    owner.must(IntStream.range(0, 12_000).mapToObj(i -> set("/", "x")).toArray(Client.Op[]::new));
+
+    assertThat(rig.now().minus(start)).isGreaterThan(TIMEOUT.plusSeconds(2));
+  }
+
+  private void createManyEphemerals() {
+    owner.must(create("/many", PERSISTENT));
+    owner.must(
+        IntStream.range(0, 10_000)
+            .mapToObj(i -> create("/many/" + i, EPHEMERAL))
+            .toArray(Client.Op[]::new));
+  }
+
+  private void holdLockAndFallSilent() {
+    owner.must(create("/lock", EPHEMERAL));
+    observer.must(exists("/lock", true));
+    owner.pinging = false;
+  }
+
+  private Duration timeUntilLockIsGone() {
+    rig.await(() -> observer.events().contains("DELETED /lock"));
+    return rig.now().minus(owner.lastSent);
+  }
+}

@@ -1,0 +1,249 @@
+package io.signalbox.layer;
+
+import static io.signalbox.layer.Client.PERSISTENT;
+import static io.signalbox.layer.Client.create;
+import static io.signalbox.layer.Client.delete;
+import static io.signalbox.layer.Client.exists;
+import static io.signalbox.layer.Client.get;
+import static io.signalbox.layer.Client.list;
+import static io.signalbox.layer.Client.multi;
+import static io.signalbox.layer.Client.set;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The promises <i>ordered</i>, <i>event-first</i> and <i>resumable</i>. */
+class WatchTest {
+  private static final List<String> NONE = List.of();
+
+  final Rig rig = new Rig(3);
+  final Client writer = rig.connect(0);
+  final Client watcher = rig.connect(1);
+
+  @BeforeEach
+  void createNodes() {
+    writer.must(create("/a", PERSISTENT), create("/b", PERSISTENT), create("/c", PERSISTENT));
+  }
+
+  @Test
+  void anEventComesBeforeTheReadThatShowsTheChange() {
+    for (int i = 0; i < 100; i++) {
+      watcher.must(get("/a", true));
+      writer.must(set("/a", "v" + i));
+      int xid = watcher.send(get("/a", false));
+
+      assertThat(watcher.reply(xid).text()).isEqualTo("v" + i);
+      assertThat(watcher.transcript()).endsWith("DATA_CHANGED /a", "reply " + xid);
+    }
+  }
+
+  @Test
+  void aFoldedPipelineGetsEachEventBetweenTheRightReplies() {
+    watcher.send(get("/", false));
+    watcher.must(
+        set("/b", "x"),
+        get("/a", true),
+        set("/a", "1"),
+        set("/a", "2"),
+        get("/a", true),
+        set("/a", "3"));
+
+    assertThat(watcher.transcript())
+        .containsExactly(
+            "reply 1",
+            "reply 2",
+            "reply 3",
+            "DATA_CHANGED /a",
+            "reply 4",
+            "reply 5",
+            "reply 6",
+            "DATA_CHANGED /a",
+            "reply 7");
+  }
+
+  @Test
+  void aMultiFiresInStepOrderAndADeleteFiresOnce() {
+    watcher.must(get("/a", true), list("/a", true), get("/b", true), list("/", true));
+    writer.must(multi(set("/b", "x"), delete("/a")));
+    rig.runFor(ofSeconds(1));
+
+    assertThat(watcher.events())
+        .containsExactly("DATA_CHANGED /b", "DELETED /a", "CHILDREN_CHANGED /");
+  }
+
+  @Test
+  void aReadOfAMissingNodeArmsOnlyForExists() {
+    watcher.call(get("/x", true));
+    watcher.call(exists("/y", true));
+    writer.must(create("/x", PERSISTENT), create("/y", PERSISTENT));
+    rig.runFor(ofSeconds(1));
+
+    assertThat(watcher.events()).containsExactly("CREATED /y");
+  }
+
+  @Test
+  void aWatcherThatRacesABusyWriterMissesNothing() {
+    for (int i = 0; i < 200; i++) {
+      int xid = watcher.send(get("/a", true));
+      writer.send(set("/a", "racing"));
+      long armedAt = watcher.reply(xid).zxid();
+      writer.must(set("/a", "after"));
+      int events = i + 1;
+      rig.await(() -> watcher.events().size() == events);
+      assertThat(watcher.frames.getLast().zxid()).isGreaterThan(armedAt);
+    }
+  }
+
+  @Test
+  void whatHappenedWhileAwayComesInCommitOrderWithTheRightTypes() {
+    watcher.must(get("/a", true), get("/b", true));
+    watcher.call(exists("/x", true));
+    watcher.cut();
+    writer.must(delete("/b"), create("/b", 0), create("/x", 0), delete("/x"), set("/a", "v"));
+
+    watcher.connect(2);
+    watcher.must(watcher.setWatches(List.of("/a", "/b"), List.of("/x"), NONE));
+    rig.runFor(ofSeconds(1));
+
+    assertThat(watcher.events()).containsExactly("DELETED /b", "CREATED /x", "DATA_CHANGED /a");
+  }
+
+  @Test
+  void anEventThatHadArrivedIsNotRepeated() {
+    watcher.must(get("/a", true), get("/b", true));
+    writer.must(set("/a", "v"));
+    rig.await(() -> watcher.events().size() == 1);
+    watcher.cut();
+    writer.must(set("/b", "v"), set("/a", "w"));
+
+    watcher.connect(2);
+    watcher.must(watcher.setWatches(List.of("/b"), NONE, NONE));
+    rig.runFor(ofSeconds(1));
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "DATA_CHANGED /b");
+  }
+
+  @Test
+  void aCutBetweenThePiecesOfAListLosesNothing() {
+    watcher.must(get("/a", true), get("/b", true), get("/c", true));
+    watcher.cut();
+    writer.must(set("/a", "v"), set("/b", "v"), set("/c", "v"));
+
+    watcher.connect(2);
+    watcher.must(watcher.setWatches(List.of("/c", "/a"), NONE, NONE));
+    watcher.cut();
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+    watcher.connect(0);
+    watcher.must(watcher.setWatches(List.of("/c"), NONE, NONE));
+    watcher.must(watcher.setWatches(List.of("/b"), NONE, NONE));
+    rig.runFor(ofSeconds(1));
+
+    assertThat(watcher.events())
+        .containsExactly("DATA_CHANGED /a", "DATA_CHANGED /b", "DATA_CHANGED /c");
+  }
+
+  @Test
+  void aLongListIsWaitedForHoweverSlowlyItComes() {
+    List<String> many = IntStream.range(0, 150).mapToObj(i -> "/" + "p".repeat(999) + i).toList();
+    many.forEach(path -> watcher.call(exists(path, true)));
+    watcher.must(get("/a", true));
+    watcher.cut();
+    writer.must(create(many.getFirst(), PERSISTENT), set("/a", "v"));
+
+    watcher.connect(2);
+    watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
+    rig.runFor(ofSeconds(2));
+    watcher.must(watcher.setWatches(NONE, many, NONE));
+
+    assertThat(watcher.events()).containsExactly("CREATED " + many.getFirst(), "DATA_CHANGED /a");
+  }
+
+  @Test
+  void goGetsItsEventBeforeAReadThatOvertakesItsList() {
+    watcher.likeGo = true;
+    watcher.must(get("/a", true), get("/b", true));
+    watcher.cut();
+    writer.must(set("/a", "v"));
+
+    watcher.connect(2);
+    Client.Op lateList = watcher.setWatches(List.of("/a", "/b"), NONE, NONE);
+    int read = watcher.send(get("/a", false));
+    watcher.must(lateList);
+    assertThat(watcher.transcript()).containsSequence("DATA_CHANGED /a", "reply " + read);
+
+    writer.must(set("/a", "w"), set("/b", "v"));
+    rig.runFor(ofSeconds(1));
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "DATA_CHANGED /b");
+  }
+
+  @Test
+  void kazooWhichForgetsItsWatchesIsSentNothing() {
+    watcher.must(get("/a", true), get("/b", true));
+    watcher.cut();
+    writer.must(set("/a", "v"));
+
+    watcher.connect(2);
+    watcher.must(get("/a", false));
+    writer.must(set("/b", "v"));
+    rig.runFor(ofSeconds(1));
+
+    assertThat(watcher.events()).isEmpty();
+  }
+
+  @Test
+  void aWatchThatTheStoreNeverKnewFallsBackToZooKeepersRule() {
+    watcher.must(get("/", false));
+    writer.must(set("/a", "v"), create("/x", PERSISTENT), create("/c/child", PERSISTENT));
+    watcher.must(watcher.setWatches(List.of("/gone", "/a", "/b"), List.of("/x"), List.of("/c")));
+    writer.must(set("/b", "v"));
+    rig.runFor(ofSeconds(1));
+
+    assertThat(watcher.events())
+        .containsExactly(
+            "DATA_CHANGED /a",
+            "CREATED /x",
+            "CHILDREN_CHANGED /c",
+            "DELETED /gone",
+            "DATA_CHANGED /b");
+  }
+
+  @Test
+  void logsAndUnusedFollowsAreCollectedButArmedWatchesStay() {
+    watcher.must(get("/a", true), get("/b", true));
+    writer.must(set("/a", "v"), set("/a", "w"));
+    rig.runFor(ofSeconds(45));
+
+    String session = "s%016x\\x00".formatted(watcher.session);
+    assertThat(rig.keys(key -> key.startsWith(session + "l"))).isEmpty();
+    assertThat(rig.keys(key -> key.startsWith(session + "f")))
+        .singleElement()
+        .asString()
+        .endsWith("/b");
+    writer.must(set("/b", "v"));
+    rig.await(() -> watcher.events().equals(List.of("DATA_CHANGED /a", "DATA_CHANGED /b")));
+  }
+
+  @Test
+  void reArmingWritesNothing() {
+    watcher.must(get("/a", true));
+    writer.must(set("/a", "v"));
+    rig.await(() -> !watcher.events().isEmpty());
+    double attempts = rig.meters.counter("signalbox.commit.attempts").count();
+    watcher.must(get("/a", true));
+
+    assertThat(rig.meters.counter("signalbox.commit.attempts").count()).isEqualTo(attempts);
+  }
+
+  @Test
+  void aClosedConnectionLeavesNoWatchOnItsBell() {
+    watcher.cut();
+    writer.cut();
+    rig.runFor(ofSeconds(1));
+
+    assertThat(rig.store.watchCount()).isZero();
+  }
+}
