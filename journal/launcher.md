@@ -13,4 +13,6 @@ call it while Maven is running them, and other machines get a copy with no Maven
   compressed pointers and some throughput, and `SIGNALBOX_JAVA_OPTS=-XX:+UseG1GC` tries the other.
 - **A small initial heap.** A server took 1.4 s to listen under ZGC and 0.7 s under G1. ZGC commits
   the whole initial heap at once, and the default is a 64th of the machine: 2 GB for each node here.
-  With `-Xms64m` it took 0.7 s. A node that must not pay for growth under load should be given `-Xms`.
+  With `-Xms64m` it took 0.7 s. The price showed at once under load: a profile caught a loop stalled
+  for 280 ms while it grew the heap. So a node whose latency matters needs `-Xms`, and the default
+  is still an open question.

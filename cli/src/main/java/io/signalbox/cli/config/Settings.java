@@ -18,7 +18,7 @@ public final class Settings {
   public static final Setting<List<Address>> STORE_NODES =
       new Setting<>(
           "store.nodes",
-          Values::addresses,
+          Values::storeNodes,
           "127.0.0.1:2281",
           "Every store node, as host:port with commas between. The same on all nodes.");
 

@@ -1,6 +1,7 @@
 package io.signalbox.cli.config;
 
 import io.signalbox.runtime.Address;
+import io.signalbox.store.StoreSettings;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -52,7 +53,12 @@ final class Values {
     };
   }
 
-  static List<Address> addresses(String text) {
+  /** The store has its own rules about how many nodes there may be. */
+  static List<Address> storeNodes(String text) {
+    return StoreSettings.of("any", addresses(text)).nodes();
+  }
+
+  private static List<Address> addresses(String text) {
     List<Address> addresses =
         Arrays.stream(text.split(",", -1)).map(String::strip).map(Address::parse).toList();
     expect(Set.copyOf(addresses).size() == addresses.size(), "each address only once");

@@ -43,7 +43,7 @@ class ConfigurationTest {
 
   @Test
   void whatIsRenderedReadsBackTheSame() throws IOException {
-    Map<String, String> given = Map.of("store.nodes", "a:1,b:2", "store.dir", "odd\\name é");
+    Map<String, String> given = Map.of("store.nodes", "a:1,b:2,c:3", "store.dir", "odd\\name é");
     Path file = Files.writeString(directory.resolve("file"), new Configuration(given).render());
     assertThat(Configuration.read(file)).isEqualTo(given);
   }
@@ -61,6 +61,7 @@ class ConfigurationTest {
           session.min-timeout | 1m      | session.min-timeout is longer than session.max-timeout
           store.nodes         | a       | 'a' is not of the form host:port
           store.nodes         | a:1,a:1 | expected each address only once
+          store.nodes         | a:1,b:1 | a store has one node, or from 3
           """)
   void aMistakeIsExplained(String key, String value, String explanation) {
     assertThatThrownBy(() -> new Configuration(Map.of(key, value)))

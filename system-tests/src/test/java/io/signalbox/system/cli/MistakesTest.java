@@ -23,7 +23,7 @@ class MistakesTest {
           server --set server.prot=1                       | Did you mean 'server.port'?
           dev --port 70000                                 | server.port=70000: expected
           store --config /no/such/file                     | cannot read /no/such/file: no such file
-          store --set store.nodes=127.0.0.1:1,127.0.0.1:2  | say with --id
+          store --set store.nodes=127.0.0.1:1,127.0.0.1:2,127.0.0.1:3 | say with --id
           store --id 2                                     | --id must be from 1 to 1
           local status --dir /no/such/cluster              | there is no cluster in /no/such/cluster
           local up --dir /dev/null/d --set log.levle=debug | Did you mean 'log.level'?
