@@ -4,7 +4,9 @@ import io.signalbox.bench.BenchCommand;
 import io.signalbox.cli.config.ConfigCommand;
 import io.signalbox.cli.local.LocalCommand;
 import io.signalbox.cli.node.DevCommand;
+import io.signalbox.cli.node.ForceRejoinCommand;
 import io.signalbox.cli.node.ServerCommand;
+import io.signalbox.cli.node.StatusCommand;
 import io.signalbox.cli.node.StoreCommand;
 import io.signalbox.runtime.DiskException;
 import java.io.UncheckedIOException;
@@ -25,6 +27,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StoreCommand.class,
       ServerCommand.class,
       LocalCommand.class,
+      StatusCommand.class,
+      ForceRejoinCommand.class,
       ConfigCommand.class,
       BenchCommand.class
     })

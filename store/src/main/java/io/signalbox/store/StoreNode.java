@@ -196,7 +196,6 @@ public final class StoreNode {
   private void assemble(Layout layout) {
     List<Integer> partitions = layout.partitionsOf(self);
     Map<Integer, Integer> shardOf = new HashMap<>();
-    // Neighbours in the list have different first replicas, so each shard gets some of each.
     int shardCount = settings.shardLoops();
     IntStream.range(0, partitions.size())
         .forEach(i -> shardOf.put(partitions.get(i), i * shardCount / partitions.size()));

@@ -15,6 +15,9 @@ import org.apache.commons.text.similarity.LevenshteinDistance;
 
 /** A value for every one of the {@link Settings}. It is immutable, and valid if it exists. */
 public final class Configuration {
+  /** The name of the file in a local cluster's directory. */
+  public static final String LOCAL_FILE = "signalbox.properties";
+
   /** The wire carries a session's timeout as an int32 of milliseconds. */
   private static final Duration MAX_SESSION_TIMEOUT = Duration.ofMillis(Integer.MAX_VALUE);
 

@@ -17,7 +17,13 @@ public final class ConfigurationOptions {
   private Map<String, String> overrides = new HashMap<>();
 
   public Configuration load() {
-    Map<String, String> values = file == null ? new HashMap<>() : Configuration.read(file);
+    return load(null);
+  }
+
+  /** Reads the given file, if there is one and the options name no other. */
+  public Configuration load(Path defaultFile) {
+    Path chosen = file == null ? defaultFile : file;
+    Map<String, String> values = chosen == null ? new HashMap<>() : Configuration.read(chosen);
     values.putAll(overrides);
     return new Configuration(values);
   }

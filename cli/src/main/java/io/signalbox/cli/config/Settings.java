@@ -25,6 +25,27 @@ public final class Settings {
   public static final Setting<String> STORE_DIR =
       new Setting<>("store.dir", Values::text, "data", "Where a store node keeps its data.");
 
+  public static final Setting<Integer> STORE_LANES =
+      new Setting<>(
+          "store.lanes",
+          Values.between(0, 8),
+          "0",
+          "How many logs the store has, for good. 0 means one for every three nodes.");
+
+  public static final Setting<Integer> STORE_FRONT_LOOPS =
+      new Setting<>(
+          "store.front-loops",
+          Values.between(1, 64),
+          "2",
+          "Threads of a store node that talk to servers.");
+
+  public static final Setting<Integer> STORE_SHARD_LOOPS =
+      new Setting<>(
+          "store.shard-loops",
+          Values.between(1, 12),
+          "4",
+          "Threads of a store node that hold data. Best if it divides 12.");
+
   public static final Setting<String> SERVER_HOST =
       new Setting<>(
           "server.host",

@@ -19,7 +19,6 @@ import java.util.stream.Collectors;
 /** A local cluster's directory, which is all that lasts from one {@code local} verb to the next. */
 final class Cluster {
   private static final String PLAN_FILE = "run/plan.properties";
-  private static final String CONFIGURATION_FILE = "signalbox.properties";
 
   /** How long nodes may take to stop by themselves before they are killed. */
   private static final Duration MAX_STOP_DELAY = Duration.ofSeconds(10);
@@ -83,7 +82,7 @@ final class Cluster {
   }
 
   Configuration configuration() {
-    return new Configuration(Configuration.read(directory.resolve(CONFIGURATION_FILE)));
+    return new Configuration(Configuration.read(directory.resolve(Configuration.LOCAL_FILE)));
   }
 
   List<Node> nodes() {
@@ -162,7 +161,7 @@ final class Cluster {
     try {
       Files.createDirectories(directory.resolve(PLAN_FILE).getParent());
       Files.deleteIfExists(directory.resolve("connect"));
-      Files.writeString(directory.resolve(CONFIGURATION_FILE), configuration.render());
+      Files.writeString(directory.resolve(Configuration.LOCAL_FILE), configuration.render());
       plan.write(directory.resolve(PLAN_FILE));
     } catch (IOException failure) {
       throw new CommandFailure("cannot write to " + directory, failure);
@@ -186,7 +185,7 @@ final class Cluster {
   }
 
   private String configOption() {
-    return "--config=" + directory.resolve(CONFIGURATION_FILE);
+    return "--config=" + directory.resolve(Configuration.LOCAL_FILE);
   }
 
   private static String join(List<?> items) {

@@ -4,6 +4,7 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.signalbox.cli.CommandFailure;
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.Settings;
 import io.signalbox.cli.local.Supervision;
@@ -56,7 +57,7 @@ final class NodeProcess {
 
   /** Starts the store node with this index, from 0, and tells where it listens. */
   Address startStore(List<Address> nodes, int self) {
-    StoreSettings settings = StoreSettings.of(configuration.get(Settings.CLUSTER_NAME), nodes);
+    StoreSettings settings = storeSettings(nodes);
     FileDisk disk = FileDisk.open(Path.of(configuration.get(Settings.STORE_DIR)));
     return StoreNode.start(settings, self, host::newLoop, betweenNodes, disk, new SecureRandom())
         .address();
@@ -101,6 +102,20 @@ final class NodeProcess {
     while (true) {
       LockSupport.park();
       Reference.reachabilityFence(supervision);
+    }
+  }
+
+  private StoreSettings storeSettings(List<Address> nodes) {
+    try {
+      StoreSettings settings =
+          StoreSettings.of(configuration.get(Settings.CLUSTER_NAME), nodes)
+              .withLoops(
+                  configuration.get(Settings.STORE_FRONT_LOOPS),
+                  configuration.get(Settings.STORE_SHARD_LOOPS));
+      int lanes = configuration.get(Settings.STORE_LANES);
+      return lanes == 0 ? settings : settings.withLanes(lanes);
+    } catch (IllegalArgumentException invalid) {
+      throw new CommandFailure(invalid.getMessage());
     }
   }
 

@@ -23,6 +23,9 @@ import java.util.function.Consumer;
 final class LaneLog {
   static final ByteBuffer EMPTY = ByteBuffer.allocate(0);
 
+  /** Each file costs a sync of the directory, so a long log is dropped over several calls. */
+  private static final int MAX_TRIM_BYTES = 32 << 20;
+
   private final Disk disk;
   private final Loop loop;
   private final Loop syncLoop;
@@ -282,15 +285,17 @@ final class LaneLog {
     rewrites++;
   }
 
-  /** Drops one segment, if there is one that holds only committed entries through the round. */
+  /** Drops some of the segments that hold only committed entries through the round. */
   void trim(long round) {
-    if (segments.size() > 1) {
+    for (long dropped = 0; dropped < MAX_TRIM_BYTES && segments.size() > 1; ) {
       long newBase = segments.get(1).baseIndex;
-      if (newBase <= commitIndex && round(newBase) <= round) {
-        entries.subList(0, (int) (newBase - baseIndex())).clear();
-        entries.getFirst().cached = null;
-        delete(segments.removeFirst());
+      if (newBase > commitIndex || round(newBase) > round) {
+        return;
       }
+      dropped += weight(baseIndex(), newBase);
+      entries.subList(0, (int) (newBase - baseIndex())).clear();
+      entries.getFirst().cached = null;
+      delete(segments.removeFirst());
     }
   }
 

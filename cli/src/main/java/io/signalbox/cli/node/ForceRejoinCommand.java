@@ -1,0 +1,43 @@
+package io.signalbox.cli.node;
+
+import io.signalbox.cli.CommandFailure;
+import io.signalbox.cli.HelpOption;
+import io.signalbox.store.StoreStatus;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code signalbox force-rejoin}. */
+@Command(
+    name = "force-rejoin",
+    description = "Makes restarted store nodes stop waiting for a lost peer. May lose data.")
+public final class ForceRejoinCommand implements Runnable {
+  private static final String RISK =
+      """
+      this can lose acknowledged writes.
+      A restarted node waits for all its peers because it cannot tell whether its own disk is an
+      old copy. If every node that is running has all that it ever wrote, nothing is lost. If one
+      has an old, empty or repaired disk, writes that only it and the missing node held are lost:
+      a lock may get two owners. Then restart every server, and wipe the missing node before it
+      comes back.
+      It is safer to start the missing node, even with an empty disk. To go ahead, add \
+      --accept-data-loss""";
+
+  @Mixin private HelpOption help;
+  @Mixin private ClusterOptions cluster;
+
+  @Option(names = "--accept-data-loss", description = "Without this, it only explains the risk.")
+  private boolean accepted;
+
+  @Override
+  public void run() {
+    if (!accepted) {
+      throw new CommandFailure(RISK);
+    }
+    int told = cluster.ask(StoreStatus::forceRejoin).view().reports().size();
+    if (told == 0) {
+      throw new CommandFailure("no store node answered");
+    }
+    System.out.println("Told " + told + " store nodes. Follow them with 'signalbox status'.");
+  }
+}

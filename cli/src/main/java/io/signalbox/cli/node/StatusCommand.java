@@ -1,0 +1,26 @@
+package io.signalbox.cli.node;
+
+import io.signalbox.cli.HelpOption;
+import io.signalbox.store.StoreStatus;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code signalbox status}. */
+@Command(
+    name = "status",
+    description = {
+      "Shows the store's nodes and lanes, and whether it can survive one more failure.",
+      "Exits with 1 if the store is not serving."
+    })
+public final class StatusCommand implements Callable<Integer> {
+  @Mixin private HelpOption help;
+  @Mixin private ClusterOptions cluster;
+
+  @Override
+  public Integer call() {
+    StoreStatus status = cluster.ask(StoreStatus::fetch);
+    System.out.print(status.render());
+    return status.health() == StoreStatus.Health.UNAVAILABLE ? 1 : 0;
+  }
+}
