@@ -126,6 +126,18 @@ public final class StoreStatus {
     return fewestCopies() > view.layout().majority() ? Health.REDUNDANT : Health.FRAGILE;
   }
 
+  /** Whether the node, counted from zero, serves its partitions and takes part in its lanes. */
+  public boolean hasCaughtUp(int node) {
+    return isServing(node)
+        && lanes()
+            .filter(lane -> view.layout().laneReplicas(lane).contains(node))
+            .allMatch(lane -> takesPart(node, lane));
+  }
+
+  public boolean allHaveCaughtUp() {
+    return IntStream.range(0, addresses.size()).allMatch(this::hasCaughtUp);
+  }
+
   /** Tables for a terminal. Nodes count from one. */
   public String render() {
     StringBuilder text = new StringBuilder();

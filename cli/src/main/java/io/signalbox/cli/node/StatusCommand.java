@@ -11,7 +11,7 @@ import picocli.CommandLine.Mixin;
     name = "status",
     description = {
       "Shows the store's nodes and lanes, and whether it can survive one more failure.",
-      "Exits with 1 if the store is not serving."
+      "Exits with 0 if every node has caught up, 3 if it serves without some, and else 1."
     })
 public final class StatusCommand implements Callable<Integer> {
   @Mixin private HelpOption help;
@@ -21,6 +21,9 @@ public final class StatusCommand implements Callable<Integer> {
   public Integer call() {
     StoreStatus status = cluster.ask(StoreStatus::fetch);
     System.out.print(status.render());
-    return status.health() == StoreStatus.Health.UNAVAILABLE ? 1 : 0;
+    if (status.health() == StoreStatus.Health.UNAVAILABLE) {
+      return 1;
+    }
+    return status.allHaveCaughtUp() ? 0 : 3;
   }
 }
