@@ -60,6 +60,11 @@ public final class RecordedRun {
     return run;
   }
 
+  /** The highest version that any client has been given. Any thread may ask. */
+  public long highestVersion() {
+    return history.highestVersion();
+  }
+
   /** How many commits have been acknowledged so far. Any thread may ask. */
   public long acknowledgedCount() {
     return history.acknowledgedCount();
@@ -71,22 +76,39 @@ public final class RecordedRun {
    */
   public CompletableFuture<Recording> finish() {
     Loop loop = clients.getFirst().loop();
-    Store unrecorded = clients.getFirst().store();
-    Store recorded = recorders.getFirst();
-    // Receipts come last, so that they cover every version that a recorded read used.
-    return stopActors()
-        .thenComposeAsync(_ -> ringBells(recorded), loop)
-        .thenComposeAsync(_ -> awaitQuiet(loop, WATCH_PATIENCE), loop)
-        .thenComposeAsync(_ -> read(recorded, RandomCalls.GROUPS, keyspace::group), loop)
-        .thenComposeAsync(_ -> read(unrecorded, Keyspace.RECEIPT_GROUPS, keyspace::receipts), loop)
+    CompletableFuture<Void> done =
+        stopActors()
+            .thenComposeAsync(_ -> ringBells(recorders.getFirst()), loop)
+            .thenComposeAsync(_ -> awaitQuiet(loop, WATCH_PATIENCE), loop);
+    // Every client reads everything, since each may be served by another replica. Receipts come
+    // last, so that they cover every version that a recorded read used.
+    for (int i = 0; i < clients.size(); i++) {
+      Store recorder = recorders.get(i);
+      done =
+          done.thenComposeAsync(
+                  _ -> read(recorder, RandomCalls.GROUPS, keyspace::group), clients.get(i).loop())
+              .thenAccept(_ -> {});
+    }
+    List<List<Keyspace.Receipt>> receipts = new ArrayList<>();
+    for (Client client : clients) {
+      done =
+          done.thenComposeAsync(_ -> readReceipts(client.store()), client.loop())
+              .thenAccept(receipts::add);
+    }
+    return done.thenApply(
+        _ -> new Recording(history.close(), receipts, recorders.getFirst().stamps()));
+  }
+
+  /** A transaction whose outcome was unknown may land even now, but no recorded call can tell. */
+  private CompletableFuture<List<Keyspace.Receipt>> readReceipts(Store store) {
+    long lastVersion = history.highestVersion();
+    return read(store, Keyspace.RECEIPT_GROUPS, keyspace::receipts)
         .thenApply(
             rows ->
-                new Recording(
-                    history.close(),
-                    rows.stream()
-                        .map(row -> Keyspace.parseReceipt(row.key(), unrecorded.stamps()))
-                        .toList(),
-                    unrecorded.stamps()));
+                rows.stream()
+                    .map(row -> Keyspace.parseReceipt(row.key(), store.stamps()))
+                    .filter(receipt -> receipt.firstStamp() <= lastVersion)
+                    .toList());
   }
 
   private void startActors(Client client, Load load, SplittableRandom random) {

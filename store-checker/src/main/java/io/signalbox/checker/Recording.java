@@ -10,7 +10,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**
- * A finished history, with the receipts that the store held at its end.
+ * A finished history, with the receipts that each client found in the store at its end.
  *
  * <p>Stamps state the serial order outright, so checking needs no search: replay the committed
  * transactions in that order, compare every read and conflict with the replay, and compare the
@@ -18,10 +18,10 @@ import java.util.TreeMap;
  */
 public final class Recording {
   private final List<Call<?>> calls;
-  private final List<Keyspace.Receipt> receipts;
+  private final List<List<Keyspace.Receipt>> receipts;
   private final StampFormat stamps;
 
-  Recording(List<Call<?>> calls, List<Keyspace.Receipt> receipts, StampFormat stamps) {
+  Recording(List<Call<?>> calls, List<List<Keyspace.Receipt>> receipts, StampFormat stamps) {
     this.calls = calls;
     this.receipts = receipts;
     this.stamps = stamps;
@@ -30,7 +30,17 @@ public final class Recording {
   public Verdict check() {
     Findings findings = new Findings();
     calls.forEach(call -> CallChecker.check(call, findings));
-    CommitOrder order = new CommitOrder(calls, receipts, findings);
+    for (int client = 1; client < receipts.size(); client++) {
+      if (!receipts.get(client).equals(receipts.getFirst())) {
+        findings.add(
+            Rule.DURABLE,
+            "clients 0 and %d found different receipts: %d and %d",
+            client,
+            receipts.getFirst().size(),
+            receipts.get(client).size());
+      }
+    }
+    CommitOrder order = new CommitOrder(calls, receipts.getFirst(), findings);
     new Replay(stamps, findings).check(order.transactions(), calls);
     Map<String, Long> counts = new TreeMap<>();
     for (Call<?> call : calls) {
