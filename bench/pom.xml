@@ -55,5 +55,13 @@
       <artifactId>snappy-java</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.signalbox</groupId>
+      <artifactId>signalbox-store</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.signalbox</groupId>
+      <artifactId>signalbox-store-checker</artifactId>
+    </dependency>
   </dependencies>
 </project>

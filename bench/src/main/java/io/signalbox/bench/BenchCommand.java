@@ -1,6 +1,7 @@
 package io.signalbox.bench;
 
 import io.signalbox.bench.fleet.FleetCommand;
+import io.signalbox.bench.store.StoreCommand;
 import io.signalbox.bench.stress.HerdCommand;
 import io.signalbox.bench.stress.HotKeysCommand;
 import io.signalbox.bench.stress.PipelineCommand;
@@ -22,6 +23,7 @@ import picocli.CommandLine.Command;
       StormCommand.class,
       HotKeysCommand.class,
       PipelineCommand.class,
+      StoreCommand.class,
     })
 public final class BenchCommand {
   /** Where the worker processes of a large run begin. */

@@ -21,7 +21,7 @@ import java.util.function.Consumer;
  * and since all see the same sum, all take the same turn after it. No process tells another what to
  * do. The script's thread makes every call but {@link #clockOffsetNanos}.
  */
-final class Party implements AutoCloseable {
+public final class Party implements AutoCloseable {
   /** How long a process waits for the others, at the start and at each meeting. */
   private static final Duration PATIENCE = Duration.ofMinutes(5);
 
@@ -52,7 +52,7 @@ final class Party implements AutoCloseable {
   }
 
   /** Waits for the other processes, which must have the same settings. */
-  static Party lead(ServerSocket door, int others, String settings, long seed, long runId)
+  public static Party lead(ServerSocket door, int others, String settings, long seed, long runId)
       throws IOException {
     door.setSoTimeout((int) PATIENCE.toMillis());
     List<Peer> peers = new ArrayList<>();
@@ -74,7 +74,8 @@ final class Party implements AutoCloseable {
   }
 
   /** Joins a leader, which need not have started yet. */
-  static Party join(Address address, String settings) throws IOException, InterruptedException {
+  public static Party join(Address address, String settings)
+      throws IOException, InterruptedException {
     Peer leader = Peer.of(reach(address));
     leader.out.writeUTF(settings);
     leader.out.flush();
@@ -82,16 +83,16 @@ final class Party implements AutoCloseable {
         List.of(leader), leader.in.readInt(), leader.in.readLong(), leader.in.readLong());
   }
 
-  int index() {
+  public int index() {
     return index;
   }
 
-  long seed() {
+  public long seed() {
     return seed;
   }
 
   /** Tells this run from others, even those with its seed. */
-  long runId() {
+  public long runId() {
     return runId;
   }
 
@@ -101,7 +102,7 @@ final class Party implements AutoCloseable {
   }
 
   /** Returns the sum of all tallies, after the leader's referee has turned facts into findings. */
-  Tally meet(Tally own, Consumer<Tally> referee) throws IOException {
+  public Tally meet(Tally own, Consumer<Tally> referee) throws IOException {
     return index == 0 ? host(own, referee) : attend(own);
   }
 

@@ -1,0 +1,206 @@
+package io.signalbox.bench.store;
+
+import io.signalbox.bench.run.Party;
+import io.signalbox.bench.run.Workload;
+import io.signalbox.checker.Client;
+import io.signalbox.contract.Limits;
+import io.signalbox.host.Host;
+import io.signalbox.runtime.Address;
+import io.signalbox.runtime.Loop;
+import io.signalbox.store.StoreClient;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** {@code bench store}: its options, and the meeting of the machines that share a run. */
+@Command(
+    name = "store",
+    description = "Loads the built-in store directly, with transactions shaped like a server's.",
+    showDefaultValues = true,
+    sortOptions = false,
+    usageHelpAutoWidth = true)
+public final class StoreCommand implements Callable<Integer> {
+  /** Options that may differ between the machines of one run. */
+  private static final Set<String> LOCAL =
+      Set.of("--listen", "--join", "--output", "--seed", "--help");
+
+  @Option(
+      names = "--connect",
+      required = true,
+      split = ",",
+      paramLabel = "HOST:PORT",
+      converter = ToAddress.class,
+      description = "The store's nodes, as its setting store.nodes lists them.")
+  List<Address> nodes;
+
+  @Option(names = "--cluster", description = "The store's setting cluster.name.")
+  String clusterName = "signalbox";
+
+  @Option(
+      names = "--rate",
+      split = ",",
+      paramLabel = "TRANSACTIONS",
+      description =
+          "Transactions offered a second, each rate in turn. Without it, the store is saturated.")
+  List<Integer> rates = List.of();
+
+  @Option(
+      names = "--in-flight",
+      description = "Transactions at once when saturating, on all machines together.")
+  int inFlight = 16_000;
+
+  @Option(names = "--seconds", description = "How long each rate is measured.")
+  int seconds = 30;
+
+  @Option(names = "--warmup-seconds", description = "How long each rate runs before that.")
+  int warmupSeconds = 10;
+
+  @Option(
+      names = "--sessions",
+      description = "Groups that stand for sessions. Each has one transaction at a time.")
+  int sessions = 60_000;
+
+  @Option(
+      names = "--nodes",
+      description = "Groups that stand for nodes. They are written at random, and start empty.")
+  int dataNodes = 1_000_000;
+
+  @Option(names = "--value-bytes", description = "The size of a node's value.")
+  int valueBytes = 200;
+
+  @Option(
+      names = "--check-history",
+      description =
+          "Beside the load, record random calls of every kind and check them for strict serializability. Cause any faults meanwhile. Its ranges across groups cause false conflicts, so measure without it.")
+  boolean checkHistory;
+
+  @Option(
+      names = "--threads",
+      description = "Threads on each machine, each with its own connections.")
+  int threads = 6;
+
+  @Option(
+      names = "--machines",
+      description = "Machines that share the run: one has --listen and the others --join.")
+  int machines = 1;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      converter = ToAddress.class,
+      description = "Where this machine waits for the others. It prints the results.")
+  Address listen;
+
+  @Option(
+      names = "--join",
+      paramLabel = "HOST:PORT",
+      converter = ToAddress.class,
+      description = "The machine that has --listen. Give both the same other options.")
+  Address join;
+
+  @Option(names = "--seed", description = "Seeds data and choices. By default it is random.")
+  Long seed;
+
+  @Option(names = "--keep", description = "Leave the run's keys behind.")
+  boolean keep;
+
+  @Option(
+      names = "--output",
+      paramLabel = "FILE",
+      description = "Also write the JSON here, with a timeline.")
+  Path output;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Show this help.")
+  boolean help;
+
+  @Spec private CommandSpec spec;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    validate();
+    try (Host host = new Host();
+        Party party = gather()) {
+      return new StoreRun(this, party, name -> connect(host, name), spec.commandLine().getOut())
+          .perform();
+    } catch (IOException failure) {
+      spec.commandLine().getErr().println("The run could not go on: " + failure.getMessage());
+      return Workload.UNFINISHED_STATUS;
+    }
+  }
+
+  Map<String, String> settings() {
+    Map<String, String> settings = new TreeMap<>();
+    spec.options().stream()
+        .filter(option -> !LOCAL.contains(option.longestName()))
+        .forEach(
+            option ->
+                settings.put(
+                    option.longestName().substring(2), String.valueOf(option.<Object>getValue())));
+    return settings;
+  }
+
+  private void validate() {
+    require(
+        threads > 0 && machines > 0 && seconds > 0,
+        "--threads, --machines and --seconds must be positive");
+    require(rates.stream().allMatch(rate -> rate > 0), "--rate must be positive");
+    require(
+        Math.min(sessions, inFlight) >= threads * machines,
+        "Each thread needs one of --sessions and of --in-flight");
+    require(dataNodes >= 2L * sessions, "--nodes must be at least twice --sessions");
+    require(
+        valueBytes >= 0 && valueBytes <= Limits.MAX_VALUE_BYTES - Limits.MAX_STAMP_BYTES,
+        "--value-bytes is beyond what a store holds");
+    require(
+        machines == 1 ? join == null : (listen == null) != (join == null),
+        "With --machines, give one machine --listen and all the others --join");
+  }
+
+  private void require(boolean condition, String otherwise) {
+    if (!condition) {
+      throw new ParameterException(spec.commandLine(), otherwise);
+    }
+  }
+
+  private Party gather() throws IOException, InterruptedException {
+    String settings = spec.name() + settings();
+    if (join != null) {
+      return Party.join(join, settings);
+    }
+    Address address = listen != null ? listen : new Address("127.0.0.1", 0);
+    try (ServerSocket door =
+        new ServerSocket(address.port(), machines, InetAddress.getByName(address.host()))) {
+      SplittableRandom fresh = new SplittableRandom();
+      long chosen = seed != null ? seed : fresh.nextInt(Integer.MAX_VALUE);
+      return Party.lead(door, machines - 1, settings, chosen, fresh.nextLong());
+    }
+  }
+
+  private Client connect(Host host, String name) {
+    Loop loop = host.newLoop(name);
+    return new Client(loop, new StoreClient(loop, host.network(), clusterName, nodes));
+  }
+
+  static final class ToAddress implements ITypeConverter<Address> {
+    @Override
+    public Address convert(String text) {
+      return Address.parse(text.strip());
+    }
+  }
+}
