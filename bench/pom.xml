@@ -38,7 +38,6 @@
     <dependency>
       <groupId>io.signalbox</groupId>
       <artifactId>signalbox-fakes</artifactId>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.apache.zookeeper</groupId>

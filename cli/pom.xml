@@ -42,7 +42,6 @@
     <dependency>
       <groupId>io.signalbox</groupId>
       <artifactId>signalbox-fakes</artifactId>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>

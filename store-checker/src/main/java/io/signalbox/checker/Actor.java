@@ -38,13 +38,13 @@ final class Actor {
       History history,
       Keyspace keyspace,
       RandomGenerator random,
-      Duration meanPause) {
+      RecordedRun.Load load) {
     this.loop = loop;
     this.store = store;
     this.history = history;
     this.random = random;
-    this.meanPause = meanPause;
-    calls = new RandomCalls(keyspace, random);
+    meanPause = load.meanPause();
+    calls = new RandomCalls(keyspace, random, load.acrossGroups());
   }
 
   void start() {

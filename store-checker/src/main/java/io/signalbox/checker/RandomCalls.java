@@ -22,8 +22,10 @@ final class RandomCalls {
 
   private final Keyspace keyspace;
   private final RandomGenerator random;
+  private final boolean acrossGroups;
 
-  RandomCalls(Keyspace keyspace, RandomGenerator random) {
+  RandomCalls(Keyspace keyspace, RandomGenerator random, boolean acrossGroups) {
+    this.acrossGroups = acrossGroups;
     this.keyspace = keyspace;
     this.random = random;
   }
@@ -69,7 +71,7 @@ final class RandomCalls {
       return new Query.Scan(plainRange(), limit);
     } else if (draw < 94) {
       return new Query.Scan(log(), limit);
-    } else if (draw < 99) {
+    } else if (draw < 99 || !acrossGroups) {
       return new Query.Scan(keyspace.group(group()), limit);
     }
     return new Query.Scan(rangeAcrossGroups(), limit);
@@ -94,7 +96,7 @@ final class RandomCalls {
       return new Mutation.SetStampedValue(bell(), slot, new byte[0]);
     } else if (draw < 193) {
       return new Mutation.ClearRange(plainRange());
-    } else if (draw < 199) {
+    } else if (draw < 199 || !acrossGroups) {
       return new Mutation.ClearRange(log());
     }
     return new Mutation.ClearRange(rangeAcrossGroups());

@@ -35,8 +35,9 @@ public final class RecordedRun {
    * How hard each client works.
    *
    * @param meanPause what each actor waits between one thing and the next
+   * @param acrossGroups whether some ranges span groups, which is slow beside much other data
    */
-  public record Load(int actorsPerClient, Duration meanPause) {}
+  public record Load(int actorsPerClient, Duration meanPause, boolean acrossGroups) {}
 
   private RecordedRun(String name, List<Client> clients, LongSupplier clockNanos) {
     this.clients = clients;
@@ -115,8 +116,7 @@ public final class RecordedRun {
     RecordingStore store = new RecordingStore(client.store(), history, keyspace, recorders.size());
     List<Actor> ofClient = new ArrayList<>();
     for (int i = 0; i < load.actorsPerClient(); i++) {
-      ofClient.add(
-          new Actor(client.loop(), store, history, keyspace, random.split(), load.meanPause()));
+      ofClient.add(new Actor(client.loop(), store, history, keyspace, random.split(), load));
     }
     recorders.add(store);
     actors.add(ofClient);

@@ -51,7 +51,7 @@ public final class Recording {
 
   private static String kindOf(Call<?> call, CommitOrder order) {
     return switch (call.answer) {
-      case null -> call instanceof Call.Watch ? "watches not fired" : "calls unanswered";
+      case null -> call instanceof Call.Watch ? "watches cancelled or lost" : "calls unanswered";
       case OptionalLong version -> version.isPresent() ? "fresh versions" : "fresh versions failed";
       case ReadResult.Found _ -> "reads";
       case ReadResult.Failed failed -> "reads " + failed;

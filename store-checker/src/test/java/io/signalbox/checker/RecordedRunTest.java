@@ -93,7 +93,7 @@ class RecordedRunTest {
   }
 
   private static Verdict run(Simulation simulation, List<Client> clients) {
-    RecordedRun.Load load = new RecordedRun.Load(8, Duration.ofMillis(10));
+    RecordedRun.Load load = new RecordedRun.Load(8, Duration.ofMillis(10), true);
     RecordedRun run = RecordedRun.start("run", clients, load, 7, simulation::nowNanos);
     simulation.runFor(Duration.ofSeconds(10));
     CompletableFuture<Recording> recording = run.finish();

@@ -76,7 +76,7 @@ public interface FailureContract extends Fixture {
         RecordedRun.start(
             "history",
             Stream.generate(subject()::connect).limit(3).toList(),
-            new RecordedRun.Load(8, Duration.ofMillis(5)),
+            new RecordedRun.Load(8, Duration.ofMillis(5), true),
             1,
             subject()::nowNanos);
     awaitCommits(run, 500);

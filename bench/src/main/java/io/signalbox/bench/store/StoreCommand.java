@@ -84,7 +84,7 @@ public final class StoreCommand implements Callable<Integer> {
   @Option(
       names = "--check-history",
       description =
-          "Beside the load, record random calls of every kind and check them for strict serializability. Cause any faults meanwhile. Its ranges across groups cause false conflicts, so measure without it.")
+          "Beside the load, record random calls of every kind, and check them for strict serializability. Cause any faults meanwhile.")
   boolean checkHistory;
 
   @Option(

@@ -43,7 +43,7 @@ final class StoreRun {
 
   /** Some 5,000 calls a second, which a history holds in about 200 MB a minute. */
   private static final RecordedRun.Load RECORDED_LOAD =
-      new RecordedRun.Load(12, Duration.ofMillis(20));
+      new RecordedRun.Load(12, Duration.ofMillis(20), false);
 
   private static final int RECORDED_CLIENTS = 4;
 
