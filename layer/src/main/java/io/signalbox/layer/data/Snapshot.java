@@ -76,7 +76,13 @@ public final class Snapshot {
         result -> {
           if (result instanceof ReadResult.Found(List<Page> pages)) {
             for (int i = 0; i < batch.size(); i++) {
-              batch.get(i).add(pages.get(i));
+              Reading reading = batch.get(i);
+              reading.add(pages.get(i));
+              // A multi stops at its first miss, so left to itself it would ask for the rest of its
+              // short pages one round trip at a time.
+              if (!reading.complete) {
+                wanted.add(reading);
+              }
             }
             loaded.run();
           } else {
@@ -86,13 +92,14 @@ public final class Snapshot {
   }
 
   private Reading reading(Part<?> part) {
-    Reading reading = readings.computeIfAbsent(part, Reading::new);
+    Reading reading = readings.get(part);
+    if (reading == null) {
+      reading = new Reading(part);
+      readings.put(part, reading);
+      wanted.add(reading);
+    }
     if (!reading.complete) {
       misses++;
-      if (!reading.asked) {
-        reading.asked = true;
-        wanted.add(reading);
-      }
     }
     return reading;
   }
@@ -100,7 +107,6 @@ public final class Snapshot {
   private static final class Reading {
     private final Part<?> part;
     private List<Row> rows = List.of();
-    private boolean asked;
     private boolean complete;
     private Object meaning;
 
@@ -120,7 +126,6 @@ public final class Snapshot {
       } else {
         rows = page.more() ? new ArrayList<>(page.rows()) : page.rows();
       }
-      asked = false;
       complete = !page.more() || rows.size() >= part.limit();
     }
   }
