@@ -6,7 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.regex.Pattern;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
 import org.apache.zookeeper.proto.SetACLRequest;
@@ -17,7 +17,14 @@ public final class Acls {
   private static final int MAX_BYTES = 64 * 1024;
 
   private static final int ALL_PERMISSIONS = 31;
-  private static final Set<String> SCHEMES = Set.of("digest", "ip", "x509", "sasl");
+
+  private static final String OCTET = "(25[0-5]|2[0-4]\\d|[01]?\\d?\\d)";
+  private static final String IPV4 = OCTET + "(\\." + OCTET + "){3}(/(3[0-2]|[12]?\\d))?";
+  private static final String IPV6 =
+      "\\p{XDigit}{0,4}(:\\p{XDigit}{0,4}){2,7}(/(12[0-8]|1[01]\\d|\\d?\\d))?";
+
+  /** An address, and perhaps the length of a prefix: 10.0.0.0/8. */
+  private static final Pattern NETWORK = Pattern.compile(IPV4 + "|" + IPV6);
 
   /** The list that allows anyone anything. Nearly every node has it, so it takes no space. */
   static final byte[] OPEN = {};
@@ -56,8 +63,12 @@ public final class Acls {
     if (id.getScheme() == null || id.getId() == null) {
       return false;
     }
-    return id.getScheme().equals("world")
-        ? id.getId().equals("anyone")
-        : SCHEMES.contains(id.getScheme());
+    return switch (id.getScheme()) {
+      case "world" -> id.getId().equals("anyone");
+      case "digest" -> id.getId().split(":").length == 2;
+      case "ip" -> NETWORK.matcher(id.getId()).matches();
+      case "x509", "sasl" -> true;
+      default -> false;
+    };
   }
 }
