@@ -53,8 +53,11 @@ public record Call(int xid, Request request, ByteBuffer frame) {
 
   private static Request request(int opCode, InputArchive in) throws IOException {
     return switch (opCode) {
-      case OpCode.CREATE, OpCode.CREATE2, OpCode.DELETE, OpCode.SET_DATA, OpCode.CHECK ->
-          step(opCode, in);
+      case OpCode.CREATE, OpCode.CREATE2, OpCode.DELETE, OpCode.CHECK -> step(opCode, in);
+      case OpCode.SET_DATA -> {
+        var set = Jute.read(in, new SetDataRequest());
+        yield new Request.SetData(text(set.getPath()), set.getData(), set.getVersion());
+      }
       case OpCode.MULTI -> multi(in);
       case OpCode.SET_ACL -> {
         var set = Jute.read(in, new SetACLRequest());
@@ -62,18 +65,18 @@ public record Call(int xid, Request request, ByteBuffer frame) {
       }
       case OpCode.EXISTS -> {
         var exists = Jute.read(in, new ExistsRequest());
-        yield new Request.Exists(text(exists.getPath()), exists.getWatch());
+        yield new Request.Exists(path(exists.getPath()), exists.getWatch());
       }
       case OpCode.GET_DATA -> {
         var get = Jute.read(in, new GetDataRequest());
-        yield new Request.GetData(text(get.getPath()), get.getWatch());
+        yield new Request.GetData(path(get.getPath()), get.getWatch());
       }
       case OpCode.GET_CHILDREN, OpCode.GET_CHILDREN2 -> {
         var get = Jute.read(in, new GetChildrenRequest());
         yield new Request.GetChildren(
-            text(get.getPath()), get.getWatch(), opCode == OpCode.GET_CHILDREN2);
+            path(get.getPath()), get.getWatch(), opCode == OpCode.GET_CHILDREN2);
       }
-      case OpCode.GET_ACL -> new Request.GetAcl(text(Jute.read(in, new GetACLRequest()).getPath()));
+      case OpCode.GET_ACL -> new Request.GetAcl(path(Jute.read(in, new GetACLRequest()).getPath()));
       case OpCode.SYNC -> new Request.Sync(text(Jute.read(in, new SyncRequest()).getPath()));
       case OpCode.SET_WATCHES -> {
         var set = Jute.read(in, new SetWatches());
@@ -89,7 +92,7 @@ public record Call(int xid, Request request, ByteBuffer frame) {
       }
       case OpCode.PING -> new Request.Ping();
       case OpCode.CLOSE_SESSION -> new Request.Close();
-      default -> new Request.Unknown(opCode);
+      default -> OpCode.isUnserved(opCode) ? new Request.Unserved() : new Request.Unknown(opCode);
     };
   }
 
@@ -107,7 +110,7 @@ public record Call(int xid, Request request, ByteBuffer frame) {
       case OpCode.CREATE, OpCode.CREATE2 -> {
         var create = Jute.read(in, new CreateRequest());
         yield new Request.Create(
-            text(create.getPath()),
+            path(create.getPath()),
             create.getData(),
             list(create.getAcl()),
             create.getFlags(),
@@ -115,18 +118,26 @@ public record Call(int xid, Request request, ByteBuffer frame) {
       }
       case OpCode.DELETE -> {
         var delete = Jute.read(in, new DeleteRequest());
-        yield new Request.Delete(text(delete.getPath()), delete.getVersion());
+        yield new Request.Delete(path(delete.getPath()), delete.getVersion());
       }
       case OpCode.SET_DATA -> {
         var set = Jute.read(in, new SetDataRequest());
-        yield new Request.SetData(text(set.getPath()), set.getData(), set.getVersion());
+        yield new Request.SetData(path(set.getPath()), set.getData(), set.getVersion());
       }
       case OpCode.CHECK -> {
         var check = Jute.read(in, new CheckVersionRequest());
-        yield new Request.Check(text(check.getPath()), check.getVersion());
+        yield new Request.Check(path(check.getPath()), check.getVersion());
       }
       default -> throw new IOException("opcode " + opCode + " cannot be a step of a multi");
     };
+  }
+
+  /** A null path is malformed. Only a lone setData or setACL calls it a bad argument instead. */
+  private static String path(String path) throws IOException {
+    if (path == null) {
+      throw new IOException("the path is null");
+    }
+    return path;
   }
 
   /** Some clients send an empty string or list as null. */

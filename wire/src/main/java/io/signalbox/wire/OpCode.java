@@ -24,4 +24,14 @@ public final class OpCode {
   public static final int ERROR = -1;
 
   private OpCode() {}
+
+  /**
+   * Whether ZooKeeper serves this request and Signalbox does not: reconfig, checking and removing
+   * watches, containers, TTLs and the read-only multi (16 to 22), and getEphemerals to whoAmI (103
+   * to 107). Refusing one must not cost the connection, because Curator removes its watches just
+   * before it closes its session, and a lost close leaves its locks held until they expire.
+   */
+  static boolean isUnserved(int opCode) {
+    return (opCode >= 16 && opCode <= 22) || (opCode >= 103 && opCode <= 107);
+  }
 }

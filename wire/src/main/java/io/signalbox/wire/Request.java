@@ -82,6 +82,9 @@ public sealed interface Request {
   /** A known opcode with a body that makes no sense. */
   record Malformed() implements Request {}
 
-  /** An opcode that Signalbox does not serve. */
+  /** One of ZooKeeper's requests that Signalbox does not serve. */
+  record Unserved() implements Request {}
+
+  /** An opcode that ZooKeeper does not know either. */
   record Unknown(int opCode) implements Request {}
 }

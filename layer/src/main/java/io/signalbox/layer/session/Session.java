@@ -125,6 +125,7 @@ final class Session {
       case Request.Auth auth when AUTH_SCHEMES.contains(auth.scheme()) -> dismiss(ErrorCode.OK);
       case Request.Auth _ -> dismissAndHangUp(ErrorCode.AUTH_FAILED);
       case Request.Malformed _ -> dismiss(ErrorCode.MARSHALLING_ERROR);
+      case Request.Unserved _ -> dismiss(ErrorCode.UNIMPLEMENTED);
       case Request.Unknown _, Request.Ping _ -> dismissAndHangUp(ErrorCode.UNIMPLEMENTED);
     }
     return true;
