@@ -44,6 +44,11 @@
       <artifactId>signalbox-fakes</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.signalbox</groupId>
+      <artifactId>signalbox-history</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
       <scope>test</scope>

@@ -175,7 +175,10 @@ public final class ChaosCommand implements Callable<Integer> {
       }
       progress("the clients have started");
       harm(recording, cluster, random);
-      progress("no more faults: waiting for every client to be served");
+      // Outages stop the expiry clock, so until now it may be that no session has expired.
+      progress("no more faults of nodes, and a last quarter of the clients vanish");
+      Thread.sleep(recording.loseRack());
+      progress("waiting for every client to be served");
       if (!recording.finish()) {
         complaints.add("the cluster did not recover, so the final tree was not read");
       }

@@ -44,8 +44,9 @@ final class Recording implements AutoCloseable {
     return await(workload::finish);
   }
 
-  void loseRack() {
-    loop.execute(workload::loseRack);
+  /** Tells how long the clients will stay away. */
+  Duration loseRack() {
+    return CompletableFuture.supplyAsync(workload::loseRack, loop).join();
   }
 
   /** Returns once it is on record, so that the fault cannot come first. */

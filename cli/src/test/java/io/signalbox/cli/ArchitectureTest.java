@@ -26,6 +26,7 @@ class ArchitectureTest {
   private static final String LAYER = "io.signalbox.layer..";
   private static final String FAKES = "io.signalbox.fakes..";
   private static final String HOST = "io.signalbox.host..";
+  private static final String HISTORY = "io.signalbox.history..";
 
   private static final JavaClasses ALL =
       new ClassFileImporter()
@@ -68,6 +69,11 @@ class ArchitectureTest {
   }
 
   @Test
+  void theCheckerOfPromisesSharesNoLogicWithWhatItChecks() {
+    checkSeesOnly(HISTORY, RUNTIME, WIRE);
+  }
+
+  @Test
   void zooKeepersServerIsNoPartOfOurs() {
     noClasses()
         .should()
@@ -78,7 +84,8 @@ class ArchitectureTest {
 
   @Test
   void logicOwnsNoThreadSocketFileClockOrRandomSource() {
-    JavaClasses logic = ALL.that(resideInAnyPackage(RUNTIME, CONTRACT, STORE, WIRE, LAYER, FAKES));
+    JavaClasses logic =
+        ALL.that(resideInAnyPackage(RUNTIME, CONTRACT, STORE, WIRE, LAYER, FAKES, HISTORY));
     RULES_FOR_LOGIC.forEach(rule -> rule.check(logic));
   }
 

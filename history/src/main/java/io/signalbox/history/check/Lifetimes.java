@@ -55,7 +55,9 @@ final class Lifetimes {
       return true;
     }
     boolean mayHaveExpired = nanos >= session.leaseEndNanos();
-    if (mayHaveExpired) {
+    long silentNanos = timeline.workingNanos(lastHeartbeatNanos(session, nanos), nanos);
+    // If nobody looked until after the deadline, the node's absence proves nothing.
+    if (mayHaveExpired && silentNanos <= session.timeoutNanos + CLEANUP_NANOS) {
       verdict.exercised(Promise.PROMPT_CLEANUP);
     }
     return mayHaveExpired;

@@ -10,7 +10,7 @@ public enum Promise {
   EVENT_FIRST("events followed by a reply"),
   RESUMABLE("events for watches carried over a reconnect"),
   NO_EARLY_EXPIRY("sessions resumed or expired"),
-  PROMPT_CLEANUP("ephemerals of silent sessions"),
+  PROMPT_CLEANUP("ephemerals of silent sessions seen gone in time"),
   FINAL("attempts by expired sessions"),
   SEQUENTIAL("sequential names"),
   FRESH("reads sent during a node fault"),

@@ -36,6 +36,7 @@ final class Tap implements Network {
   private Line line;
   private Plan planForNextLine;
   private int absences;
+  private boolean relented;
 
   Tap(Network network, Recorder recorder, int client, ClientKind kind) {
     this.network = network;
@@ -68,11 +69,13 @@ final class Tap implements Network {
     loop.schedule(duration, () -> absences--);
   }
 
-  /** Drops the harm that has not begun. */
+  /** Ends all harm, and lets the client back. */
   void relent() {
+    relented = true;
     planForNextLine = null;
     if (line != null) {
       line.plan = null;
+      line.end();
     }
   }
 
@@ -84,7 +87,7 @@ final class Tap implements Network {
   @Override
   public Link connect(Loop loop, Address address, int maxFrameBytes, Link.Receiver receiver) {
     line = new Line(loop, address, receiver);
-    if (absences > 0) {
+    if (absences > 0 && !relented) {
       line.close();
     } else {
       line.number = recorder.opened(client, kind, address.toString());

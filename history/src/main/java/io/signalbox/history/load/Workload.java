@@ -71,12 +71,13 @@ public final class Workload {
         });
   }
 
-  /** Silences a quarter of the clients until their sessions have expired, as a lost rack does. */
-  public void loseRack() {
+  /** Silences a quarter of the clients, as a lost rack does, and tells for how long. */
+  public Duration loseRack() {
     int first = random.nextInt(actors.size());
     for (int i = 0; i <= actors.size() / 4; i++) {
       vanish(actors.get((first + i) % actors.size()));
     }
+    return load.sessionTimeout().plus(LONG_ABSENCE);
   }
 
   /**
