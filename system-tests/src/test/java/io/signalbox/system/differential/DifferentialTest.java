@@ -1,0 +1,82 @@
+package io.signalbox.system.differential;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.system.LocalCluster;
+import io.signalbox.system.RealZooKeeper;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Sends the same seeded operations to a new Signalbox cluster and to a new ZooKeeper, and compares
+ * all that the sessions see. {@link Run} says how, and {@link Correspondence} what must agree.
+ *
+ * <p>To repeat a failure, or to search further: {@code bin/test -Dtest=DifferentialTest
+ * -Dseeds=7,8,9}.
+ */
+class DifferentialTest {
+  private static final int SERVERS = 3;
+
+  /** Each run must have compared all of these, or it has proved less than it claims. */
+  private static final List<String> OUTCOMES =
+      Arrays.asList(
+          """
+          create OK, create NONODE, create NODEEXISTS, create NOCHILDRENFOREPHEMERALS
+          create INVALIDACL, create2 OK, create2 NONODE, create2 NODEEXISTS
+          delete OK, delete NONODE, delete BADVERSION, delete NOTEMPTY, delete BADARGUMENTS
+          setData OK, setData NONODE, setData BADVERSION
+          setACL OK, setACL NONODE, setACL BADVERSION, setACL INVALIDACL, getACL OK, getACL NONODE
+          exists OK, exists NONODE, getData OK, getData NONODE, sync OK
+          getChildren OK, getChildren NONODE, getChildren2 OK, getChildren2 NONODE
+          multi OK, multi NONODE, multi NODEEXISTS, multi BADVERSION, multi NOTEMPTY
+          multi NOCHILDRENFOREPHEMERALS, multi INVALIDACL, multi BADARGUMENTS
+          NodeCreated, NodeDeleted, NodeDataChanged, NodeChildrenChanged
+          event unasked, event before a reply, event between pipelined replies
+          event kept across a move, close with one ephemeral, close with several ephemerals\
+          """
+              .split(", |\n"));
+
+  @TempDir Path directory;
+
+  static LongStream seeds() {
+    return Arrays.stream(System.getProperty("seeds", "1").split(",")).mapToLong(Long::parseLong);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void theOfficialClientSeesNoDifference(long seed) throws Exception {
+    var shape = new Run.Shape(5, 1000, 60, false);
+    assertThat(compare(seed, shape, OfficialSession::new).keySet()).containsAll(OUTCOMES);
+  }
+
+  /** More sessions share each watch here, and they move all the time. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void theWireShowsNoDifference(long seed) throws Exception {
+    var shape = new Run.Shape(12, 1000, 8, true);
+    assertThat(compare(seed, shape, WireSession::new).keySet())
+        .containsAll(OUTCOMES)
+        .contains("empty multi OK");
+  }
+
+  private Map<String, Integer> compare(long seed, Run.Shape shape, Session.Opener client)
+      throws Exception {
+    long startMillis = System.currentTimeMillis();
+    try (var zooKeeper = RealZooKeeper.start(directory.resolve("zookeeper"));
+        var cluster = LocalCluster.up(directory.resolve("signalbox"), 1, SERVERS)) {
+      var servers = IntStream.rangeClosed(1, SERVERS).mapToObj(cluster::address).toList();
+      var reference = new Run.Side(List.of(zooKeeper.address()), client);
+      var candidate = new Run.Side(servers, client);
+      var reached = new Run(seed, shape, reference, candidate, startMillis).execute();
+      System.out.println("Seed " + seed + " agreed on " + reached);
+      return reached;
+    }
+  }
+}
