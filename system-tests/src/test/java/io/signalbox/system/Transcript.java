@@ -1,0 +1,22 @@
+package io.signalbox.system;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Collects what another program prints, and sees to it that the program does not outstay a test.
+ */
+final class Transcript {
+  private static final int PATIENCE_SECONDS = 120;
+
+  private Transcript() {}
+
+  /** Returns when the process has ended, by itself or by force. */
+  static String of(Process process) throws IOException {
+    // The handle, because ending the Process would also close the stream with the evidence in it.
+    CompletableFuture.delayedExecutor(PATIENCE_SECONDS, TimeUnit.SECONDS)
+        .execute(process.toHandle()::destroyForcibly);
+    return process.inputReader().readAllAsString();
+  }
+}
