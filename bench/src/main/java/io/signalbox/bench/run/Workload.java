@@ -6,6 +6,7 @@ import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Network;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -113,9 +114,19 @@ public abstract class Workload implements Callable<Integer> {
     try (ServerSocket door =
         new ServerSocket(listen.port(), others, InetAddress.getByName(listen.host()))) {
       startWorkers(new Address(listen.host(), door.getLocalPort()), workers);
+      workers.forEach(worker -> worker.onExit().thenRun(() -> stopWaiting(door)));
       SplittableRandom fresh = new SplittableRandom();
       long seed = options.seed != null ? options.seed : fresh.nextInt(Integer.MAX_VALUE);
       return Party.lead(door, others, settings, seed, fresh.nextLong());
+    }
+  }
+
+  /** A worker that died at its start will never come, and has said why. */
+  private static void stopWaiting(ServerSocket door) {
+    try {
+      door.close();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 

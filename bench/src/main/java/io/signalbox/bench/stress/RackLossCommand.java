@@ -96,17 +96,17 @@ public final class RackLossCommand extends Workload {
         second ->
             second >= MAX_SECONDS || (second >= PROMISED_SECONDS && deleted(run).count() >= total));
 
-    Latency deletions = deleted(run);
-    if (deletions.count() < total) {
+    long missing = total - deleted(run).count();
+    if (missing > 0) {
       run.judge(
-          tally ->
-              tally.wrong(
-                  "prompt-cleanup",
-                  total - deletions.count() + " ephemerals were never seen to go"));
+          tally -> {
+            tally.wrong("prompt-cleanup", missing + " ephemerals were never seen to go");
+            tally.late(ExpiryReferee.LATENCY, missing);
+          });
     }
     stage
-        .figure("ephemeralsDeleted", deletions.count())
-        .figure("lastGoneAfterTimeoutMs", deletions.maxMs())
+        .figure("ephemeralsDeleted", total - missing)
+        .figure("lastGoneAfterTimeoutMs", deleted(run).maxMs())
         .figure("goneBeforeTimeout", run.whole().total(ExpiryReferee.EARLY));
     bystanders.finish(stage);
     stage.figure("liveSessionsExpired", run.whole().total(Session.EXPIRED));
