@@ -75,7 +75,8 @@ public final class LocalCommand {
     if (node.isRunning()) {
       System.out.println(node.name() + " is already running");
     } else if (!new Startup(Cluster.open(on.in.directory)).start(node)) {
-      System.out.println(node.name() + " is listening, and will serve once it reaches the store");
+      System.out.println(
+          node.name() + " is running, but does not serve yet: see 'signalbox status'");
     }
   }
 

@@ -3,6 +3,8 @@ package io.signalbox.cli.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.signalbox.cli.CommandFailure;
+import io.signalbox.cli.StoreQuestion;
+import io.signalbox.store.StoreStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -15,6 +17,9 @@ import java.util.function.Predicate;
 final class Startup {
   /** Enough for a dozen JVMs on two busy cores, or for one to replay a long log. */
   private static final Duration MAX_DELAY = Duration.ofMinutes(3);
+
+  /** After this, {@code signalbox status} can say more about a node than more waiting would. */
+  private static final Duration MAX_CATCH_UP_DELAY = Duration.ofMinutes(1);
 
   /** How long to hope for service from a cluster that has faults, and so may be right to refuse. */
   private static final Duration MAX_DELAY_WITH_FAULTS = Duration.ofSeconds(5);
@@ -39,22 +44,19 @@ final class Startup {
   }
 
   /**
-   * Starts one node, and tells whether it serves. It has to, unless faults in the store excuse it:
-   * of three dead nodes, the first to come back can only listen.
+   * Starts one node, and tells whether it came to serve. Not to is no failure, because it may be
+   * right: of three dead nodes, the first to come back can only listen.
    */
   boolean start(Node node) {
     launch(node);
     require(node, Node::isListening);
     List<Node> stores = cluster.nodes().stream().filter(Node::isStore).toList();
-    long unharmed = stores.stream().filter(Node::isUnharmed).count();
-    if (!node.isUnharmed() || unharmed <= stores.size() / 2) {
-      return false;
-    }
-    if (unharmed < stores.size()) {
-      return await(node, this::serves, MAX_DELAY_WITH_FAULTS);
-    }
-    require(node, this::serves);
-    return true;
+    Predicate<Node> faultless =
+        _ -> node.isUnharmed() && stores.stream().allMatch(Node::isUnharmed);
+    await(node, faultless.negate().or(this::serves), MAX_CATCH_UP_DELAY);
+    return node.isUnharmed()
+        && stores.stream().filter(Node::isUnharmed).count() > stores.size() / 2
+        && await(node, this::serves, MAX_DELAY_WITH_FAULTS);
   }
 
   private void launch(Node node) {
@@ -62,7 +64,12 @@ final class Startup {
   }
 
   private boolean serves(Node node) {
-    return node.isStore() || SessionProbe.succeeds(node.address());
+    if (!node.isStore()) {
+      return SessionProbe.succeeds(node.address());
+    }
+    StoreStatus status = StoreQuestion.ask(StoreStatus::fetch, cluster.configuration());
+    return status.health() != StoreStatus.Health.UNAVAILABLE
+        && status.hasCaughtUp(cluster.plan().storeAddresses().indexOf(node.address()));
   }
 
   private void require(Node node, Predicate<Node> condition) {

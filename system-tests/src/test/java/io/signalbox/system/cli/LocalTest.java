@@ -74,6 +74,17 @@ class LocalTest {
   }
 
   @Test
+  void upAndStartReturnOnlyOnceEveryStoreNodeHasCaughtUp() {
+    try (LocalCluster cluster = LocalCluster.up(directory, 3, 0)) {
+      assertThat(Launcher.run("status", "--dir", directory).status()).isZero();
+      cluster.kill("store-2");
+      cluster.wipe("store-2");
+      cluster.start("store-2");
+      assertThat(Launcher.run("status", "--dir", directory).status()).isZero();
+    }
+  }
+
+  @Test
   void aStrangerWithADeadNodesPidIsLeftAlone() throws Exception {
     Process stranger = new ProcessBuilder("cat").start();
     try (LocalCluster cluster = LocalCluster.up(directory, 1, 0)) {
