@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -66,17 +67,23 @@ public final class Simulation {
     return true;
   }
 
-  private Task add(Process process, long delayNanos, Runnable action) {
-    Task task = new Task(process, nowNanos + Math.max(0, delayNanos), nextSequence++, action);
+  private Task add(SimulatedLoop loop, long delayNanos, Runnable action) {
+    Task task = new Task(loop, nowNanos + Math.max(0, delayNanos), nextSequence++, action);
     tasks.add(task);
     return task;
   }
 
   /** Loops that share a clock and a fate. */
   public final class Process {
-    private final long clockOriginNanos = random.nextLong(-1L << 60, 1L << 60);
     private final List<Task> held = new ArrayList<>();
     private final List<Runnable> killListeners = new ArrayList<>();
+    private long clockAtLastChangeNanos = random.nextLong(-1L << 60, 1L << 60) + nowNanos;
+    private long clockChangedNanos = nowNanos;
+    private double clockRate = 1;
+    private Consumer<RuntimeException> onThrow =
+        thrown -> {
+          throw thrown;
+        };
     private boolean paused;
     private boolean killed;
 
@@ -113,11 +120,28 @@ public final class Simulation {
     public boolean isKilled() {
       return killed;
     }
+
+    /** Takes what this process's tasks throw, which would otherwise end the simulation. */
+    public void onThrow(Consumer<RuntimeException> handler) {
+      onThrow = handler;
+    }
+
+    /** Makes the clock jump, and then run at this rate. Timers that are already set stay put. */
+    public void setClock(Duration jump, double rate) {
+      clockAtLastChangeNanos = clockNanos() + jump.toNanos();
+      clockChangedNanos = nowNanos;
+      clockRate = rate;
+    }
+
+    private long clockNanos() {
+      return clockAtLastChangeNanos + (long) ((nowNanos - clockChangedNanos) * clockRate);
+    }
   }
 
   /** A loop of a simulated process. */
   public final class SimulatedLoop implements Loop {
     private final Process process;
+    private long stalledUntilNanos;
 
     private SimulatedLoop(Process process) {
       this.process = process;
@@ -127,43 +151,58 @@ public final class Simulation {
       return process;
     }
 
+    /** Holds up this loop alone, as a slow disk or a busy processor holds up a thread. */
+    public void stall(Duration duration) {
+      stalledUntilNanos = Math.max(stalledUntilNanos, nowNanos + duration.toNanos());
+    }
+
     @Override
     public void execute(Runnable task) {
-      add(process, 0, task);
+      add(this, 0, task);
     }
 
     @Override
     public Timer schedule(Duration delay, Runnable task) {
-      return add(process, delay.toNanos(), task);
+      return add(this, (long) Math.ceil(delay.toNanos() / process.clockRate), task);
     }
 
     @Override
     public long nowNanos() {
-      return process.clockOriginNanos + nowNanos;
+      return process.clockNanos();
     }
   }
 
-  private static final class Task implements Loop.Timer {
-    private final Process process;
-    private final long dueNanos;
+  private final class Task implements Loop.Timer {
+    private final SimulatedLoop loop;
     private final long sequence;
+    private long dueNanos;
     private Runnable action;
 
-    Task(Process process, long dueNanos, long sequence, Runnable action) {
-      this.process = process;
+    Task(SimulatedLoop loop, long dueNanos, long sequence, Runnable action) {
+      this.loop = loop;
       this.dueNanos = dueNanos;
       this.sequence = sequence;
       this.action = action;
     }
 
     void run() {
-      if (action == null || (process != null && process.killed)) {
+      if (action == null || (loop != null && loop.process.killed)) {
         return;
       }
-      if (process != null && process.paused) {
-        process.held.add(this);
-      } else {
+      if (loop == null) {
         action.run();
+      } else if (loop.process.paused) {
+        loop.process.held.add(this);
+      } else if (loop.stalledUntilNanos > dueNanos) {
+        // Tasks that are put off to one moment run in the order in which they were given.
+        dueNanos = loop.stalledUntilNanos;
+        tasks.add(this);
+      } else {
+        try {
+          action.run();
+        } catch (RuntimeException thrown) {
+          loop.process.onThrow.accept(thrown);
+        }
       }
     }
 
