@@ -10,6 +10,8 @@ import io.signalbox.store.protocol.Tuning;
 import io.signalbox.suite.StoreUnderTest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -24,6 +26,7 @@ public final class SimulatedCluster implements StoreUnderTest {
   public final StoreSettings settings;
   public final SimulatedDisk[] disks;
   private final Simulation.Process[] processes;
+  private final Map<Integer, Map<String, Simulation.SimulatedLoop>> loops = new TreeMap<>();
   private int clients;
 
   public SimulatedCluster(long seed, int nodes, int lanes, Tuning tuning) {
@@ -48,10 +51,12 @@ public final class SimulatedCluster implements StoreUnderTest {
   public void start(int node) {
     Simulation.Process process = simulation.newProcess();
     processes[node] = process;
+    Map<String, Simulation.SimulatedLoop> named = new TreeMap<>();
+    loops.put(node, named);
     StoreNode.start(
         settings,
         node,
-        _ -> process.newLoop(),
+        name -> named.computeIfAbsent(name, _ -> process.newLoop()),
         network.host(host(node)),
         disks[node],
         simulation.random());
@@ -60,6 +65,11 @@ public final class SimulatedCluster implements StoreUnderTest {
   /** The node's process, to pause, resume or kill. */
   public Simulation.Process process(int node) {
     return processes[node];
+  }
+
+  /** The loops of the node's process, by name. */
+  public Map<String, Simulation.SimulatedLoop> loops(int node) {
+    return loops.get(node);
   }
 
   public void losePower(int node) {

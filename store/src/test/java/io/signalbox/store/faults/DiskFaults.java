@@ -1,0 +1,177 @@
+package io.signalbox.store.faults;
+
+import static io.signalbox.store.SimulatedCluster.host;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.fakes.SimulatedDisk;
+import io.signalbox.store.SimulatedCluster;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Faults of disks, and of the power that they need. */
+final class DiskFaults {
+  /** A node under load writes long before this. */
+  private static final Duration MAX_TIME_TO_STOP = Duration.ofSeconds(20);
+
+  /** A write that is cut short may lose nothing, so it is tried until one does. */
+  private static final int MAX_ATTEMPTS = 60;
+
+  private DiskFaults() {}
+
+  /** Then the nodes come back one by one, and half the time it happens again as they recover. */
+  static void losePowerEverywhere(Trial trial) {
+    do {
+      trial.allNodes().forEach(node -> trial.failMidWrite(node, 8));
+      trial.letPass(trial.between(0, 20));
+      trial.allNodes().forEach(trial::losePower);
+      trial.expectNoCommitsFor(trial.between(0, 3000));
+      List<Integer> down = new ArrayList<>(trial.allNodes());
+      while (!down.isEmpty()) {
+        trial.start(down.remove(trial.random.nextInt(down.size())));
+        trial.letPass(trial.between(0, 200));
+      }
+    } while (trial.random.nextBoolean());
+  }
+
+  static void tearWrite(Trial trial) {
+    boolean torn = false;
+    for (int attempt = 0; !torn; attempt++) {
+      assertThat(attempt).as("attempts to tear a write").isLessThan(MAX_ATTEMPTS);
+      trial.awaitRecovery();
+      int node = trial.victim();
+      trial.failMidWrite(node, 30);
+      awaitStop(trial, node);
+      torn = trial.losePower(node);
+      trial.expectCommitsFor(trial.between(0, 1000), ProcessFaults.MAX_GAP);
+      trial.start(node);
+    }
+  }
+
+  /** A bit flips in a running node's file. The node restarts later, and has to mend the file. */
+  static void flipBit(Trial trial, String namePattern) {
+    int node = trial.victim();
+    while (filesOf(trial.cluster.disks[node], namePattern).isEmpty()) {
+      node = trial.victim();
+    }
+    SimulatedDisk disk = trial.cluster.disks[node];
+    if (trial.random.nextBoolean()) {
+      flipBit(trial, node, trial.anyOf(filesOf(disk, namePattern)));
+      trial.expectCommitsFor(trial.between(0, 1000), NetworkFaults.MAX_GAP);
+    }
+    // That file may have been replaced by now. This one is sure to be there at the next start.
+    trial.kill(node);
+    String name = trial.anyOf(filesOf(disk, namePattern));
+    flipBit(trial, node, name);
+    ByteBuffer damaged = contents(disk, name);
+    trial.expectCommitsFor(trial.between(0, 2000), ProcessFaults.MAX_GAP);
+    trial.start(node);
+    trial.awaitRecovery();
+    for (int second = 0;
+        disk.list().contains(name) && contents(disk, name).equals(damaged);
+        second++) {
+      assertThat(second).as("seconds until " + name + " is mended").isLessThan(30);
+      trial.expectCommitsFor(Duration.ofSeconds(1), NetworkFaults.MAX_GAP);
+    }
+  }
+
+  /** The node must stop, and the rest go on. It comes back when there is room again. */
+  static void fillDisk(Trial trial) {
+    int node = trial.victim();
+    SimulatedDisk disk = trial.cluster.disks[node];
+    trial.note("the disk of %s fills", host(node));
+    trial.allowDiskFailure(node);
+    for (int attempt = 0; !trial.isDown(node); attempt++) {
+      assertThat(attempt).as("attempts to fill a disk").isLessThan(MAX_ATTEMPTS);
+      disk.setCapacityBytes(disk.usedBytes() + trial.random.nextInt(500));
+      trial.expectCommitsFor(Duration.ofMillis(300), ProcessFaults.MAX_GAP);
+    }
+    trial.expectCommitsFor(trial.between(0, 4000), ProcessFaults.MAX_GAP);
+    disk.setCapacityBytes(Long.MAX_VALUE);
+    trial.start(node);
+  }
+
+  /**
+   * The trap that plain Raft falls into. Two replicas commit while the third is cut off. One of the
+   * two then forgets, and the other is cut off in its turn. The forgetful one and the one that
+   * never knew are now a majority, and must not act as one.
+   */
+  static void forget(Trial trial, boolean oldDisk) {
+    List<Integer> replicas =
+        new ArrayList<>(trial.layout.laneReplicas(trial.random.nextInt(trial.layout.lanes())));
+    int forgetful = replicas.remove(trial.random.nextInt(3));
+    int ignorant = replicas.remove(trial.random.nextInt(2));
+    int witness = replicas.getFirst();
+    SimulatedDisk disk =
+        oldDisk ? trial.cluster.disks[forgetful].copy() : new SimulatedDisk(trial.random);
+    trial.expectCommitsFor(trial.between(0, 3000), NetworkFaults.MAX_GAP);
+    boolean trap = trial.random.nextInt(3) > 0;
+    if (trap) {
+      trial.note("cut %s", host(ignorant));
+      trial.cluster.cut(ignorant);
+      trial.expectCommitsFor(trial.between(1500, 4000), NetworkFaults.MAX_GAP);
+    }
+    trial.kill(forgetful);
+    trial.note("%s gets an %s disk", host(forgetful), oldDisk ? "old" : "empty");
+    trial.cluster.disks[forgetful] = disk;
+    if (trap) {
+      trial.letPass(Duration.ofMillis(100));
+      trial.network.isolate(host(witness));
+      trial.note("isolate %s, heal %s", host(witness), host(ignorant));
+      trial.network.heal(host(ignorant));
+      trial.start(forgetful);
+      trial.expectNoCommitsFor(trial.between(2000, 5000));
+      assertThat(trial.status().hasCaughtUp(forgetful))
+          .as("the status of a node that forgot")
+          .isFalse();
+      trial.network.healAll();
+    } else {
+      trial.start(forgetful);
+      trial.expectCommitsFor(trial.between(0, 3000), ProcessFaults.MAX_GAP);
+    }
+  }
+
+  /** A node starts on the disk of its namesake in another cluster of the same name and shape. */
+  static void bringForeignDisk(Trial trial) {
+    SimulatedCluster other =
+        new SimulatedCluster(
+            trial.random.nextLong(),
+            trial.nodes,
+            trial.layout.lanes(),
+            trial.cluster.settings.tuning());
+    // An idle store's rounds go on rising, so these are ahead of a young cluster's.
+    other.simulation.runFor(Duration.ofSeconds(20));
+    int node = trial.victim();
+    SimulatedDisk own = trial.cluster.disks[node];
+    trial.kill(node);
+    trial.note("%s gets a disk of another cluster", host(node));
+    trial.cluster.disks[node] = other.disks[node].copy();
+    trial.start(node);
+    trial.allowDiskFailure(node);
+    trial.expectCommitsFor(trial.between(1000, 3000), ProcessFaults.MAX_GAP);
+    awaitStop(trial, node);
+    trial.cluster.disks[node] = own;
+    trial.start(node);
+  }
+
+  static List<String> filesOf(SimulatedDisk disk, String namePattern) {
+    return disk.list().stream()
+        .filter(name -> name.matches(namePattern) && !name.endsWith(".draft"))
+        .filter(name -> disk.open(name).size() > 0)
+        .toList();
+  }
+
+  static void flipBit(Trial trial, int node, String name) {
+    trial.note("a bit flips in %s of %s", name, host(node));
+    trial.cluster.disks[node].flipBit(name);
+  }
+
+  private static ByteBuffer contents(SimulatedDisk disk, String name) {
+    return disk.open(name).read(0, (int) disk.open(name).size());
+  }
+
+  private static void awaitStop(Trial trial, int node) {
+    trial.await("the end of " + host(node), () -> trial.isDown(node), MAX_TIME_TO_STOP);
+  }
+}

@@ -1,0 +1,43 @@
+package io.signalbox.store.faults;
+
+import java.util.function.Consumer;
+
+/**
+ * Every fault that the store is meant to survive. Each is struck, shown to have had its effect,
+ * held for a while and then undone.
+ */
+enum Fault {
+  KILL(ProcessFaults::kill),
+  MACHINE_VANISHES(ProcessFaults::vanish),
+  PAUSE(ProcessFaults::pause),
+  DEPOSED_LEADER_WAKES(ProcessFaults::wakeDeposedLeader),
+  WRONG_CLOCKS(ProcessFaults::wrongClocks),
+  CUT(NetworkFaults::cut),
+  CUT_ONE_WAY(NetworkFaults::cutOneWay),
+  CUT_ONE_PAIR(NetworkFaults::cutOnePair),
+  BROKEN_LINKS(NetworkFaults::breakLinks),
+  NO_QUORUM(NetworkFaults::loseQuorum),
+  POWER_LOSS_EVERYWHERE(DiskFaults::losePowerEverywhere),
+  TORN_WRITE(DiskFaults::tearWrite),
+  FLIPPED_BIT_IN_LOG(trial -> DiskFaults.flipBit(trial, "lane-.*")),
+  FLIPPED_BIT_IN_CHECKPOINT(trial -> DiskFaults.flipBit(trial, "partition-\\d+|resolver|identity")),
+  FULL_DISK(DiskFaults::fillDisk),
+  EMPTY_DISK(trial -> DiskFaults.forget(trial, false)),
+  OLD_DISK(trial -> DiskFaults.forget(trial, true)),
+  FOREIGN_NODE(DiskFaults::bringForeignDisk),
+  STORM(trial -> new Storm(trial).rage());
+
+  private final Consumer<Trial> script;
+
+  Fault(Consumer<Trial> script) {
+    this.script = script;
+  }
+
+  /** The cluster is whole before this, and has to make itself whole again. */
+  void strike(Trial trial) {
+    trial.note("-- %s", this);
+    script.accept(trial);
+    trial.awaitRecovery();
+    trial.expectCommitsFor(trial.between(0, 1500), NetworkFaults.MAX_GAP);
+  }
+}

@@ -1,0 +1,71 @@
+package io.signalbox.store.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.checker.Verdict;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * The built-in store under each fault, under load, with its history checked. To try other seeds:
+ * {@code bin/test -pl store -am -Dtest=FaultsTest -Dseeds=100-200}.
+ */
+class FaultsTest {
+  private static final int STRIKES = 3;
+
+  /** Nodes and lanes: one lane, several on the same nodes, overlapping ones and separate ones. */
+  private static final List<List<Integer>> SHAPES =
+      List.of(List.of(3, 1), List.of(3, 3), List.of(5, 1), List.of(5, 2), List.of(9, 3));
+
+  /** Every case that has ever failed. */
+  private static final List<Case> REGRESSIONS = List.of();
+
+  /** The seed also picks the cluster's shape and the size of its files. */
+  record Case(Fault fault, long seed) {
+    Verdict run() {
+      List<Integer> shape = SHAPES.get((int) (seed % SHAPES.size()));
+      Trial trial =
+          new Trial(31 * seed + fault.name().hashCode(), shape.getFirst(), shape.getLast());
+      try {
+        trial.begin();
+        for (int strike = 0; strike < STRIKES; strike++) {
+          fault.strike(trial);
+        }
+        Verdict verdict = trial.end();
+        assertThat(verdict.violations()).isEmpty();
+        assertThat(verdict.counts()).containsKeys("reads", "commits CONFLICT", "watches fired");
+        return verdict;
+      } catch (RuntimeException | AssertionError failure) {
+        throw new AssertionError(
+            "%s, nodes and lanes %s:%n%s%n%s".formatted(this, shape, trial.story(), failure),
+            failure);
+      }
+    }
+  }
+
+  static Stream<Case> cases() {
+    String[] range = System.getProperty("seeds", "0-4").split("-");
+    Stream<Case> cases =
+        LongStream.rangeClosed(Long.parseLong(range[0]), Long.parseLong(range[range.length - 1]))
+            .boxed()
+            .flatMap(seed -> Stream.of(Fault.values()).map(fault -> new Case(fault, seed)));
+    return Stream.concat(REGRESSIONS.stream(), cases).distinct();
+  }
+
+  @ParameterizedTest
+  @MethodSource("cases")
+  void theStoreRecoversAndItsHistoryKeepsEveryRule(Case scenario) {
+    assertThat(scenario.run().passed()).isTrue();
+  }
+
+  @Test
+  void theSameSeedGivesTheSameRun() {
+    Case scenario = new Case(Fault.STORM, 1);
+
+    assertThat(scenario.run()).isEqualTo(scenario.run());
+  }
+}

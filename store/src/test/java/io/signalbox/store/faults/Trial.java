@@ -1,0 +1,258 @@
+package io.signalbox.store.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.checker.RecordedRun;
+import io.signalbox.checker.Recording;
+import io.signalbox.checker.Verdict;
+import io.signalbox.fakes.SimulatedNetwork;
+import io.signalbox.fakes.Simulation;
+import io.signalbox.runtime.DiskException;
+import io.signalbox.runtime.Loop;
+import io.signalbox.store.SimulatedCluster;
+import io.signalbox.store.StoreStatus;
+import io.signalbox.store.protocol.Layout;
+import io.signalbox.store.protocol.Tuning;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A simulated cluster under recorded load, and the means to harm it and to demand things of it.
+ * Everything follows from the seed. All the while its threads stall at random, and syncs lag, so
+ * that there is something unsynced and something half done whenever a fault strikes.
+ */
+final class Trial {
+  static final int CLIENTS = 4;
+
+  /** How long a cluster that has all its nodes back may take until all have caught up. */
+  private static final Duration MAX_RECOVERY = Duration.ofSeconds(30);
+
+  private static final RecordedRun.Load LOAD = new RecordedRun.Load(6, Duration.ofMillis(20), true);
+
+  /** Files roll every second or so, where {@link SimulatedCluster#TINY} rolls them constantly. */
+  private static final Tuning SMALL =
+      new Tuning(1 << 12, 64 << 10, 128 << 10, 1 << 20, 32 << 10, 4 << 10, 400);
+
+  final SimulatedCluster cluster;
+  final Simulation simulation;
+  final SimulatedNetwork network;
+  final RandomGenerator random;
+  final Layout layout;
+  final int nodes;
+
+  private final Loop operator;
+  private final List<String> story = new ArrayList<>();
+  private final boolean[] diskMayFail;
+  private RecordedRun run;
+
+  Trial(long seed, int nodes, int lanes) {
+    this.nodes = nodes;
+    cluster =
+        new SimulatedCluster(seed, nodes, lanes, seed % 2 == 0 ? SimulatedCluster.TINY : SMALL);
+    simulation = cluster.simulation;
+    network = cluster.network;
+    random = simulation.random();
+    layout = new Layout(0, nodes, lanes);
+    operator = simulation.newProcess().newLoop();
+    diskMayFail = new boolean[nodes];
+    network.setDelay(
+        Duration.ofNanos(50_000), Duration.ofNanos(random.nextLong(200_000, 3_000_000)));
+    allNodes().forEach(this::superviseProcess);
+    stallSomeLoops();
+  }
+
+  /** Starts the load, and lets it write enough that there are checkpoints and trimmed logs. */
+  void begin() {
+    awaitRecovery();
+    run =
+        RecordedRun.start(
+            "trial",
+            Stream.generate(cluster::connect).limit(CLIENTS).toList(),
+            LOAD,
+            random.nextLong(),
+            simulation::nowNanos);
+    expectCommitsFor(between(1000, 3000), Duration.ofSeconds(1));
+  }
+
+  Verdict end() {
+    CompletableFuture<Recording> recording = run.finish();
+    await("the final reads", recording::isDone, Duration.ofMinutes(1));
+    return recording.join().check();
+  }
+
+  List<Integer> allNodes() {
+    return IntStream.range(0, nodes).boxed().toList();
+  }
+
+  <T> T anyOf(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
+  Duration between(int minMillis, int maxMillis) {
+    return Duration.ofNanos(random.nextLong(minMillis * 1_000_000L, maxMillis * 1_000_000L));
+  }
+
+  /** Any node, but more often than not a leader. */
+  int victim() {
+    return random.nextBoolean() ? leaderOf(random.nextInt(layout.lanes())) : anyOf(allNodes());
+  }
+
+  int leaderOf(int lane) {
+    return awaitStatus("a leader", status -> status.view().leader(lane).isPresent())
+        .view()
+        .leader(lane)
+        .orElseThrow();
+  }
+
+  long acknowledgedCount() {
+    return run.acknowledgedCount();
+  }
+
+  long highestVersion() {
+    return run.highestVersion();
+  }
+
+  /** Adds a line to what a failure prints. */
+  void note(String format, Object... arguments) {
+    story.add(
+        String.format(Locale.ROOT, "%8.3f s  ", simulation.nowNanos() / 1e9)
+            + format.formatted(arguments));
+  }
+
+  String story() {
+    return String.join("\n", story);
+  }
+
+  boolean isDown(int node) {
+    return cluster.process(node).isKilled();
+  }
+
+  /** Lets the node stop for its disk's sake, until it next starts. Any other stop is a failure. */
+  void allowDiskFailure(int node) {
+    diskMayFail[node] = true;
+  }
+
+  void kill(int node) {
+    note("kill %s", SimulatedCluster.host(node));
+    cluster.process(node).kill();
+  }
+
+  /** Cuts the power in the middle of one of the node's next writes, without waiting for that. */
+  void failMidWrite(int node, int maxChanges) {
+    note("power fails soon on %s", SimulatedCluster.host(node));
+    allowDiskFailure(node);
+    cluster.disks[node].failAfterChanges(random.nextInt(maxChanges));
+  }
+
+  /** Tells whether unsynced bytes were lost. */
+  boolean losePower(int node) {
+    long bytes = cluster.disks[node].usedBytes();
+    cluster.losePower(node);
+    note(
+        "power lost on %s, and %d bytes",
+        SimulatedCluster.host(node), bytes - cluster.disks[node].usedBytes());
+    return cluster.disks[node].usedBytes() < bytes;
+  }
+
+  void start(int node) {
+    note("start %s", SimulatedCluster.host(node));
+    diskMayFail[node] = false;
+    cluster.start(node);
+    superviseProcess(node);
+  }
+
+  void letPass(Duration duration) {
+    simulation.runFor(duration);
+  }
+
+  void await(String what, BooleanSupplier condition, Duration limit) {
+    assertThat(simulation.runUntil(condition, limit)).as("%s within %s", what, limit).isTrue();
+  }
+
+  /** Lets the time pass, and the next commit come, with no longer than the gap between any two. */
+  void expectCommitsFor(Duration duration, Duration maxGap) {
+    long endNanos = simulation.nowNanos() + duration.toNanos();
+    do {
+      long count = acknowledgedCount();
+      await("a commit", () -> acknowledgedCount() > count, maxGap);
+    } while (simulation.nowNanos() < endNanos);
+  }
+
+  /** Answers that were on their way get a moment to arrive. After that there must be none. */
+  void expectNoCommitsFor(Duration duration) {
+    letPass(Duration.ofMillis(500));
+    long count = acknowledgedCount();
+    letPass(duration);
+    assertThat(acknowledgedCount()).as("commits acknowledged without a quorum").isEqualTo(count);
+  }
+
+  /** With no help from anyone, every node must catch up and every lane must have a leader. */
+  void awaitRecovery() {
+    awaitStatus(
+        "recovery",
+        status -> status.allHaveCaughtUp() && status.health() != StoreStatus.Health.UNAVAILABLE);
+    note("all have caught up");
+  }
+
+  StoreStatus status() {
+    CompletableFuture<StoreStatus> status = new CompletableFuture<>();
+    operator.execute(
+        () ->
+            StoreStatus.fetch(
+                operator,
+                network.host("operator"),
+                cluster.settings.cluster(),
+                cluster.settings.nodes(),
+                status::complete));
+    await("a status", status::isDone, Duration.ofSeconds(10));
+    return status.join();
+  }
+
+  private StoreStatus awaitStatus(String what, Predicate<StoreStatus> condition) {
+    long endNanos = simulation.nowNanos() + MAX_RECOVERY.toNanos();
+    while (true) {
+      StoreStatus status = status();
+      if (condition.test(status)) {
+        return status;
+      }
+      assertThat(simulation.nowNanos() < endNanos)
+          .as(() -> what + " within " + MAX_RECOVERY + ", but:\n" + status.render())
+          .isTrue();
+      letPass(Duration.ofMillis(50));
+    }
+  }
+
+  private void superviseProcess(int node) {
+    Simulation.Process process = cluster.process(node);
+    process.onThrow(
+        thrown -> {
+          note("%s stops: %s", SimulatedCluster.host(node), thrown.getMessage());
+          if (!(thrown instanceof DiskException && diskMayFail[node])) {
+            throw thrown;
+          }
+          process.kill();
+        });
+  }
+
+  private void stallSomeLoops() {
+    simulation.after(between(1, 6), this::stallSomeLoops);
+    for (int node = 0; node < nodes; node++) {
+      cluster
+          .loops(node)
+          .forEach(
+              (name, loop) -> {
+                if (random.nextInt(name.startsWith("store-sync") ? 2 : 100) == 0) {
+                  loop.stall(between(0, random.nextInt(20) == 0 ? 30 : 4));
+                }
+              });
+    }
+  }
+}
