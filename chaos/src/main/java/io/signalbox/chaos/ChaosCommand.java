@@ -1,6 +1,8 @@
 package io.signalbox.chaos;
 
+import io.signalbox.history.Entry;
 import io.signalbox.history.HistoryFile;
+import io.signalbox.history.Trace;
 import io.signalbox.history.check.Checker;
 import io.signalbox.history.check.Verdict;
 import io.signalbox.history.load.Load;
@@ -20,6 +22,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -107,6 +110,12 @@ public final class ChaosCommand implements Callable<Integer> {
   private Path savedHistory;
 
   @Option(
+      names = "--trace",
+      paramLabel = "CLIENT",
+      description = "With --check: prints all that one client sent and received instead.")
+  private Integer tracedClient;
+
+  @Option(
       names = {"-h", "--help"},
       usageHelp = true,
       description = "Show this help.")
@@ -126,6 +135,10 @@ public final class ChaosCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (savedHistory != null && tracedClient != null) {
+      read(savedHistory, new Trace(tracedClient, System.out::println));
+      return 0;
+    }
     if (savedHistory != null) {
       return check(savedHistory);
     }
@@ -249,9 +262,7 @@ public final class ChaosCommand implements Callable<Integer> {
 
   private int check(Path history) throws IOException {
     Checker checker = new Checker();
-    try (InputStream in = Files.newInputStream(history)) {
-      HistoryFile.read(in, checker);
-    }
+    read(history, checker);
     Verdict verdict = checker.verdict();
     System.out.println("\n" + verdict.render() + "\n");
     complaints.forEach(complaint -> System.out.println("FAILED: " + complaint));
@@ -267,6 +278,12 @@ public final class ChaosCommand implements Callable<Integer> {
     }
     System.out.println("Every promise held.");
     return 0;
+  }
+
+  private static void read(Path history, Consumer<Entry> sink) throws IOException {
+    try (InputStream in = Files.newInputStream(history)) {
+      HistoryFile.read(in, sink);
+    }
   }
 
   private void progress(String news) {

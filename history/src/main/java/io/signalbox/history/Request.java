@@ -30,7 +30,12 @@ public record Request(int op, List<Step> steps, WatchList watches) {
 
   @Override
   public String toString() {
-    return isMulti() ? "multi" + steps : steps.isEmpty() ? "op " + op : steps.getFirst().toString();
+    return switch (op) {
+      case OpCode.MULTI -> "multi" + steps;
+      case OpCode.PING -> "ping";
+      case OpCode.CLOSE_SESSION -> "close";
+      default -> steps.isEmpty() ? "opcode " + op : steps.getFirst().toString();
+    };
   }
 
   /** The watches that a client says it still holds. */

@@ -153,11 +153,24 @@ final class Deliveries {
           && timeline.workingNanos(
                   timeline.heldUntilNanos(owedNanos, ping.sentNanos), ping.sentNanos)
               > IDLE_DELIVERY_NANOS) {
-        report(promiseOf(watch), ping, "was answered, and still no event for " + watch);
+        report(
+            promiseOf(watch),
+            ping,
+            "was answered" + stuckBefore(ping) + ", and still no event for " + watch);
         held.remove(watch.watch());
         stray(watch.watch());
       }
     }
+  }
+
+  /** Events wait their turn among the replies, so a request that starves holds them up. */
+  private String stuckBefore(Call ping) {
+    return connection.calls.stream()
+        .filter(call -> call.sentNanos < ping.sentNanos)
+        .filter(call -> call.reply == null || call.answeredNanos > ping.answeredNanos)
+        .findFirst()
+        .map(call -> " while " + call + " waited")
+        .orElse("");
   }
 
   private void onEvent(Notice notice) {

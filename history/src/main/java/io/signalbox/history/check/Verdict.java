@@ -82,9 +82,14 @@ public final class Verdict {
 
   /** A broken promise, and when in the history it showed. */
   public record Violation(Promise promise, long nanos, String evidence) {
+    /** Shortens the names that are padded to fill a watch list. */
     @Override
     public String toString() {
-      return promise + " at " + seconds(nanos) + ": " + evidence;
+      return promise
+          + " at "
+          + seconds(nanos)
+          + ": "
+          + evidence.replaceAll("(.)\\1{19,}", "$1$1$1...");
     }
   }
 }
