@@ -103,6 +103,20 @@ class BadConnectionTest extends BesideABystander {
   }
 
   @Test
+  void aWriteSentBehindACloseIsNotApplied() throws Exception {
+    var create = new CreateRequest("/posthumous", null, Ids.OPEN_ACL_UNSAFE, 0);
+    try (RawClient client = connectWithSession()) {
+      client.sendBytes(
+          concatenate(
+              RawClient.request(1, OpCode.closeSession, new byte[0]),
+              RawClient.request(2, OpCode.create, encode(create))));
+      assertThat(client.receive().xid()).isEqualTo(1);
+      assertThat(client.receiveUnlessClosed()).isEmpty();
+    }
+    assertThat(bystander.client().exists("/posthumous", false)).isNull();
+  }
+
+  @Test
   void aWrongPasswordIsToldExpiredAndTheRealSessionNeverNotices() throws IOException {
     try (RawClient owner = connect()) {
       ConnectResponse session = owner.openSession(LONG_TIMEOUT);

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.apache.jute.Record;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.MultiOperationRecord;
@@ -150,6 +151,23 @@ class BadRequestTest extends BesideABystander {
         }
       }
     }
+  }
+
+  /** A client may list whatever exists() let it watch, and any zxid. */
+  @Test
+  void absurdWatchesAreTakenAsZooKeeperTakesThem() throws IOException {
+    var paths = new ArrayList<>(BAD_PATHS);
+    paths.addAll(
+        List.of("", "/there", "/there", "/" + "p".repeat(9_000), "/" + "p".repeat(200_000)));
+    var requests = new ArrayList<Request>();
+    for (long zxid : new long[] {Long.MIN_VALUE, -1, 0, Long.MAX_VALUE}) {
+      var watches = new SetWatches(zxid, paths, paths, paths);
+      requests.add(new Request("setWatches at " + zxid, OpCode.setWatches, watches));
+    }
+    List<String> many = IntStream.range(0, 90_000).mapToObj(i -> "/" + i).toList();
+    var frameful = new SetWatches(0, List.of(), many, List.of());
+    requests.add(new Request("setWatches of a frameful", OpCode.setWatches, frameful));
+    assertSameAnswers(requests, false);
   }
 
   /** Curator sends it whenever it lets go of a lock or closes. */

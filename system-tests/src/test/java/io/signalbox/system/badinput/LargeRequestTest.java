@@ -1,6 +1,7 @@
 package io.signalbox.system.badinput;
 
 import static org.apache.zookeeper.CreateMode.EPHEMERAL;
+import static org.apache.zookeeper.CreateMode.EPHEMERAL_SEQUENTIAL;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.CreateMode.PERSISTENT_SEQUENTIAL;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
@@ -140,6 +141,19 @@ class LargeRequestTest extends BesideABystander {
     assertThat(reader.exists(parent, false).getCversion()).isEqualTo(2 * count);
   }
 
+  /** Each step costs the store several keys, so these are the largest transactions. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7_000})
+  void aMultiThatFillsAFrameIsApplied(int nameLength) throws Exception {
+    String parent = writer.create("/f" + nameLength, null, OPEN_ACL_UNSAFE, PERSISTENT);
+    String prefix = parent + "/" + "n".repeat(nameLength);
+    int count = 1_000_000 / (prefix.length() + 55);
+    writer.multi(steps(count, i -> Op.create(prefix + i, null, OPEN_ACL_UNSAFE, EPHEMERAL)));
+    assertThat(reader.exists(parent, false).getNumChildren()).isEqualTo(count);
+    writer.close();
+    assertThat(reader.exists(parent, false).getNumChildren()).isZero();
+  }
+
   /** The request is small, and what it must read and remove is not. */
   @Test
   void aMultiDeletesMoreThanATransactionCouldWrite() throws Exception {
@@ -185,6 +199,31 @@ class LargeRequestTest extends BesideABystander {
     assertThat(events).containsExactly(path);
     writer.close();
     assertThat(reader.exists(path, false)).isNull();
+  }
+
+  /** Whatever length the limit is, all that can be created can be watched, read and cleaned up. */
+  @Test
+  void theLongestPathThatIsAcceptedWorksToo() throws Exception {
+    String longest = null;
+    for (int accepted = 7_000, refused = 9_000; refused - accepted > 1; ) {
+      int length = (accepted + refused) / 2;
+      try {
+        String prefix = "/" + "q".repeat(length);
+        longest = writer.create(prefix, bytes(200_000), OPEN_ACL_UNSAFE, EPHEMERAL_SEQUENTIAL);
+        accepted = length;
+      } catch (KeeperException.BadArgumentsException _) {
+        refused = length;
+      }
+    }
+    var events = new CopyOnWriteArrayList<String>();
+    assertThat(reader.getData(longest, event -> events.add(event.getPath()), null))
+        .hasSize(200_000);
+    assertThat(reader.getChildren(longest, true)).isEmpty();
+    assertThat(reader.exists(longest + "q", true)).isNull();
+    writer.close();
+    awaitCallbacks(reader);
+    assertThat(events).containsExactly(longest);
+    assertThat(reader.getChildren("/", false)).noneMatch(name -> name.startsWith("q"));
   }
 
   /** ZooKeeper has no such limit. Ours comes from the store's on keys, so it counts bytes. */
