@@ -1,0 +1,51 @@
+# Comparing with a real ZooKeeper
+
+**The problem.** "Behaves as ZooKeeper does" covers hundreds of small facts, and tests written by
+whoever wrote the server repeat its misreadings. So a real ZooKeeper 3.9.6 decides what is right.
+
+## What we chose
+
+Each session has a twin on the other system, and both get the same seeded operations
+(`system-tests/.../differential`). A run is 1,000 turns: about 5,500 replies and 1,100 events.
+
+- **Sessions take turns.** With two sessions writing at once there are many right answers, and the
+  two systems would pick different ones. So concurrency here is only a session's own pipeline, of up
+  to 24 requests. Races between sessions are the promise checker's job.
+- **No barrier between turns.** Syncing every session after each write would be simpler, but it would
+  flush the events whose place we want to see. An event is compared where it turns up: before that
+  session's next reply, between two pipelined replies, or unasked.
+- **No model of the tree.** The generator looks at ZooKeeper's tree to aim its operations. A model
+  would be a third implementation to get wrong.
+- **Two clients.** The official one is what users run, but it silently drops an event that it holds
+  no watch for, and answers an empty multi by itself. A second run uses a bare socket.
+- **Only Signalbox's twin loses its connection.** ZooKeeper loses and reorders events across a
+  reconnect, so it can't be the reference for that. A twin that never left can.
+
+Zxids must map one to one and in order, owners by session, and times by commit. One difference is
+allowed: a session's several ephemerals may go in several commits, and in any order.
+
+To show that it can fail, a second ZooKeeper is compared with the first while nine small lies are
+told for it, one at a time: a lost event, an event after its read, null data as empty, and so on.
+Each is caught. Each real run also asserts that it reached some 50 kinds of outcome.
+
+## What it found
+
+We expected the random runs to find most of the bugs. They found none: the first one agreed. All of
+these came from the tests written by hand, around the edges.
+
+| test | what was wrong |
+|---|---|
+| Curator's election | It passed, but took 42 s where ZooKeeper took under 3. Curator asks about its watches (opcode 17) just before it closes. We hung up, as for any unknown opcode, so the close was lost and the leader's node stayed until the session expired. Requests that ZooKeeper knows are now refused without hanging up, and the test asserts that the node is gone at once. |
+| A multi of 10,000 deletes | It had not finished after 30 s. A multi stops at the first node that it has not read yet, and the rest of a short page was asked for only on such a stop: a round trip for each. Now all are asked for together, and the whole test takes 2 to 3 s. |
+| Bad requests | A null path read the root, and malformed `digest` and `ip` ACLs were stored. |
+| A flipped bit in the log | The store stopped with the right message, but `local start` had already reported success, because it waited only for the port. |
+
+Most bad-input tests were tried on ZooKeeper first. Apart from the limit on paths, it fails two. A
+wrong password costs the real session its connection. And a client that never reads had all of
+100,000 pipelined writes applied, each followed by a read of 1 MB; the test allows Signalbox 64.
+
+## Known differences
+
+A path is limited to about 8 kB and an ACL list to 64 kB. ACLs are not enforced yet, so the runs use
+only lists that allow anyone anything. Curator needs `dontUseContainerParents()` until there are
+container nodes.
