@@ -13,14 +13,14 @@ import java.util.Set;
  * write in doubt. Each of those may take effect only once, and only within its span of zxids.
  */
 final class Causes {
-  private final Tree tree;
+  private final Doubts doubts;
   private final Lifetimes lifetimes;
   private final Verdict verdict;
   private final List<Need> needs = new ArrayList<>();
   private final Set<Change> spent = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  Causes(Tree tree, Lifetimes lifetimes, Verdict verdict) {
-    this.tree = tree;
+  Causes(Doubts doubts, Lifetimes lifetimes, Verdict verdict) {
+    this.doubts = doubts;
     this.lifetimes = lifetimes;
     this.verdict = verdict;
   }
@@ -65,9 +65,8 @@ final class Causes {
 
   private boolean spendDoubt(Need need) {
     Change change = need.change();
-    return tree.doubtsAbout(need.node().path).stream()
+    return doubts.about(need.node().path, change.afterZxid(), change.zxid()).stream()
         .filter(doubt -> doubt.type() == change.type() && !spent.contains(doubt))
-        .filter(doubt -> doubt.overlaps(change.afterZxid(), change.zxid()))
         .min(Comparator.comparingLong(Change::zxid))
         .map(spent::add)
         .isPresent();

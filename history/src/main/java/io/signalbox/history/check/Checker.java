@@ -25,9 +25,9 @@ public final class Checker implements Consumer<Entry> {
     Writes writes = new Writes(transcript, timeline, verdict);
     Tree tree = new Tree(transcript, writes, verdict);
     Lifetimes lifetimes = new Lifetimes(transcript, timeline, verdict);
-    Causes causes = new Causes(tree, lifetimes, verdict);
+    Causes causes = new Causes(tree.doubts, lifetimes, verdict);
     for (Node node : tree.nodes()) {
-      new Replay(node, tree.doubtsAbout(node.path), causes, lifetimes, verdict).run();
+      new Replay(node, tree.doubts, causes, lifetimes, verdict).run();
     }
     causes.findForEveryChange();
     for (Node node : tree.nodes()) {

@@ -89,10 +89,6 @@ final class Node {
       return afterZxid == zxid - 1;
     }
 
-    boolean overlaps(long otherAfterZxid, long otherZxid) {
-      return afterZxid < otherZxid && otherAfterZxid < zxid;
-    }
-
     @Override
     public String toString() {
       String when = isExact() ? "at zxid " + zxid : "in zxids (" + afterZxid + ", " + zxid + "]";

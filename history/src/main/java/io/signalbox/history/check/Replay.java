@@ -20,7 +20,7 @@ import org.apache.zookeeper.data.Stat;
  */
 final class Replay {
   private final Node node;
-  private final List<Change> doubts;
+  private final Doubts doubts;
   private final Causes causes;
   private final Lifetimes lifetimes;
   private final Verdict verdict;
@@ -35,7 +35,7 @@ final class Replay {
   private Change lastChange;
   private Incarnation current;
 
-  Replay(Node node, List<Change> doubts, Causes causes, Lifetimes lifetimes, Verdict verdict) {
+  Replay(Node node, Doubts doubts, Causes causes, Lifetimes lifetimes, Verdict verdict) {
     this.node = node;
     this.doubts = doubts;
     this.causes = causes;
@@ -144,12 +144,7 @@ final class Replay {
     boolean deletes = change.type() == EventType.DELETED;
     Session owner = deletes ? current.owner : null;
     boolean ownerInDoubt =
-        deletes
-            && doubts.stream()
-                .anyMatch(
-                    doubt ->
-                        doubt.step().isEphemeral()
-                            && doubt.overlaps(current.identifiedZxid, change.zxid()));
+        deletes && doubtsUpTo(change.zxid()).stream().anyMatch(doubt -> doubt.step().isEphemeral());
     if (!ownerInDoubt || change.afterZxid() >= change.zxid()) {
       causes.need(node, change, owner, blame, lastChange);
     }
@@ -218,7 +213,9 @@ final class Replay {
   /** A version higher than the known writes make it tells of writes whose zxids nobody saw. */
   private void compareVersion(Sighting sighting, Stat stat) {
     long unseen = (long) stat.getVersion() - current.version;
-    if (unseen < 0 || unseen > doubts.size() || (unseen > 0 && current.lastStat != null)) {
+    if (unseen < 0
+        || (unseen > 0
+            && (current.lastStat != null || unseen > doubtsUpTo(stat.getMzxid()).size()))) {
       mismatch(
           sighting, "version " + stat.getVersion() + ", not " + current.version, current.lastWrite);
     } else {
@@ -236,14 +233,18 @@ final class Replay {
   private void compareData(Sighting sighting, Stat stat) {
     boolean showsData = sighting.source().request.op() == OpCode.GET_DATA;
     String shown = sighting.source().reply.first().data();
-    Step written = current.lastWrite.step();
+    Change write = current.lastWrite;
+    List<Change> candidates =
+        write.step() != null
+            ? List.of(write)
+            : doubts.about(node.path, write.afterZxid(), write.zxid());
     boolean matches =
-        (written == null ? doubts.stream().map(Change::step).toList() : List.of(written))
-            .stream()
-                .anyMatch(
-                    step ->
-                        stat.getDataLength() == Objects.toString(step.data(), "").length()
-                            && (!showsData || Objects.equals(shown, step.data())));
+        candidates.stream()
+            .map(Change::step)
+            .anyMatch(
+                step ->
+                    stat.getDataLength() == Objects.toString(step.data(), "").length()
+                        && (!showsData || Objects.equals(shown, step.data())));
     if (!matches) {
       mismatch(sighting, "other data", current.lastWrite);
     }
@@ -266,11 +267,12 @@ final class Replay {
   }
 
   private long countDoubts(EventType type, long zxid) {
-    long count = 0;
-    for (Change doubt : doubts) {
-      count += doubt.type() == type && doubt.overlaps(current.identifiedZxid, zxid) ? 1 : 0;
-    }
-    return count;
+    return doubtsUpTo(zxid).stream().filter(doubt -> doubt.type() == type).count();
+  }
+
+  /** Those that may have taken effect since the node was last identified. */
+  private List<Change> doubtsUpTo(long zxid) {
+    return doubts.about(node.path, current.identifiedZxid, zxid);
   }
 
   private void mismatch(Sighting sighting, String shown, Change expected) {

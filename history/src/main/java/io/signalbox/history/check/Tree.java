@@ -24,9 +24,10 @@ import org.apache.zookeeper.data.Stat;
 final class Tree {
   static final int SUFFIX_DIGITS = 10;
 
+  final Doubts doubts = new Doubts();
+
   private final Map<String, Node> nodes = new LinkedHashMap<>();
-  private final Map<String, List<Change>> doubtsByPath = new HashMap<>();
-  private final Map<String, List<Change>> doubtsByPrefix = new HashMap<>();
+
   private final Set<Event> exactChanges = new HashSet<>();
   private final Map<Node, List<Change>> childWatchChanges = new HashMap<>();
   private final Writes writes;
@@ -57,16 +58,6 @@ final class Tree {
   /** All but the root, which was there before the history and has other users. */
   List<Node> nodes() {
     return nodes.values().stream().filter(node -> node.parent != null).toList();
-  }
-
-  /** The steps of writes in doubt that would have changed this path. */
-  List<Change> doubtsAbout(String path) {
-    List<Change> doubts = new ArrayList<>(doubtsByPath.getOrDefault(path, List.of()));
-    if (suffixOf(path) >= 0) {
-      String prefix = path.substring(0, path.length() - SUFFIX_DIGITS);
-      doubts.addAll(doubtsByPrefix.getOrDefault(prefix, List.of()));
-    }
-    return doubts;
   }
 
   /** The changes that fire a watch, in order. Call it once every node has been replayed. */
@@ -183,9 +174,7 @@ final class Tree {
       return;
     }
     Change doubt = new Change(typeOf(step), afterZxid, zxid, 0, step, call);
-    (step.isSequential() ? doubtsByPrefix : doubtsByPath)
-        .computeIfAbsent(step.path(), _ -> new ArrayList<>())
-        .add(doubt);
+    doubts.add(doubt);
     if (doubt.type() != EventType.DATA_CHANGED) {
       node(parentOf(step.path())).possibleChildChanges.add(doubt);
     }
