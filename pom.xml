@@ -27,6 +27,7 @@
     <module>bench</module>
     <module>history</module>
     <module>chaos</module>
+    <module>simulator</module>
     <module>cli</module>
     <module>system-tests</module>
   </modules>
@@ -99,6 +100,11 @@
       <dependency>
         <groupId>io.signalbox</groupId>
         <artifactId>signalbox-chaos</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.signalbox</groupId>
+        <artifactId>signalbox-simulator</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

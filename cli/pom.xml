@@ -28,6 +28,10 @@
       <artifactId>signalbox-bench</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.signalbox</groupId>
+      <artifactId>signalbox-simulator</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
@@ -46,7 +50,6 @@
     <dependency>
       <groupId>io.signalbox</groupId>
       <artifactId>signalbox-history</artifactId>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>

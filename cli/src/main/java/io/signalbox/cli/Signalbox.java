@@ -9,6 +9,7 @@ import io.signalbox.cli.node.ServerCommand;
 import io.signalbox.cli.node.StatusCommand;
 import io.signalbox.cli.node.StoreCommand;
 import io.signalbox.runtime.DiskException;
+import io.signalbox.simulator.SimulateCommand;
 import java.io.UncheckedIOException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -30,6 +31,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StatusCommand.class,
       ForceRejoinCommand.class,
       ConfigCommand.class,
+      SimulateCommand.class,
       BenchCommand.class
     })
 public final class Signalbox {

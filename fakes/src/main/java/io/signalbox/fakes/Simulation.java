@@ -3,7 +3,6 @@ package io.signalbox.fakes;
 import io.signalbox.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
@@ -17,13 +16,11 @@ import java.util.random.RandomGenerator;
  * running the simulation.
  */
 public final class Simulation {
-  private final PriorityQueue<Task> tasks =
-      new PriorityQueue<>(
-          Comparator.<Task>comparingLong(task -> task.dueNanos)
-              .thenComparingLong(task -> task.sequence));
+  private final PriorityQueue<Task> tasks = new PriorityQueue<>();
   private final RandomGenerator random;
   private long nowNanos;
   private long nextSequence;
+  private SimulatedLoop lastLoop;
 
   public Simulation(long seed) {
     random = new SplittableRandom(seed);
@@ -36,6 +33,16 @@ public final class Simulation {
   /** The time since the simulation began. */
   public long nowNanos() {
     return nowNanos;
+  }
+
+  /** How many tasks have been made so far. Two runs that differ at all soon differ in this. */
+  public long taskCount() {
+    return nextSequence;
+  }
+
+  /** The process whose task ran last, and so the one that threw. Null if it was nobody's task. */
+  public Process lastProcess() {
+    return lastLoop == null ? null : lastLoop.process;
   }
 
   /** Starts a process. Its clock has an origin of its own, as a real one's has. */
@@ -62,6 +69,7 @@ public final class Simulation {
       }
       Task task = tasks.remove();
       nowNanos = Math.max(nowNanos, task.dueNanos);
+      lastLoop = task.loop;
       task.run();
     }
     return true;
@@ -84,6 +92,7 @@ public final class Simulation {
         thrown -> {
           throw thrown;
         };
+    private Consumer<SimulatedLoop> stepListener = _ -> {};
     private boolean paused;
     private boolean killed;
 
@@ -91,6 +100,11 @@ public final class Simulation {
 
     public SimulatedLoop newLoop() {
       return new SimulatedLoop(this);
+    }
+
+    /** Runs between any two of its tasks, where a fault at a set time would hardly ever fall. */
+    public void afterEachStep(Consumer<SimulatedLoop> listener) {
+      stepListener = listener;
     }
 
     /** Nothing runs until {@link #resume}, though the clock goes on. */
@@ -172,7 +186,7 @@ public final class Simulation {
     }
   }
 
-  private final class Task implements Loop.Timer {
+  private final class Task implements Loop.Timer, Comparable<Task> {
     private final SimulatedLoop loop;
     private final long sequence;
     private long dueNanos;
@@ -203,7 +217,15 @@ public final class Simulation {
         } catch (RuntimeException thrown) {
           loop.process.onThrow.accept(thrown);
         }
+        loop.process.stepListener.accept(loop);
       }
+    }
+
+    @Override
+    public int compareTo(Task other) {
+      return dueNanos != other.dueNanos
+          ? Long.compare(dueNanos, other.dueNanos)
+          : Long.compare(sequence, other.sequence);
     }
 
     @Override

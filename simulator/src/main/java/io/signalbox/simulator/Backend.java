@@ -1,0 +1,20 @@
+package io.signalbox.simulator;
+
+import io.signalbox.contract.Store;
+import io.signalbox.runtime.Loop;
+import java.util.List;
+
+/** The store under the servers. */
+interface Backend {
+  /** A way to the store for one loop of the named host. */
+  Store connect(String host, Loop loop);
+
+  /** Its nodes, which suffer what every machine does. */
+  List<StoreMachine> machines();
+
+  /** The faults that only this kind of store has. */
+  List<Fault> faults(Episodes episodes);
+
+  /** Whether every node was lately seen to be up and to have caught up. */
+  boolean isWhole();
+}

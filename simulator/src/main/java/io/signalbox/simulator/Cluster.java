@@ -1,0 +1,94 @@
+package io.signalbox.simulator;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.signalbox.runtime.Address;
+import io.signalbox.runtime.DiskException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** The servers and the store of one run, all started. */
+final class Cluster {
+  /** The host of every client. */
+  static final String CLIENTS = "clients";
+
+  private final World world;
+  private final Backend backend;
+  private final MeterRegistry meters = new SimpleMeterRegistry();
+  private final List<Machine> machines = new ArrayList<>();
+  private final List<Address> servers = new ArrayList<>();
+
+  Cluster(World world) {
+    this.world = world;
+    backend = world.shape().storeNodes() == 0 ? new ModelBackend(world) : new BuiltInBackend(world);
+    machines.addAll(backend.machines());
+    for (int number = 1; number <= world.shape().servers(); number++) {
+      ServerMachine server = new ServerMachine(world, number, backend, meters);
+      machines.add(server);
+      servers.add(server.address());
+    }
+    machines.forEach(Machine::start);
+  }
+
+  Backend backend() {
+    return backend;
+  }
+
+  List<Address> servers() {
+    return servers;
+  }
+
+  List<Fault> faults(Episodes episodes) {
+    List<String> hosts = new ArrayList<>(List.of(CLIENTS));
+    machines.forEach(machine -> hosts.add(machine.name));
+    List<Fault> faults = new ArrayList<>(backend.faults(episodes));
+    faults.addAll(new ProcessFaults(world, episodes, machines).all());
+    faults.addAll(new NetworkFaults(world, episodes, hosts).all());
+    return faults;
+  }
+
+  /** Whether no process is down, paused or about to be. */
+  boolean isLeftAlone() {
+    return machines.stream().noneMatch(machine -> machine.claimed);
+  }
+
+  /** Runs the simulation. What a node throws comes out, unless a fault has made its disk fail. */
+  boolean runUntil(BooleanSupplier condition, Duration limit) {
+    long endNanos = world.simulation().nowNanos() + limit.toNanos();
+    while (true) {
+      try {
+        return world
+            .simulation()
+            .runUntil(condition, Duration.ofNanos(endNanos - world.simulation().nowNanos()));
+      } catch (DiskException failure) {
+        if (!(lastToRun() instanceof StoreMachine node) || node.onDiskFailure == null) {
+          throw failure;
+        }
+        node.onDiskFailure.run();
+      }
+    }
+  }
+
+  /** The machine whose step came last, or null if that was no node's. */
+  Machine lastToRun() {
+    return machines.stream()
+        .filter(machine -> machine.process() == world.simulation().lastProcess())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Adds what the servers have counted to the run's counters. */
+  void collectMeters() {
+    meters.forEachMeter(
+        meter -> {
+          if (meter instanceof Counter counter) {
+            StringBuilder name = new StringBuilder("layer: ").append(meter.getId().getName());
+            meter.getId().getTags().forEach(tag -> name.append(' ').append(tag.getValue()));
+            world.counters().add(name.toString(), (long) counter.count());
+          }
+        });
+  }
+}

@@ -1,0 +1,64 @@
+package io.signalbox.simulator;
+
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Outcome;
+import io.signalbox.contract.Query;
+import io.signalbox.contract.ReadResult;
+import io.signalbox.contract.StampFormat;
+import io.signalbox.contract.Store;
+import io.signalbox.contract.Transaction;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** Counts the bad news that the layer gets from its store. */
+record CountingStore(Store store, Counters counters) implements Store {
+  @Override
+  public void freshVersion(Consumer<OptionalLong> done) {
+    store.freshVersion(
+        version -> {
+          if (version.isEmpty()) {
+            counters.count("contract: no fresh version");
+          }
+          done.accept(version);
+        });
+  }
+
+  @Override
+  public void read(long version, List<Query> queries, Consumer<ReadResult> done) {
+    store.read(
+        version,
+        queries,
+        result -> {
+          if (result instanceof ReadResult.Failed failure) {
+            counters.count("contract: read " + failure);
+          }
+          done.accept(result);
+        });
+  }
+
+  @Override
+  public void commit(Transaction transaction, Consumer<Outcome> done) {
+    store.commit(
+        transaction,
+        outcome -> {
+          if (outcome instanceof Outcome.Aborted reason) {
+            counters.count("contract: commit " + reason);
+          } else if (outcome instanceof Outcome.Unknown) {
+            counters.count("contract: commit UNKNOWN");
+          }
+          done.accept(outcome);
+        });
+  }
+
+  @Override
+  public Watch watch(Key key, byte[] value, long version, LongConsumer fired) {
+    return store.watch(key, value, version, fired);
+  }
+
+  @Override
+  public StampFormat stamps() {
+    return store.stamps();
+  }
+}

@@ -1,0 +1,85 @@
+package io.signalbox.simulator;
+
+import static io.signalbox.simulator.Episodes.HOLDS_HEARTBEATS;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What can happen between hosts. The workload harms single client connections by itself. */
+record NetworkFaults(World world, Episodes episodes, List<String> hosts) {
+  List<Fault> all() {
+    return List.of(
+        new Fault("isolation", this::isolate),
+        new Fault("partition", () -> partition(false)),
+        new Fault("one-way partition", () -> partition(true)),
+        new Fault("clog", this::clog),
+        new Fault("reset", this::reset),
+        new Fault("delay", this::delay));
+  }
+
+  /** Its clients still reach it, so it has every chance to give them a stale answer. */
+  private void isolate() {
+    String victim = world.dice().among(hosts.subList(1, hosts.size()));
+    cut("isolation", List.of(victim), hosts.subList(1, hosts.size()), false);
+  }
+
+  /** A host may be on neither side, and then talks to both. */
+  private void partition(boolean oneWay) {
+    List<List<String>> sides = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    hosts.forEach(host -> sides.get(world.dice().from(0, 4) / 2).add(host));
+    cut(oneWay ? "one-way partition" : "partition", sides.get(0), sides.get(1), oneWay);
+  }
+
+  /** Cuts several routes one by one, and frees them in another order. */
+  private void clog() {
+    for (int routes = world.dice().from(1, 4); routes > 0; routes--) {
+      cut("clog", List.of(anyHost()), List.of(anyHost()), true);
+    }
+  }
+
+  private void cut(String kind, List<String> from, List<String> to, boolean oneWay) {
+    for (String one : from) {
+      for (String other : to) {
+        if (oneWay) {
+          world.network().cutOneWay(one, other);
+        } else {
+          world.network().cut(one, other);
+        }
+      }
+    }
+    episodes.begin(
+        kind,
+        from + " to " + to,
+        HOLDS_HEARTBEATS,
+        () -> from.forEach(one -> to.forEach(other -> world.network().heal(one, other))));
+  }
+
+  /** Loses whatever is in flight, several times over: the usual cause of an unknown outcome. */
+  private void reset() {
+    String victim = anyHost();
+    Duration duration = world.dice().millis(10, 1000);
+    for (int times = world.dice().from(1, 10); times > 0; times--) {
+      world
+          .simulation()
+          .after(duration.dividedBy(times), () -> world.network().reset(victim, anyHost()));
+    }
+    episodes.begin("reset", victim, 0, duration, Duration.ZERO, () -> {});
+  }
+
+  private void delay() {
+    Duration delay = world.dice().millis(10, 600);
+    world.setNetworkDelay(delay);
+    episodes.begin(
+        "delay",
+        "of up to " + delay.toMillis() + " ms",
+        HOLDS_HEARTBEATS,
+        world.dice().millis(100, 4000),
+        delay,
+        () -> world.setNetworkDelay(world.shape().maxNetworkDelay()));
+  }
+
+  private String anyHost() {
+    return world.dice().among(hosts);
+  }
+}

@@ -1,0 +1,111 @@
+package io.signalbox.simulator;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** What can happen to the process of any machine, server or store node, between any two steps. */
+record ProcessFaults(World world, Episodes episodes, List<? extends Machine> machines) {
+  private static final int MAX_STEPS_TO_FAULT = 300;
+
+  List<Fault> all() {
+    return List.of(
+        new Fault("crash", () -> strikeOne(this::crash)),
+        new Fault("power loss", () -> strikeOne(this::losePower)),
+        new Fault("pause", () -> strikeOne(this::pause)),
+        new Fault("blackout", this::blackout),
+        new Fault("clock jump", this::jumpClock));
+  }
+
+  /** Records that a machine has gone down, and starts it again later. Sometimes it falls again. */
+  void restartLater(String kind, Machine machine, Runnable beforeStart) {
+    episodes.begin(
+        kind,
+        machine.name,
+        0,
+        () -> {
+          beforeStart.run();
+          machine.start();
+          machine.claimed = false;
+          if (world.dice().oneIn(8)) {
+            strike(machine, this::losePower);
+          }
+        });
+  }
+
+  private void strikeOne(Consumer<Machine> fault) {
+    strike(world.dice().among(machines), fault);
+  }
+
+  private void strike(Machine machine, Consumer<Machine> fault) {
+    if (!machine.claimed) {
+      machine.claimed = true;
+      machine.afterSteps(world.dice().scaled(1, MAX_STEPS_TO_FAULT), () -> fault.accept(machine));
+    }
+  }
+
+  /** The operating system closes its sockets, and keeps what it wrote. */
+  private void crash(Machine machine) {
+    machine.process().kill();
+    restartLater("crash", machine, () -> {});
+  }
+
+  /** Nobody is told, and what it had not synced is lost or torn. */
+  private void losePower(Machine machine) {
+    world.network().isolate(machine.name);
+    machine.process().kill();
+    machine.losePower();
+    // What it had sent is still in the network, and arrives when the machine is back.
+    episodes.begin(
+        "power loss",
+        machine.name,
+        Episodes.HOLDS_HEARTBEATS,
+        () -> {
+          world.network().heal(machine.name);
+          machine.start();
+          machine.claimed = false;
+        });
+  }
+
+  private void pause(Machine machine) {
+    machine.process().pause();
+    episodes.begin(
+        "pause",
+        machine.name,
+        Episodes.HOLDS_HEARTBEATS,
+        () -> {
+          machine.process().resume();
+          machine.claimed = false;
+        });
+  }
+
+  /** All machines lose power at one instant, so only what had been synced by then survives. */
+  private void blackout() {
+    strikeOne(
+        first -> {
+          for (Machine machine : machines) {
+            if (machine == first || !machine.claimed) {
+              machine.claimed = true;
+              machine.process().kill();
+              machine.losePower();
+              episodes.begin(
+                  "blackout",
+                  machine.name,
+                  0,
+                  world.dice().millis(10, 2000),
+                  Duration.ZERO,
+                  () -> {
+                    machine.start();
+                    machine.claimed = false;
+                  });
+            }
+          }
+        });
+  }
+
+  private void jumpClock() {
+    Machine machine = world.dice().among(machines);
+    machine.jumpClock();
+    episodes.begin("clock jump", machine.name, 0, Duration.ZERO, Duration.ZERO, () -> {});
+  }
+}

@@ -1,0 +1,196 @@
+package io.signalbox.simulator;
+
+import io.signalbox.history.Recorder;
+import io.signalbox.history.check.Checker;
+import io.signalbox.history.check.Promise;
+import io.signalbox.history.check.Verdict;
+import io.signalbox.history.load.Load;
+import io.signalbox.history.load.Workload;
+import io.signalbox.runtime.Loop;
+import io.signalbox.simulator.Result.Failure;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * One seed's run. The cluster starts, clients work while faults strike, the faults end, and the
+ * cluster must recover. Then all that the clients saw is checked against each promise.
+ *
+ * <p>Everything is a function of the seed and the code, and happens in the caller's thread.
+ */
+public final class Run {
+  /** The name under which a run fails if a node, or the simulator itself, throws. */
+  static final String NO_CRASH = "no-crash";
+
+  /** Far more than any phase needs of a cluster that works. */
+  private static final Duration PATIENCE = Duration.ofSeconds(90);
+
+  /** Some twenty times what the busiest seeds take. A loop that spins in no time ends here. */
+  private static final long MAX_TASKS = 30_000_000;
+
+  private final long seed;
+  private final World world;
+  private final Cluster cluster;
+  private final Loop loop;
+  private final Trace trace = new Trace();
+  private final Episodes episodes;
+  private final Workload workload;
+  private final List<Failure> failures = new ArrayList<>();
+  private boolean started;
+  private boolean striking;
+  private boolean finished;
+
+  private Run(long seed) {
+    this.seed = seed;
+    world = World.of(seed);
+    cluster = new Cluster(world);
+    loop = world.simulation().newProcess().newLoop();
+    Recorder recorder = new Recorder(loop, trace);
+    episodes = new Episodes(world, recorder);
+    Shape shape = world.shape();
+    Load load =
+        new Load(
+            cluster.servers(),
+            "/run",
+            shape.clients(),
+            shape.movesPerSecond(),
+            shape.sessionTimeout(),
+            shape.meanTimeBetweenCuts());
+    workload =
+        new Workload(
+            loop, world.network().host(Cluster.CLIENTS), recorder, load, world.dice().random());
+  }
+
+  public static Result of(long seed) {
+    return new Run(seed).run();
+  }
+
+  private Result run() {
+    try {
+      play();
+    } catch (Stuck stuck) {
+      fail(stuck.promise.toString(), stuck.getMessage());
+    } catch (RuntimeException | StackOverflowError thrown) {
+      Machine culprit = cluster.lastToRun();
+      fail(NO_CRASH, (culprit == null ? "the simulator" : culprit.name) + " threw " + text(thrown));
+    }
+    try {
+      check();
+    } catch (RuntimeException thrown) {
+      fail(NO_CRASH, "the checker threw " + text(thrown));
+    }
+    cluster.collectMeters();
+    world.counters().add("simulated tasks", world.simulation().taskCount());
+    world.counters().add("simulated seconds", world.simulation().nowNanos() / 1_000_000_000);
+    failures.sort(Comparator.comparingLong(Failure::nanos));
+    return new Result(seed, world.shape().toString(), failures, world.counters().toMap(), trace);
+  }
+
+  private void play() {
+    await(cluster.backend()::isWhole, "the store did not start");
+    workload.start(() -> started = true);
+    await(() -> started, "the first client was not served");
+
+    striking = true;
+    strikeLater(chooseFaults());
+    runUntil(() -> false, world.shape().timeUnderFaults());
+    striking = false;
+    await(() -> episodes.areOver() && cluster.isLeftAlone(), "a node stopped taking steps");
+
+    workload.finish(() -> finished = true);
+    await(() -> finished, "not every client was served once the faults had ended");
+    await(cluster.backend()::isWhole, "not every store node caught up once the faults had ended");
+    var leftovers =
+        new Leftovers(loop, cluster.backend().connect("auditor", loop), trace.sessions());
+    if (!runUntil(leftovers::areGone, PATIENCE)) {
+      throw new Stuck(Promise.PROMPT_CLEANUP, "long after every session ended, " + leftovers);
+    }
+  }
+
+  /** Each seed leaves some kinds out, since one kind of fault can hide what another would show. */
+  private List<Fault> chooseFaults() {
+    List<Fault> faults = new ArrayList<>(cluster.faults(episodes));
+    Fault kept = world.dice().among(faults);
+    faults.add(new Fault("lost rack", this::loseRack));
+    int keptOdds = world.dice().from(1, 4);
+    faults.removeIf(fault -> fault != kept && !world.dice().oneIn(keptOdds));
+    return faults;
+  }
+
+  private void loseRack() {
+    world.counters().count("fault: lost rack");
+    workload.loseRack();
+  }
+
+  private void strikeLater(List<Fault> faults) {
+    long meanNanos = world.shape().meanTimeBetweenFaults().toNanos();
+    loop.schedule(
+        Duration.ofNanos(world.dice().random().nextLong(2 * meanNanos)),
+        () -> {
+          if (striking) {
+            world.dice().among(faults).strike().run();
+            strikeLater(faults);
+          }
+        });
+  }
+
+  private void await(BooleanSupplier condition, String otherwise) {
+    if (!runUntil(condition, PATIENCE)) {
+      throw new Stuck(Promise.RECOVERY, otherwise);
+    }
+  }
+
+  private boolean runUntil(BooleanSupplier condition, Duration limit) {
+    return cluster.runUntil(
+        () -> {
+          if (world.simulation().taskCount() > MAX_TASKS) {
+            throw new Stuck(Promise.RECOVERY, "the cluster is spinning");
+          }
+          return condition.getAsBoolean();
+        },
+        limit);
+  }
+
+  private void check() {
+    Checker checker = new Checker();
+    trace.entries().forEach(checker);
+    Verdict verdict = checker.verdict();
+    for (Verdict.Violation violation : verdict.violations()) {
+      // A run that was cut short has had no chance to recover.
+      if (finished || violation.promise() != Promise.RECOVERY) {
+        failures.add(
+            new Failure(violation.promise().toString(), violation.nanos(), violation.evidence()));
+      }
+    }
+    for (Promise promise : Promise.values()) {
+      world.counters().add("promise: " + promise, verdict.cases(promise));
+    }
+    verdict.situations().forEach((name, count) -> world.counters().add("clients: " + name, count));
+  }
+
+  private void fail(String invariant, String evidence) {
+    failures.add(new Failure(invariant, world.simulation().nowNanos(), evidence));
+  }
+
+  private static String text(Throwable thrown) {
+    StringWriter text = new StringWriter();
+    thrown.printStackTrace(new PrintWriter(text));
+    return text.toString().lines().limit(16).reduce((a, b) -> a + "\n" + b).orElseThrow();
+  }
+
+  /** Something that had to happen never did. */
+  private static final class Stuck extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final Promise promise;
+
+    Stuck(Promise promise, String message) {
+      super(message);
+      this.promise = promise;
+    }
+  }
+}

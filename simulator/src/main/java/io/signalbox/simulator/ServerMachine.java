@@ -1,0 +1,70 @@
+package io.signalbox.simulator;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.signalbox.contract.Store;
+import io.signalbox.layer.LayerSettings;
+import io.signalbox.layer.Server;
+import io.signalbox.layer.expiry.Cleaner;
+import io.signalbox.runtime.Address;
+import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Network;
+import io.signalbox.wire.Call;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/** A server of the layer, wired as in production, with a wall clock that cannot be trusted. */
+final class ServerMachine extends Machine {
+  private static final LayerSettings SETTINGS =
+      new LayerSettings(Duration.ofSeconds(1), Duration.ofSeconds(10));
+
+  private static final int MAX_CLOCK_JUMP_SECONDS = 86_400;
+
+  private final Backend backend;
+  private final MeterRegistry meters;
+  private Instant clockOrigin = Instant.parse("2030-01-01T00:00:00Z");
+
+  ServerMachine(World world, int number, Backend backend, MeterRegistry meters) {
+    super(world, "server-" + number);
+    this.backend = backend;
+    this.meters = meters;
+  }
+
+  Address address() {
+    return new Address(name, 2181);
+  }
+
+  @Override
+  void boot() {
+    List<Network.Acceptor> acceptors = new ArrayList<>();
+    for (int i = 0; i < world.shape().serverLoops(); i++) {
+      Loop loop = newLoop();
+      Server server = new Server(loop, store(loop), SETTINGS, this::now, newRandom(), meters);
+      acceptors.add(new Network.Acceptor(loop, server::accept));
+    }
+    network().listen(address(), Call.MAX_FRAME_BYTES, acceptors);
+    Loop loop = newLoop();
+    loop.execute(new Cleaner(loop, store(loop), SETTINGS, this::now, newRandom(), meters)::start);
+  }
+
+  @Override
+  void jumpClock() {
+    int seconds = world.dice().scaled(1, MAX_CLOCK_JUMP_SECONDS);
+    clockOrigin = clockOrigin.plusSeconds(world.dice().oneIn(2) ? seconds : -seconds);
+  }
+
+  private Instant now() {
+    return clockOrigin.plusNanos(world.simulation().nowNanos());
+  }
+
+  private Store store(Loop loop) {
+    return new CountingStore(backend.connect(name, loop), world.counters());
+  }
+
+  private RandomGenerator newRandom() {
+    return new SplittableRandom(world.dice().random().nextLong());
+  }
+}

@@ -1,0 +1,59 @@
+package io.signalbox.simulator;
+
+import io.signalbox.store.protocol.Tuning;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * What a seed decides before its run begins: the cluster, its limits and its load. Limits are
+ * shrunk at random, so that what takes gigabytes in production happens many times in a small run.
+ *
+ * @param storeNodes zero for the model store, which is as awkward as FoundationDB
+ * @param stallOdds after one step in so many, a loop falls behind the others of its process
+ */
+record Shape(
+    int storeNodes,
+    int lanes,
+    Tuning storeTuning,
+    int servers,
+    int serverLoops,
+    int clients,
+    int movesPerSecond,
+    Duration sessionTimeout,
+    Duration meanTimeBetweenCuts,
+    Duration meanTimeBetweenFaults,
+    Duration timeUnderFaults,
+    Duration maxNetworkDelay,
+    int stallOdds) {
+
+  static Shape draw(Dice dice) {
+    int storeNodes = dice.among(List.of(0, 0, 0, 0, 1, 3, 3, 3, 3, 3, 4, 5));
+    // A few short runs are busy enough for long folds and queues. The rest see more faults.
+    boolean busy = dice.oneIn(4);
+    return new Shape(
+        storeNodes,
+        storeNodes == 0 ? 0 : dice.from(1, 3),
+        drawStoreTuning(dice),
+        dice.among(List.of(1, 2, 2, 3, 3)),
+        dice.from(1, 2),
+        dice.scaled(4, 24),
+        busy ? dice.scaled(150, 1000) : dice.scaled(15, 100),
+        dice.millis(1000, 6000),
+        dice.millis(1000, 15_000),
+        busy ? dice.millis(200, 2000) : dice.millis(500, 6000),
+        busy ? dice.millis(3000, 8000) : dice.millis(20_000, 60_000),
+        Duration.ofNanos(1000L * dice.scaled(200, 8000)),
+        dice.scaled(10, 1000));
+  }
+
+  private static Tuning drawStoreTuning(Dice dice) {
+    return new Tuning(
+        1 << dice.from(5, 12),
+        dice.scaled(2 << 10, 128 << 10),
+        dice.scaled(16 << 10, 512 << 10),
+        dice.scaled(16 << 10, 4 << 20),
+        dice.scaled(1 << 10, 1 << 20),
+        dice.scaled(1 << 10, 64 << 10),
+        dice.scaled(40, 2000));
+  }
+}

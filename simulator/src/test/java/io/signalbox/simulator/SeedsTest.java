@@ -1,0 +1,71 @@
+package io.signalbox.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.history.check.Promise;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The fixed set of seeds. */
+class SeedsTest {
+  private static final int FIRST_SEEDS = 120;
+
+  /**
+   * Every seed that ever failed: journal/simulator.md says why. Any change to the code changes what
+   * a seed does, so each bug has a scripted test of its own as well.
+   */
+  private static final long[] ONCE_FAILED = {};
+
+  private static final List<String> RARE_PATHS =
+      List.of(
+          "fault: blackout",
+          "fault: clock jump",
+          "fault: crash",
+          "fault: delay",
+          "fault: empty disk",
+          "fault: old disk",
+          "fault: one-way partition",
+          "fault: partition",
+          "fault: pause",
+          "fault: power loss",
+          "fault: torn step",
+          "fault: unknown and late",
+          "fault: unknown but committed",
+          "contract: commit CONFLICT",
+          "contract: commit UNKNOWN",
+          "contract: read TOO_OLD",
+          "store message: FellBehind",
+          "store message: FilePiece",
+          "store message: AskLogPiece",
+          "store message: TakeOver",
+          "store message: Trimmed",
+          "clients: connections lost while catching up",
+          "clients: create-then-delete while away",
+          "clients: delete-then-create while away",
+          "clients: unanswered writes found committed",
+          "clients: unanswered writes found lost",
+          "clients: watch lists in several packets");
+
+  @Test
+  void theFirstSeedsKeepEveryPromiseAndReachEveryRarePath() {
+    Coverage coverage = new Coverage();
+    LongStream.rangeClosed(1, FIRST_SEEDS).forEach(seed -> coverage.add(pass(seed)));
+
+    Stream<String> promises = Stream.of(Promise.values()).map(promise -> "promise: " + promise);
+    assertThat(Stream.concat(promises, RARE_PATHS.stream()))
+        .allSatisfy(name -> assertThat(coverage.times(name)).as(name).isPositive());
+  }
+
+  @Test
+  void everySeedThatEverFailedPasses() {
+    LongStream.of(ONCE_FAILED).forEach(SeedsTest::pass);
+  }
+
+  private static Result pass(long seed) {
+    Result result = Run.of(seed);
+    assertThat(result.passed()).withFailMessage(result::explanation).isTrue();
+    return result;
+  }
+}
