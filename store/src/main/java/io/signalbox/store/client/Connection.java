@@ -201,7 +201,7 @@ final class Connection implements Link.Receiver {
       case Calls.VALUE -> Codec.valueOrNull(in);
       case Calls.VERSION, Calls.COMMITTED -> in.getLong();
       case Calls.ROWS -> {
-        Codec.list(in, row -> List.of(Codec.key(row), Codec.value(row)));
+        Codec.list(in, Codec::row);
         in.get();
       }
       default -> {}

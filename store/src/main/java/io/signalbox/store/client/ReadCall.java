@@ -98,8 +98,7 @@ public final class ReadCall extends PartitionCall {
       byte[] value = Codec.valueOrNull(in);
       page = value == null ? Page.EMPTY : new Page(List.of(new Row(key(), value)), false);
     } else {
-      page =
-          new Page(Codec.list(in, row -> new Row(Codec.key(row), Codec.value(row))), in.get() != 0);
+      page = new Page(Codec.list(in, Codec::row), in.get() != 0);
     }
     return () -> {
       read.pages[index] = read.pages[index] == null ? page : merge(read.pages[index], page);

@@ -4,6 +4,7 @@ import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Query;
 import io.signalbox.contract.Range;
+import io.signalbox.contract.Row;
 import io.signalbox.contract.Transaction;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -60,6 +61,15 @@ public final class Codec {
   public static byte[] valueOrNull(ByteBuffer in) {
     int length = in.getInt();
     return length == ABSENT ? null : bytes(in, length);
+  }
+
+  public static void putRow(Writer out, Row row) {
+    putKey(out, row.key());
+    putValue(out, row.value());
+  }
+
+  public static Row row(ByteBuffer in) {
+    return new Row(key(in), value(in));
   }
 
   /** A get is a scan whose limit is zero and which has no end. */

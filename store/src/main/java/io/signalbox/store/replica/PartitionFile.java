@@ -40,7 +40,7 @@ final class PartitionFile {
     return PREFIX + partition;
   }
 
-  static Partition load(Disk disk, int number, Layout layout, Consumer<Cell> onChange) {
+  static Partition load(Disk disk, int number, Layout layout, Consumer<Key> onChange) {
     try (BlockFile.Reader file = new BlockFile.Reader(disk, name(number))) {
       ByteBuffer head = file.next();
       Partition partition = new Partition(layout, head.getLong(), head.getInt(), onChange);
@@ -80,18 +80,16 @@ final class PartitionFile {
     nextKey = FIRST_KEY;
     bucket
         .peek()
-        .visit(
+        .scan(
             begin,
             null,
-            cell -> {
+            round,
+            row -> {
               if (out.size() >= blockBytes) {
-                nextKey = cell.key;
+                nextKey = row.key().bytes();
                 return false;
               }
-              if (cell.valueAt(round) instanceof byte[] value) {
-                Codec.putKey(out, new Key(cell.key));
-                Codec.putValue(out, value);
-              }
+              Codec.putRow(out, row);
               return true;
             });
     if (nextKey == FIRST_KEY) {

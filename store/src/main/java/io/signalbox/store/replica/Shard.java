@@ -1,6 +1,5 @@
 package io.signalbox.store.replica;
 
-import io.signalbox.contract.Key;
 import io.signalbox.contract.Query;
 import io.signalbox.runtime.Disk;
 import io.signalbox.runtime.Loop;
@@ -249,13 +248,11 @@ public final class Shard {
         int limit = Math.min(scan.limit(), MAX_PAGE_ROWS);
         int count = out.putByte(Calls.ROWS).reserveInt();
         int rows = 0;
-        var cells = partition.scan(scan.range(), limit + 1, round).iterator();
-        for (; cells.hasNext() && rows < limit && out.size() - count < MAX_PAGE_BYTES; rows++) {
-          Cell cell = cells.next();
-          Codec.putKey(out, new Key(cell.key));
-          Codec.putValue(out, cell.valueAt(round));
+        var found = partition.scan(scan.range(), limit + 1, round).iterator();
+        for (; found.hasNext() && rows < limit && out.size() - count < MAX_PAGE_BYTES; rows++) {
+          Codec.putRow(out, found.next());
         }
-        out.putByte(cells.hasNext() ? 1 : 0).fillInt(count, rows);
+        out.putByte(found.hasNext() ? 1 : 0).fillInt(count, rows);
       }
     }
   }

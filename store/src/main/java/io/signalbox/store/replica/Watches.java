@@ -49,8 +49,8 @@ final class Watches {
     }
   }
 
-  void onChange(Cell cell) {
-    if (!byKey.isEmpty() && byKey.remove(new Key(cell.key)) instanceof Set<Watcher> watchers) {
+  void onChange(Key key) {
+    if (!byKey.isEmpty() && byKey.remove(key) instanceof Set<Watcher> watchers) {
       due.addAll(watchers);
     }
   }
