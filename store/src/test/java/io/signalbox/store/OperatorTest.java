@@ -1,0 +1,126 @@
+package io.signalbox.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.signalbox.runtime.DiskException;
+import io.signalbox.store.StoreStatus.Health;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the store refuses to do by itself, and what it tells the operator. */
+class OperatorTest {
+  @Test
+  void aRestartedNodeWaitsForALostPeerUntilItIsForced() {
+    Story story = new Story(3, 1, SimulatedCluster.TINY);
+    story.write(50);
+    assertThat(story.status().health()).isEqualTo(Health.REDUNDANT);
+    story.cluster.losePower(2);
+    story.letPass(1000);
+    assertThat(story.status().health()).isEqualTo(Health.FRAGILE);
+    story.write(50);
+
+    story.cluster.losePower(1);
+    story.cluster.start(1);
+    assertThat(story.tryFreshVersion()).isEmpty();
+    assertThat(story.status().health()).isEqualTo(Health.UNAVAILABLE);
+    assertThat(story.status().render()).contains("rejoining: waiting to hear from node 3");
+
+    story.forceRejoin();
+    story.assertNothingLost();
+  }
+
+  @Test
+  void twoEmptyDisksOfThreeAreNotTakenForANewStore() {
+    Story story = new Story(3, 1, SimulatedCluster.TINY);
+    story.write(200);
+    story.letPass(500);
+    for (int node : new int[] {0, 1}) {
+      story.cluster.losePower(node);
+      story.cluster.wipe(node);
+      story.cluster.start(node);
+    }
+    assertThat(story.tryFreshVersion()).isEmpty();
+    assertThat(story.status().render()).contains("most replicas have lost their logs");
+
+    story.forceRejoin();
+    story.awaitCaughtUp();
+    story.assertNothingLost();
+  }
+
+  @Test
+  void leadershipLeavesASlowDiskAndStaysAway() {
+    Story story = new Story(3, 3, SimulatedCluster.TINY);
+    story.letPass(6000);
+    assertThat(story.leader()).as("each lane's first replica leads it").isZero();
+
+    story.cluster.disks[0].onSync(
+        () -> story.cluster.process(0).setClock(Duration.ofMillis(10), 1));
+    story.write(300);
+    for (int second = 0; second < 12; second++) {
+      story.letPass(1000);
+      assertThat(story.leader()).isNotZero();
+    }
+    assertThat(story.status().render()).contains("follower, slow disk");
+    story.assertNothingLost();
+  }
+
+  @Test
+  void aClientNeverTakesANewClusterForTheOneThatItKnew() {
+    Story story = new Story(1, 1, SimulatedCluster.TINY);
+    story.write(1);
+    story.cluster.losePower(0);
+    story.cluster.wipe(0);
+    story.cluster.start(0);
+    story.awaitCaughtUp();
+    assertThat(story.tryFreshVersion()).isEmpty();
+  }
+
+  @Test
+  void aNodeRefusesAnotherNodesDisk() {
+    Story story = new Story(3, 1, SimulatedCluster.TINY);
+    story.cluster.losePower(0);
+    story.cluster.disks[0] = story.cluster.disks[1].copy();
+    assertThatThrownBy(() -> story.cluster.start(0))
+        .isInstanceOf(DiskException.class)
+        .hasMessageContaining("this disk belongs to node 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"identity", "lane-0.log", "partition-3", "resolver"})
+  void aLoneNodeStopsAtDamageAndNamesTheFile(String prefix) {
+    Story story = new Story(1, 1, SimulatedCluster.TINY);
+    story.write(200);
+    story.letPass(500);
+    story.cluster.losePower(0);
+    String name =
+        story.cluster.disks[0].list().stream()
+            .filter(each -> each.startsWith(prefix))
+            .findFirst()
+            .orElseThrow();
+    story.cluster.disks[0].flipBit(name, 10);
+    assertThatThrownBy(
+            () -> {
+              story.cluster.start(0);
+              story.letPass(2000);
+            })
+        .isInstanceOf(DiskException.class)
+        .hasMessageContaining(name + " is corrupt");
+  }
+
+  @Test
+  void aLoneNodeStopsOnAFullDiskAndLosesNothing() {
+    Story story = new Story(1, 1, SimulatedCluster.TINY);
+    story.write(100);
+    story.cluster.disks[0].setCapacityBytes(0);
+    assertThatThrownBy(() -> story.letPass(1000))
+        .isInstanceOf(DiskException.class)
+        .hasMessageContaining("No space left");
+    story.cluster.losePower(0);
+    story.cluster.disks[0].setCapacityBytes(Long.MAX_VALUE);
+    story.cluster.start(0);
+    story.assertNothingLost();
+  }
+}

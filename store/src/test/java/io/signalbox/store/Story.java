@@ -1,0 +1,163 @@
+package io.signalbox.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.checker.Client;
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Outcome;
+import io.signalbox.contract.Query;
+import io.signalbox.contract.ReadResult;
+import io.signalbox.contract.Store;
+import io.signalbox.contract.Transaction;
+import io.signalbox.runtime.Link;
+import io.signalbox.runtime.Loop;
+import io.signalbox.store.protocol.Calls;
+import io.signalbox.store.protocol.Tuning;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** A simulated cluster with one client, whose calls a test makes as if they blocked. */
+final class Story {
+  /** Raft forgets entries quickly, but no checkpoint is ever due, so logs are never trimmed. */
+  static final Tuning NO_CHECKPOINTS =
+      new Tuning(1 << 10, 4 << 10, 1L << 40, 1L << 40, 2 << 10, 512, 40);
+
+  final SimulatedCluster cluster;
+  private final Loop operator;
+  Client client;
+  private int written;
+
+  Story(int nodes, int lanes, Tuning tuning) {
+    cluster = new SimulatedCluster(1, nodes, lanes, tuning);
+    operator = cluster.simulation.newProcess().newLoop();
+    client = cluster.connect();
+    awaitCaughtUp();
+  }
+
+  static Key key(int number) {
+    return new Key(("key-" + number).getBytes(UTF_8));
+  }
+
+  void letPass(int millis) {
+    cluster.simulation.runFor(Duration.ofMillis(millis));
+  }
+
+  <T> T call(BiConsumer<Store, Consumer<T>> call) {
+    return await(done -> client.loop().execute(() -> call.accept(client.store(), done)));
+  }
+
+  OptionalLong tryFreshVersion() {
+    return call(Store::freshVersion);
+  }
+
+  Outcome commit(Transaction transaction) {
+    return call((store, done) -> store.commit(transaction, done));
+  }
+
+  /** Commits this many more keys, one at a time. */
+  void write(int count) {
+    for (int i = 0; i < count; i++) {
+      Key key = key(written++);
+      assertThat(commit(Transaction.blind(List.of(new Mutation.Set(key, key.bytes())))))
+          .isInstanceOf(Outcome.Committed.class);
+    }
+  }
+
+  ReadResult readAll(long version) {
+    List<Query> gets =
+        IntStream.range(0, written).<Query>mapToObj(i -> new Query.Get(key(i))).toList();
+    return call((store, done) -> store.read(version, gets, done));
+  }
+
+  void assertNothingLost() {
+    var found = (ReadResult.Found) readAll(tryFreshVersion().orElseThrow());
+    for (int i = 0; i < written; i++) {
+      assertThat(found.pages().get(i).value()).isEqualTo(key(i).bytes());
+    }
+  }
+
+  StoreStatus status() {
+    return await(
+        done ->
+            StoreStatus.fetch(
+                operator,
+                cluster.network.host("operator"),
+                "test",
+                cluster.settings.nodes(),
+                done));
+  }
+
+  void forceRejoin() {
+    this.<StoreStatus>await(
+        done ->
+            StoreStatus.forceRejoin(
+                operator,
+                cluster.network.host("operator"),
+                "test",
+                cluster.settings.nodes(),
+                done));
+  }
+
+  int leader() {
+    return status().view().leader(0).orElseThrow();
+  }
+
+  void awaitCaughtUp() {
+    for (int attempt = 0; !isCaughtUp(status()); attempt++) {
+      assertThat(attempt).as(() -> "attempts, with " + status().render()).isLessThan(100);
+      letPass(100);
+    }
+  }
+
+  private static boolean isCaughtUp(StoreStatus status) {
+    return status.allHaveCaughtUp() && status.health() != StoreStatus.Health.UNAVAILABLE;
+  }
+
+  /** A bare link to a node. */
+  Wire dial(int node) {
+    return new Wire(node);
+  }
+
+  private <T> T await(Consumer<Consumer<T>> start) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    start.accept(result::complete);
+    cluster.runUntil(result, Duration.ofSeconds(10));
+    assertThat(result).isDone();
+    return result.join();
+  }
+
+  final class Wire implements Link.Receiver {
+    final Link link;
+    final List<ByteBuffer> answers = new ArrayList<>();
+    boolean closed;
+
+    Wire(int node) {
+      link =
+          cluster
+              .network
+              .host("stranger")
+              .connect(operator, cluster.settings.nodes().get(node), Calls.MAX_FRAME_BYTES, this);
+    }
+
+    @Override
+    public void onFrame(ByteBuffer frame) {
+      if (frame.get() == Calls.ANSWERS) {
+        answers.add(frame);
+      }
+    }
+
+    @Override
+    public void onClosed() {
+      closed = true;
+    }
+  }
+}

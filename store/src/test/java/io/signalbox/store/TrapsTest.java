@@ -1,0 +1,151 @@
+package io.signalbox.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Outcome;
+import io.signalbox.contract.Query;
+import io.signalbox.contract.ReadResult;
+import io.signalbox.contract.Transaction;
+import io.signalbox.fakes.SimulatedDisk;
+import io.signalbox.fakes.Simulation.SimulatedLoop;
+import io.signalbox.store.protocol.Calls;
+import io.signalbox.store.protocol.Message;
+import io.signalbox.store.protocol.RecordCodec;
+import io.signalbox.store.protocol.Tuning;
+import io.signalbox.store.protocol.Writer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The ways in which a store of this design was expected to go wrong, one test for each. */
+class TrapsTest {
+  @Test
+  void aReplicaThatRaftWouldSendASnapshotCountsOnlyWithEveryUntrimmedEntryOnDisk() {
+    Story story = new Story(3, 1, Story.NO_CHECKPOINTS);
+    int laggard = (story.leader() + 1) % 3;
+    story.cluster.cut(laggard);
+    story.write(5 * Story.NO_CHECKPOINTS.raftSnapshotEntries());
+    story.cluster.network.healAll();
+    story.cluster.losePower((laggard + 1) % 3);
+    // From here on, no write commits unless the laggard counts.
+    story.letPass(1500);
+    story.write(1);
+
+    story.cluster.crash();
+    story.cluster.wipe((laggard + 1) % 3);
+    story.cluster.wipe((laggard + 2) % 3);
+    story.cluster.restart();
+    story.letPass(1000);
+    story.forceRejoin();
+    story.awaitCaughtUp();
+    story.assertNothingLost();
+  }
+
+  @Test
+  void aCheckpointReportDiesWithTheProcessThatMadeIt() {
+    // With no room for the log, it is trimmed whenever a majority's checkpoints allow.
+    Story story = new Story(3, 1, new Tuning(1 << 10, 1 << 10, 8 << 10, 0, 2 << 10, 512, 40));
+    int leader = story.leader();
+    int reporter = (leader + 1) % 3;
+    story.cluster.losePower((leader + 2) % 3);
+    SimulatedDisk oldDisk = story.cluster.disks[reporter].copy();
+    // The leader's own checkpoint is held back, and the reporter's alone is no majority.
+    story.cluster.loops(leader).get("store-checkpoints").stall(Duration.ofSeconds(5));
+    story.write(200);
+    story.letPass(300);
+    long reported = story.status().view().reports().get(reporter).checkpointRound();
+    assertThat(reported)
+        .isGreaterThan(story.status().view().reports().get(leader).checkpointRound());
+    List<String> logBefore = logFiles(story.cluster.disks[leader]);
+
+    story.cluster.losePower(reporter);
+    story.cluster.disks[reporter] = oldDisk;
+    story.cluster.start(reporter);
+    // It must not earn a true report before the leader's own checkpoint completes a majority.
+    Map<String, SimulatedLoop> loops = story.cluster.loops(reporter);
+    story.cluster.simulation.runUntil(
+        () -> loops.containsKey("store-checkpoints"), Duration.ofSeconds(1));
+    loops.get("store-checkpoints").stall(Duration.ofMinutes(1));
+    story.letPass(6000);
+
+    var reports = story.status().view().reports();
+    assertThat(reports.get(leader).checkpointRound()).isGreaterThanOrEqualTo(reported);
+    assertThat(logFiles(story.cluster.disks[leader])).containsAll(logBefore);
+  }
+
+  @Test
+  void aNodeThatRestartsFromACheckpointReachesTheSameVerdictsAsOneThatNeverStopped() {
+    // A table of one bucket gives many false conflicts, which depend on all that it has ever seen.
+    Story story = new Story(3, 3, new Tuning(1, 4 << 10, 8 << 10, 1 << 20, 2 << 10, 512, 40));
+    int conflicts = 0;
+    story.write(20);
+    for (int i = 0; i < 300; i++) {
+      if (i % 50 == 0) {
+        story.cluster.losePower(i / 50 % 3);
+        story.cluster.start(i / 50 % 3);
+        story.awaitCaughtUp();
+      }
+      long version = story.tryFreshVersion().orElseThrow();
+      story.write(i % 7);
+      var mutations = List.<Mutation>of(new Mutation.Add(Story.key(i % 20), 1));
+      Outcome outcome =
+          story.commit(new Transaction(version, List.of(Story.key(-1)), List.of(), mutations, 1));
+      conflicts += outcome == Outcome.Aborted.CONFLICT ? 1 : 0;
+    }
+    assertThat(conflicts).isBetween(50, 250);
+
+    long version = story.tryFreshVersion().orElseThrow();
+    ReadResult expected = story.readAll(version);
+    assertThat(expected).isInstanceOf(ReadResult.Found.class);
+    for (int node = 0; node < 3; node++) {
+      story.client = story.cluster.connect();
+      story.cluster.network.cut("client-" + (node + 2), SimulatedCluster.host((node + 1) % 3));
+      story.cluster.network.cut("client-" + (node + 2), SimulatedCluster.host((node + 2) % 3));
+      assertThat(story.readAll(version)).usingRecursiveComparison().isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void aTransactionThatCommittedInTimeIsNotTooOldWhenItIsReplayedMuchLater() {
+    Story story = new Story(1, 1, Story.NO_CHECKPOINTS);
+    long version = story.tryFreshVersion().orElseThrow();
+    story.letPass(4000);
+    var set = List.<Mutation>of(new Mutation.Set(Story.key(0), Story.key(0).bytes()));
+    var inTime = new Transaction(version, List.of(Story.key(-1)), List.of(), set, 1);
+    assertThat(story.commit(inTime)).isInstanceOf(Outcome.Committed.class);
+    story.letPass(4000);
+    var clear = List.<Mutation>of(new Mutation.Clear(Story.key(0)));
+    var late = new Transaction(version, List.of(Story.key(-1)), List.of(), clear, 1);
+    assertThat(story.commit(late)).isEqualTo(Outcome.Aborted.TOO_OLD);
+
+    story.cluster.crash();
+    story.letPass(60_000);
+    story.cluster.restart();
+    long now = story.tryFreshVersion().orElseThrow();
+    var get = List.<Query>of(new Query.Get(Story.key(0)));
+    ReadResult result = story.call((store, done) -> store.read(now, get, done));
+    assertThat(((ReadResult.Found) result).pages().getFirst().value()).isNotNull();
+  }
+
+  @Test
+  void aLeaderThatCannotReachAPeerHandsOutNoVersionEvenBeforeItSuspectsAnything() {
+    Story story = new Story(3, 1, SimulatedCluster.TINY);
+    int leader = story.leader();
+    Story.Wire wire = story.dial(leader);
+    wire.link.send(RecordCodec.encode(Message.Hello.fromOutside(Message.Role.CLIENT, "test")));
+    story.letPass(10);
+
+    story.cluster.cut(leader);
+    wire.link.send(new Writer(16).putByte(Calls.FRESH).putByte(0).putLong(1).finish());
+    story.letPass(2000);
+
+    assertThat(wire.answers).hasSize(1);
+    assertThat(wire.answers.getFirst().get(1 + Long.BYTES)).isEqualTo(Calls.ELSEWHERE);
+  }
+
+  private static List<String> logFiles(SimulatedDisk disk) {
+    return disk.list().stream().filter(name -> name.contains(".log.")).toList();
+  }
+}

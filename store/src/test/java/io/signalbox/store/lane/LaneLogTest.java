@@ -1,0 +1,115 @@
+package io.signalbox.store.lane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.fakes.SimulatedDisk;
+import io.signalbox.fakes.Simulation;
+import io.signalbox.runtime.DiskException;
+import io.signalbox.runtime.Loop;
+import io.signalbox.store.SimulatedCluster;
+import io.signalbox.store.disk.Damage;
+import io.signalbox.store.protocol.Batch;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class LaneLogTest {
+  @Property(tries = 300, seed = "1")
+  void powerLossAtAnyStepKeepsAllThatWasSyncedAndIsNeverTakenForDamage(@ForAll long seed) {
+    Rig rig = new Rig(seed);
+    for (int life = 0; life < 5; life++) {
+      rig.disk.failAfterChanges(rig.random.nextInt(150));
+      try {
+        while (true) {
+          rig.step();
+        }
+      } catch (DiskException powerLost) {
+        rig.disk.losePower();
+      }
+      rig.reopen();
+      assertThat(rig.damage).isEmpty();
+      assertThat(rig.log.lastIndex()).isGreaterThanOrEqualTo(rig.synced);
+      rig.assertIsPrefixOfWhatWasWritten();
+    }
+  }
+
+  @Property(tries = 300, seed = "1")
+  void aFlippedBitBeforeTheLastSyncIsAlwaysReported(@ForAll long seed) {
+    Rig rig = new Rig(seed);
+    for (int step = 0; step < 100; step++) {
+      rig.step();
+    }
+    rig.log.sync();
+    List<String> names = rig.disk.list();
+    String name = names.get(rig.random.nextInt(names.size()));
+    int offset = rig.random.nextInt((int) rig.disk.open(name).size());
+    rig.append();
+    rig.disk.flipBit(name, offset);
+
+    rig.reopen();
+    assertThat(rig.damage).hasSize(1);
+    rig.assertIsPrefixOfWhatWasWritten();
+    rig.damage.clear();
+    rig.reopen();
+    assertThat(rig.damage).isEmpty();
+  }
+
+  private static final class Rig {
+    final Simulation simulation;
+    final RandomGenerator random;
+    final SimulatedDisk disk;
+    final List<Batch> written = new ArrayList<>();
+    final List<Damage> damage = new ArrayList<>();
+    LaneLog log;
+    long synced;
+    long round;
+
+    Rig(long seed) {
+      simulation = new Simulation(seed);
+      random = simulation.random();
+      disk = new SimulatedDisk(random);
+      reopen();
+    }
+
+    void reopen() {
+      Loop loop = simulation.newProcess().newLoop();
+      log = new LaneLog(0, disk, loop, loop, SimulatedCluster.TINY);
+      log.recover(!written.isEmpty(), damage::add);
+    }
+
+    void step() {
+      switch (random.nextInt(10)) {
+        case 0, 1 -> {
+          log.sync();
+          synced = log.lastIndex();
+        }
+        case 2 -> log.commit(synced);
+        case 3 -> log.trim(random.nextLong(round + 1));
+        case 4 -> {
+          if (log.commitIndex() < log.lastIndex()) {
+            long index = random.nextLong(log.commitIndex(), log.lastIndex()) + 1;
+            synced = Math.min(synced, index - 1);
+            log.truncateFrom(index);
+          }
+        }
+        default -> append();
+      }
+    }
+
+    void append() {
+      byte[] body = new byte[random.nextInt(300)];
+      random.nextBytes(body);
+      written.subList((int) log.lastIndex(), written.size()).clear();
+      written.add(new Batch(1, ++round, ByteBuffer.wrap(body)));
+      log.append(written.getLast());
+    }
+
+    void assertIsPrefixOfWhatWasWritten() {
+      assertThat(log.read(log.baseIndex(), log.lastIndex(), Long.MAX_VALUE))
+          .isEqualTo(written.subList((int) log.baseIndex(), (int) log.lastIndex()));
+    }
+  }
+}

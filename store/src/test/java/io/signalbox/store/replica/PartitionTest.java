@@ -1,0 +1,111 @@
+package io.signalbox.store.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Range;
+import io.signalbox.fakes.SimulatedDisk;
+import io.signalbox.store.disk.BlockFile;
+import io.signalbox.store.protocol.Layout;
+import io.signalbox.store.protocol.Rounds;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class PartitionTest {
+  private static final Layout LAYOUT = new Layout(1, 1, 1);
+  private static final Range ALL = new Range(new Key(new byte[0]), new Key(new byte[] {-1}));
+  private static final int ROUNDS_KEPT = 5;
+
+  @Property(tries = 100, seed = "1")
+  void everyLivingRoundReadsAsASortedMapDidAndNothingElseIsKept(@ForAll long seed) {
+    Rig rig = new Rig(seed, 3);
+    for (int i = 0; i < 150; i++) {
+      rig.advance();
+      int round = Math.max(0, rig.round() - rig.random.nextInt(ROUNDS_KEPT + 1));
+      assertHolds(rig.partition, round, rig.rounds.get(round));
+    }
+    rig.partition.apply(new Mutation.ClearRange(ALL), Rounds.stamp(1000, 0, 0));
+    for (int i = 0; i < 10; i++) {
+      rig.partition.forget(1000);
+    }
+    assertThat(rig.partition.groups.size()).isZero();
+  }
+
+  @Property(tries = 100, seed = "1")
+  void aCheckpointHoldsItsRoundWhateverChangesWhileItIsWritten(@ForAll long seed) {
+    Rig rig = new Rig(seed, 100);
+    for (int i = 0; i < 10; i++) {
+      rig.advance();
+    }
+    SimulatedDisk disk = new SimulatedDisk(rig.random);
+    PartitionFile source = new PartitionFile(rig.partition, 10, 100);
+    List<ByteBuffer> blocks = new ArrayList<>();
+    for (ByteBuffer block = source.next(); block.hasRemaining(); block = source.next()) {
+      blocks.add(block);
+      rig.advance();
+    }
+    BlockFile.write(disk, PartitionFile.name(0), blocks);
+    assertHolds(PartitionFile.load(disk, 0, LAYOUT, _ -> {}), 10, rig.rounds.get(10));
+  }
+
+  private static void assertHolds(Partition partition, int round, TreeMap<Key, byte[]> expected) {
+    var rows = partition.scan(ALL, Integer.MAX_VALUE, round);
+    assertThat(rows.stream().map(row -> row.key()).toList())
+        .isEqualTo(List.copyOf(expected.keySet()));
+    rows.forEach(row -> assertThat(row.value()).isEqualTo(expected.get(row.key())));
+    expected.forEach((key, value) -> assertThat(partition.get(key, round)).isEqualTo(value));
+  }
+
+  /** Values are sized so that groups keep crossing between packed and not. */
+  private static final class Rig {
+    final SplittableRandom random;
+    final int groups;
+    final Partition partition = new Partition(LAYOUT, 0, 0, _ -> {});
+    final List<TreeMap<Key, byte[]>> rounds = new ArrayList<>(List.of(new TreeMap<>()));
+
+    Rig(long seed, int groups) {
+      this.random = new SplittableRandom(seed);
+      this.groups = groups;
+    }
+
+    int round() {
+      return rounds.size() - 1;
+    }
+
+    void advance() {
+      TreeMap<Key, byte[]> model = new TreeMap<>(rounds.getLast());
+      rounds.add(model);
+      for (int i = random.nextInt(8); i > 0; i--) {
+        byte group = (byte) (1 + random.nextInt(groups));
+        Key key = new Key(new byte[] {group, 0, (byte) random.nextInt(6)});
+        Mutation mutation =
+            switch (random.nextInt(6)) {
+              case 0 -> {
+                model.remove(key);
+                yield new Mutation.Clear(key);
+              }
+              case 1 -> {
+                Key end = new Key(new byte[] {group, 1});
+                model.subMap(key, end).clear();
+                yield new Mutation.ClearRange(new Range(key, end));
+              }
+              default -> {
+                byte[] value = new byte[random.nextInt(random.nextInt(8) == 0 ? 1200 : 200)];
+                Arrays.fill(value, (byte) random.nextInt());
+                model.put(key, value);
+                yield new Mutation.Set(key, value);
+              }
+            };
+        partition.apply(mutation, Rounds.stamp(round(), 0, 0));
+      }
+      partition.forget(round() - ROUNDS_KEPT);
+    }
+  }
+}
