@@ -29,7 +29,11 @@ public final class BlockFile {
 
   public static ByteBuffer readFirstBlock(Disk disk, String name) {
     try (Reader reader = new Reader(disk, name)) {
-      return reader.next();
+      ByteBuffer first = reader.next();
+      while (reader.next().hasRemaining()) {
+        // A flaw anywhere in the file is damage, even in bytes that say nothing.
+      }
+      return first;
     }
   }
 
