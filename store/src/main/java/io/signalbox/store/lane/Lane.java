@@ -145,9 +145,12 @@ public final class Lane {
 
   private void followRole() {
     if (rejoin != null && rejoin.isDone()) {
-      rejoin = null;
       consensus = new Consensus(replica, this::turn);
-      afterRejoin.run();
+      // Raft would take that leader's old message for a sign of life, and hold off an election.
+      if (!rejoin.gaveUp()) {
+        afterRejoin.run();
+      }
+      rejoin = null;
       report();
     }
     if (leader != null && !(consensus.isLeader() && consensus.term() == leader.term)) {
@@ -192,6 +195,9 @@ public final class Lane {
 
   private void onRaft(int node, Message.Raft message) {
     if (consensus == null) {
+      if (message instanceof Message.AskVote) {
+        rejoin.onElection();
+      }
       return;
     }
     if (message instanceof Message.FellBehind behind

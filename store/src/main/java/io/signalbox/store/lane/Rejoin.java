@@ -24,6 +24,9 @@ final class Rejoin {
   /** Ticks without an answer after which a donor is given up. */
   private static final int PATIENCE_TICKS = 20;
 
+  /** Fewer will do once a peer is calling an election, since the donor was the leader. */
+  private static final int ELECTION_PATIENCE_TICKS = 4;
+
   private static final int NOBODY = -1;
 
   private final Replica replica;
@@ -38,6 +41,7 @@ final class Rejoin {
   private int silentTicks;
   private boolean forced;
   private boolean done;
+  private boolean gaveUp;
 
   private Rejoin(Replica replica, boolean mayHaveForgotten) {
     this.replica = replica;
@@ -76,6 +80,18 @@ final class Rejoin {
 
   boolean isDone() {
     return done;
+  }
+
+  /** Whether it ended short, because the leader went quiet. */
+  boolean gaveUp() {
+    return gaveUp;
+  }
+
+  /** A peer needs this replica's vote, which one that has forgotten nothing is free to give. */
+  void onElection() {
+    if (!mayHaveForgotten && silentTicks >= ELECTION_PATIENCE_TICKS) {
+      giveUpDonor();
+    }
   }
 
   /** What it is waiting for, in the operator's words. */
@@ -205,6 +221,7 @@ final class Rejoin {
     if (mayHaveForgotten) {
       survey();
     } else {
+      gaveUp = true;
       finish();
     }
   }

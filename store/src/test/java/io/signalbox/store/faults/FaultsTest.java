@@ -22,7 +22,16 @@ class FaultsTest {
       List.of(List.of(3, 1), List.of(3, 3), List.of(5, 1), List.of(5, 2), List.of(9, 3));
 
   /** Every case that has ever failed. */
-  private static final List<Case> REGRESSIONS = List.of();
+  private static final List<Case> REGRESSIONS =
+      List.of(
+          // The leader went while a replica was copying from it, which then withheld its vote.
+          new Case(Fault.PAUSE, 16),
+          new Case(Fault.PAUSE, 30),
+          new Case(Fault.TORN_WRITE, 27),
+          new Case(Fault.FLIPPED_BIT_IN_CHECKPOINT, 23),
+          // Nothing read the end of the term's file.
+          new Case(Fault.FLIPPED_BIT_IN_LOG, 60),
+          new Case(Fault.FLIPPED_BIT_IN_LOG, 61));
 
   /** The seed also picks the cluster's shape and the size of its files. */
   record Case(Fault fault, long seed) {
