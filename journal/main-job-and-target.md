@@ -31,7 +31,7 @@ system loses more of them, and pays for it. `hot-keys` covers conditional sets o
 
 **What is watched.** If watches followed the writes, 600,000 of them would ask on paper for tens of
 millions of events a second. So what is popular to watch is not what is popular to write, except
-for one watch in 2,000. Directories get no such relief. The result, measured, is 0.55 to 0.8 events
+for one watch in 2,000. Directories get no such relief. The result, measured, is 0.55 to 0.9 events
 a write, in herds of up to a few thousand.
 
 **One read a write** could include the reads of locks, conditional sets and renewed watches, or not.
