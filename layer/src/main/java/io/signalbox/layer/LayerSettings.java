@@ -3,10 +3,10 @@ package io.signalbox.layer;
 import java.time.Duration;
 
 /** What an operator may choose about the layer. */
-public record LayerSettings(Duration minSessionTimeout, Duration maxSessionTimeout) {
-  /** ZooKeeper's. */
+public record LayerSettings(Duration minSessionTimeout, Duration maxSessionTimeout, Tuning tuning) {
+  /** The timeouts are ZooKeeper's. */
   public static final LayerSettings DEFAULTS =
-      new LayerSettings(Duration.ofSeconds(4), Duration.ofSeconds(40));
+      new LayerSettings(Duration.ofSeconds(4), Duration.ofSeconds(40), Tuning.DEFAULTS);
 
   public LayerSettings {
     if (minSessionTimeout.toMillis() < 1

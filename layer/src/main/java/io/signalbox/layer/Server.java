@@ -24,7 +24,7 @@ public final class Server {
       InstantSource wallClock,
       RandomGenerator random,
       MeterRegistry meters) {
-    this.admission = new Admission(Access.of(loop, store, wallClock, meters), settings, random);
+    this.admission = new Admission(Access.of(loop, store, settings, wallClock, meters), random);
   }
 
   /** Takes a client's link, which must belong to this server's loop. */

@@ -240,10 +240,12 @@ class WatchTest {
 
   @Test
   void aClosedConnectionLeavesNoWatchOnItsBell() {
+    rig.runFor(ofSeconds(1));
+    int before = rig.store.watchCount();
     watcher.cut();
     writer.cut();
     rig.runFor(ofSeconds(1));
 
-    assertThat(rig.store.watchCount()).isZero();
+    assertThat(rig.store.watchCount()).isEqualTo(before - 2);
   }
 }

@@ -1,5 +1,6 @@
 package io.signalbox.cli.node;
 
+import io.signalbox.layer.Tuning;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -134,7 +135,7 @@ final class NodeProcess {
   private LayerSettings layerSettings() {
     return new LayerSettings(
         configuration.get(Settings.SESSION_MIN_TIMEOUT),
-        configuration.get(Settings.SESSION_MAX_TIMEOUT));
+        configuration.get(Settings.SESSION_MAX_TIMEOUT), Tuning.DEFAULTS);
   }
 
   private StoreClient newStoreClient(Loop loop, List<Address> storeNodes) {

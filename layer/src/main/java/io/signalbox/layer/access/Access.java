@@ -2,13 +2,26 @@ package io.signalbox.layer.access;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.signalbox.contract.Store;
+import io.signalbox.layer.LayerSettings;
 import io.signalbox.layer.data.Tables;
 import io.signalbox.runtime.Loop;
 import java.time.InstantSource;
 
 /** One loop's access to the store. */
-public record Access(Loop loop, Store store, Tables tables, Reader reader, Committer committer) {
-  public static Access of(Loop loop, Store store, InstantSource wallClock, MeterRegistry meters) {
+public record Access(
+    Loop loop,
+    Store store,
+    Tables tables,
+    Reader reader,
+    Committer committer,
+    LayerSettings settings,
+    MeterRegistry meters) {
+  public static Access of(
+      Loop loop,
+      Store store,
+      LayerSettings settings,
+      InstantSource wallClock,
+      MeterRegistry meters) {
     Tables tables = Tables.of(store.stamps());
     Versions versions = new Versions(loop, store);
     return new Access(
@@ -16,6 +29,8 @@ public record Access(Loop loop, Store store, Tables tables, Reader reader, Commi
         store,
         tables,
         new Reader(loop, store, tables, versions),
-        new Committer(store, tables, versions, wallClock, meters));
+        new Committer(store, tables, versions, wallClock, settings.tuning(), meters),
+        settings,
+        meters);
   }
 }

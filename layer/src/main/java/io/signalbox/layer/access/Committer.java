@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.signalbox.contract.Limits;
 import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Store;
+import io.signalbox.layer.Tuning;
 import io.signalbox.layer.data.Effects;
 import io.signalbox.layer.data.Snapshot;
 import io.signalbox.layer.data.Tables;
@@ -26,13 +27,14 @@ import java.util.Map;
  * outcome leaves a fold before it commits, since later work may rest on earlier work.
  */
 public final class Committer {
-  /** Where a fold stops growing. Bigger transactions make the store slow for everyone. */
-  public static final int MAX_FOLD_BYTES = 1_000_000;
+  /** After this many conflicts in a row, new and departing followers may be the cause. */
+  private static final int MAX_CONFLICTS_WITH_FOLLOWERS = 2;
 
   private final Store store;
   private final Tables tables;
   private final Versions versions;
   private final InstantSource wallClock;
+  private final Tuning tuning;
   private final Map<String, Track> tracks = new HashMap<>();
   private final Counter attempts;
   private final DistributionSummary committedBytes;
@@ -42,7 +44,9 @@ public final class Committer {
       Tables tables,
       Versions versions,
       InstantSource wallClock,
+      Tuning tuning,
       MeterRegistry meters) {
+    this.tuning = tuning;
     this.store = store;
     this.tables = tables;
     this.versions = versions;
@@ -69,6 +73,7 @@ public final class Committer {
 
     private List<Work> fold = List.of();
     private boolean running;
+    private int conflicts;
 
     Track(String name) {
       this.name = name;
@@ -90,23 +95,23 @@ public final class Committer {
         Work work = waiting.peek();
         slots += work.slots();
         bytes += work.weightBytes();
-        if (!fold.isEmpty() && (slots > store.stamps().maxSlots() || bytes > MAX_FOLD_BYTES)) {
+        if (!fold.isEmpty() && (slots > store.stamps().maxSlots() || bytes > tuning.foldBytes())) {
           break;
         }
         fold.add(waiting.remove());
         version = Math.max(version, work.minVersion());
       }
       Snapshot snapshot = new Snapshot(store, tables, version);
-      Draft draft = new Draft(snapshot, 0);
+      Draft draft = new Draft(snapshot, 0, tuning.crowd());
       fold.forEach(work -> work.prefetch(draft));
       snapshot.load(() -> decide(snapshot), this::retry);
     }
 
     private void decide(Snapshot snapshot) {
       long misses = snapshot.misses();
-      Draft draft = new Draft(snapshot, wallClock.millis());
+      Draft draft = new Draft(snapshot, wallClock.millis(), tuning.crowd());
       fold.forEach(work -> work.apply(draft));
-      Effects effects = draft.finish();
+      Effects effects = draft.finish(conflicts >= MAX_CONFLICTS_WITH_FOLLOWERS);
       if (snapshot.misses() != misses) {
         snapshot.load(() -> decide(snapshot), this::retry);
       } else if (effects.changeNothing()) {
@@ -128,12 +133,14 @@ public final class Committer {
               versions.learn(committed.version());
               finish(committed.version());
             } else {
+              conflicts += outcome == Outcome.Aborted.CONFLICT ? 1 : 0;
               retry();
             }
           });
     }
 
     private void finish(long version) {
+      conflicts = 0;
       List<Work> finished = fold;
       fold = List.of();
       finished.forEach(work -> work.done(version));

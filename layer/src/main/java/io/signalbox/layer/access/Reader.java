@@ -5,16 +5,15 @@ import io.signalbox.layer.data.Snapshot;
 import io.signalbox.layer.data.Tables;
 import io.signalbox.runtime.Loop;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 
 /**
- * Runs functions of a {@link Snapshot} for one loop. Those that are ready in the same turn, for the
- * same version, share a snapshot: what they have in common is read once.
+ * Runs functions of a {@link Snapshot} for one loop. Those that are ready in the same turn share a
+ * snapshot: what they have in common is read once.
  */
 public final class Reader {
   /** In place of a version: one that includes everything that anyone has seen by now. */
@@ -24,7 +23,10 @@ public final class Reader {
   private final Store store;
   private final Tables tables;
   private final Versions versions;
-  private Map<Long, List<Reading<?>>> ready = new LinkedHashMap<>();
+  private LongConsumer onEachVersion = _ -> {};
+  private List<Reading<?>> needFresh = new ArrayList<>();
+  private List<Reading<?>> ready = new ArrayList<>();
+  private long readyVersion;
 
   private record Reading<T>(BooleanSupplier wanted, Function<Snapshot, T> look, Consumer<T> done) {
     /** Tells whether this is over. */
@@ -50,34 +52,43 @@ public final class Reader {
   }
 
   /**
-   * Looks at the given version or, if that fails, at a fresh one, and keeps trying for as long as
-   * the result is wanted. No callback runs inside this call.
+   * Looks at the given version or a later one, and keeps trying for as long as the result is
+   * wanted. No callback runs inside this call.
    *
    * @param look must change nothing: it is run until it has no misses
    */
   public <T> void read(
       long version, BooleanSupplier wanted, Function<Snapshot, T> look, Consumer<T> done) {
-    readyAt(version).add(new Reading<>(wanted, look, done));
+    enqueue(version, List.of(new Reading<>(wanted, look, done)));
   }
 
-  private List<Reading<?>> readyAt(long version) {
-    if (ready.isEmpty()) {
-      loop.execute(this::startReady);
+  /** Tells the one listener of each version that is about to be read at. */
+  public void onEachVersion(LongConsumer listener) {
+    onEachVersion = listener;
+  }
+
+  private void enqueue(long version, List<Reading<?>> readings) {
+    if (needFresh.isEmpty() && ready.isEmpty()) {
+      loop.execute(this::start);
     }
-    return ready.computeIfAbsent(version, _ -> new ArrayList<>());
+    (version == FRESH ? needFresh : ready).addAll(readings);
+    readyVersion = Math.max(readyVersion, version);
   }
 
-  private void startReady() {
-    Map<Long, List<Reading<?>>> starting = ready;
-    ready = new LinkedHashMap<>();
-    starting.forEach(
-        (version, readings) -> {
-          if (version == FRESH) {
-            versions.fresh(fresh -> readyAt(fresh).addAll(readings), () -> retry(readings));
-          } else {
-            attempt(new Snapshot(store, tables, version), readings);
-          }
-        });
+  private void start() {
+    if (!ready.isEmpty()) {
+      onEachVersion.accept(readyVersion);
+    }
+    List<Reading<?>> asking = needFresh;
+    List<Reading<?>> starting = ready;
+    needFresh = new ArrayList<>();
+    ready = new ArrayList<>();
+    if (!asking.isEmpty()) {
+      versions.fresh(fresh -> enqueue(fresh, asking), () -> retry(asking));
+    }
+    if (!starting.isEmpty()) {
+      attempt(new Snapshot(store, tables, readyVersion), starting);
+    }
   }
 
   private void attempt(Snapshot snapshot, List<Reading<?>> readings) {
@@ -95,7 +106,7 @@ public final class Reader {
   private void retry(List<Reading<?>> readings) {
     readings.removeIf(reading -> !reading.wanted.getAsBoolean());
     if (!readings.isEmpty()) {
-      readyAt(FRESH).addAll(readings);
+      enqueue(FRESH, readings);
     }
   }
 }

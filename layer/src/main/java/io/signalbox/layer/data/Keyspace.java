@@ -19,6 +19,10 @@ import java.util.HexFormat;
  *                 x number           a chunk of data too big for b
  * c     path      a name             (a child)
  * D, C  path      a session          (follows the path's data, children)   Logs
+ * H, J  path      a stamp ordinal    type: its data's, children's history
+ * z               l stamp ordinal k  the shared log: type, path
+ *                 m                  its bell
+ *                 o                  the zxid through which it is trimmed
  * s     session   e path             (an ephemeral that it owns)           Nodes
  *                 f kind path        (a watch that it follows)             Logs
  *                 l stamp ordinal    an entry of its log: type, path
@@ -49,6 +53,8 @@ final class Keyspace {
   static final char STATE = 'o';
   static final char RECEIPT = 'r';
 
+  static final char TRIMMED = 'o';
+
   static final char AGES = 'a';
   static final char CLAIM = 'c';
   static final char PULSE = 'p';
@@ -71,6 +77,14 @@ final class Keyspace {
 
   static Key followers(Watch watch) {
     return key(watch.kind() == Watch.Kind.DATA ? 'D' : 'C', watch.path(), MEMBER);
+  }
+
+  static Key history(Watch watch) {
+    return key(watch.kind() == Watch.Kind.DATA ? 'H' : 'J', watch.path(), MEMBER);
+  }
+
+  static Key shared(char item) {
+    return key('z', "", item);
   }
 
   static Key session(long id, char item) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * The store at one version, as far as it has been read.
@@ -25,6 +26,7 @@ public final class Snapshot {
   private final Tables tables;
   private final long version;
   private final Map<Part<?>, Reading> readings = new HashMap<>();
+  private final Map<Object, Object> remembered = new HashMap<>();
   private List<Reading> wanted = new ArrayList<>();
   private long misses;
 
@@ -62,6 +64,20 @@ public final class Snapshot {
       reading.meaning = part.meaning().apply(reading.rows);
     }
     return (T) reading.meaning;
+  }
+
+  /** Works out the answer to a question about this snapshot, unless that has been done. */
+  @SuppressWarnings("unchecked") // Equal questions have the same answer.
+  public <T> T remember(Object question, Supplier<T> answer) {
+    T known = (T) remembered.get(question);
+    if (known == null) {
+      long before = misses;
+      known = answer.get();
+      if (misses == before) {
+        remembered.put(question, known);
+      }
+    }
+    return known;
   }
 
   /** Reads a page of each part that is wanted, then runs one of the two callbacks. */

@@ -41,8 +41,12 @@ public final class Stamps {
     return stamp;
   }
 
+  Key at(Key prefix, long stamp) {
+    return prefix.append(format.encode(stamp));
+  }
+
   /** The least key under the prefix whose stamp is later than the given one. */
   Key after(Key prefix, long stamp) {
-    return prefix.append(format.encode(stamp + 1));
+    return at(prefix, stamp + 1);
   }
 }

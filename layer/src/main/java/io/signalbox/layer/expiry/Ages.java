@@ -65,6 +65,16 @@ final class Ages {
     return first == marks.size() ? 0 : clockNanos - marks.get(first).seenNanos;
   }
 
+  /** The newest version that was at least this old at the last pulse, or zero. */
+  long versionAged(Duration age) {
+    for (Mark mark : marks.reversed()) {
+      if (clockNanos - mark.seenNanos >= age.toNanos()) {
+        return mark.version;
+      }
+    }
+    return 0;
+  }
+
   List<Age> toPublish() {
     thin();
     return marks.stream().map(mark -> new Age(mark.version, clockNanos - mark.seenNanos)).toList();

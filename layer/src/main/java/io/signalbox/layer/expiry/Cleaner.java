@@ -6,6 +6,7 @@ import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Store;
 import io.signalbox.layer.LayerSettings;
 import io.signalbox.layer.access.Access;
+import io.signalbox.layer.access.Committer;
 import io.signalbox.layer.data.Effects;
 import io.signalbox.layer.data.Expiry;
 import io.signalbox.layer.data.Expiry.Board;
@@ -55,11 +56,16 @@ public final class Cleaner {
   private final Expiry expiry;
   private final RandomGenerator random;
   private final Ages ages;
+
+  /** How long the shared log is kept: a client may be deaf for a timeout, and then away for one. */
+  private final Duration retention;
+
   private final List<Slice> slices =
       IntStream.range(0, Expiry.SLICES).mapToObj(Slice::new).toList();
   private final Counter expirations;
   private long learnedAgesStamp;
   private int endings;
+  private boolean trimming;
 
   public Cleaner(
       Loop loop,
@@ -68,10 +74,11 @@ public final class Cleaner {
       InstantSource wallClock,
       RandomGenerator random,
       MeterRegistry meters) {
-    this.access = Access.of(loop, store, wallClock, meters);
+    this.access = Access.of(loop, store, settings, wallClock, meters);
     this.expiry = access.tables().expiry();
     this.random = random;
-    this.ages = new Ages(settings.maxSessionTimeout().plus(Expiry.SLACK));
+    this.retention = settings.maxSessionTimeout().plus(Expiry.SLACK).multipliedBy(2);
+    this.ages = new Ages(retention);
     this.expirations = meters.counter("signalbox.sessions.expired");
   }
 
@@ -137,6 +144,15 @@ public final class Cleaner {
     free.stream().limit(MAX_CLAIMS_A_PULSE).forEach(slice -> slice.claim(version));
   }
 
+  private void trim(long version) {
+    if (!trimming) {
+      trimming = true;
+      Committer committer = access.committer();
+      committer.submit(
+          new Trimming(committer, ages.versionAged(retention), version, () -> trimming = false));
+    }
+  }
+
   private final class Slice {
     private final int number;
     private final Set<Long> ending = new HashSet<>();
@@ -164,6 +180,9 @@ public final class Cleaner {
                 if (outcome instanceof Outcome.Committed(long stamp, long version)) {
                   ownClaim = stamp;
                   scanVersion = version;
+                  if (number == 0) {
+                    trim(version);
+                  }
                   access.reader().read(version, () -> true, this::scan, this::remember);
                 } else {
                   claiming = false;
@@ -204,7 +223,7 @@ public final class Cleaner {
       }
       endings++;
       Ending.expire(
-          access.committer(),
+          access,
           session,
           scanVersion,
           ages::nanosSince,

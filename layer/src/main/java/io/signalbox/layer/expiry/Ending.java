@@ -1,6 +1,6 @@
 package io.signalbox.layer.expiry;
 
-import io.signalbox.layer.access.Committer;
+import io.signalbox.layer.access.Access;
 import io.signalbox.layer.access.Work;
 import io.signalbox.layer.data.Expiry;
 import io.signalbox.layer.data.Expiry.Heartbeat;
@@ -24,8 +24,6 @@ import java.util.function.LongUnaryOperator;
  * number of endings may race, or sleep for an hour between steps, and do no harm.
  */
 public final class Ending implements Work {
-  /** The most ephemerals, and the most follows, that one step removes. */
-  private static final int MAX_STEP_ITEMS = 2000;
 
   /** Decides whether a live session ends, and makes the draft depend on why. */
   private interface Cause {
@@ -43,23 +41,20 @@ public final class Ending implements Work {
     FINISHED
   }
 
-  private final Committer committer;
+  private final Access access;
   private final long session;
   private final Cause cause;
   private final Consumer<OptionalLong> ended;
   private long minVersion;
-  private int stepItems = MAX_STEP_ITEMS;
+  private int stepItems;
   private String removedThrough = "";
   private String draftedThrough;
   private Progress progress;
 
   private Ending(
-      Committer committer,
-      long session,
-      long minVersion,
-      Cause cause,
-      Consumer<OptionalLong> ended) {
-    this.committer = committer;
+      Access access, long session, long minVersion, Cause cause, Consumer<OptionalLong> ended) {
+    this.access = access;
+    this.stepItems = access.settings().tuning().endingItems();
     this.session = session;
     this.minVersion = minVersion;
     this.cause = cause;
@@ -72,11 +67,7 @@ public final class Ending implements Work {
    * @param closed gets a version at which all is gone, or nothing if that connection was too late
    */
   public static void close(
-      Committer committer,
-      long session,
-      long epoch,
-      long minVersion,
-      Consumer<OptionalLong> closed) {
+      Access access, long session, long epoch, long minVersion, Consumer<OptionalLong> closed) {
     Cause request =
         new Cause() {
           private boolean inTime;
@@ -92,12 +83,12 @@ public final class Ending implements Work {
             return inTime;
           }
         };
-    committer.submit(new Ending(committer, session, minVersion, request, closed));
+    access.committer().submit(new Ending(access, session, minVersion, request, closed));
   }
 
   /** Expires a session, if the store still shows no heartbeat for its whole timeout. */
   static void expire(
-      Committer committer,
+      Access access,
       long session,
       long minVersion,
       LongUnaryOperator ageNanos,
@@ -111,7 +102,7 @@ public final class Ending implements Work {
               && ageNanos.applyAsLong(last.getFirst().stamp())
                   >= Expiry.lifetimeNanos(state.timeoutMillis());
         };
-    committer.submit(new Ending(committer, session, minVersion, silence, expired));
+    access.committer().submit(new Ending(access, session, minVersion, silence, expired));
   }
 
   @Override
@@ -176,9 +167,10 @@ public final class Ending implements Work {
     return count == follows.size() && count < stepItems;
   }
 
-  private static List<String> fitting(List<String> paths) {
+  private List<String> fitting(List<String> paths) {
+    int maxBytes = access.settings().tuning().foldBytes();
     int count = 0;
-    for (long bytes = 0; count < paths.size() && bytes < Committer.MAX_FOLD_BYTES; count++) {
+    for (long bytes = 0; count < paths.size() && bytes < maxBytes; count++) {
       bytes += Draft.weightBytes(paths.get(count));
     }
     return paths.subList(0, count);
@@ -198,7 +190,7 @@ public final class Ending implements Work {
       case UNFINISHED -> {
         minVersion = version;
         removedThrough = draftedThrough;
-        committer.submit(this);
+        access.committer().submit(this);
       }
     }
   }

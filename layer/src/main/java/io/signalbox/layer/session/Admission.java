@@ -1,6 +1,5 @@
 package io.signalbox.layer.session;
 
-import io.signalbox.layer.LayerSettings;
 import io.signalbox.layer.access.Access;
 import io.signalbox.layer.access.Reader;
 import io.signalbox.layer.data.Snapshot;
@@ -12,14 +11,14 @@ import java.util.random.RandomGenerator;
 public final class Admission {
   private final Access access;
   private final Heartbeats heartbeats;
-  private final LayerSettings settings;
+  private final SharedLog sharedLog;
   private final RandomGenerator random;
 
   /** Passwords are drawn from the random source. */
-  public Admission(Access access, LayerSettings settings, RandomGenerator random) {
+  public Admission(Access access, RandomGenerator random) {
     this.access = access;
     this.heartbeats = new Heartbeats(access);
-    this.settings = settings;
+    this.sharedLog = new SharedLog(access);
     this.random = random;
   }
 
@@ -39,6 +38,7 @@ public final class Admission {
                 // It has seen another store's future. Only "expired" could be said, and is unknown.
                 connection.close();
               } else {
+                sharedLog.begin(fresh);
                 attach(connection, handshake, fresh);
               }
             });
@@ -48,14 +48,14 @@ public final class Admission {
     boolean isNew = handshake.sessionId() == 0;
     long id = isNew ? random.nextLong(1, Long.MAX_VALUE) : handshake.sessionId();
     byte[] password = isNew ? newPassword() : handshake.password();
-    int timeoutMillis = settings.negotiate(handshake.timeoutMillis());
+    int timeoutMillis = access.settings().negotiate(handshake.timeoutMillis());
     var claim = new Attach.Claim(id, password, timeoutMillis, isNew);
     Attach.Listener listener =
         new Attach.Listener() {
           @Override
           public void attached(long epoch, long beatNanos, long version) {
             Lease lease = new Lease(heartbeats, connection, id, epoch, timeoutMillis, beatNanos);
-            Session session = new Session(access, connection, lease, handshake);
+            Session session = new Session(access, sharedLog, connection, lease, handshake);
             connection.admit(
                 lease, handshake.accept(timeoutMillis, id, password), session::advance);
             session.start(version);

@@ -152,8 +152,18 @@ final class Relisting {
                   ? after(since, node.pzxid(), EventType.CHILDREN_CHANGED, path)
                   : evident(snapshot.version(), EventType.DELETED, path)));
     }
-    var log = snapshot.get(snapshot.tables().sessions().news(session, since, false)).log();
+    List<Change> log = histories(watchesOf(piece), since, snapshot);
+    log.addAll(snapshot.get(snapshot.tables().sessions().news(session, since, false)).log());
     return new Findings(since, log, listed);
+  }
+
+  /** The first change to each watch, after the zxid, that went to the shared log. */
+  static List<Change> histories(List<Watch> watches, long afterZxid, Snapshot snapshot) {
+    List<Change> changes = new ArrayList<>();
+    for (Watch watch : watches) {
+      changes.addAll(snapshot.get(snapshot.tables().logs().history(watch, afterZxid)));
+    }
+    return changes;
   }
 
   private static Change after(long since, long zxid, EventType type, String path) {

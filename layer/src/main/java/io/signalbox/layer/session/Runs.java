@@ -11,8 +11,6 @@ import java.util.List;
 
 /** How many of a session's pipelined calls are served together. */
 final class Runs {
-  /** Calls in one run. A deep pipeline goes out in a few runs, and no one step takes long. */
-  private static final int MAX_CALLS = 1024;
 
   /** The weight of a run that is committed. It must leave room in a fold for others. */
   private static final int MAX_WRITE_BYTES = 512 * 1024;
@@ -32,7 +30,7 @@ final class Runs {
    * The calls to serve next, given that the first is a read or a write: either reads alone, or
    * everything from one write to another.
    */
-  static List<Call> next(Iterable<Connection.Waiting> waiting, int maxSlots) {
+  static List<Call> next(Iterable<Connection.Waiting> waiting, int maxCalls) {
     List<Call> run = new ArrayList<>(1);
     int lastWrite = -1;
     int reads = 0;
@@ -46,7 +44,7 @@ final class Runs {
       bytes += Order.weightBytes(each.call());
       boolean fits =
           (write ? lastWrite >= 0 : request instanceof Request.Read)
-              && run.size() < (lastWrite >= 0 ? Math.min(MAX_CALLS, maxSlots) : MAX_CALLS)
+              && run.size() < maxCalls
               && reads <= MAX_READS
               && listings <= MAX_LISTINGS
               && bytes <= MAX_WRITE_BYTES;
@@ -62,14 +60,16 @@ final class Runs {
   /** The replies to the first reads of a run. */
   static List<Reply> read(List<Call> reads, long session, Snapshot snapshot) {
     long misses = snapshot.misses();
-    Draft draft = new Draft(snapshot, 0);
+    Draft draft = Draft.toRead(snapshot);
     reads.forEach(call -> Operation.of(call.request()).prefetch(draft));
     List<Reply> replies = new ArrayList<>(reads.size());
     int bytes = 0;
     while (replies.size() < reads.size()
         && bytes < MAX_REPLY_BYTES
         && snapshot.misses() == misses) {
-      replies.add(Operation.of(reads.get(replies.size()).request()).apply(draft, session));
+      Request read = reads.get(replies.size()).request();
+      // A herd asks one question, so it is answered once.
+      replies.add(snapshot.remember(read, () -> Operation.of(read).apply(draft, session)));
       bytes += replies.getLast().body().length;
     }
     return replies;

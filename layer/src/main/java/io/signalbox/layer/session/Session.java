@@ -3,6 +3,7 @@ package io.signalbox.layer.session;
 import io.signalbox.contract.Store;
 import io.signalbox.layer.access.Access;
 import io.signalbox.layer.access.Reader;
+import io.signalbox.layer.data.Change;
 import io.signalbox.layer.data.JobId;
 import io.signalbox.layer.data.Logs;
 import io.signalbox.layer.data.Receipt;
@@ -28,22 +29,25 @@ import java.util.function.LongConsumer;
  * Serves one session on one connection, a step at a time.
  *
  * <p>Every step ends by {@linkplain #observe observing} the store at one version: the session's
- * state, its log since the last step, and whatever the step came for. A reply with zxid Z is then
- * queued after every event through Z, and before any later one. That one rule keeps the promises
- * <i>ordered</i> and <i>event-first</i>, and the state keeps <i>final</i>. The bell only makes
- * events prompt.
+ * state, its log and the shared one since the last step, and whatever the step came for. A reply
+ * with zxid Z is then queued after every event through Z, and before any later one. That one rule
+ * keeps the promises <i>ordered</i> and <i>event-first</i>, and the state keeps <i>final</i>. The
+ * bell only makes events prompt.
  */
-final class Session {
+final class Session implements SharedLog.Listener {
   /** Bounds the follows that one job adds or drops. Even short paths then stay under 1 MB. */
   private static final int MAX_UPKEEP_PATH_CHARS = 64 * 1024;
 
   private static final Set<String> AUTH_SCHEMES = Set.of("digest", "ip");
 
+  private record Sight<T>(long version, Sessions.View view, T seen) {}
+
   private final Access access;
   private final Connection connection;
   private final Lease lease;
   private final long id;
-  private final Watches watches = new Watches();
+  private final SharedLog sharedLog;
+  private final Watches watches;
   private final Relisting relisting;
 
   /** The log has been read through here. */
@@ -62,7 +66,10 @@ final class Session {
   private long deliveredAtUpkeep;
   private boolean logHasGrown;
 
-  Session(Access access, Connection connection, Lease lease, Handshake handshake) {
+  Session(
+      Access access, SharedLog sharedLog, Connection connection, Lease lease, Handshake handshake) {
+    this.sharedLog = sharedLog;
+    this.watches = new Watches(sharedLog, this);
     this.access = access;
     this.connection = connection;
     this.lease = lease;
@@ -75,29 +82,55 @@ final class Session {
 
   /** Picks up where earlier connections left off, at a version that shows this one attached. */
   void start(long version) {
+    var follows = access.tables().logs().follows(id, Integer.MAX_VALUE);
+    access
+        .reader()
+        .read(
+            version,
+            connection::isOpen,
+            at -> at.get(follows),
+            watched -> restore(watched, version));
+  }
+
+  private void restore(List<Watch> follows, long version) {
     long lastZxidSeen = cursor;
+    watches.restore(follows, lastZxidSeen);
+    relisting.begin();
+    // The histories must reach to where listening began, and a fresh version does.
     observe(
-        version,
+        follows.isEmpty() ? version : Reader.FRESH,
         false,
-        snapshot -> snapshot.get(access.tables().logs().follows(id, Integer.MAX_VALUE)),
-        (follows, _) -> {
-          watches.restore(follows, lastZxidSeen);
-          relisting.begin();
-        });
+        snapshot -> Relisting.histories(follows, lastZxidSeen, snapshot),
+        (missed, _) -> missed.forEach(watches::add));
   }
 
   /** Takes the next step, if one is due and none is under way. */
   void advance() {
-    if (!connection.isServing() && bell != null) {
-      bell.cancel();
-      bell = null;
-    }
-    if (!stepping && connection.isReady()) {
+    if (!connection.isServing()) {
+      stopListening();
+    } else if (!stepping && connection.isReady()) {
       stepping = true;
       if (!beginStep()) {
         stepping = false;
       }
     }
+  }
+
+  @Override
+  public boolean offer(Watch watch, Change change) {
+    return watches.offer(watch, change, stepping);
+  }
+
+  @Override
+  public void offeredThrough(long version) {
+    rangAt = Math.max(rangAt, version);
+    advance();
+  }
+
+  /** It will reconnect, and catch up as well as can be. */
+  @Override
+  public void missed() {
+    connection.close();
   }
 
   private boolean beginStep() {
@@ -118,8 +151,7 @@ final class Session {
         }
         observe(rangAt, false, _ -> true, (_, _) -> {});
       }
-      case Request.Read _, Request.Write _ ->
-          serve(Runs.next(connection.waiting(), access.store().stamps().maxSlots()));
+      case Request.Read _, Request.Write _ -> serve();
       case Request.SetWatches piece -> relist(piece);
       case Request.Close _ -> close(call);
       case Request.Auth auth when AUTH_SCHEMES.contains(auth.scheme()) -> dismiss(ErrorCode.OK);
@@ -142,7 +174,10 @@ final class Session {
     };
   }
 
-  private void serve(List<Call> run) {
+  private void serve() {
+    int maxCalls =
+        Math.min(access.settings().tuning().runCalls(), access.store().stamps().maxSlots());
+    List<Call> run = Runs.next(connection.waiting(), maxCalls);
     List<Watch> asked = new ArrayList<>(0);
     run.forEach(call -> Watch.askedFor(call.request()).ifPresent(asked::add));
     var upkeep = Order.Upkeep.following(watches.follow(asked, Integer.MAX_VALUE));
@@ -193,7 +228,14 @@ final class Session {
     relisting.keepWaiting();
     List<Watch> unknown = watches.follow(Relisting.watchesOf(piece), MAX_UPKEEP_PATH_CHARS);
     if (!unknown.isEmpty()) {
-      submit(List.of(), Order.Upkeep.following(unknown), _ -> relist(piece));
+      submit(
+          List.of(),
+          Order.Upkeep.following(unknown),
+          _ -> {
+            if (connection.isOpen()) {
+              relist(piece);
+            }
+          });
       return;
     }
     observe(
@@ -231,8 +273,9 @@ final class Session {
   /** As in ZooKeeper, the reply waits until the ephemerals are gone. */
   private void close(Call call) {
     connection.part();
+    stopListening();
     Ending.close(
-        access.committer(),
+        access,
         id,
         lease.epoch(),
         cursor,
@@ -275,7 +318,6 @@ final class Session {
       boolean withReceipt,
       Function<Snapshot, T> look,
       BiConsumer<T, Sessions.View> then) {
-    record Sight<T>(long version, Sessions.View view, T seen) {}
     var news = access.tables().sessions().news(id, cursor, withReceipt);
     access
         .reader()
@@ -284,20 +326,28 @@ final class Session {
             connection::isOpen,
             snapshot -> new Sight<>(snapshot.version(), snapshot.get(news), look.apply(snapshot)),
             sight -> {
-              if (!sight.view.state().admits(lease.epoch())) {
-                // It will reconnect, and be told the truth by the handshake.
-                connection.close();
-                return;
+              if (watches.isEmpty()) {
+                conclude(sight, then);
+              } else {
+                sharedLog.whenThrough(sight.version, () -> conclude(sight, then));
               }
-              Invariant.check(sight.version >= cursor, "a session's versions never fall");
-              cursor = sight.version;
-              bellValue = sight.view.bell();
-              logHasGrown |= !sight.view.log().isEmpty();
-              sight.view.log().forEach(watches::add);
-              then.accept(sight.seen, sight.view);
-              listen();
-              finishStep();
             });
+  }
+
+  private <T> void conclude(Sight<T> sight, BiConsumer<T, Sessions.View> then) {
+    if (!connection.isOpen() || !sight.view.state().admits(lease.epoch())) {
+      // It will reconnect, and be told the truth by the handshake.
+      connection.close();
+      return;
+    }
+    Invariant.check(sight.version >= cursor, "a session's versions never fall");
+    cursor = sight.version;
+    bellValue = sight.view.bell();
+    logHasGrown |= !sight.view.log().isEmpty();
+    sight.view.log().forEach(watches::add);
+    then.accept(sight.seen, sight.view);
+    listen();
+    finishStep();
   }
 
   private void finishStep() {
@@ -322,9 +372,17 @@ final class Session {
     }
   }
 
+  private void stopListening() {
+    watches.close();
+    if (bell != null) {
+      bell.cancel();
+      bell = null;
+    }
+  }
+
   private void onBell(long version) {
     bell = null;
-    rangAt = version;
+    rangAt = Math.max(rangAt, version);
     listen();
     advance();
   }

@@ -35,6 +35,7 @@ final class Watches {
     private long armedAt;
     private long firedAt;
     private boolean usedLately = true;
+    private boolean listening;
 
     boolean isFiredBy(Change change) {
       return (state == State.ARMED || state == State.PRESUMED) && change.zxid() > armedAt;
@@ -43,6 +44,46 @@ final class Watches {
 
   private final Map<Watch, Follow> follows = new LinkedHashMap<>();
   private final PriorityQueue<Change> changes = new PriorityQueue<>(1);
+  private final SharedLog sharedLog;
+  private final SharedLog.Listener listener;
+
+  /** The listener is to pass on what it is offered to {@link #offer}. */
+  Watches(SharedLog sharedLog, SharedLog.Listener listener) {
+    this.sharedLog = sharedLog;
+    this.listener = listener;
+  }
+
+  boolean isEmpty() {
+    return follows.isEmpty();
+  }
+
+  /** Stops listening, for good. */
+  void close() {
+    follows.keySet().forEach(watch -> sharedLog.stopListening(watch, listener));
+    follows.clear();
+  }
+
+  /**
+   * Takes a change from the shared log, unless nobody is waiting for it. That costs a hot watch's
+   * idle followers nothing until they arm it again.
+   *
+   * @param mayBeArming whether a step that is under way may arm the watch at an earlier version
+   */
+  boolean offer(Watch watch, Change change, boolean mayBeArming) {
+    Follow follow = follows.get(watch);
+    follow.listening = follow.state != State.IDLE || mayBeArming;
+    if (follow.listening) {
+      changes.add(change);
+    }
+    return follow.listening;
+  }
+
+  private void listen(Watch watch, Follow follow) {
+    if (!follow.listening) {
+      follow.listening = true;
+      sharedLog.listen(watch, listener);
+    }
+  }
 
   /** Takes over what earlier connections followed, of a client that has seen the given zxid. */
   void restore(List<Watch> watches, long lastZxidSeen) {
@@ -51,10 +92,14 @@ final class Watches {
       follow.state = State.UNLISTED;
       follow.armedAt = lastZxidSeen;
       follows.put(watch, follow);
+      listen(watch, follow);
     }
   }
 
-  /** Returns those of the watches that are not followed yet, and counts them as followed now. */
+  /**
+   * Makes ready to arm the watches. Returns those that are not followed yet, and counts them as
+   * followed from now on.
+   */
   List<Watch> follow(Collection<Watch> watches, int maxPathChars) {
     List<Watch> added = new ArrayList<>();
     int chars = 0;
@@ -65,6 +110,7 @@ final class Watches {
         added.add(watch);
         chars += watch.path().length();
       }
+      listen(watch, follows.get(watch));
     }
     return added;
   }
@@ -78,6 +124,7 @@ final class Watches {
       Follow follow = entry.getValue();
       if (follow.state != State.ARMED && !follow.usedLately && chars < maxPathChars) {
         each.remove();
+        sharedLog.stopListening(entry.getKey(), listener);
         dropped.add(entry.getKey());
         chars += entry.getKey().path().length();
       }

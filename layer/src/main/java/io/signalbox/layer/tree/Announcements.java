@@ -18,7 +18,7 @@ import java.util.Set;
  * The changes that one transaction makes, and their way into the logs of those who follow them.
  *
  * <p>A watch fires once, so only its first change in a transaction is logged, unless a read in the
- * same transaction arms it again.
+ * same transaction arms it again. However many follow it, a change writes a bounded number of keys.
  */
 final class Announcements {
   private final Snapshot snapshot;
@@ -26,17 +26,19 @@ final class Announcements {
   private final List<Announcement> announcements = new ArrayList<>();
   private final Set<Watch> spent = new HashSet<>();
   private final Map<Watch, List<Long>> newFollowers = new HashMap<>();
+  private final int crowd;
   private int kept;
 
   private record Announcement(Change change, Watch watch) {}
 
-  Announcements(Snapshot snapshot) {
+  Announcements(Snapshot snapshot, int crowd) {
+    this.crowd = crowd;
     this.snapshot = snapshot;
     this.logs = snapshot.tables().logs();
   }
 
   void want(EventType type, String path) {
-    Watch.firedBy(type, path).forEach(watch -> snapshot.want(logs.followers(watch)));
+    Watch.firedBy(type, path).forEach(watch -> snapshot.want(logs.followers(watch, crowd + 1)));
   }
 
   int size() {
@@ -70,16 +72,28 @@ final class Announcements {
     }
   }
 
-  void deliver(Effects into) {
+  /**
+   * With {@code shareAll} the transaction depends on nobody's follows, so they cannot starve it.
+   */
+  void deliver(boolean shareAll, Effects into) {
     Set<Long> told = new LinkedHashSet<>();
+    boolean shared = false;
     for (Announcement announcement : announcements) {
       Watch watch = announcement.watch();
-      List<Long> followers = new ArrayList<>(snapshot.get(logs.followers(watch)));
+      List<Long> followers = new ArrayList<>(snapshot.get(logs.followers(watch, crowd + 1)));
       followers.addAll(newFollowers.getOrDefault(watch, List.of()));
-      logs.dependOnFollowers(watch, into);
-      followers.forEach(session -> logs.append(session, announcement.change(), into));
-      told.addAll(followers);
+      if (shareAll || followers.size() > crowd) {
+        logs.appendShared(watch, announcement.change(), into);
+        shared = true;
+      } else {
+        logs.dependOnFollowers(watch, into);
+        followers.forEach(session -> logs.append(session, announcement.change(), into));
+        told.addAll(followers);
+      }
     }
     told.forEach(session -> logs.ring(session, into));
+    if (shared) {
+      logs.ringShared(into);
+    }
   }
 }

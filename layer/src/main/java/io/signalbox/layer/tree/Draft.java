@@ -35,11 +35,19 @@ public final class Draft {
   private final Effects others = new Effects();
   private int slots;
 
-  /** The time goes into Stats, and decides nothing. */
-  public Draft(Snapshot snapshot, long nowMillis) {
+  /**
+   * @param nowMillis goes into Stats, and decides nothing
+   * @param crowd how many followers of a watch get entries of their own
+   */
+  public Draft(Snapshot snapshot, long nowMillis, int crowd) {
     this.snapshot = snapshot;
     this.nowMillis = nowMillis;
-    this.announcements = new Announcements(snapshot);
+    this.announcements = new Announcements(snapshot, crowd);
+  }
+
+  /** A draft that will only be read from. */
+  public static Draft toRead(Snapshot snapshot) {
+    return new Draft(snapshot, 0, 0);
   }
 
   /** About what a create or a delete adds to a transaction: the path is in some ten keys. */
@@ -82,8 +90,12 @@ public final class Draft {
     announcements.arm(watch);
   }
 
-  /** Everything that the transaction depends on and does. It may miss, as a decision may. */
-  public Effects finish() {
+  /**
+   * Everything that the transaction depends on and does. It may miss, as a decision may.
+   *
+   * @param shareAll whether to log every change in the shared log, which no follower can abort
+   */
+  public Effects finish(boolean shareAll) {
     Effects effects = new Effects();
     Nodes nodes = tables().nodes();
     entries.forEach(
@@ -97,7 +109,7 @@ public final class Draft {
             nodes.write(path, entry.stored, entry.node, effects);
           }
         });
-    announcements.deliver(effects);
+    announcements.deliver(shareAll, effects);
     // Last, so that the removal of a session also removes what was just appended to its log.
     effects.addAll(others);
     return effects;

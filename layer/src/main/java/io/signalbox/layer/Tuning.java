@@ -1,0 +1,25 @@
+package io.signalbox.layer;
+
+import java.time.Duration;
+
+/**
+ * Bounds that change what the layer's work costs, but never its answers. A simulation shrinks them,
+ * so that what is rare in production happens all the time.
+ *
+ * @param crowd a watch with more followers than this gets one shared entry, not one for each
+ * @param foldBytes where a transaction stops taking on more work; big ones are slow for everyone
+ * @param runCalls the most pipelined calls that a session is served in one step
+ * @param endingItems the most ephemerals, and follows, that one step of an ending removes
+ * @param markLifetime how long after its last use a contended node keeps its home
+ */
+public record Tuning(
+    int crowd, int foldBytes, int runCalls, int endingItems, Duration markLifetime) {
+  public static final Tuning DEFAULTS =
+      new Tuning(8, 1_000_000, 1024, 2000, Duration.ofSeconds(10));
+
+  public Tuning {
+    if (crowd < 0 || foldBytes < 1 || runCalls < 1 || endingItems < 1) {
+      throw new IllegalArgumentException("a bound of the layer leaves no room for any work");
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package io.signalbox.layer.expiry;
+
+import io.signalbox.layer.access.Committer;
+import io.signalbox.layer.access.Work;
+import io.signalbox.layer.data.Logs;
+import io.signalbox.layer.data.Part;
+import io.signalbox.layer.tree.Draft;
+import io.signalbox.runtime.Invariant;
+import java.util.List;
+
+/** Drops the old end of the shared log, and with it of each watch's history, in bounded steps. */
+final class Trimming implements Work {
+  /** Keeps a step to a few hundred kB. */
+  private static final int MAX_STEP_ENTRIES = 2000;
+
+  private final Committer committer;
+  private final long throughZxid;
+  private final Runnable finished;
+  private long minVersion;
+  private int stepEntries = MAX_STEP_ENTRIES;
+  private boolean more;
+
+  Trimming(Committer committer, long throughZxid, long minVersion, Runnable finished) {
+    this.committer = committer;
+    this.throughZxid = throughZxid;
+    this.minVersion = minVersion;
+    this.finished = finished;
+  }
+
+  @Override
+  public long minVersion() {
+    return minVersion;
+  }
+
+  @Override
+  public void prefetch(Draft draft) {
+    draft.snapshot().want(oldest(draft));
+  }
+
+  @Override
+  public void apply(Draft draft) {
+    List<Logs.SharedEntry> entries = draft.snapshot().get(oldest(draft));
+    more = entries.size() == stepEntries;
+    if (!entries.isEmpty()) {
+      draft.tables().logs().trimShared(entries, draft.effects());
+    }
+  }
+
+  private Part<List<Logs.SharedEntry>> oldest(Draft draft) {
+    return draft.tables().logs().oldestShared(throughZxid, stepEntries);
+  }
+
+  @Override
+  public void shrink() {
+    Invariant.check(stepEntries > 1, "one entry fits in a transaction");
+    stepEntries /= 2;
+  }
+
+  @Override
+  public void done(long version) {
+    minVersion = version;
+    if (more) {
+      committer.submit(this);
+    } else {
+      finished.run();
+    }
+  }
+}
