@@ -3,32 +3,97 @@ package io.signalbox.layer;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.signalbox.contract.Store;
 import io.signalbox.layer.access.Access;
+import io.signalbox.layer.data.Bulletin;
+import io.signalbox.layer.data.Member;
+import io.signalbox.layer.expiry.Timekeeper;
+import io.signalbox.layer.job.PeerFrames;
+import io.signalbox.layer.job.Router;
+import io.signalbox.layer.job.Workshop;
 import io.signalbox.layer.session.Admission;
-import io.signalbox.runtime.Link;
+import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Network;
+import io.signalbox.runtime.Network.Acceptor;
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * Serves ZooKeeper's clients on one loop. It keeps nothing that matters, and shares nothing with
- * other loops. A process runs several of these, and one {@link io.signalbox.layer.expiry.Cleaner}.
+ * One server: some loops that serve clients, and one that keeps time and cleans up. It keeps
+ * nothing that matters, and its loops share nothing but immutable messages.
  */
 public final class Server {
-  private final Admission admission;
+  /** A loop and what is its alone. Session passwords are drawn from the random source. */
+  public record Seat(Loop loop, Store store, RandomGenerator random) {}
 
-  /** The wall clock only fills in Stats. Passwords are drawn from the random source. */
-  public Server(
-      Loop loop,
-      Store store,
+  /**
+   * How servers reach each other.
+   *
+   * @param advertisedHost this server's name as the others should dial it
+   */
+  public record Peering(Network network, Address listen, String advertisedHost) {}
+
+  private final List<Acceptor> clientAcceptors = new ArrayList<>();
+  private final List<Acceptor> peerAcceptors = new ArrayList<>();
+  private final List<Router> routers = new ArrayList<>();
+
+  private Server() {}
+
+  /**
+   * Starts a server, which runs for as long as its loops do. The caller listens for clients, with
+   * the {@link #clientAcceptors}.
+   *
+   * @param wallClock fills in Stats, and decides nothing
+   */
+  public static Server start(
+      List<Seat> serving,
+      Seat timekeeping,
+      Peering peering,
       LayerSettings settings,
       InstantSource wallClock,
-      RandomGenerator random,
       MeterRegistry meters) {
-    this.admission = new Admission(Access.of(loop, store, settings, wallClock, meters), random);
+    Server server = new Server();
+    long id = timekeeping.random.nextLong();
+    List<Access> accesses =
+        serving.stream()
+            .map(seat -> Access.of(seat.loop, seat.store, settings, wallClock, meters))
+            .toList();
+    Workshop workshop = new Workshop(accesses);
+    for (int i = 0; i < serving.size(); i++) {
+      Access access = accesses.get(i);
+      Router router = new Router(access, workshop, peering.network, id);
+      Admission admission = new Admission(access, router, serving.get(i).random);
+      server.routers.add(router);
+      server.peerAcceptors.add(new Acceptor(access.loop(), router::accept));
+      server.clientAcceptors.add(new Acceptor(access.loop(), admission::accept));
+    }
+    Address bound =
+        peering
+            .network
+            .listen(peering.listen, PeerFrames.MAX_BYTES, server.peerAcceptors)
+            .address();
+    Timekeeper timekeeper =
+        new Timekeeper(
+            Access.of(timekeeping.loop, timekeeping.store, settings, wallClock, meters),
+            new Member(id, new Address(peering.advertisedHost, bound.port())),
+            timekeeping.random,
+            server::announce);
+    timekeeping.loop.execute(timekeeper::start);
+    return server;
   }
 
-  /** Takes a client's link, which must belong to this server's loop. */
-  public Link.Receiver accept(Link link) {
-    return admission.accept(link);
+  /**
+   * One for each serving loop. A frame from a client may have up to {@code Call.MAX_FRAME_BYTES}.
+   */
+  public List<Acceptor> clientAcceptors() {
+    return List.copyOf(clientAcceptors);
+  }
+
+  private void announce(Bulletin bulletin) {
+    for (int i = 0; i < routers.size(); i++) {
+      Router router = routers.get(i);
+      peerAcceptors.get(i).loop().execute(() -> router.onBulletin(bulletin));
+    }
   }
 }

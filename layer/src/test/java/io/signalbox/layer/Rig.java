@@ -10,7 +10,6 @@ import io.signalbox.contract.Transaction;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.fakes.SimulatedNetwork;
 import io.signalbox.fakes.Simulation;
-import io.signalbox.layer.expiry.Cleaner;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
@@ -21,6 +20,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Servers over a model store, and scripted clients, in virtual time. */
@@ -70,25 +70,27 @@ final class Rig {
     int number = servers.size();
     InstantSource clock = () -> Instant.ofEpochMilli(simulation.nowNanos() / 1_000_000);
     Simulation.Process process = simulation.newProcess();
-    Loop loop = process.newLoop();
-    ModelStore.Handle handle = store.connect(loop);
-    Network host = network.host(address(number).host());
-    Server server =
-        new Server(loop, handle, LayerSettings.DEFAULTS, clock, simulation.random(), meters);
-    host.listen(
-        address(number), Call.MAX_FRAME_BYTES, List.of(new Network.Acceptor(loop, server::accept)));
     Simulation.Process cleaning = simulation.newProcess();
-    Loop cleanerLoop = cleaning.newLoop();
-    Cleaner cleaner =
-        new Cleaner(
-            cleanerLoop,
-            store.connect(cleanerLoop),
+    List<ModelStore.Handle> handles = new ArrayList<>();
+    Function<Simulation.Process, Server.Seat> seat =
+        owner -> {
+          Loop loop = owner.newLoop();
+          handles.add(store.connect(loop));
+          return new Server.Seat(loop, handles.getLast(), simulation.random());
+        };
+    String name = address(number).host();
+    Network host = network.host(name);
+    Server server =
+        Server.start(
+            List.of(seat.apply(process)),
+            seat.apply(cleaning),
+            new Server.Peering(host, new Address(name, 2182), name),
             LayerSettings.DEFAULTS,
             clock,
-            simulation.random(),
             meters);
-    cleanerLoop.execute(cleaner::start);
-    servers.add(new Node(process, cleaning, handle));
+    host.listen(address(number), Call.MAX_FRAME_BYTES, server.clientAcceptors());
+    servers.add(new Node(process, cleaning, handles.getFirst()));
+
     return number;
   }
 
@@ -115,6 +117,10 @@ final class Rig {
     assertThat(simulation.runUntil(condition, Duration.ofSeconds(60)))
         .as("the awaited condition holds within a virtual minute")
         .isTrue();
+  }
+
+  double count(String counter) {
+    return meters.counter("signalbox." + counter).count();
   }
 
   Duration now() {

@@ -232,10 +232,10 @@ class WatchTest {
     watcher.must(get("/a", true));
     writer.must(set("/a", "v"));
     rig.await(() -> !watcher.events().isEmpty());
-    double attempts = rig.meters.counter("signalbox.commit.attempts").count();
+    double attempts = rig.count("commit.attempts");
     watcher.must(get("/a", true));
 
-    assertThat(rig.meters.counter("signalbox.commit.attempts").count()).isEqualTo(attempts);
+    assertThat(rig.count("commit.attempts")).isEqualTo(attempts);
   }
 
   @Test

@@ -32,6 +32,15 @@ public sealed interface Request {
     public int opCode() {
       return withStat ? OpCode.CREATE2 : OpCode.CREATE;
     }
+
+    /** The flags are an enumeration, not bits. */
+    public boolean isEphemeral() {
+      return flags == 1 || flags == 3;
+    }
+
+    public boolean isSequential() {
+      return flags == 2 || flags == 3 || flags == 6;
+    }
   }
 
   record Delete(String path, int version) implements Step {

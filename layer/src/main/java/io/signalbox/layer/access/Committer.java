@@ -160,7 +160,9 @@ public final class Committer {
 
     private void retry() {
       unfold();
-      waiting.removeIf(work -> !work.isWanted());
+      List<Work> unwanted = new ArrayList<>();
+      waiting.removeIf(work -> !work.isWanted() && unwanted.add(work));
+      unwanted.forEach(Work::dropped);
       if (!stopIfIdle()) {
         versions.fresh(version -> begin(version, Integer.MAX_VALUE), this::retry);
       }

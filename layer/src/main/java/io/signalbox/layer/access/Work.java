@@ -12,7 +12,7 @@ public interface Work {
   /** The least version at which it makes sense. */
   long minVersion();
 
-  /** Asks for what {@link #apply} is likely to read. */
+  /** Begins an attempt, by asking for what {@link #apply} is likely to read. */
   void prefetch(Draft draft);
 
   /** Decides and drafts. Of all its runs only the last one counts. */
@@ -28,6 +28,9 @@ public interface Work {
   default boolean isWanted() {
     return true;
   }
+
+  /** It was dropped. An earlier attempt may have committed, or may yet. */
+  default void dropped() {}
 
   /** The most slots that it takes. */
   default int slots() {

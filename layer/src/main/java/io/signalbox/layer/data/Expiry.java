@@ -4,17 +4,19 @@ import static io.signalbox.layer.data.Keyspace.AGES;
 import static io.signalbox.layer.data.Keyspace.CLAIM;
 import static io.signalbox.layer.data.Keyspace.PRESENT;
 import static io.signalbox.layer.data.Keyspace.PULSE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Range;
 import io.signalbox.contract.Row;
+import io.signalbox.runtime.Address;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The expiry index, which is every session's last heartbeat, and what its cleaners share. */
+/** The expiry index, which is every session's last heartbeat, and what servers share about time. */
 public final class Expiry {
   /** The index is cut into this many slices, so that cleaners can share out a lost rack. */
   public static final int SLICES = 16;
@@ -43,12 +45,15 @@ public final class Expiry {
   public record Age(long version, long nanos) {}
 
   /**
-   * What cleaners tell each other.
+   * What servers tell each other.
    *
    * @param ages as they were before the commit that has {@code agesStamp}
    * @param claims for each slice, the stamp of the last claim on it, or zero
    */
-  public record Board(long agesStamp, List<Age> ages, long[] claims) {}
+  public record Board(long agesStamp, List<Age> ages, long[] claims, List<Pulse> pulses) {}
+
+  /** A server's last sign of life. */
+  public record Pulse(Member member, long stamp) {}
 
   public void beat(long session, int timeoutMillis, Effects into) {
     byte[] timeout = ByteBuffer.allocate(Integer.BYTES).putInt(timeoutMillis).array();
@@ -73,43 +78,54 @@ public final class Expiry {
   }
 
   public Part<Board> board() {
-    return new Part<>(Keyspace.through(Keyspace.cleaners(AGES), CLAIM), Part.ALL, this::board);
+    return new Part<>(Keyspace.through(Keyspace.board(AGES), PULSE), Part.ALL, this::board);
   }
 
   /** Claims a slice. Of those who try from the same board, conflicts let one win. */
   public void claim(int slice, Effects into) {
-    Key claim = Keyspace.cleaners(CLAIM).append((byte) slice);
+    Key claim = Keyspace.board(CLAIM).append((byte) slice);
     into.dependOn(claim);
     into.add(new Mutation.SetStampedValue(claim, 0, PRESENT));
   }
 
-  /** A write that means nothing, but shows that the store commits, and gets a version. */
-  public void pulse(Effects into) {
-    into.add(new Mutation.SetStampedValue(Keyspace.cleaners(PULSE), 0, PRESENT));
+  public void pulse(Member member, Effects into) {
+    byte[] address = member.address().toString().getBytes(UTF_8);
+    into.add(new Mutation.SetStampedValue(pulseKey(member), 0, address));
+  }
+
+  public void forget(Member member, Effects into) {
+    into.add(new Mutation.Clear(pulseKey(member)));
   }
 
   public void publish(List<Age> ages, Effects into) {
     ByteBuffer value = ByteBuffer.allocate(2 * Long.BYTES * ages.size());
     ages.forEach(age -> value.putLong(age.version()).putLong(age.nanos()));
-    into.add(new Mutation.SetStampedValue(Keyspace.cleaners(AGES), 0, value.array()));
+    into.add(new Mutation.SetStampedValue(Keyspace.board(AGES), 0, value.array()));
   }
 
   private Board board(List<Row> rows) {
     long agesStamp = 0;
     List<Age> ages = new ArrayList<>();
     long[] claims = new long[SLICES];
+    List<Pulse> pulses = new ArrayList<>();
     for (Row row : rows) {
       ByteBuffer value = ByteBuffer.wrap(row.value());
-      if (Keyspace.item(row.key()) == AGES) {
-        agesStamp = stamps.get(value);
-        while (value.hasRemaining()) {
-          ages.add(new Age(value.getLong(), value.getLong()));
+      long stamp = stamps.get(value);
+      switch (Keyspace.item(row.key())) {
+        case AGES -> {
+          agesStamp = stamp;
+          while (value.hasRemaining()) {
+            ages.add(new Age(value.getLong(), value.getLong()));
+          }
         }
-      } else {
-        claims[row.key().bytes()[row.key().length() - 1]] = stamps.get(value);
+        case CLAIM -> claims[row.key().bytes()[row.key().length() - 1]] = stamp;
+        default -> {
+          Address address = Address.parse(UTF_8.decode(value).toString());
+          pulses.add(new Pulse(new Member(Keyspace.lastId(row.key()), address), stamp));
+        }
       }
     }
-    return new Board(agesStamp, ages, claims);
+    return new Board(agesStamp, ages, claims, pulses);
   }
 
   private Part<List<Heartbeat>> heartbeats(Range range) {
@@ -117,13 +133,16 @@ public final class Expiry {
   }
 
   private Heartbeat decodeHeartbeat(Row row) {
-    long session = ByteBuffer.wrap(row.key().bytes()).getLong(row.key().length() - Long.BYTES);
+
     ByteBuffer value = ByteBuffer.wrap(row.value());
-    return new Heartbeat(session, stamps.get(value), value.getInt());
+    return new Heartbeat(Keyspace.lastId(row.key()), stamps.get(value), value.getInt());
   }
 
   private static Key heartbeatKey(long session) {
-    return Keyspace.heartbeats(Math.floorMod(session, SLICES))
-        .append(ByteBuffer.allocate(Long.BYTES).putLong(session).array());
+    return Keyspace.withId(Keyspace.heartbeats(Math.floorMod(session, SLICES)), session);
+  }
+
+  private static Key pulseKey(Member member) {
+    return Keyspace.withId(Keyspace.board(PULSE), member.id());
   }
 }

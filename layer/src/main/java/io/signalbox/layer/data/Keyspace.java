@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Range;
+import java.nio.ByteBuffer;
 import java.util.HexFormat;
 
 /**
@@ -16,6 +17,7 @@ import java.util.HexFormat;
  *                 b                  mzxid, mtime, version, length, data
  *                 c, d               children ever created, ever deleted
  *                 e                  pzxid
+ *                 f                  its mark: stamp, tangled?, whole?
  *                 x number           a chunk of data too big for b
  * c     path      a name             (a child)
  * D, C  path      a session          (follows the path's data, children)   Logs
@@ -32,7 +34,7 @@ import java.util.HexFormat;
  * x     slice     a session          its last heartbeat's stamp, timeout   Expiry
  * y               a                  published ages of stamps
  *                 c slice            the stamp of the last claim on it
- *                 p                  pulse: a stamp, written to keep time
+ *                 p server           its last pulse's stamp, its address
  * </pre>
  *
  * <p>Values that change for different reasons have different keys, so that a transaction conflicts
@@ -44,6 +46,7 @@ final class Keyspace {
   static final char CHILDREN_CREATED = 'c';
   static final char CHILDREN_DELETED = 'd';
   static final char LAST_CHILD_CHANGE = 'e';
+  static final char MARK = 'f';
   static final char CHUNK = 'x';
 
   static final char EPHEMERAL = 'e';
@@ -95,7 +98,7 @@ final class Keyspace {
     return key('x', Integer.toString(slice), MEMBER);
   }
 
-  static Key cleaners(char item) {
+  static Key board(char item) {
     return key('y', "", item);
   }
 
@@ -108,6 +111,15 @@ final class Keyspace {
 
   static char item(Key key) {
     return (char) key.bytes()[key.groupLength() + 1];
+  }
+
+  static Key withId(Key prefix, long id) {
+    return prefix.append(ByteBuffer.allocate(Long.BYTES).putLong(id).array());
+  }
+
+  /** The id with which a key ends. */
+  static long lastId(Key key) {
+    return ByteBuffer.wrap(key.bytes()).getLong(key.length() - Long.BYTES);
   }
 
   /** The text that follows the first {@code length} bytes of a key. */

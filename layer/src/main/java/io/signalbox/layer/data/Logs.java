@@ -49,10 +49,7 @@ public final class Logs {
     return new Part<>(
         Range.startingWith(prefix),
         limit,
-        rows ->
-            rows.stream()
-                .map(row -> ByteBuffer.wrap(row.key().bytes()).getLong(prefix.length()))
-                .toList());
+        rows -> rows.stream().map(row -> Keyspace.lastId(row.key())).toList());
   }
 
   public void dependOnFollowers(Watch watch, Effects into) {
@@ -210,7 +207,7 @@ public final class Logs {
   /** A follow is listed under the watch, for writers, and under the session, for cleaners. */
   private static List<Key> followKeys(long session, Watch watch) {
     return List.of(
-        Keyspace.followers(watch).append(ByteBuffer.allocate(Long.BYTES).putLong(session).array()),
+        Keyspace.withId(Keyspace.followers(watch), session),
         Keyspace.session(session, FOLLOW)
             .append((byte) watch.kind().ordinal())
             .append(watch.path().getBytes(UTF_8)));

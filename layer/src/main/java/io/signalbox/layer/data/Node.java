@@ -2,10 +2,14 @@ package io.signalbox.layer.data;
 
 import org.apache.zookeeper.data.Stat;
 
-/** A node of the tree, in the three parts that change apart from each other. */
-public record Node(Identity identity, Content content, Children children) {
+/**
+ * A node of the tree, in the parts that change apart from each other.
+ *
+ * @param mark null unless writers have fought over it
+ */
+public record Node(Identity identity, Content content, Children children, Mark mark) {
   /** What is at a path that has no node. */
-  public static final Node NONE = new Node(null, null, Children.NEVER_ANY);
+  public static final Node NONE = new Node(null, null, Children.NEVER_ANY, null);
 
   /**
    * What only a create, a delete or a change of ACL touches.
@@ -54,6 +58,28 @@ public record Node(Identity identity, Content content, Children children) {
     }
   }
 
+  /**
+   * Tells the node's writers to go to one place. It is no part of what a client sees.
+   *
+   * @param tangled whether that place is the one that all tangled nodes share, not the node's own
+   * @param whole whether even those who delete its children must go
+   */
+  public record Mark(long stamp, boolean tangled, boolean whole) {
+    /** A mark for the current transaction to write. */
+    public static Mark drafted(boolean tangled, boolean whole) {
+      return new Mark(Stamps.pending(0), tangled, whole);
+    }
+
+    /** A drafted mark that asks for all that either of the two does. */
+    public Mark with(Mark other) {
+      return drafted(tangled || other.tangled, whole || other.whole);
+    }
+
+    public boolean includes(Mark other) {
+      return (tangled || !other.tangled) && (whole || !other.whole);
+    }
+  }
+
   public boolean exists() {
     return identity != null;
   }
@@ -63,15 +89,24 @@ public record Node(Identity identity, Content content, Children children) {
   }
 
   public Node with(Identity changed) {
-    return new Node(changed, content, children);
+    return new Node(changed, content, children, mark);
   }
 
   public Node with(Content changed) {
-    return new Node(identity, changed, children);
+    return new Node(identity, changed, children, mark);
   }
 
   public Node with(Children changed) {
-    return new Node(identity, content, changed);
+    return new Node(identity, content, changed, mark);
+  }
+
+  public Node with(Mark changed) {
+    return new Node(identity, content, children, changed);
+  }
+
+  /** The mark, unless there is none or it has lapsed. */
+  public Mark liveMark(Bulletin bulletin) {
+    return mark != null && mark.stamp > bulletin.lapsedThrough() ? mark : null;
   }
 
   public Stat stat() {

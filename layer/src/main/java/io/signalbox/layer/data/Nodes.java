@@ -7,6 +7,7 @@ import static io.signalbox.layer.data.Keyspace.CONTENT;
 import static io.signalbox.layer.data.Keyspace.EPHEMERAL;
 import static io.signalbox.layer.data.Keyspace.IDENTITY;
 import static io.signalbox.layer.data.Keyspace.LAST_CHILD_CHANGE;
+import static io.signalbox.layer.data.Keyspace.MARK;
 import static io.signalbox.layer.data.Keyspace.PRESENT;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -18,6 +19,7 @@ import io.signalbox.contract.Row;
 import io.signalbox.layer.data.Node.Children;
 import io.signalbox.layer.data.Node.Content;
 import io.signalbox.layer.data.Node.Identity;
+import io.signalbox.layer.data.Node.Mark;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +65,7 @@ public final class Nodes {
 
   public Part<Node> node(String path) {
     return new Part<>(
-        Keyspace.through(Keyspace.node(path, IDENTITY), LAST_CHILD_CHANGE),
+        Keyspace.through(Keyspace.node(path, IDENTITY), MARK),
         Part.ALL,
         rows -> decode(path, rows));
   }
@@ -145,6 +147,11 @@ public final class Nodes {
       }
       into.add(stamps.set(Keyspace.node(path, LAST_CHILD_CHANGE), after.pzxid(), PRESENT));
     }
+    if (after.mark() != before.mark()) {
+      Mark mark = after.mark();
+      byte[] flags = {(byte) (mark.tangled() ? 1 : 0), (byte) (mark.whole() ? 1 : 0)};
+      into.add(stamps.set(Keyspace.node(path, MARK), mark.stamp(), flags));
+    }
   }
 
   private void writeContent(String path, Content content, Effects into) {
@@ -182,6 +189,7 @@ public final class Nodes {
     long created = 0;
     long deleted = 0;
     long pzxid = 0;
+    Mark mark = null;
     for (Row row : rows) {
       ByteBuffer value = ByteBuffer.wrap(row.value());
       switch (Keyspace.item(row.key())) {
@@ -196,13 +204,17 @@ public final class Nodes {
         case CONTENT -> content = decodeContent(value);
         case CHILDREN_CREATED -> created = value.order(LITTLE_ENDIAN).getLong();
         case CHILDREN_DELETED -> deleted = value.order(LITTLE_ENDIAN).getLong();
-        default -> pzxid = stamps.get(value);
+        case LAST_CHILD_CHANGE -> pzxid = stamps.get(value);
+        default -> mark = new Mark(stamps.get(value), value.get() == 1, value.get() == 1);
       }
     }
     return identity == null
         ? Node.NONE
         : new Node(
-            identity, content, new Children(blank.children().builtIn(), created, deleted, pzxid));
+            identity,
+            content,
+            new Children(blank.children().builtIn(), created, deleted, pzxid),
+            mark);
   }
 
   private Content decodeContent(ByteBuffer value) {
@@ -220,7 +232,10 @@ public final class Nodes {
             ? new Identity(0, 0, 0, -1, Acls.encode(Acls.anyone(READ_PERMISSION)).orElseThrow())
             : new Identity(0, 0, 0, 0, Acls.OPEN);
     return new Node(
-        identity, Content.of(0, 0, 0, PRESENT), new Children(BUILT_IN.get(path).size(), 0, 0, 0));
+        identity,
+        Content.of(0, 0, 0, PRESENT),
+        new Children(BUILT_IN.get(path).size(), 0, 0, 0),
+        null);
   }
 
   private static byte[] rest(ByteBuffer value) {

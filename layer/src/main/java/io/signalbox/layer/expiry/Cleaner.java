@@ -1,10 +1,7 @@
 package io.signalbox.layer.expiry;
 
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.MeterRegistry;
 import io.signalbox.contract.Outcome;
-import io.signalbox.contract.Store;
-import io.signalbox.layer.LayerSettings;
 import io.signalbox.layer.access.Access;
 import io.signalbox.layer.access.Committer;
 import io.signalbox.layer.data.Effects;
@@ -12,9 +9,7 @@ import io.signalbox.layer.data.Expiry;
 import io.signalbox.layer.data.Expiry.Board;
 import io.signalbox.layer.data.Expiry.Heartbeat;
 import io.signalbox.layer.data.Snapshot;
-import io.signalbox.runtime.Loop;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -34,11 +29,8 @@ import org.slf4j.LoggerFactory;
  * one cleaner win it. The winner scans it, and looks after those who are due before the next claim.
  * The election only saves work: safety comes from the conflicts of each {@link Ending}.
  */
-public final class Cleaner {
+final class Cleaner {
   private static final Logger LOG = LoggerFactory.getLogger(Cleaner.class);
-
-  /** How often the clock of {@link Ages} moves, and so how late an expiry may begin. */
-  private static final Duration PULSE = Duration.ofMillis(100);
 
   /** How long a claim lasts, and so how long a slice waits when its cleaner has died. */
   private static final Duration CLAIM = Duration.ofSeconds(1);
@@ -63,67 +55,28 @@ public final class Cleaner {
   private final List<Slice> slices =
       IntStream.range(0, Expiry.SLICES).mapToObj(Slice::new).toList();
   private final Counter expirations;
-  private long learnedAgesStamp;
+
   private int endings;
   private boolean trimming;
 
-  public Cleaner(
-      Loop loop,
-      Store store,
-      LayerSettings settings,
-      InstantSource wallClock,
-      RandomGenerator random,
-      MeterRegistry meters) {
-    this.access = Access.of(loop, store, settings, wallClock, meters);
+  Cleaner(Access access, Ages ages, RandomGenerator random) {
+    this.access = access;
     this.expiry = access.tables().expiry();
     this.random = random;
-    this.retention = settings.maxSessionTimeout().plus(Expiry.SLACK).multipliedBy(2);
-    this.ages = new Ages(retention);
-    this.expirations = meters.counter("signalbox.sessions.expired");
+    this.ages = ages;
+    this.retention = access.settings().maxSessionTimeout().plus(Expiry.SLACK).multipliedBy(2);
+    this.expirations = access.meters().counter("signalbox.sessions.expired");
+    ages.extendHorizon(retention.toNanos());
   }
 
-  /** Starts to clean, for as long as the loop runs. Call it on that loop. */
-  public void start() {
-    pulse();
+  /** The clock has moved. */
+  void expireDue() {
+    slices.forEach(Slice::expireDue);
   }
 
-  private void pulse() {
-    Effects pulse = new Effects();
-    expiry.pulse(pulse);
-    access
-        .store()
-        .commit(
-            pulse.toTransaction(0, 1),
-            outcome -> {
-              if (outcome instanceof Outcome.Committed(long _, long version)) {
-                ages.pulse(version, access.loop().nowNanos());
-                slices.forEach(Slice::expireDue);
-                readBoard(version);
-              } else {
-                access.loop().schedule(PULSE, this::pulse);
-              }
-            });
-  }
+  /** Claims some of the slices that the board shows to be free at this version. */
+  void consult(Board board, long version) {
 
-  private void readBoard(long version) {
-    record Seen(long version, Board board) {}
-    access
-        .reader()
-        .read(
-            version,
-            () -> true,
-            snapshot -> new Seen(snapshot.version(), snapshot.get(expiry.board())),
-            seen -> {
-              consult(seen.board, seen.version);
-              access.loop().schedule(PULSE, this::pulse);
-            });
-  }
-
-  private void consult(Board board, long version) {
-    if (board.agesStamp() != learnedAgesStamp) {
-      learnedAgesStamp = board.agesStamp();
-      ages.learn(board.ages(), board.agesStamp());
-    }
     List<Slice> free = new ArrayList<>();
     for (Slice slice : slices) {
       long claim = board.claims()[slice.number];
@@ -234,7 +187,7 @@ public final class Cleaner {
             }
             ending.remove(session);
             if (endings-- == MAX_ENDINGS) {
-              slices.forEach(Slice::expireDue);
+              Cleaner.this.expireDue();
             }
           });
     }

@@ -3,6 +3,7 @@ package io.signalbox.layer.session;
 import io.signalbox.layer.access.Access;
 import io.signalbox.layer.access.Reader;
 import io.signalbox.layer.data.Snapshot;
+import io.signalbox.layer.job.Router;
 import io.signalbox.runtime.Link;
 import io.signalbox.wire.Handshake;
 import java.util.random.RandomGenerator;
@@ -12,10 +13,12 @@ public final class Admission {
   private final Access access;
   private final Heartbeats heartbeats;
   private final SharedLog sharedLog;
+  private final Router router;
   private final RandomGenerator random;
 
   /** Passwords are drawn from the random source. */
-  public Admission(Access access, RandomGenerator random) {
+  public Admission(Access access, Router router, RandomGenerator random) {
+    this.router = router;
     this.access = access;
     this.heartbeats = new Heartbeats(access);
     this.sharedLog = new SharedLog(access);
@@ -55,7 +58,7 @@ public final class Admission {
           @Override
           public void attached(long epoch, long beatNanos, long version) {
             Lease lease = new Lease(heartbeats, connection, id, epoch, timeoutMillis, beatNanos);
-            Session session = new Session(access, sharedLog, connection, lease, handshake);
+            Session session = new Session(access, router, sharedLog, connection, lease, handshake);
             connection.admit(
                 lease, handshake.accept(timeoutMillis, id, password), session::advance);
             session.start(version);

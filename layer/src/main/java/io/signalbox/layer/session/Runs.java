@@ -1,6 +1,7 @@
 package io.signalbox.layer.session;
 
 import io.signalbox.layer.data.Snapshot;
+import io.signalbox.layer.job.Order;
 import io.signalbox.layer.tree.Draft;
 import io.signalbox.layer.tree.Operation;
 import io.signalbox.wire.Call;

@@ -11,6 +11,8 @@ import io.signalbox.layer.data.Sessions;
 import io.signalbox.layer.data.Snapshot;
 import io.signalbox.layer.data.Watch;
 import io.signalbox.layer.expiry.Ending;
+import io.signalbox.layer.job.Order;
+import io.signalbox.layer.job.Router;
 import io.signalbox.runtime.Invariant;
 import io.signalbox.wire.Call;
 import io.signalbox.wire.ErrorCode;
@@ -43,6 +45,7 @@ final class Session implements SharedLog.Listener {
   private record Sight<T>(long version, Sessions.View view, T seen) {}
 
   private final Access access;
+  private final Router router;
   private final Connection connection;
   private final Lease lease;
   private final long id;
@@ -67,7 +70,13 @@ final class Session implements SharedLog.Listener {
   private boolean logHasGrown;
 
   Session(
-      Access access, SharedLog sharedLog, Connection connection, Lease lease, Handshake handshake) {
+      Access access,
+      Router router,
+      SharedLog sharedLog,
+      Connection connection,
+      Lease lease,
+      Handshake handshake) {
+    this.router = router;
     this.sharedLog = sharedLog;
     this.watches = new Watches(sharedLog, this);
     this.access = access;
@@ -298,14 +307,7 @@ final class Session implements SharedLog.Listener {
 
   private void submit(List<Call> calls, Order.Upkeep upkeep, LongConsumer done) {
     jobs++;
-    Order order = new Order(lastJob(), cursor, calls, upkeep);
-    Job job = new Job(order, connection::isOpen, done);
-    String focus = order.focus();
-    if (focus == null) {
-      access.committer().submit(job);
-    } else {
-      access.committer().submit(focus, job);
-    }
+    router.submit(new Order(lastJob(), cursor, calls, upkeep), connection::isOpen, done);
   }
 
   private JobId lastJob() {

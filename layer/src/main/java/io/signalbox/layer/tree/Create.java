@@ -14,8 +14,7 @@ import org.apache.zookeeper.proto.CreateResponse;
 
 /** Creates a node. Like every operation, it makes its checks in ZooKeeper's order. */
 record Create(Request.Create request) implements Operation {
-  private static final int EPHEMERAL = 1;
-  private static final int SEQUENTIAL = 2;
+
   private static final int CONTAINER = 4;
   private static final int LAST_MODE = 6;
 
@@ -25,7 +24,7 @@ record Create(Request.Create request) implements Operation {
   @Override
   public void prefetch(Draft draft) {
     draft.want(Paths.parent(request.path()), EventType.CHILDREN_CHANGED);
-    if (!isSequential()) {
+    if (!request.isSequential()) {
       draft.want(request.path(), EventType.CREATED);
     }
   }
@@ -49,7 +48,7 @@ record Create(Request.Create request) implements Operation {
       return Reply.refusal(ErrorCode.NO_NODE);
     }
     String path = request.path();
-    if (isSequential()) {
+    if (request.isSequential()) {
       String number = Long.toString(draft.node(parentPath, Aspect.SEQUENCE).children().created());
       if (number.length() > SUFFIX_DIGITS) {
         return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
@@ -65,19 +64,16 @@ record Create(Request.Create request) implements Operation {
     if (parent.identity().owner() != 0) {
       return Reply.refusal(ErrorCode.NO_CHILDREN_FOR_EPHEMERALS);
     }
-    long owner = (mode & EPHEMERAL) != 0 ? session : 0;
+    long owner = request.isEphemeral() ? session : 0;
     Node node =
         new Node(
             new Node.Identity(draft.zxid(), draft.nowMillis(), owner, 0, acl.get()),
             Node.Content.of(draft.zxid(), draft.nowMillis(), 0, request.data()),
-            Node.Children.NEVER_ANY);
+            Node.Children.NEVER_ANY,
+            null);
     draft.putChild(path, node);
     return request.withStat()
         ? Reply.withStat(new Create2Response(path, node.stat()))
         : Reply.of(new CreateResponse(path));
-  }
-
-  private boolean isSequential() {
-    return (request.flags() & SEQUENTIAL) != 0;
   }
 }

@@ -2,6 +2,7 @@ package io.signalbox.layer.tree;
 
 import io.signalbox.layer.data.Change;
 import io.signalbox.layer.data.Effects;
+import io.signalbox.layer.data.JobId;
 import io.signalbox.layer.data.Node;
 import io.signalbox.layer.data.Nodes;
 import io.signalbox.layer.data.Nodes.Aspect;
@@ -13,6 +14,7 @@ import io.signalbox.layer.data.Watch;
 import io.signalbox.wire.EventType;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,6 +34,7 @@ public final class Draft {
   private final Map<String, Entry> entries = new LinkedHashMap<>();
   private final List<Undo> undoLog = new ArrayList<>();
   private final Announcements announcements;
+  private final Set<JobId> jobs = new HashSet<>();
   private final Effects others = new Effects();
   private int slots;
 
@@ -66,6 +69,28 @@ public final class Draft {
   /** For whatever the transaction does outside the tree. */
   public Effects effects() {
     return others;
+  }
+
+  /** Whether the job is in this transaction already. It may have been sent twice. */
+  public boolean has(JobId job) {
+    return jobs.contains(job);
+  }
+
+  public void add(JobId job) {
+    jobs.add(job);
+  }
+
+  /** The node at a valid path as the snapshot has it. The transaction does not depend on it. */
+  public Node stored(String path) {
+    return entry(path).stored;
+  }
+
+  /** Marks the node, if it is still there. */
+  public void mark(String path, Node.Mark mark) {
+    Node node = node(path, Aspect.IDENTITY);
+    if (node.exists()) {
+      put(path, node.with(mark));
+    }
   }
 
   /** Begins the next request. */
@@ -132,7 +157,8 @@ public final class Draft {
     }
   }
 
-  void want(String path) {
+  /** Asks ahead of need for a node. */
+  public void want(String path) {
     if (Paths.isValid(path)) {
       snapshot.want(tables().nodes().node(path));
     }
@@ -140,16 +166,16 @@ public final class Draft {
 
   /** The node at any string at all. The caller may rely only on the aspect that it names. */
   Node node(String path, Aspect aspect) {
-    Entry entry = entries.get(path);
-    if (entry == null) {
-      if (!Paths.isValid(path)) {
-        return Node.NONE;
-      }
-      entry = new Entry(snapshot.get(tables().nodes().node(path)));
-      entries.put(path, entry);
+    if (!entries.containsKey(path) && !Paths.isValid(path)) {
+      return Node.NONE;
     }
+    Entry entry = entry(path);
     entry.used.add(aspect);
     return entry.node;
+  }
+
+  private Entry entry(String path) {
+    return entries.computeIfAbsent(path, _ -> new Entry(snapshot.get(tables().nodes().node(path))));
   }
 
   /** The data of a node that has been looked at. */

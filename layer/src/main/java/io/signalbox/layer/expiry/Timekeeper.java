@@ -1,0 +1,103 @@
+package io.signalbox.layer.expiry;
+
+import io.signalbox.contract.Outcome;
+import io.signalbox.layer.access.Access;
+import io.signalbox.layer.data.Bulletin;
+import io.signalbox.layer.data.Effects;
+import io.signalbox.layer.data.Expiry;
+import io.signalbox.layer.data.Expiry.Board;
+import io.signalbox.layer.data.Expiry.Pulse;
+import io.signalbox.layer.data.Member;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * A server's pulse: a small commit, ten times a second. Each one shows other servers that this one
+ * is alive, and moves the clock by which it tells the {@link Ages} of stamps. All that depends on
+ * those ages happens here: the {@link Cleaner}'s rounds, and the {@link Bulletin}s.
+ */
+public final class Timekeeper {
+  /** How often the clock moves, and so how late an expiry may begin. */
+  private static final Duration PULSE = Duration.ofMillis(100);
+
+  /** A server that has not pulsed for this long owns nothing. Its peers notice sooner. */
+  private static final Duration MAX_SILENCE = Duration.ofMillis(1500);
+
+  private final Access access;
+  private final Expiry expiry;
+  private final Member self;
+  private final Consumer<Bulletin> bulletins;
+  private final Ages ages;
+  private final Cleaner cleaner;
+  private List<Member> departed = List.of();
+  private long learnedAgesStamp;
+
+  public Timekeeper(
+      Access access, Member self, RandomGenerator random, Consumer<Bulletin> bulletins) {
+    this.access = access;
+    this.expiry = access.tables().expiry();
+    this.self = self;
+    this.bulletins = bulletins;
+    this.ages = new Ages(access.settings().tuning().markLifetime());
+    this.cleaner = new Cleaner(access, ages, random);
+  }
+
+  /** Pulses, for as long as the loop runs. Call it on that loop. */
+  public void start() {
+    Effects pulse = new Effects();
+    expiry.pulse(self, pulse);
+    // One that was only slow puts itself back with its next pulse.
+    departed.forEach(member -> expiry.forget(member, pulse));
+    departed = List.of();
+    access
+        .store()
+        .commit(
+            pulse.toTransaction(0, 1),
+            outcome -> {
+              if (outcome instanceof Outcome.Committed(long _, long version)) {
+                ages.pulse(version, access.loop().nowNanos());
+                cleaner.expireDue();
+                readBoard(version);
+              } else {
+                access.loop().schedule(PULSE, this::start);
+              }
+            });
+  }
+
+  private void readBoard(long version) {
+    record Seen(long version, Board board) {}
+    access
+        .reader()
+        .read(
+            version,
+            () -> true,
+            snapshot -> new Seen(snapshot.version(), snapshot.get(expiry.board())),
+            seen -> {
+              if (seen.board.agesStamp() != learnedAgesStamp) {
+                learnedAgesStamp = seen.board.agesStamp();
+                ages.learn(seen.board.ages(), learnedAgesStamp);
+              }
+              cleaner.consult(seen.board, seen.version);
+              announce(seen.board);
+              access.loop().schedule(PULSE, this::start);
+            });
+  }
+
+  private void announce(Board board) {
+    List<Member> alive = new ArrayList<>();
+    departed = new ArrayList<>();
+    for (Pulse pulse : board.pulses()) {
+      boolean silent = ages.nanosSince(pulse.stamp()) >= MAX_SILENCE.toNanos();
+      (silent ? departed : alive).add(pulse.member());
+    }
+    Duration lifetime = access.settings().tuning().markLifetime();
+    bulletins.accept(
+        new Bulletin(
+            List.copyOf(alive),
+            ages.versionAged(lifetime.dividedBy(2)),
+            ages.versionAged(lifetime)));
+  }
+}

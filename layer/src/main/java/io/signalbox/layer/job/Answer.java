@@ -1,0 +1,20 @@
+package io.signalbox.layer.job;
+
+/**
+ * What an owner says to an order.
+ *
+ * @param version shows the job done, or the marks that send it elsewhere
+ * @param home where the order's nodes are at home, or null if none of them is marked
+ */
+record Answer(Kind kind, long version, String home) {
+  enum Kind {
+    /** The job has happened, or its connection is fenced and it never will. */
+    DONE,
+    /** It belongs at another home. */
+    REDIRECTED,
+    /** The owner could not get through to the store in time. */
+    ABANDONED
+  }
+
+  static final Answer ABANDONED = new Answer(Kind.ABANDONED, 0, null);
+}

@@ -1,0 +1,189 @@
+package io.signalbox.layer.job;
+
+import io.signalbox.layer.access.Access;
+import io.signalbox.layer.access.Work;
+import io.signalbox.layer.data.Bulletin;
+import io.signalbox.layer.data.JobId;
+import io.signalbox.layer.data.Sessions;
+import io.signalbox.layer.data.Watch;
+import io.signalbox.layer.tree.Draft;
+import io.signalbox.layer.tree.Operation;
+import io.signalbox.wire.Call;
+import io.signalbox.wire.ErrorCode;
+import io.signalbox.wire.Reply;
+import io.signalbox.wire.Request;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One owner's go at executing an {@link Order} exactly once.
+ *
+ * <p>It goes ahead only if the session is live, at the order's epoch, with no receipt for it yet,
+ * and it always writes one, even if every request is refused. So of any two attempts, here or on
+ * another server, at most one commits; a refusal is checked like any other outcome; and the answers
+ * outlive whoever decided them.
+ */
+final class Job implements Work {
+  /** After replies of this size the rest of the calls are left for another job. */
+  private static final int MAX_REPLY_BYTES = 256 * 1024;
+
+  /** After failing for this long it goes back to its origin, which knows if it is still wanted. */
+  private static final Duration MAX_STAY = Duration.ofSeconds(2);
+
+  private final Access access;
+
+  private final List<Touch> touches;
+  private final String home;
+  private final Bulletin bulletin;
+  private final Consumer<Answer> answer;
+  private final long startedNanos;
+  private Order order;
+  private boolean tooBig;
+  private long attemptedVersion = Placement.NEVER_ABORTED;
+  private long abortedVersion = Placement.NEVER_ABORTED;
+
+  /** As the last run found it, or null if that found nothing left to do. */
+  private Placement placement;
+
+  /** The home is the one that the order was sent to, or null if it has not left its origin. */
+  Job(Access access, Order order, String home, Bulletin bulletin, Consumer<Answer> answer) {
+    this.access = access;
+    this.order = order;
+    this.touches = Touch.of(order.calls());
+    this.home = home;
+    this.bulletin = bulletin;
+    this.answer = answer;
+    this.startedNanos = access.loop().nowNanos();
+  }
+
+  /** Even at its origin, it would only conflict with other orders for the same node. */
+  void submit() {
+    if (home == null && touches.isEmpty()) {
+      access.committer().submit(this);
+    } else {
+      access.committer().submit(home == null ? touches.getFirst().path() : home, this);
+    }
+  }
+
+  @Override
+  public long minVersion() {
+    return order.minVersion();
+  }
+
+  @Override
+  public boolean isWanted() {
+    return access.loop().nowNanos() - startedNanos < MAX_STAY.toNanos();
+  }
+
+  @Override
+  public void dropped() {
+    answer.accept(Answer.ABANDONED);
+  }
+
+  @Override
+  public int slots() {
+    return order.calls().size();
+  }
+
+  @Override
+  public int weightBytes() {
+    return order.weightBytes();
+  }
+
+  @Override
+  public void prefetch(Draft draft) {
+    abortedVersion = attemptedVersion;
+    draft.snapshot().want(draft.tables().sessions().standing(order.id().session()));
+    order.calls().forEach(call -> Operation.of(call.request()).prefetch(draft));
+  }
+
+  @Override
+  public void apply(Draft draft) {
+    JobId id = order.id();
+    Sessions sessions = draft.tables().sessions();
+    Sessions.View standing = draft.snapshot().get(sessions.standing(id.session()));
+    placement = null;
+    if (!standing.state().admits(id.epoch()) || standing.receipt().covers(id) || draft.has(id)) {
+      return;
+    }
+    placement = Placement.of(touches, abortedVersion, bulletin, draft);
+    if (isMisplaced()) {
+      return;
+    }
+    attemptedVersion = draft.snapshot().version();
+    draft.add(id);
+    sessions.dependOnStanding(id.session(), draft.effects());
+    keepUp(draft);
+    int firstSlot = draft.slots();
+    List<Reply> replies = execute(draft);
+    placement.renewals().forEach(draft::mark);
+    sessions.clearBigReceipt(id.session(), standing.receipt(), draft.effects());
+    sessions.writeReceipt(id, firstSlot, replies, draft.effects());
+  }
+
+  private boolean isMisplaced() {
+    return placement.home() != null
+        && !(placement.home().equals(home) && placement.moves().isEmpty());
+  }
+
+  private void keepUp(Draft draft) {
+    long session = order.id().session();
+    Order.Upkeep upkeep = order.upkeep();
+    upkeep.follow().forEach(watch -> draft.follow(session, watch));
+    for (Watch watch : upkeep.unfollow()) {
+      draft.tables().logs().unfollow(session, watch, draft.effects());
+    }
+    if (upkeep.trimThrough() > 0) {
+      draft.tables().logs().trim(session, upkeep.trimThrough(), draft.effects());
+    }
+  }
+
+  private List<Reply> execute(Draft draft) {
+    List<Reply> replies = new ArrayList<>(order.calls().size());
+    int replyBytes = 0;
+    for (Call call : order.calls()) {
+      Request request = call.request();
+      long misses = draft.snapshot().misses();
+      draft.nextSlot();
+      Watch.askedFor(request).ifPresent(draft::arm);
+      Reply reply =
+          tooBig
+              ? Reply.refusal(ErrorCode.BAD_ARGUMENTS)
+              : Operation.of(request).apply(draft, order.id().session());
+      replies.add(reply);
+      replyBytes += reply.body().length;
+      boolean sizeUnknown = request instanceof Request.Read && draft.snapshot().misses() != misses;
+      if (replyBytes > MAX_REPLY_BYTES || sizeUnknown) {
+        break;
+      }
+    }
+    return replies;
+  }
+
+  @Override
+  public void shrink() {
+    tooBig = order.calls().size() == 1;
+    order = order.halved();
+  }
+
+  @Override
+  public void done(long version) {
+    if (placement == null) {
+      answer.accept(new Answer(Answer.Kind.DONE, version, home));
+    } else if (!isMisplaced()) {
+      answer.accept(new Answer(Answer.Kind.DONE, version, placement.home()));
+    } else if (placement.moves().isEmpty()) {
+      redirect(version);
+    } else {
+      access.meters().counter("signalbox.marks.moved").increment(placement.moves().size());
+      Marking marking = new Marking(placement.moves(), bulletin, version, this::redirect);
+      access.committer().submit(Marking.TRACK, marking);
+    }
+  }
+
+  private void redirect(long version) {
+    answer.accept(new Answer(Answer.Kind.REDIRECTED, version, placement.home()));
+  }
+}

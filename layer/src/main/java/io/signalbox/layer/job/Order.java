@@ -1,0 +1,54 @@
+package io.signalbox.layer.job;
+
+import io.signalbox.layer.data.JobId;
+import io.signalbox.layer.data.Watch;
+import io.signalbox.layer.tree.Draft;
+import io.signalbox.wire.Call;
+import io.signalbox.wire.Request;
+import java.util.List;
+
+/**
+ * What a session wants from its next transaction. It is immutable, and may go to any loop of any
+ * server, and to several.
+ *
+ * @param minVersion shows the session's previous job
+ * @param calls consecutive reads and writes, or none
+ */
+public record Order(JobId id, long minVersion, List<Call> calls, Upkeep upkeep) {
+  /** Changes to the session's follows and its log. A zero trims nothing. */
+  public record Upkeep(List<Watch> follow, List<Watch> unfollow, long trimThrough) {
+    public static Upkeep following(List<Watch> watches) {
+      return new Upkeep(watches, List.of(), 0);
+    }
+  }
+
+  /** A guess at what a call adds to a transaction. */
+  public static int weightBytes(Call call) {
+    return call.sizeBytes()
+        + switch (call.request()) {
+          case Request.Step step -> Draft.weightBytes(step.path());
+          case Request.Multi multi ->
+              multi.steps().stream().mapToInt(step -> Draft.weightBytes(step.path())).sum();
+          default -> 3 * call.sizeBytes();
+        };
+  }
+
+  int weightBytes() {
+    int bytes = 0;
+    for (Call call : calls) {
+      bytes += weightBytes(call);
+    }
+    return bytes;
+  }
+
+  Order from(long version) {
+    return new Order(id, Math.max(minVersion, version), calls, upkeep);
+  }
+
+  /** The same job with less to do. Its receipt will tell how much it did. */
+  Order halved() {
+    return calls.size() < 2
+        ? this
+        : new Order(id, minVersion, calls.subList(0, calls.size() / 2), upkeep);
+  }
+}

@@ -1,0 +1,110 @@
+package io.signalbox.layer.job;
+
+import io.signalbox.layer.data.Member;
+import io.signalbox.runtime.Link;
+import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Network;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * One loop's link to another server. That server owns nothing, as far as this loop is concerned,
+ * until it has answered a greeting on the link, and again from the moment that it falls silent.
+ */
+final class Peer {
+  /** Pulses of silence, with orders outstanding, after which they are sent elsewhere. */
+  private static final int MAX_SILENT_PULSES = 4;
+
+  /** Pulses after which a greeting is tried again on a new link. */
+  private static final int MAX_GREETING_PULSES = 20;
+
+  private final Loop loop;
+  private final Network network;
+  private final Member member;
+
+  /** Bounded by the loop's sessions: each has one order at a time. */
+  private final Map<Long, Consumer<Answer>> outstanding = new LinkedHashMap<>();
+
+  private Line line;
+  private boolean answering;
+  private int silentPulses;
+  private long tickets;
+
+  Peer(Loop loop, Network network, Member member) {
+    this.loop = loop;
+    this.network = network;
+    this.member = member;
+  }
+
+  Member member() {
+    return member;
+  }
+
+  boolean isAnswering() {
+    return answering;
+  }
+
+  void forward(Order order, String home, Consumer<Answer> answer) {
+    outstanding.put(++tickets, answer);
+    line.link.send(PeerFrames.order(new PeerFrames.Forwarded(tickets, order, home)));
+  }
+
+  void onPulse() {
+    if (line == null) {
+      line = new Line();
+    } else if (answering && outstanding.isEmpty()) {
+      silentPulses = 0;
+    } else if (++silentPulses > (answering ? MAX_SILENT_PULSES : MAX_GREETING_PULSES)) {
+      hangUp();
+    }
+  }
+
+  void hangUp() {
+    if (line != null) {
+      line.link.close();
+    }
+    line = null;
+    answering = false;
+    silentPulses = 0;
+    List<Consumer<Answer>> orphans = List.copyOf(outstanding.values());
+    outstanding.clear();
+    orphans.forEach(orphan -> orphan.accept(Answer.ABANDONED));
+  }
+
+  private final class Line implements Link.Receiver {
+    private final Link link = network.connect(loop, member.address(), PeerFrames.MAX_BYTES, this);
+
+    Line() {
+      link.send(PeerFrames.greeting(member.id()));
+    }
+
+    @Override
+    public void onFrame(ByteBuffer frame) {
+      silentPulses = 0;
+      if (answering) {
+        PeerFrames.readAnswer(frame).ifPresentOrElse(this::onAnswer, Peer.this::hangUp);
+      } else if (PeerFrames.isGreeting(frame, member.id())) {
+        answering = true;
+      } else {
+        hangUp();
+      }
+    }
+
+    private void onAnswer(PeerFrames.Answered answered) {
+      Consumer<Answer> waiting = outstanding.remove(answered.ticket());
+      if (waiting != null) {
+        waiting.accept(answered.answer());
+      }
+    }
+
+    @Override
+    public void onClosed() {
+      if (line == this) {
+        hangUp();
+      }
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package io.signalbox.layer.job;
+
+import io.signalbox.runtime.Link;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+
+/** A link on which another server sends orders. Anything that makes no sense closes it. */
+final class Visitor implements Link.Receiver {
+  /** A loop has one order at a time for each of its sessions, and never has this many. */
+  private static final int MAX_OUTSTANDING = 65_536;
+
+  /** Past this, the link is not read until some orders are done. */
+  private static final long MAX_OUTSTANDING_BYTES = 64L << 20;
+
+  interface Executor {
+    void execute(Order order, String home, Consumer<Answer> answer);
+  }
+
+  private final Link link;
+  private final long self;
+  private final int maxCalls;
+  private final Executor executor;
+  private boolean greeted;
+  private boolean throttled;
+  private int outstanding;
+  private long outstandingBytes;
+
+  Visitor(Link link, long self, int maxCalls, Executor executor) {
+    this.link = link;
+    this.self = self;
+    this.maxCalls = maxCalls;
+    this.executor = executor;
+  }
+
+  @Override
+  public void onFrame(ByteBuffer frame) {
+    if (greeted) {
+      int bytes = frame.remaining();
+      PeerFrames.readOrder(frame)
+          .filter(forwarded -> forwarded.order().calls().size() <= maxCalls)
+          .ifPresentOrElse(forwarded -> execute(forwarded, bytes), link::close);
+    } else if (PeerFrames.isGreeting(frame, self)) {
+      // Only a reader of this cluster's store can know the id.
+      greeted = true;
+      link.send(PeerFrames.greeting(self));
+    } else {
+      link.close();
+    }
+  }
+
+  private void execute(PeerFrames.Forwarded forwarded, int bytes) {
+    count(1, bytes);
+    executor.execute(
+        forwarded.order(),
+        forwarded.home(),
+        answer -> {
+          link.send(PeerFrames.answer(new PeerFrames.Answered(forwarded.ticket(), answer)));
+          count(-1, -bytes);
+        });
+  }
+
+  @Override
+  public void onWritable() {
+    count(0, 0);
+  }
+
+  @Override
+  public void onClosed() {}
+
+  private void count(int orders, long bytes) {
+    outstanding += orders;
+    outstandingBytes += bytes;
+    boolean full =
+        outstanding >= MAX_OUTSTANDING
+            || outstandingBytes >= MAX_OUTSTANDING_BYTES
+            || !link.isWritable();
+    if (full != throttled) {
+      throttled = full;
+      link.setReading(!full);
+    }
+  }
+}

@@ -1,0 +1,285 @@
+package io.signalbox.layer;
+
+import static io.signalbox.layer.Client.PERSISTENT;
+import static io.signalbox.layer.Client.SEQUENTIAL;
+import static io.signalbox.layer.Client.create;
+import static io.signalbox.layer.Client.delete;
+import static io.signalbox.layer.Client.exists;
+import static io.signalbox.layer.Client.get;
+import static io.signalbox.layer.Client.list;
+import static io.signalbox.layer.Client.multi;
+import static io.signalbox.layer.Client.set;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.fakes.ModelStore;
+import io.signalbox.layer.Client.Frame;
+import io.signalbox.layer.Client.Op;
+import io.signalbox.wire.ErrorCode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Hot nodes: marks, homes, folds, and their traps. All times are virtual. */
+class ContentionTest {
+  private static final int SERVERS = 4;
+
+  private final Rig rig = new Rig(SERVERS);
+  private final Client admin = rig.connect(0);
+  private final List<Hammer> hammers = new ArrayList<>();
+
+  /** A client that sends its next request as soon as the last one is answered. */
+  private final class Hammer {
+    private final int server;
+    private final Client client;
+    private final IntFunction<Op> next;
+    private final List<Frame> replies = new ArrayList<>();
+    private Duration longestWait = Duration.ZERO;
+    private Duration sentAt;
+    private int xid;
+
+    Hammer(int server, IntFunction<Op> next) {
+      this.server = server;
+      this.client = rig.connect(server);
+      this.next = next;
+    }
+
+    void poll(boolean goOn) {
+      if (xid != 0 && client.hasReply(xid)) {
+        replies.add(client.reply(xid));
+        Duration wait = rig.now().minus(sentAt);
+        longestWait = wait.compareTo(longestWait) > 0 ? wait : longestWait;
+        xid = 0;
+      }
+      if (xid == 0 && goOn) {
+        sentAt = rig.now();
+        xid = client.send(next.apply(replies.size()));
+      }
+    }
+  }
+
+  @BeforeEach
+  void createNodes() {
+    admin.must(create("/q", 0), create("/a", 0), create("/b", 0), create("/c", 0));
+  }
+
+  @Test
+  void aStormIsFoldedWithHardlyAConflict() {
+    hammer(24, _ -> create("/q/", SEQUENTIAL));
+    run(ofMillis(500));
+    double attempts = rig.count("commit.attempts");
+    long commits = commits();
+    int creates = replies().size();
+    run(ofSeconds(12));
+
+    assertThat(rig.count("commit.attempts") - attempts).isLessThan(1.02 * (commits() - commits));
+    assertThat(replies().size() - creates).isGreaterThan(5 * (int) (commits() - commits));
+    assertNumberedInCommitOrder();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aPausedOwnerCostsUnderASecondAndRepeatsNothingWhenItWakes(int victim) {
+    hammer(12, _ -> create("/q/", SEQUENTIAL));
+    run(ofMillis(500));
+    rig.server(victim).pause();
+    run(ofSeconds(3));
+    rig.server(victim).resume();
+    run(ofSeconds(1));
+
+    assertThat(hammers)
+        .filteredOn(hammer -> hammer.server != victim)
+        .allMatch(hammer -> hammer.longestWait.compareTo(ofSeconds(1)) < 0);
+    assertNumberedInCommitOrder();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void anOwnerThatDiesWithItsAnswersUnsentLosesNone(int victim) {
+    IntStream.range(0, 12)
+        .filter(i -> i % SERVERS != victim)
+        .forEach(i -> hammers.add(new Hammer(i % SERVERS, _ -> create("/q/", SEQUENTIAL))));
+    run(ofMillis(500));
+    ModelStore.Hold fold = rig.store.holdNext(Rig.touching("/q"));
+    run(ofMillis(20));
+    assertThat(fold.hasCaught()).isTrue();
+    rig.server(victim).kill();
+    fold.release();
+    run(ofSeconds(1));
+
+    assertThat(hammers).allMatch(hammer -> hammer.longestWait.compareTo(ofSeconds(1)) < 0);
+    assertNumberedInCommitOrder();
+  }
+
+  @Test
+  void serversThatCannotReachEachOtherStillAllMakeProgress() {
+    hammer(8, _ -> create("/q/", SEQUENTIAL));
+    run(ofMillis(500));
+    for (int one = 0; one < SERVERS; one++) {
+      for (int other = 0; other < one; other++) {
+        rig.network.cut(Rig.address(one).host(), Rig.address(other).host());
+      }
+    }
+    run(ofSeconds(6));
+
+    assertThat(hammers).allMatch(hammer -> hammer.longestWait.compareTo(ofSeconds(3)) < 0);
+    assertNumberedInCommitOrder();
+  }
+
+  @Test
+  void plainCreatesDoNotStarveASequentialOne() {
+    for (int i = 0; i < 20; i++) {
+      String prefix = "/q/plain-" + i + "-";
+      hammers.add(new Hammer(i % SERVERS, n -> create(prefix + n, PERSISTENT)));
+    }
+    assertNeverStarves(_ -> create("/q/", SEQUENTIAL));
+  }
+
+  @Test
+  void childrenComingAndGoingDoNotStarveASetOfTheirParent() {
+    for (int i = 0; i < 20; i++) {
+      String child = "/q/" + i;
+      hammers.add(new Hammer(i % SERVERS, n -> n % 2 == 0 ? create(child, 0) : delete(child)));
+    }
+    assertNeverStarves(_ -> set("/q", "v"));
+  }
+
+  @Test
+  void hotNodesDoNotStarveAMultiOverAllOfThem() {
+    for (String path : List.of("/a", "/b", "/c")) {
+      hammer(8, _ -> set(path, "v"));
+    }
+    assertNeverStarves(_ -> multi(set("/a", "m"), set("/b", "m"), set("/c", "m")));
+  }
+
+  @Test
+  void aHotNodeDoesNotStarveAWatcher() {
+    hammer(12, _ -> set("/a", "v"));
+    assertNeverStarves(_ -> get("/a", true));
+  }
+
+  @Test
+  void tangledNodesComeApartAndMarksLapse() {
+    hammer(4, _ -> set("/a", "v"));
+    hammer(4, _ -> set("/b", "v"));
+    run(ofMillis(500));
+    admin.send(multi(set("/a", "m"), set("/b", "m")));
+    run(ofMillis(500));
+    assertThat(isTangled("/a")).isTrue();
+    run(ofSeconds(12));
+    assertThat(isTangled("/a")).isFalse();
+
+    settle();
+    rig.runFor(ofSeconds(12));
+    hammers.forEach(hammer -> hammer.client.must(set("/a", "teaches it that the mark is gone")));
+    hammers.forEach(hammer -> hammer.client.must(set("/b", "likewise")));
+    double forwarded = rig.count("orders.forwarded");
+    for (Hammer hammer : hammers) {
+      rig.runFor(ofMillis(20));
+      hammer.client.must(set("/a", "v"));
+    }
+    assertThat(rig.count("orders.forwarded")).isEqualTo(forwarded);
+  }
+
+  @Test
+  void noOutcomeLeavesAFoldThatDoesNotCommit() {
+    Client first = rig.connect(0);
+    Client second = rig.connect(0);
+    Client rival = rig.connect(1);
+    ModelStore.Hold blocker = rig.store.holdNext(Rig.touching("/q/blocker"));
+    admin.send(create("/q/blocker", PERSISTENT));
+    rig.await(blocker::hasCaught);
+    first.send(create("/q/x", PERSISTENT));
+    rig.runFor(ofMillis(10));
+    int resting = second.send(create("/q/x", PERSISTENT));
+    rig.runFor(ofMillis(10));
+    ModelStore.Hold fold = rig.store.holdNext(txn -> txn.slots() == 2);
+    blocker.release();
+    rig.await(fold::hasCaught);
+    rig.runFor(ofMillis(100));
+    assertThat(second.hasReply(resting)).isFalse();
+
+    first.connect(1);
+    fold.release();
+    assertThat(second.reply(resting).error()).isEqualTo(ErrorCode.OK);
+    rival.must(exists("/q/x", false));
+  }
+
+  @Test
+  void theStatInAWritesReplyIsNoOlderThanAnEventBeforeIt() {
+    Client creator = rig.connect(1);
+    admin.must(list("/q", true));
+    ModelStore.Hold write = rig.store.holdNext(Rig.touching("/q"));
+    int xid = admin.send(set("/q", "v"));
+    rig.await(write::hasCaught);
+    creator.must(create("/q/child", PERSISTENT));
+    write.release();
+
+    assertThat(admin.reply(xid).stat().getNumChildren()).isEqualTo(1);
+    assertThat(admin.transcript()).endsWith("CHILDREN_CHANGED /q", "reply " + xid);
+  }
+
+  private void assertNeverStarves(IntFunction<Op> request) {
+    run(ofMillis(300));
+    Hammer victim = new Hammer(1, request);
+    run(ofMillis(100));
+    hammers.add(victim);
+    run(ofSeconds(2));
+    settle();
+
+    assertThat(victim.replies).hasSizeGreaterThan(30);
+    assertThat(victim.longestWait).isLessThan(ofMillis(200));
+    assertThat(replies()).allMatch(reply -> reply.error() == ErrorCode.OK);
+  }
+
+  private void assertNumberedInCommitOrder() {
+    settle();
+    List<Frame> replies = new ArrayList<>(replies());
+    replies.sort(Comparator.comparingLong(Frame::zxid));
+    assertThat(replies.stream().map(Frame::zxid)).doesNotHaveDuplicates();
+    assertThat(replies.stream().map(Frame::path))
+        .isEqualTo(IntStream.range(0, replies.size()).mapToObj("/q/%010d"::formatted).toList());
+    assertThat(admin.call(exists("/q", false)).stat().getNumChildren()).isEqualTo(replies.size());
+  }
+
+  private void hammer(int clients, IntFunction<Op> request) {
+    IntStream.range(0, clients).forEach(i -> hammers.add(new Hammer(i % SERVERS, request)));
+  }
+
+  private void run(Duration duration) {
+    for (long left = duration.toMillis(); left > 0; left--) {
+      hammers.forEach(hammer -> hammer.poll(true));
+      rig.runFor(ofMillis(1));
+    }
+  }
+
+  private void settle() {
+    rig.await(
+        () -> {
+          hammers.forEach(hammer -> hammer.poll(false));
+          return hammers.stream().allMatch(hammer -> hammer.xid == 0);
+        });
+  }
+
+  private List<Frame> replies() {
+    return hammers.stream().flatMap(hammer -> hammer.replies.stream()).toList();
+  }
+
+  private long commits() {
+    return rig.meters.summary("signalbox.commit.bytes").count();
+  }
+
+  private boolean isTangled(String path) {
+    return rig.store.contents().entrySet().stream()
+        .filter(row -> row.getKey().toString().equals("n" + path + "\\x00f"))
+        .anyMatch(row -> row.getValue()[rig.store.stamps().length()] == 1);
+  }
+}
