@@ -4,10 +4,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.signalbox.contract.Store;
 import io.signalbox.layer.LayerSettings;
 import io.signalbox.layer.Server;
-import io.signalbox.layer.expiry.Cleaner;
+import io.signalbox.layer.Tuning;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
-import io.signalbox.runtime.Network;
 import io.signalbox.wire.Call;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,7 +18,7 @@ import java.util.random.RandomGenerator;
 /** A server of the layer, wired as in production, with a wall clock that cannot be trusted. */
 final class ServerMachine extends Machine {
   private static final LayerSettings SETTINGS =
-      new LayerSettings(Duration.ofSeconds(1), Duration.ofSeconds(10));
+      new LayerSettings(Duration.ofSeconds(1), Duration.ofSeconds(10), Tuning.DEFAULTS);
 
   private static final int MAX_CLOCK_JUMP_SECONDS = 86_400;
 
@@ -39,15 +38,18 @@ final class ServerMachine extends Machine {
 
   @Override
   void boot() {
-    List<Network.Acceptor> acceptors = new ArrayList<>();
+    List<Server.Seat> serving = new ArrayList<>();
     for (int i = 0; i < world.shape().serverLoops(); i++) {
-      Loop loop = newLoop();
-      Server server = new Server(loop, store(loop), SETTINGS, this::now, newRandom(), meters);
-      acceptors.add(new Network.Acceptor(loop, server::accept));
+      serving.add(newSeat());
     }
-    network().listen(address(), Call.MAX_FRAME_BYTES, acceptors);
+    var peering = new Server.Peering(network(), new Address(name, 2182), name);
+    Server server = Server.start(serving, newSeat(), peering, SETTINGS, this::now, meters);
+    network().listen(address(), Call.MAX_FRAME_BYTES, server.clientAcceptors());
+  }
+
+  private Server.Seat newSeat() {
     Loop loop = newLoop();
-    loop.execute(new Cleaner(loop, store(loop), SETTINGS, this::now, newRandom(), meters)::start);
+    return new Server.Seat(loop, store(loop), newRandom());
   }
 
   @Override

@@ -65,7 +65,15 @@ public final class Settings {
           "server.peer-port",
           Values::port,
           "0",
-          "Reserved for the other servers: nothing listens there yet.");
+          "The port on which other servers forward writes. 0 takes any free one.");
+
+  public static final Setting<String> SERVER_ADVERTISED_HOST =
+      new Setting<>(
+          "server.advertised-host",
+          Values::text,
+          "auto",
+          "The name by which other servers reach this one. auto is server.host, or for 0.0.0.0 the"
+              + " machine's name.");
 
   public static final Setting<Integer> SERVER_LOOPS =
       new Setting<>(

@@ -42,7 +42,7 @@ public final class DevCommand implements Runnable {
     NodeProcess process = new NodeProcess(configuration, new Supervision());
     List<Address> store = List.of(process.startStore(List.of(new Address("127.0.0.1", 0)), 0));
     process.awaitStore(store);
-    Address address = process.startServers(store);
+    Address address = process.startServer(store);
     Path data = Path.of(configuration.get(Settings.STORE_DIR)).toAbsolutePath();
     process.run("Signalbox is serving on " + address + ", with its data in " + data);
   }

@@ -1,6 +1,5 @@
 package io.signalbox.cli.node;
 
-import io.signalbox.layer.Tuning;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -13,7 +12,7 @@ import io.signalbox.host.FileDisk;
 import io.signalbox.host.Host;
 import io.signalbox.layer.LayerSettings;
 import io.signalbox.layer.Server;
-import io.signalbox.layer.expiry.Cleaner;
+import io.signalbox.layer.Tuning;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
@@ -22,12 +21,13 @@ import io.signalbox.store.StoreNode;
 import io.signalbox.store.StoreSettings;
 import io.signalbox.wire.Call;
 import java.lang.ref.Reference;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -64,23 +64,29 @@ final class NodeProcess {
         .address();
   }
 
-  /** Starts a server on each loop and one cleaner, and tells where they listen for clients. */
-  Address startServers(List<Address> storeNodes) {
-    List<Network.Acceptor> acceptors = new ArrayList<>();
+  /** Starts a server, and tells where it listens for clients. */
+  Address startServer(List<Address> storeNodes) {
+    List<Server.Seat> serving = new ArrayList<>();
     for (int number = 1; number <= loopCount(); number++) {
-      Loop loop = host.newLoop("server-" + number);
-      Server server = CompletableFuture.supplyAsync(() -> newServer(loop, storeNodes), loop).join();
-      acceptors.add(new Network.Acceptor(loop, server::accept));
+      serving.add(newSeat("server-" + number, storeNodes));
     }
-    Address address =
-        new Address(
-            configuration.get(Settings.SERVER_HOST), configuration.get(Settings.SERVER_PORT));
-    Network.Listener listener =
-        host.network()
-            .listen(address, Call.MAX_FRAME_BYTES, acceptors, Map.of("ruok", () -> "imok"));
-    Loop cleanerLoop = host.newLoop("cleaner");
-    cleanerLoop.execute(() -> newCleaner(cleanerLoop, storeNodes).start());
-    return listener.address();
+    String listenHost = configuration.get(Settings.SERVER_HOST);
+    Address peerAddress = new Address(listenHost, configuration.get(Settings.SERVER_PEER_PORT));
+    Server server =
+        Server.start(
+            serving,
+            newSeat("timekeeper", storeNodes),
+            new Server.Peering(betweenNodes, peerAddress, advertisedHost(listenHost)),
+            layerSettings(),
+            InstantSource.system(),
+            meters);
+    return host.network()
+        .listen(
+            new Address(listenHost, configuration.get(Settings.SERVER_PORT)),
+            Call.MAX_FRAME_BYTES,
+            server.clientAcceptors(),
+            new FourLetterWords(meters).answers())
+        .address();
   }
 
   /** Returns once the store has answered. */
@@ -120,22 +126,30 @@ final class NodeProcess {
     }
   }
 
-  private Server newServer(Loop loop, List<Address> storeNodes) {
-    StoreClient store = newStoreClient(loop, storeNodes);
-    return new Server(
-        loop, store, layerSettings(), InstantSource.system(), new SecureRandom(), meters);
+  private Server.Seat newSeat(String name, List<Address> storeNodes) {
+    Loop loop = host.newLoop(name);
+    return new Server.Seat(loop, newStoreClient(loop, storeNodes), new SecureRandom());
   }
 
-  private Cleaner newCleaner(Loop loop, List<Address> storeNodes) {
-    StoreClient store = newStoreClient(loop, storeNodes);
-    return new Cleaner(
-        loop, store, layerSettings(), InstantSource.system(), new SecureRandom(), meters);
+  private String advertisedHost(String listenHost) {
+    String chosen = configuration.get(Settings.SERVER_ADVERTISED_HOST);
+    if (!chosen.equals("auto")) {
+      return chosen;
+    }
+    try {
+      boolean everywhere = InetAddress.getByName(listenHost).isAnyLocalAddress();
+      return everywhere ? InetAddress.getLocalHost().getHostName() : listenHost;
+    } catch (UnknownHostException e) {
+      throw new CommandFailure(
+          "cannot tell this server's name (" + e.getMessage() + "): set server.advertised-host");
+    }
   }
 
   private LayerSettings layerSettings() {
     return new LayerSettings(
         configuration.get(Settings.SESSION_MIN_TIMEOUT),
-        configuration.get(Settings.SESSION_MAX_TIMEOUT), Tuning.DEFAULTS);
+        configuration.get(Settings.SESSION_MAX_TIMEOUT),
+        Tuning.DEFAULTS);
   }
 
   private StoreClient newStoreClient(Loop loop, List<Address> storeNodes) {

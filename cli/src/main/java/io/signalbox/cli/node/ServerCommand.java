@@ -26,7 +26,7 @@ public final class ServerCommand implements Runnable {
     Configuration configuration = options.load().with(Settings.SERVER_PORT, port);
     List<Address> store = configuration.get(Settings.STORE_NODES);
     NodeProcess process = new NodeProcess(configuration, supervision);
-    Address address = process.startServers(store);
+    Address address = process.startServer(store);
     process.run("The server is listening on " + address + ", with the store at " + store);
   }
 }
