@@ -28,9 +28,13 @@ To show that it can fail, a second ZooKeeper is compared with the first while ni
 told for it, one at a time: a lost event, an event after its read, null data as empty, and so on.
 Each is caught. Each real run also asserts that it reached some 50 kinds of outcome.
 
+We also planted two bugs in the server. A delete that spends only one of a session's two watches was
+caught at turn 39. Dropping the test that a change is newer than the watch's read was not caught by
+seed 1 of the bare-socket run, the only one tried.
+
 ## What it found
 
-We expected the random runs to find most of the bugs. They found none: the first one agreed. All of
+We expected the random runs to find most of the bugs. They found none: seeds 1 to 9 agree. All of
 these came from the tests written by hand, around the edges.
 
 | test | what was wrong |
