@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -14,6 +16,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * The built-in store under each fault, under load, with its history checked. To try other seeds:
  * {@code bin/test -pl store -am -Dtest=FaultsTest -Dseeds=100-200}.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class FaultsTest {
   private static final int STRIKES = 3;
 
@@ -33,12 +36,27 @@ class FaultsTest {
           new Case(Fault.FLIPPED_BIT_IN_LOG, 60),
           new Case(Fault.FLIPPED_BIT_IN_LOG, 61));
 
-  /** The seed also picks the cluster's shape and the size of its files. */
-  record Case(Fault fault, long seed) {
+  /** A node without peers cannot hide a fault, but must lose nothing. And 24 nodes must work. */
+  private static final List<Case> OTHER_SIZES =
+      List.of(
+          new Case(Fault.POWER_LOSS_EVERYWHERE, 0, 1, 1),
+          new Case(Fault.POWER_LOSS_EVERYWHERE, 1, 1, 1),
+          new Case(Fault.BROKEN_LINKS, 0, 1, 1),
+          new Case(Fault.WRONG_CLOCKS, 0, 1, 1),
+          new Case(Fault.STORM, 1, 24, 8));
+
+  /** The seed also picks the size of files, and the cluster's shape unless that is given. */
+  record Case(Fault fault, long seed, int nodes, int lanes) {
+    Case(Fault fault, long seed) {
+      this(fault, seed, shapeOf(seed).getFirst(), shapeOf(seed).getLast());
+    }
+
+    private static List<Integer> shapeOf(long seed) {
+      return SHAPES.get((int) (seed % SHAPES.size()));
+    }
+
     Verdict run() {
-      List<Integer> shape = SHAPES.get((int) (seed % SHAPES.size()));
-      Trial trial =
-          new Trial(31 * seed + fault.name().hashCode(), shape.getFirst(), shape.getLast());
+      Trial trial = new Trial(31 * seed + fault.name().hashCode(), nodes, lanes);
       try {
         trial.begin();
         for (int strike = 0; strike < STRIKES; strike++) {
@@ -49,9 +67,7 @@ class FaultsTest {
         assertThat(verdict.counts()).containsKeys("reads", "commits CONFLICT", "watches fired");
         return verdict;
       } catch (RuntimeException | AssertionError failure) {
-        throw new AssertionError(
-            "%s, nodes and lanes %s:%n%s%n%s".formatted(this, shape, trial.story(), failure),
-            failure);
+        throw new AssertionError("%s:%n%s%n%s".formatted(this, trial.story(), failure), failure);
       }
     }
   }
@@ -62,7 +78,8 @@ class FaultsTest {
         LongStream.rangeClosed(Long.parseLong(range[0]), Long.parseLong(range[range.length - 1]))
             .boxed()
             .flatMap(seed -> Stream.of(Fault.values()).map(fault -> new Case(fault, seed)));
-    return Stream.concat(REGRESSIONS.stream(), cases).distinct();
+    return Stream.concat(Stream.concat(REGRESSIONS.stream(), OTHER_SIZES.stream()), cases)
+        .distinct();
   }
 
   @ParameterizedTest
