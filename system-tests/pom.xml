@@ -47,5 +47,10 @@
       <artifactId>curator-recipes</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.signalbox</groupId>
+      <artifactId>signalbox-store-suite</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,99 @@
+package io.signalbox.system.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.checker.Client;
+import io.signalbox.host.FileDisk;
+import io.signalbox.host.Host;
+import io.signalbox.runtime.Address;
+import io.signalbox.runtime.Loop;
+import io.signalbox.store.StoreClient;
+import io.signalbox.store.StoreNode;
+import io.signalbox.store.StoreSettings;
+import io.signalbox.suite.StoreUnderTest;
+import io.signalbox.system.PortBlock;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/** Store nodes in the test's own process, on real threads, sockets and files. */
+final class HostedStore implements StoreUnderTest {
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  private final PortBlock ports = PortBlock.reserve();
+  private final Host clientHost = new Host(failures::add);
+  private final List<FileDisk> disks = new ArrayList<>();
+  private final StoreSettings settings;
+  private final Path directory;
+  private Host nodeHost;
+
+  HostedStore(int nodes, int lanes) {
+    List<Address> addresses =
+        IntStream.range(0, nodes)
+            .mapToObj(i -> new Address("127.0.0.1", ports.first() + i))
+            .toList();
+    settings = StoreSettings.of("test", addresses).withLanes(lanes).withLoops(1, 2);
+    try {
+      directory = Files.createTempDirectory("signalbox-store");
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    restart();
+  }
+
+  @Override
+  public Client connect() {
+    Loop loop = clientHost.newLoop("client");
+    return new Client(
+        loop, new StoreClient(loop, clientHost.network(), settings.cluster(), settings.nodes()));
+  }
+
+  @Override
+  public void runUntil(CompletableFuture<?> future, Duration limit) {
+    future
+        .handle((_, _) -> true)
+        .completeOnTimeout(false, limit.toNanos(), TimeUnit.NANOSECONDS)
+        .join();
+  }
+
+  @Override
+  public long nowNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public void crash() {
+    nodeHost.close();
+    disks.forEach(FileDisk::close);
+    disks.clear();
+  }
+
+  @Override
+  public void restart() {
+    nodeHost = new Host(failures::add);
+    for (int node = 0; node < settings.nodes().size(); node++) {
+      FileDisk disk = FileDisk.open(directory.resolve("store-" + node));
+      disks.add(disk);
+      StoreNode.start(
+          settings, node, nodeHost::newLoop, nodeHost.network(), disk, new SplittableRandom());
+    }
+  }
+
+  @Override
+  public void close() {
+    List<Throwable> whileRunning = List.copyOf(failures);
+    clientHost.close();
+    crash();
+    ports.close();
+    Directories.delete(directory);
+    assertThat(whileRunning).as("what loops threw").isEmpty();
+  }
+}
