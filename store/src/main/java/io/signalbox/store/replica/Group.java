@@ -2,6 +2,7 @@ package io.signalbox.store.replica;
 
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Row;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -11,10 +12,10 @@ import java.util.function.Predicate;
  * One group of keys, in order and with their versions. Two groups with the same hash would share
  * one of these, and be none the worse for it.
  *
- * <p>Nearly all groups are small. Such a group is a single {@link Packed} array that is copied on
- * each change, because cache misses and the collector both charge by the object. One that outgrows
- * that moves its rows to a tree of cells, each with its own versions, until the tree is empty
- * again. So at any round the rows are in the array if there is one, and otherwise in the tree.
+ * <p>Nearly all groups are small. Such a group is a single {@link Packed} array, because cache
+ * misses and the collector both charge by the object. One that outgrows that moves its rows to a
+ * tree of cells, each with its own versions, until the tree is empty again. So at any round the
+ * rows are in the array if there is one, and otherwise in the tree.
  */
 final class Group extends Versioned {
   /** Bounds what one change copies, and keeps for the lifetime of a version. */
@@ -33,6 +34,13 @@ final class Group extends Versioned {
 
     private Cell(byte[] key) {
       this.key = key;
+    }
+
+    private byte[] copyAt(long round, History history) {
+      ByteBuffer value = at(round, history);
+      return value == null
+          ? null
+          : Arrays.copyOfRange(value.array(), value.position(), value.limit());
     }
 
     /** Takes this blank cell out of its group, and gives the group. */
@@ -54,12 +62,13 @@ final class Group extends Versioned {
     return isBlank() && tree == null;
   }
 
-  byte[] get(byte[] key, long round) {
-    if (at(round) instanceof byte[] rows) {
-      int row = Packed.seek(rows, 0, key);
-      return Packed.hasKey(rows, row, key) ? Packed.value(rows, row) : null;
+  byte[] get(byte[] key, long round, History history) {
+    if (at(round, history) instanceof ByteBuffer bytes) {
+      Packed rows = Packed.of(bytes);
+      int row = rows.seek(rows.start(), key);
+      return rows.hasKey(row, key) ? rows.value(row) : null;
     }
-    return tree != null && tree.get(key) instanceof Cell cell ? cell.at(round) : null;
+    return tree != null && tree.get(key) instanceof Cell cell ? cell.copyAt(round, history) : null;
   }
 
   /**
@@ -67,17 +76,18 @@ final class Group extends Versioned {
    *
    * @param end null for no end
    */
-  void scan(byte[] begin, byte[] end, long round, Predicate<Row> visitor) {
-    if (at(round) instanceof byte[] rows) {
-      int row = Packed.seek(rows, 0, begin);
-      int stop = end == null ? rows.length : Packed.seek(rows, row, end);
-      while (row < stop && visitor.test(Packed.row(rows, row))) {
-        row = Packed.next(rows, row);
+  void scan(byte[] begin, byte[] end, long round, History history, Predicate<Row> visitor) {
+    if (at(round, history) instanceof ByteBuffer bytes) {
+      Packed rows = Packed.of(bytes);
+      int row = rows.seek(rows.start(), begin);
+      int stop = end == null ? rows.end() : rows.seek(row, end);
+      while (row < stop && visitor.test(rows.row(row))) {
+        row = rows.next(row);
       }
     } else if (tree != null) {
       for (Cell cell : (end == null ? tree.tailMap(begin) : tree.subMap(begin, end)).values()) {
-        if (cell.at(round) instanceof byte[] value
-            && !visitor.test(new Row(new Key(cell.key), value))) {
+        byte[] value = cell.copyAt(round, history);
+        if (value != null && !visitor.test(new Row(new Key(cell.key), value))) {
           return;
         }
       }
@@ -86,14 +96,14 @@ final class Group extends Versioned {
 
   void set(byte[] key, byte[] value, long round, History history) {
     if (tree == null) {
-      byte[] rows = latest();
-      int from = Packed.seek(rows, 0, key);
-      int to = Packed.hasKey(rows, from, key) ? Packed.next(rows, from) : from;
-      if (Packed.size(rows) - (to - from) + Packed.rowBytes(key, value) <= MAX_PACKED_BYTES) {
-        change(Packed.with(rows, from, to, key, value), round, history);
+      Packed rows = Packed.of(latest());
+      int from = rows.seek(rows.start(), key);
+      int to = rows.hasKey(from, key) ? rows.next(from) : from;
+      if (rows.with(from, to, key, value, MAX_PACKED_BYTES) instanceof byte[] changed) {
+        change(changed, round, history);
         return;
       }
-      unpack(round, history);
+      unpack(rows, round, history);
     }
     tree.computeIfAbsent(key, Cell::new).change(value, round, history);
   }
@@ -109,23 +119,23 @@ final class Group extends Versioned {
       }
       return;
     }
-    byte[] rows = latest();
-    int from = Packed.seek(rows, 0, begin);
-    int to = Packed.seek(rows, from, end);
-    for (int row = from; row < to; row = Packed.next(rows, row)) {
-      cleared.accept(Packed.key(rows, row));
+    Packed rows = Packed.of(latest());
+    int from = rows.seek(rows.start(), begin);
+    int to = rows.seek(from, end);
+    for (int row = from; row < to; row = rows.next(row)) {
+      cleared.accept(rows.key(row));
     }
     if (from < to) {
-      change(Packed.without(rows, from, to), round, history);
+      change(rows.without(from, to), round, history);
     }
   }
 
-  private void unpack(long round, History history) {
+  private void unpack(Packed rows, long round, History history) {
     tree = new TreeMap<>(Arrays::compareUnsigned);
-    if (latest() instanceof byte[] rows) {
-      for (int row = 0; row < rows.length; row = Packed.next(rows, row)) {
-        set(Packed.key(rows, row).bytes(), Packed.value(rows, row), round, history);
-      }
+    for (int row = rows.start(); row < rows.end(); row = rows.next(row)) {
+      set(rows.key(row).bytes(), rows.value(row), round, history);
+    }
+    if (latest() != null) {
       change(null, round, history);
     }
   }

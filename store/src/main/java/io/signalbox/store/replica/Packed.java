@@ -2,89 +2,87 @@ package io.signalbox.store.replica;
 
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Row;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * A few rows in one immutable array, in key order. Each is two short lengths, its key and its
- * value. A row is named by its offset, and null is an array without rows.
+ * A few rows, end to end in a part of an array and in key order. Each is two short lengths, its key
+ * and its value, and is named by its offset in the array.
  */
-final class Packed {
+record Packed(byte[] array, int start, int end) {
   private static final int HEADER_BYTES = 2 * Short.BYTES;
-  private static final VarHandle SHORTS =
-      MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.nativeOrder());
+  private static final Packed NONE = new Packed(new byte[0], 0, 0);
 
-  private Packed() {}
-
-  static int size(byte[] rows) {
-    return rows == null ? 0 : rows.length;
-  }
-
-  static int rowBytes(byte[] key, byte[] value) {
-    return HEADER_BYTES + key.length + value.length;
+  /** The buffer's remaining bytes. Null has no rows. */
+  static Packed of(ByteBuffer rows) {
+    return rows == null ? NONE : new Packed(rows.array(), rows.position(), rows.limit());
   }
 
   /** The first row, from an offset on, whose key is at least the given one; or else the end. */
-  static int seek(byte[] rows, int from, byte[] key) {
+  int seek(int from, byte[] key) {
     int row = from;
-    while (row < size(rows) && compare(rows, row, key) < 0) {
-      row = next(rows, row);
+    while (row < end && compare(row, key) < 0) {
+      row = next(row);
     }
     return row;
   }
 
-  static boolean hasKey(byte[] rows, int row, byte[] key) {
-    return row < size(rows) && compare(rows, row, key) == 0;
+  boolean hasKey(int row, byte[] key) {
+    return row < end && compare(row, key) == 0;
   }
 
-  static int next(byte[] rows, int row) {
-    return valueStart(rows, row) + (short) SHORTS.get(rows, row + Short.BYTES);
+  int next(int row) {
+    return valueStart(row) + shortAt(row + Short.BYTES);
   }
 
-  static Key key(byte[] rows, int row) {
-    return new Key(Arrays.copyOfRange(rows, row + HEADER_BYTES, valueStart(rows, row)));
+  Key key(int row) {
+    return new Key(Arrays.copyOfRange(array, row + HEADER_BYTES, valueStart(row)));
   }
 
-  static byte[] value(byte[] rows, int row) {
-    return Arrays.copyOfRange(rows, valueStart(rows, row), next(rows, row));
+  byte[] value(int row) {
+    return Arrays.copyOfRange(array, valueStart(row), next(row));
   }
 
-  static Row row(byte[] rows, int row) {
-    return new Row(key(rows, row), value(rows, row));
+  Row row(int row) {
+    return new Row(key(row), value(row));
   }
 
-  /** The rows, with those between two offsets left out. */
-  static byte[] without(byte[] rows, int from, int to) {
-    return to - from == size(rows) ? null : splice(rows, from, to, 0);
+  /** A copy without the rows between two offsets, or null if that leaves none. */
+  byte[] without(int from, int to) {
+    return to - from == end - start ? null : splice(from, to, 0);
   }
 
-  /** The rows, with one in place of those between two offsets. */
-  static byte[] with(byte[] rows, int from, int to, byte[] key, byte[] value) {
-    byte[] result = splice(rows, from, to, rowBytes(key, value));
-    SHORTS.set(result, from, (short) key.length);
-    SHORTS.set(result, from + Short.BYTES, (short) value.length);
-    System.arraycopy(key, 0, result, from + HEADER_BYTES, key.length);
-    System.arraycopy(value, 0, result, from + HEADER_BYTES + key.length, value.length);
-    return result;
-  }
-
-  private static byte[] splice(byte[] rows, int from, int to, int gap) {
-    byte[] result = new byte[size(rows) - (to - from) + gap];
-    if (rows != null) {
-      System.arraycopy(rows, 0, result, 0, from);
-      System.arraycopy(rows, to, result, from + gap, rows.length - to);
+  /** A copy with one row in place of those between two offsets, or null if that is too large. */
+  byte[] with(int from, int to, byte[] key, byte[] value, int maxBytes) {
+    int rowBytes = HEADER_BYTES + key.length + value.length;
+    if (end - start - (to - from) + rowBytes > maxBytes) {
+      return null;
     }
-    return result;
+    byte[] rows = splice(from, to, rowBytes);
+    ByteBuffer.wrap(rows, from - start, rowBytes)
+        .putShort((short) key.length)
+        .putShort((short) value.length)
+        .put(key)
+        .put(value);
+    return rows;
   }
 
-  private static int valueStart(byte[] rows, int row) {
-    return row + HEADER_BYTES + (short) SHORTS.get(rows, row);
+  private byte[] splice(int from, int to, int gap) {
+    byte[] rows = new byte[end - start - (to - from) + gap];
+    System.arraycopy(array, start, rows, 0, from - start);
+    System.arraycopy(array, to, rows, from - start + gap, end - to);
+    return rows;
   }
 
-  private static int compare(byte[] rows, int row, byte[] key) {
-    return Arrays.compareUnsigned(
-        rows, row + HEADER_BYTES, valueStart(rows, row), key, 0, key.length);
+  private int valueStart(int row) {
+    return row + HEADER_BYTES + shortAt(row);
+  }
+
+  private int shortAt(int offset) {
+    return array[offset] << Byte.SIZE | array[offset + 1] & 0xff;
+  }
+
+  private int compare(int row, byte[] key) {
+    return Arrays.compareUnsigned(array, row + HEADER_BYTES, valueStart(row), key, 0, key.length);
   }
 }

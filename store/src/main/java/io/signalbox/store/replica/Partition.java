@@ -8,7 +8,6 @@ import io.signalbox.store.protocol.Layout;
 import io.signalbox.store.protocol.Rounds;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -18,21 +17,16 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** One replica of one partition: its groups in memory, at every round that can still be read. */
-final class Partition implements Versioned.History {
-  private static final int MIN_FORGOTTEN = 128;
-
+final class Partition {
   /** It was loaded as it stood at this round, and knows no earlier one. */
   final long firstRound;
 
   final GroupIndex groups;
+  final History history = new History();
   private final Layout layout;
   private final Consumer<Key> onChange;
 
-  /** Every earlier value, in the order that they were replaced. */
-  private final ArrayDeque<Versioned.Past> history = new ArrayDeque<>();
-
   private long pinnedRound = Long.MAX_VALUE;
-  private int replacedLately;
 
   Partition(Layout layout, long firstRound, int expectedGroups, Consumer<Key> onChange) {
     this.layout = layout;
@@ -43,7 +37,7 @@ final class Partition implements Versioned.History {
 
   /** Adds a row of a checkpoint. */
   void restore(Key key, byte[] value) {
-    groups.findOrAdd(layout.hashOfGroup(key)).set(key.bytes(), value, 0, Versioned.Past::forget);
+    groups.findOrAdd(layout.hashOfGroup(key)).set(key.bytes(), value, 0, history);
   }
 
   void apply(Mutation mutation, long firstStamp) {
@@ -68,7 +62,7 @@ final class Partition implements Versioned.History {
 
   /** The key's value at the end of a round, or null. */
   byte[] get(Key key, long round) {
-    return groupOf(key) instanceof Group group ? group.get(key.bytes(), round) : null;
+    return groupOf(key) instanceof Group group ? group.get(key.bytes(), round, history) : null;
   }
 
   /** The first rows of a range at the end of a round. A wide range looks into every group. */
@@ -78,7 +72,7 @@ final class Partition implements Versioned.History {
     if (range.isWithinGroup()) {
       List<Row> rows = new ArrayList<>();
       if (groupOf(range.begin()) instanceof Group group) {
-        group.scan(begin, end, round, row -> rows.add(row) && rows.size() < limit);
+        group.scan(begin, end, round, history, row -> rows.add(row) && rows.size() < limit);
       }
       return rows;
     }
@@ -89,6 +83,7 @@ final class Partition implements Versioned.History {
                 begin,
                 end,
                 round,
+                history,
                 row -> rows.add(row) && (rows.size() <= limit || rows.pollLast() != row)));
     return rows;
   }
@@ -102,30 +97,16 @@ final class Partition implements Versioned.History {
     pinnedRound = Long.MAX_VALUE;
   }
 
-  @Override
-  public void add(Versioned.Past past) {
-    history.add(past);
-    replacedLately++;
-  }
-
-  /**
-   * Frees some of the values that no round from the given one on can see. A whole period's worth
-   * expire at once, so each call frees only twice as many as were added since the last, and a few.
-   */
+  /** Frees what no round from the given one on can see, or a good part of it. */
   void forget(long oldestRound) {
-    long round = Math.min(oldestRound, pinnedRound);
-    int budget = MIN_FORGOTTEN + 2 * replacedLately;
-    replacedLately = 0;
-    while (budget-- > 0 && !history.isEmpty() && history.peek().replacedRound <= round) {
-      Versioned.Past past = history.remove();
-      past.forget();
-      if (past.owner.isBlank()) {
-        Group group = past.owner instanceof Group.Cell cell ? cell.remove() : (Group) past.owner;
-        if (group.isEmpty()) {
-          groups.remove(group);
-        }
-      }
-    }
+    history.expire(
+        Math.min(oldestRound, pinnedRound),
+        blank -> {
+          Group group = blank instanceof Group.Cell cell ? cell.remove() : (Group) blank;
+          if (group.isEmpty()) {
+            groups.remove(group);
+          }
+        });
   }
 
   private Group groupOf(Key key) {
@@ -133,13 +114,13 @@ final class Partition implements Versioned.History {
   }
 
   private void set(Key key, byte[] value, long round) {
-    groups.findOrAdd(layout.hashOfGroup(key)).set(key.bytes(), value, round, this);
+    groups.findOrAdd(layout.hashOfGroup(key)).set(key.bytes(), value, round, history);
     onChange.accept(key);
   }
 
   private void clear(Group group, Key begin, Key end, long round) {
     if (group != null) {
-      group.clear(begin.bytes(), end.bytes(), round, this, onChange);
+      group.clear(begin.bytes(), end.bytes(), round, history, onChange);
     }
   }
 

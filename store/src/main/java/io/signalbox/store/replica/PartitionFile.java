@@ -84,6 +84,7 @@ final class PartitionFile {
             begin,
             null,
             round,
+            partition.history,
             row -> {
               if (out.size() >= blockBytes) {
                 nextKey = row.key().bytes();

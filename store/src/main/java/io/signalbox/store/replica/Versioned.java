@@ -1,78 +1,66 @@
 package io.signalbox.store.replica;
 
-/** A byte string that changes, with the earlier values that some readable version still sees. */
+import java.nio.ByteBuffer;
+
+/**
+ * A byte string that changes, and can be read as it was at any round that is still alive. It is
+ * overwritten in place where it fits, and its earlier values go to a {@link History}, so that a
+ * steady stream of writes leaves the collector no objects to trace.
+ */
 abstract sealed class Versioned permits Group, Group.Cell {
-  /** Null for none. */
-  private byte[] value;
+  /** Null for no value. Its start holds the value. */
+  private byte[] space;
+
+  private int length;
 
   /** The round of the last change. Versions are whole rounds, so nothing finer is needed. */
   private long round;
 
-  private Past past;
+  private long past = History.NOWHERE;
 
-  /** An earlier value, which held from {@code round} until {@code replacedRound}. */
-  static final class Past {
-    final Versioned owner;
-    final long replacedRound;
-    private final long round;
-    private byte[] value;
-    private Past older;
-
-    private Past(Versioned owner, long replacedRound) {
-      this.owner = owner;
-      this.replacedRound = replacedRound;
-      this.round = owner.round;
-      this.value = owner.value;
-      this.older = owner.past;
-    }
-
-    /** No version before {@code replacedRound} will be read again. */
-    void forget() {
-      // A newer past may still point here, but no read goes beyond that one.
-      value = null;
-      older = null;
-      if (owner.past == this) {
-        owner.past = null;
-      }
-    }
+  /** The latest value, or null. It is good only until the next change. */
+  final ByteBuffer latest() {
+    return space == null ? null : ByteBuffer.wrap(space, 0, length);
   }
 
-  /** Takes each earlier value, to have it forgotten in due course. */
-  interface History {
-    void add(Past past);
+  /** The value at the end of a round, as {@link #latest} gives it. */
+  final ByteBuffer at(long readRound, History history) {
+    return round <= readRound ? latest() : history.find(past, readRound);
   }
 
-  final byte[] latest() {
-    return value;
-  }
-
-  /** The value at the end of a round. */
-  final byte[] at(long readRound) {
-    if (round <= readRound) {
-      return value;
+  /** Takes the array over. Null clears the value. */
+  final void change(byte[] value, long newRound, History history) {
+    // No version sees a value that lasted less than a round.
+    if (round != newRound && !isBlank()) {
+      past = history.add(latest(), round, past, newRound);
     }
-    for (Past earlier = past; earlier != null; earlier = earlier.older) {
-      if (earlier.round <= readRound) {
-        return earlier.value;
-      }
-    }
-    return null;
-  }
-
-  final void change(byte[] newValue, long newRound, History history) {
-    // No version sees a value that lasted less than a round, or misses one that was never there.
-    // But what is cleared needs a place in the history, since that is how it comes to be removed.
-    boolean wasSeen = round != newRound && (value != null || past != null);
-    if (wasSeen || (newValue == null && past == null)) {
-      past = new Past(this, newRound);
-      history.add(past);
-    }
-    value = newValue;
     round = newRound;
+    length = value == null ? 0 : value.length;
+    if (value != null
+        && space != null
+        && length <= space.length
+        && 3 * length >= 2 * space.length) {
+      System.arraycopy(value, 0, space, 0, length);
+    } else {
+      space = value;
+    }
+    if (value == null) {
+      history.addCleared(this, newRound);
+    }
   }
 
-  /** Whether no version sees any value. */
+  /** Whether no version sees any value, and the history has no note of this. */
   final boolean isBlank() {
-    return value == null && past == null;
+    return space == null && round == 0;
+  }
+
+  /** No version before the round is alive. Tells whether that has made this blank. */
+  final boolean expire(long clearedRound) {
+    if (space != null || round != clearedRound) {
+      return false;
+    }
+    round = 0;
+    past = History.NOWHERE;
+    return true;
   }
 }

@@ -99,7 +99,7 @@ class PartitionTest {
               default -> {
                 byte[] value = new byte[random.nextInt(random.nextInt(8) == 0 ? 1200 : 200)];
                 Arrays.fill(value, (byte) random.nextInt());
-                model.put(key, value);
+                model.put(key, value.clone());
                 yield new Mutation.Set(key, value);
               }
             };
