@@ -26,10 +26,10 @@ final class Leader {
   private static final Duration MAX_IDLE = Duration.ofMillis(100);
 
   /** A batch takes no more bundles past this, so that one write never holds a lane for long. */
-  private static final int MAX_BATCH_BYTES = 1 << 20;
+  private static final int MAX_BATCH_BYTES = 4 << 20;
 
   /** With this much appended but not yet judged, the lane waits for the rest of the store. */
-  private static final int MAX_UNJUDGED_BYTES = 4 << 20;
+  private static final int MAX_UNJUDGED_BYTES = 8 << 20;
 
   /** Transactions are refused once this much is waiting: a tenth of a second at full speed. */
   private static final int MAX_QUEUED_BYTES = 16 << 20;
