@@ -17,6 +17,10 @@ public record Tuning(
   public static final Tuning DEFAULTS =
       new Tuning(8, 1_000_000, 1024, 2000, Duration.ofSeconds(10));
 
+  public Tuning withCrowd(int bound) {
+    return new Tuning(bound, foldBytes, runCalls, endingItems, markLifetime);
+  }
+
   public Tuning {
     if (crowd < 0 || foldBytes < 1 || runCalls < 1 || endingItems < 1) {
       throw new IllegalArgumentException("a bound of the layer leaves no room for any work");

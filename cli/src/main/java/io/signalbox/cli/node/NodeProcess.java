@@ -1,5 +1,7 @@
 package io.signalbox.cli.node;
 
+import java.util.Locale;
+import io.signalbox.layer.Trial;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -149,7 +151,12 @@ final class NodeProcess {
     return new LayerSettings(
         configuration.get(Settings.SESSION_MIN_TIMEOUT),
         configuration.get(Settings.SESSION_MAX_TIMEOUT),
-        Tuning.DEFAULTS);
+        Tuning.DEFAULTS.withCrowd(configuration.get(Settings.TRIAL_CROWD)),
+        new Trial(
+            Trial.Forwarding.valueOf(
+                configuration.get(Settings.TRIAL_FORWARDING).toUpperCase(Locale.ROOT)),
+            configuration.get(Settings.TRIAL_BUSY).equals("crowded"),
+            Trial.Beats.valueOf(configuration.get(Settings.TRIAL_BEATS).toUpperCase(Locale.ROOT))));
   }
 
   private StoreClient newStoreClient(Loop loop, List<Address> storeNodes) {

@@ -32,6 +32,8 @@ import java.util.HexFormat;
  *                 o                  live?, epoch, timeout, password       Sessions
  *                 r number           a chunk of its last job's receipt
  * x     slice     a session          its last heartbeat's stamp, timeout   Expiry
+ *                 a session epoch    the same, and the roster that it is on
+ * w               a roster           its last heartbeat's stamp
  * y               a                  published ages of stamps
  *                 c slice            the stamp of the last claim on it
  *                 p server           its last pulse's stamp, its address
@@ -96,6 +98,10 @@ final class Keyspace {
 
   static Key heartbeats(int slice) {
     return key('x', Integer.toString(slice), MEMBER);
+  }
+
+  static Key rosters() {
+    return key('w', "", MEMBER);
   }
 
   static Key board(char item) {

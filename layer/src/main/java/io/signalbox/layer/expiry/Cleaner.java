@@ -144,7 +144,7 @@ final class Cleaner {
     }
 
     private List<Heartbeat> scan(Snapshot snapshot) {
-      return snapshot.get(expiry.slice(number));
+      return expiry.latest(snapshot.get(expiry.slice(number)), snapshot);
     }
 
     private void remember(List<Heartbeat> heartbeats) {

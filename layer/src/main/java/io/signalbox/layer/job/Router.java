@@ -26,6 +26,9 @@ public final class Router {
   /** A long run may meet new rivals at every attempt. After this many redirects each halves it. */
   private static final int MAX_REDIRECTS_IN_FULL = 2;
 
+  /** Several for each loop of a small cluster, so that a conflict aborts few bystanders. */
+  private static final int POOLS = 128;
+
   private final Access access;
   private final Workshop workshop;
   private final Network network;
@@ -91,7 +94,15 @@ public final class Router {
         home = home == null || home.equals(known) ? known : Placement.KNOT;
       }
     }
-    return home;
+    return home != null || touches.isEmpty() ? home : homeOfUnmarked(touches.getFirst().path());
+  }
+
+  private String homeOfUnmarked(String path) {
+    return switch (access.settings().trial().forwarding()) {
+      case MARKED -> null;
+      case ALL -> path;
+      case POOLED -> "pool " + Math.floorMod(Hashes.mix(path.hashCode()), POOLS);
+    };
   }
 
   /** Null stands for this server. */

@@ -98,8 +98,9 @@ final class Connection implements Link.Receiver {
       throttle();
     }
     if (state == State.SERVING) {
-      lease.renewIfDue();
+      // In this order, since the call's job may be the heartbeat.
       flush();
+      lease.renewIfDue();
     }
   }
 

@@ -1,6 +1,7 @@
 package io.signalbox.layer.session;
 
 import io.signalbox.contract.Outcome;
+import io.signalbox.layer.Trial;
 import io.signalbox.layer.access.Access;
 import io.signalbox.layer.data.Effects;
 import io.signalbox.layer.data.SessionState;
@@ -8,6 +9,7 @@ import io.signalbox.layer.data.Snapshot;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /**
  * Renews one loop's leases, in batches.
@@ -24,10 +26,23 @@ final class Heartbeats {
   private static final int MAX_BATCH = 2000;
 
   private final Access access;
+  private final Roster roster;
   private List<Lease> gathering = new ArrayList<>();
 
-  Heartbeats(Access access) {
+  Heartbeats(Access access, RandomGenerator random) {
     this.access = access;
+    boolean rostered = access.settings().trial().beats() == Trial.Beats.ROSTER;
+    this.roster = rostered ? new Roster(access, random.nextLong(1, Long.MAX_VALUE)) : null;
+  }
+
+  boolean goWithJobs() {
+    return access.settings().trial().beats() == Trial.Beats.JOB;
+  }
+
+  void noteBusy(Lease lease) {
+    if (roster != null) {
+      roster.enrol(lease);
+    }
   }
 
   /** Keeps trying until the lease is renewed, lost or no longer wanted. */
@@ -51,6 +66,7 @@ final class Heartbeats {
     for (Lease lease : batch) {
       access.tables().expiry().beat(lease.session(), lease.timeoutMillis(), beats);
     }
+    access.meters().counter("signalbox.heartbeats.batched").increment(batch.size());
     long sentNanos = access.loop().nowNanos();
     access
         .store()

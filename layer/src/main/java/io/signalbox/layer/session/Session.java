@@ -191,7 +191,7 @@ final class Session implements SharedLog.Listener {
     run.forEach(call -> Watch.askedFor(call.request()).ifPresent(asked::add));
     var upkeep = Order.Upkeep.following(watches.follow(asked, Integer.MAX_VALUE));
     if (run.getFirst().request() instanceof Request.Write) {
-      submit(run, upkeep, this::collect);
+      submit(run, upkeep, lease.entrustToJob(access.loop().nowNanos()), this::collect);
     } else if (upkeep.follow().isEmpty()) {
       read(run, Reader.FRESH);
     } else {
@@ -217,6 +217,7 @@ final class Session implements SharedLog.Listener {
         (_, view) -> {
           Receipt receipt = view.receipt();
           Invariant.check(receipt.covers(lastJob()), "a job that is done has left its receipt");
+          lease.jobHappened();
           long zxid = receipt.firstZxid();
           for (Reply reply : receipt.replies()) {
             answer(zxid++, reply);
@@ -306,8 +307,12 @@ final class Session implements SharedLog.Listener {
   }
 
   private void submit(List<Call> calls, Order.Upkeep upkeep, LongConsumer done) {
+    submit(calls, upkeep, false, done);
+  }
+
+  private void submit(List<Call> calls, Order.Upkeep upkeep, boolean beats, LongConsumer done) {
     jobs++;
-    router.submit(new Order(lastJob(), cursor, calls, upkeep), connection::isOpen, done);
+    router.submit(new Order(lastJob(), cursor, calls, upkeep, beats), connection::isOpen, done);
   }
 
   private JobId lastJob() {
