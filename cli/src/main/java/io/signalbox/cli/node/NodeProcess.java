@@ -1,7 +1,5 @@
 package io.signalbox.cli.node;
 
-import java.util.Locale;
-import io.signalbox.layer.Trial;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -14,6 +12,7 @@ import io.signalbox.host.FileDisk;
 import io.signalbox.host.Host;
 import io.signalbox.layer.LayerSettings;
 import io.signalbox.layer.Server;
+import io.signalbox.layer.Trial;
 import io.signalbox.layer.Tuning;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
@@ -30,6 +29,7 @@ import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
