@@ -17,6 +17,7 @@ import io.signalbox.fakes.ModelStore;
 import io.signalbox.layer.Client.Frame;
 import io.signalbox.layer.Client.Op;
 import io.signalbox.wire.ErrorCode;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -167,11 +168,66 @@ class ContentionTest {
   }
 
   @Test
+  void busyParentsDoNotStarveAMultiThatNumbersAChildOfEach() {
+    hammer(8, _ -> create("/a/", SEQUENTIAL));
+    hammer(8, _ -> create("/b/", SEQUENTIAL));
+    assertNeverStarves(_ -> multi(create("/a/", SEQUENTIAL), create("/b/", SEQUENTIAL)));
+  }
+
+  @Test
+  void setsDoNotStarveThoseWhoDependOnTheData() {
+    hammer(12, _ -> set("/a", "v"));
+    assertNeverStarves(_ -> set("/a", "v".repeat(20_000)));
+  }
+
+  @Test
+  void setsOfAHotNodeNeverConflictAndYetEachKnowsItsVersion() {
+    hammer(16, _ -> set("/a", "v"));
+    hammer(4, _ -> multi(set("/b", "v"), set("/a", "v"), set("/a", "w")));
+    hammer(4, _ -> set("/a", "too late", 0));
+    admin.must(set("/a", "first"));
+    run(ofSeconds(15));
+    settle();
+
+    assertThat(rig.count("commit.attempts")).isEqualTo(commits());
+    int version = 1;
+    for (Frame reply : replies().stream().sorted(Comparator.comparingLong(Frame::zxid)).toList()) {
+      if (reply.error() == ErrorCode.OK) {
+        ByteBuffer body = reply.body();
+        boolean single = body.remaining() == 68;
+        version += single ? 1 : 2;
+        assertThat(body.getInt(body.limit() - 36 - (single ? 0 : 9))).isEqualTo(version);
+      }
+    }
+    assertThat(admin.call(exists("/a", false)).stat().getVersion()).isEqualTo(version);
+    assertThat(rig.keys(key -> key.startsWith("t")).size()).isLessThan((int) commits());
+  }
+
+  @Test
+  void aServerThatWakesAfterTheTalliesAreGoneHangsUpRatherThanGuess() {
+    Client sleeper = new Client(rig, 40_000);
+    sleeper.connect(1);
+    ModelStore.Hold write = rig.store.holdNext(Rig.touching("/a"));
+    int xid = sleeper.send(set("/a", "v"));
+    rig.await(write::hasCaught);
+    admin.must(set("/a", "between its read and its commit"));
+    rig.server(1).pause();
+    write.release();
+    hammers.add(new Hammer(0, _ -> set("/a", "v")));
+    run(ofSeconds(13));
+    rig.server(1).resume();
+    rig.await(() -> !sleeper.isConnected());
+
+    assertThat(sleeper.hasReply(xid)).isFalse();
+    assertThat(rig.count("replies.forgotten")).isEqualTo(1);
+  }
+
+  @Test
   void tangledNodesComeApartAndMarksLapse() {
-    hammer(4, _ -> set("/a", "v"));
-    hammer(4, _ -> set("/b", "v"));
+    hammer(4, _ -> create("/a/", SEQUENTIAL));
+    hammer(4, _ -> create("/b/", SEQUENTIAL));
     run(ofMillis(500));
-    admin.send(multi(set("/a", "m"), set("/b", "m")));
+    admin.send(multi(create("/a/", SEQUENTIAL), create("/b/", SEQUENTIAL)));
     run(ofMillis(500));
     assertThat(isTangled("/a")).isTrue();
     run(ofSeconds(12));
@@ -179,14 +235,17 @@ class ContentionTest {
 
     settle();
     rig.runFor(ofSeconds(12));
-    hammers.forEach(hammer -> hammer.client.must(set("/a", "teaches it that the mark is gone")));
-    hammers.forEach(hammer -> hammer.client.must(set("/b", "likewise")));
+    createOneAtATime();
     double forwarded = rig.count("orders.forwarded");
+    createOneAtATime();
+    assertThat(rig.count("orders.forwarded")).isEqualTo(forwarded);
+  }
+
+  private void createOneAtATime() {
     for (Hammer hammer : hammers) {
       rig.runFor(ofMillis(20));
-      hammer.client.must(set("/a", "v"));
+      hammer.client.must(create("/a/", SEQUENTIAL));
     }
-    assertThat(rig.count("orders.forwarded")).isEqualTo(forwarded);
   }
 
   @Test

@@ -17,6 +17,8 @@ public record Reply(ErrorCode error, byte[] body, int[] statOffsets) {
   /** Where czxid, mzxid and pzxid lie in a Stat. */
   private static final int[] ZXID_OFFSETS = {0, 8, 60};
 
+  private static final int VERSION_OFFSET = 32;
+
   private static final int STEP_HEADER_BYTES = 9;
 
   public static final Reply EMPTY = refusal(ErrorCode.OK);
@@ -69,6 +71,21 @@ public record Reply(ErrorCode error, byte[] body, int[] statOffsets) {
 
   public boolean isOk() {
     return error == ErrorCode.OK;
+  }
+
+  /** The czxid in the Stat with this index. */
+  public long czxid(int stat) {
+    return ByteBuffer.wrap(body).getLong(statOffsets[stat]);
+  }
+
+  /** This reply with each Stat's version raised by its own amount. */
+  public Reply addToVersions(int[] amounts) {
+    ByteBuffer raised = ByteBuffer.wrap(body.clone());
+    for (int stat = 0; stat < statOffsets.length; stat++) {
+      int offset = statOffsets[stat] + VERSION_OFFSET;
+      raised.putInt(offset, raised.getInt(offset) + amounts[stat]);
+    }
+    return new Reply(error, raised.array(), statOffsets);
   }
 
   /** This reply with each zxid of each Stat put through the function. */

@@ -14,12 +14,14 @@ import java.util.HexFormat;
  * <pre>
  * space group     item + tail        value                                 table
  * n     path      a                  czxid, ctime, owner, aversion, ACL    Nodes
- *                 b                  mzxid, mtime, version, length, data
+ *                 b                  mzxid, mtime, length, data
  *                 c, d               children ever created, ever deleted
  *                 e                  pzxid
  *                 f                  its mark: stamp, tangled?, whole?
+ *                 g                  its version: how often it was set
  *                 x number           a chunk of data too big for b
  * c     path      a name             (a child)
+ * t     stripe    a stamp ordinal    a node's path, and how often set      Tallies
  * D, C  path      a session          (follows the path's data, children)   Logs
  * H, J  path      a stamp ordinal    type: its data's, children's history
  * z               l stamp ordinal k  the shared log: type, path
@@ -49,6 +51,7 @@ final class Keyspace {
   static final char CHILDREN_DELETED = 'd';
   static final char LAST_CHILD_CHANGE = 'e';
   static final char MARK = 'f';
+  static final char VERSION = 'g';
   static final char CHUNK = 'x';
 
   static final char EPHEMERAL = 'e';
@@ -78,6 +81,10 @@ final class Keyspace {
 
   static Key children(String path) {
     return key('c', path, MEMBER);
+  }
+
+  static Key tallies(int stripe) {
+    return key('t', Integer.toString(stripe), MEMBER);
   }
 
   static Key followers(Watch watch) {

@@ -30,6 +30,11 @@ public record Node(Identity identity, Content content, Children children, Mark m
       return new Content(mzxid, mtime, version, data == null ? -1 : data.length, data);
     }
 
+    /** Whether the node has had that version, and so never will again. Versions may wrap. */
+    public boolean hasPassed(int expected) {
+      return version - expected > 0;
+    }
+
     public boolean isAtHand() {
       return data != null || length < 0;
     }
@@ -82,6 +87,11 @@ public record Node(Identity identity, Content content, Children children, Mark m
 
   public boolean exists() {
     return identity != null;
+  }
+
+  /** Whether both are states of one node, which was not deleted between them. */
+  public boolean isSameNodeAs(Node other) {
+    return exists() && other.exists() && identity.czxid == other.identity.czxid;
   }
 
   public long pzxid() {

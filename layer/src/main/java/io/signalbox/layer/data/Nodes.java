@@ -9,6 +9,7 @@ import static io.signalbox.layer.data.Keyspace.IDENTITY;
 import static io.signalbox.layer.data.Keyspace.LAST_CHILD_CHANGE;
 import static io.signalbox.layer.data.Keyspace.MARK;
 import static io.signalbox.layer.data.Keyspace.PRESENT;
+import static io.signalbox.layer.data.Keyspace.VERSION;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -49,6 +50,8 @@ public final class Nodes {
     CONTENT,
     /** How many children it has ever had. */
     SEQUENCE,
+    /** Which children it has. */
+    CHILDREN,
     /** Anything at all, the list of its children included. */
     EVERYTHING
   }
@@ -63,9 +66,14 @@ public final class Nodes {
     return BUILT_IN.containsKey(path);
   }
 
+  /** Whether data of this length lie in chunks. */
+  public static boolean isBig(int length) {
+    return length > MAX_INLINE_BYTES;
+  }
+
   public Part<Node> node(String path) {
     return new Part<>(
-        Keyspace.through(Keyspace.node(path, IDENTITY), MARK),
+        Keyspace.through(Keyspace.node(path, IDENTITY), VERSION),
         Part.ALL,
         rows -> decode(path, rows));
   }
@@ -102,14 +110,14 @@ public final class Nodes {
       case IDENTITY -> into.dependOn(Keyspace.node(path, IDENTITY));
       case CONTENT -> into.dependOn(Keyspace.node(path, CONTENT));
       case SEQUENCE -> into.dependOn(Keyspace.node(path, CHILDREN_CREATED));
+      case CHILDREN -> into.dependOn(Keyspace.node(path, LAST_CHILD_CHANGE));
       case EVERYTHING -> into.dependOn(node(path).range());
     }
   }
 
   /** Adds to {@code into} the mutations that turn one state of a path into another. */
   public void write(String path, Node before, Node after, Effects into) {
-    boolean sameNode =
-        before.exists() && after.exists() && before.identity().czxid() == after.identity().czxid();
+    boolean sameNode = before.isSameNodeAs(after);
     if (before.exists() && !sameNode) {
       into.add(new Mutation.ClearRange(Keyspace.through(Keyspace.node(path, IDENTITY), CHUNK)));
       listings(path, before).forEach(key -> into.add(new Mutation.Clear(key)));
@@ -131,10 +139,16 @@ public final class Nodes {
       into.add(stamps.set(Keyspace.node(path, IDENTITY), identity.czxid(), value.array()));
     }
     if (after.content() != before.content()) {
-      if (before.exists() && before.content().length() > MAX_INLINE_BYTES) {
+      // Another set may have come since the read, so "before" only hints at what is there.
+      if (before.exists()
+          && (isBig(before.content().length()) || isBig(after.content().length()))) {
         into.add(new Mutation.ClearRange(chunks(path)));
       }
       writeContent(path, after.content(), into);
+      int sets = after.content().version() - (before.exists() ? before.content().version() : 0);
+      if (sets != 0) {
+        into.add(new Mutation.Add(Keyspace.node(path, VERSION), sets));
+      }
     }
     if (after.children() != before.children()) {
       long created = after.children().created() - before.children().created();
@@ -155,10 +169,10 @@ public final class Nodes {
   }
 
   private void writeContent(String path, Content content, Effects into) {
-    boolean big = content.length() > MAX_INLINE_BYTES;
+    boolean big = isBig(content.length());
     byte[] inline = big || content.data() == null ? PRESENT : content.data();
-    ByteBuffer value = ByteBuffer.allocate(16 + inline.length);
-    value.putLong(content.mtime()).putInt(content.version()).putInt(content.length()).put(inline);
+    ByteBuffer value = ByteBuffer.allocate(12 + inline.length);
+    value.putLong(content.mtime()).putInt(content.length()).put(inline);
     into.add(stamps.set(Keyspace.node(path, CONTENT), content.mzxid(), value.array()));
     if (big) {
       for (Row chunk : Chunks.split(Keyspace.node(path, CHUNK), content.data())) {
@@ -185,7 +199,8 @@ public final class Nodes {
   private Node decode(String path, List<Row> rows) {
     Node blank = isBuiltIn(path) ? builtIn(path) : Node.NONE;
     Identity identity = blank.identity();
-    Content content = blank.content();
+    ByteBuffer content = null;
+    int version = 0;
     long created = 0;
     long deleted = 0;
     long pzxid = 0;
@@ -201,7 +216,8 @@ public final class Nodes {
                     value.getLong(),
                     value.getInt(),
                     rest(value));
-        case CONTENT -> content = decodeContent(value);
+        case CONTENT -> content = value;
+        case VERSION -> version = value.order(LITTLE_ENDIAN).getInt();
         case CHILDREN_CREATED -> created = value.order(LITTLE_ENDIAN).getLong();
         case CHILDREN_DELETED -> deleted = value.order(LITTLE_ENDIAN).getLong();
         case LAST_CHILD_CHANGE -> pzxid = stamps.get(value);
@@ -212,15 +228,15 @@ public final class Nodes {
         ? Node.NONE
         : new Node(
             identity,
-            content,
+            content == null ? blank.content() : decodeContent(content, version),
             new Children(blank.children().builtIn(), created, deleted, pzxid),
             mark);
   }
 
-  private Content decodeContent(ByteBuffer value) {
+  private Content decodeContent(ByteBuffer value, int version) {
     long mzxid = stamps.get(value);
     long mtime = value.getLong();
-    int version = value.getInt();
+
     int length = value.getInt();
     return new Content(
         mzxid, mtime, version, length, length == value.remaining() ? rest(value) : null);

@@ -8,11 +8,20 @@ import java.util.List;
  * happened, and a server that never heard the outcome can still answer its client.
  *
  * @param replies to the job's first requests; the rest were not executed
+ * @param readVersion that of the job's transaction
+ * @param firstStamp that of the job's transaction
  * @param firstZxid that of the first reply; the others count up from it
  * @param big whether it takes more than one key
  */
-public record Receipt(long epoch, long sequence, long firstZxid, List<Reply> replies, boolean big) {
-  static final Receipt NONE = new Receipt(0, 0, 0, List.of(), false);
+public record Receipt(
+    long epoch,
+    long sequence,
+    long readVersion,
+    long firstStamp,
+    long firstZxid,
+    List<Reply> replies,
+    boolean big) {
+  static final Receipt NONE = new Receipt(0, 0, 0, 0, 0, List.of(), false);
 
   /** Whether the job has happened, given that its epoch is still the session's. */
   public boolean covers(JobId job) {

@@ -58,13 +58,15 @@ public final class Sessions {
   }
 
   /** Writes the receipt of a job whose requests took the slots from {@code firstSlot} on. */
-  public void writeReceipt(JobId job, int firstSlot, List<Reply> replies, Effects into) {
-    int size = 24;
+  public void writeReceipt(
+      JobId job, long readVersion, int firstSlot, List<Reply> replies, Effects into) {
+    int size = 32;
     for (Reply reply : replies) {
       size += 12 + Integer.BYTES * reply.statOffsets().length + reply.body().length;
     }
     ByteBuffer value = ByteBuffer.allocate(size);
-    value.putLong(job.epoch()).putLong(job.sequence()).putInt(firstSlot).putInt(replies.size());
+    value.putLong(job.epoch()).putLong(job.sequence()).putLong(readVersion);
+    value.putInt(firstSlot).putInt(replies.size());
     for (Reply reply : replies) {
       value.putInt(reply.error().code());
       value.putInt(reply.body().length).putInt(reply.statOffsets().length).put(reply.body());
@@ -127,6 +129,7 @@ public final class Sessions {
     long firstStamp = stamps.get(value);
     long epoch = value.getLong();
     long sequence = value.getLong();
+    long readVersion = value.getLong();
     long firstZxid = firstStamp + value.getInt();
     List<Reply> replies = new ArrayList<>();
     for (int left = value.getInt(); left > 0; left--) {
@@ -141,6 +144,7 @@ public final class Sessions {
           new Reply(error, body, statOffsets)
               .mapZxids(zxid -> zxid < 0 ? firstStamp + Stamps.slot(zxid) : zxid));
     }
-    return new Receipt(epoch, sequence, firstZxid, replies, chunks.size() > 1);
+    return new Receipt(
+        epoch, sequence, readVersion, firstStamp, firstZxid, replies, chunks.size() > 1);
   }
 }

@@ -3,10 +3,14 @@ package io.signalbox.layer.data;
 import io.signalbox.contract.StampFormat;
 
 /** All the layer's tables, for one store's way of spelling stamps. */
-public record Tables(Nodes nodes, Sessions sessions, Logs logs, Expiry expiry) {
+public record Tables(Nodes nodes, Tallies tallies, Sessions sessions, Logs logs, Expiry expiry) {
   public static Tables of(StampFormat format) {
     Stamps stamps = new Stamps(format);
     return new Tables(
-        new Nodes(stamps), new Sessions(stamps), new Logs(stamps), new Expiry(stamps));
+        new Nodes(stamps),
+        new Tallies(stamps),
+        new Sessions(stamps),
+        new Logs(stamps),
+        new Expiry(stamps));
   }
 }

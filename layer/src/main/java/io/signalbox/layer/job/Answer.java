@@ -4,10 +4,11 @@ package io.signalbox.layer.job;
  * What an owner says to an order.
  *
  * @param version shows the job done, or the marks that send it elsewhere
+ * @param readVersion a guess at the one in the job's receipt, to save a round trip
  * @param home where the order's nodes are at home, or null if none of them is marked
  */
-record Answer(Kind kind, long version, String home) {
-  enum Kind {
+public record Answer(Kind kind, long version, long readVersion, String home) {
+  public enum Kind {
     /** The job has happened, or its connection is fenced and it never will. */
     DONE,
     /** It belongs at another home. */
@@ -16,5 +17,5 @@ record Answer(Kind kind, long version, String home) {
     ABANDONED
   }
 
-  static final Answer ABANDONED = new Answer(Kind.ABANDONED, 0, null);
+  static final Answer ABANDONED = new Answer(Kind.ABANDONED, 0, 0, null);
 }

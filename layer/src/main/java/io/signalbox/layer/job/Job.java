@@ -32,6 +32,9 @@ final class Job implements Work {
   /** After failing for this long it goes back to its origin, which knows if it is still wanted. */
   private static final Duration MAX_STAY = Duration.ofSeconds(2);
 
+  /** A stripe of tallies is trimmed by about one in this many of the sets that add to it. */
+  private static final int SETS_FOR_EACH_TRIM = 32;
+
   private final Access access;
 
   private final List<Touch> touches;
@@ -130,8 +133,9 @@ final class Job implements Work {
     int firstSlot = draft.slots();
     List<Reply> replies = execute(draft);
     placement.renewals().forEach(draft::mark);
+    trimTallies(draft);
     sessions.clearBigReceipt(id.session(), standing.receipt(), draft.effects());
-    sessions.writeReceipt(id, firstSlot, replies, draft.effects());
+    sessions.writeReceipt(id, attemptedVersion, firstSlot, replies, draft.effects());
   }
 
   private boolean isMisplaced() {
@@ -148,6 +152,17 @@ final class Job implements Work {
     }
     if (upkeep.trimThrough() > 0) {
       draft.tables().logs().trim(session, upkeep.trimThrough(), draft.effects());
+    }
+  }
+
+  /** Tallies are kept as long as marks: a server that needs older ones has been away too long. */
+  private void trimTallies(Draft draft) {
+    long draw = Hashes.mix(order.id().session() + order.id().sequence());
+    for (Touch touch : touches) {
+      boolean chosen = draw++ % SETS_FOR_EACH_TRIM == 0;
+      if (chosen && touch.role().concernsData() && bulletin.lapsedThrough() > 0) {
+        draft.tables().tallies().trim(touch.path(), bulletin.lapsedThrough(), draft.effects());
+      }
     }
   }
 
@@ -182,9 +197,9 @@ final class Job implements Work {
   @Override
   public void done(long version) {
     if (placement == null) {
-      answer.accept(new Answer(Answer.Kind.DONE, version, home));
+      answer.accept(new Answer(Answer.Kind.DONE, version, version, home));
     } else if (!isMisplaced()) {
-      answer.accept(new Answer(Answer.Kind.DONE, version, placement.home()));
+      answer.accept(new Answer(Answer.Kind.DONE, version, attemptedVersion, placement.home()));
     } else if (placement.moves().isEmpty()) {
       redirect(version);
     } else {
@@ -195,6 +210,6 @@ final class Job implements Work {
   }
 
   private void redirect(long version) {
-    answer.accept(new Answer(Answer.Kind.REDIRECTED, version, placement.home()));
+    answer.accept(new Answer(Answer.Kind.REDIRECTED, version, version, placement.home()));
   }
 }

@@ -96,8 +96,11 @@ public final class PeerFrames {
   static ByteBuffer answer(Answered answered) {
     Answer answer = answered.answer;
     byte[] home = answer.home() == null ? new byte[0] : answer.home().getBytes(UTF_8);
-    ByteBuffer frame = ByteBuffer.allocate(21 + home.length).putLong(answered.ticket);
-    frame.put((byte) answer.kind().ordinal()).putLong(answer.version());
+    ByteBuffer frame = ByteBuffer.allocate(29 + home.length).putLong(answered.ticket);
+    frame
+        .put((byte) answer.kind().ordinal())
+        .putLong(answer.version())
+        .putLong(answer.readVersion());
     return (answer.home() == null ? frame : frame.putInt(home.length).put(home)).flip();
   }
 
@@ -106,8 +109,9 @@ public final class PeerFrames {
       long ticket = frame.getLong();
       Answer.Kind kind = Answer.Kind.values()[frame.get()];
       long version = frame.getLong();
+      long readVersion = frame.getLong();
       String home = frame.hasRemaining() ? text(frame) : null;
-      return Optional.of(new Answered(ticket, new Answer(kind, version, home)));
+      return Optional.of(new Answered(ticket, new Answer(kind, version, readVersion, home)));
     } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
       return Optional.empty();
     }

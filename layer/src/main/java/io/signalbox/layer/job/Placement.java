@@ -35,7 +35,7 @@ record Placement(String home, Map<String, Mark> moves, Map<String, Mark> renewal
       Mark mark = node.liveMark(bulletin);
       boolean disturbed = node.exists() && touch.wasDisturbed(node, abortedVersion);
       if (disturbed || (mark != null && touch.honours(mark))) {
-        Mark need = Mark.drafted(false, disturbed && touch.role() == Touch.Role.WHOLE);
+        Mark need = Mark.drafted(false, disturbed && touch.role().concernsData());
         needed.merge(touch.path(), mark == null ? need : need.with(mark), Mark::with);
       }
     }

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 
 /**
  * Sees the orders of one loop's sessions through. An order runs here unless it is known to have a
@@ -52,9 +51,9 @@ public final class Router {
   /**
    * Keeps at it for as long as it is wanted. No callback runs inside this call.
    *
-   * @param done gets a version that shows the job's receipt, or else its connection fenced
+   * @param done gets an answer whose version shows the job's receipt, or else its connection fenced
    */
-  public void submit(Order order, BooleanSupplier wanted, LongConsumer done) {
+  public void submit(Order order, BooleanSupplier wanted, Consumer<Answer> done) {
     List<Touch> touches = Touch.of(order.calls());
     new Errand(order, touches, wanted, done).sendTo(guessHome(touches));
   }
@@ -89,7 +88,7 @@ public final class Router {
   private String guessHome(List<Touch> touches) {
     String home = null;
     for (Touch touch : touches) {
-      String known = knownHomes.get(touch);
+      String known = knownHomes.get(touch.kind());
       if (known != null) {
         home = home == null || home.equals(known) ? known : Placement.KNOT;
       }
@@ -122,12 +121,12 @@ public final class Router {
   private final class Errand implements Consumer<Answer> {
     private final List<Touch> touches;
     private final BooleanSupplier wanted;
-    private final LongConsumer done;
+    private final Consumer<Answer> done;
     private Order order;
     private String home;
     private int redirects;
 
-    Errand(Order order, List<Touch> touches, BooleanSupplier wanted, LongConsumer done) {
+    Errand(Order order, List<Touch> touches, BooleanSupplier wanted, Consumer<Answer> done) {
       this.order = order;
       this.touches = touches;
       this.wanted = wanted;
@@ -153,7 +152,7 @@ public final class Router {
         remember(answer.home());
       }
       if (answer.kind() == Answer.Kind.DONE) {
-        done.accept(answer.version());
+        done.accept(answer);
       } else if (wanted.getAsBoolean()) {
         if (answer.kind() == Answer.Kind.REDIRECTED) {
           redirected.increment();
@@ -171,8 +170,8 @@ public final class Router {
         return;
       }
       if (found == null) {
-        knownHomes.remove(touches.getFirst());
-      } else if (knownHomes.put(touches.getFirst(), found) == null
+        knownHomes.remove(touches.getFirst().kind());
+      } else if (knownHomes.put(touches.getFirst().kind(), found) == null
           && knownHomes.size() > MAX_KNOWN_HOMES) {
         knownHomes.pollFirstEntry();
       }

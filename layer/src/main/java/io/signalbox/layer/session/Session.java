@@ -6,13 +6,16 @@ import io.signalbox.layer.access.Reader;
 import io.signalbox.layer.data.Change;
 import io.signalbox.layer.data.JobId;
 import io.signalbox.layer.data.Logs;
+import io.signalbox.layer.data.Part;
 import io.signalbox.layer.data.Receipt;
 import io.signalbox.layer.data.Sessions;
 import io.signalbox.layer.data.Snapshot;
 import io.signalbox.layer.data.Watch;
 import io.signalbox.layer.expiry.Ending;
+import io.signalbox.layer.job.Answer;
 import io.signalbox.layer.job.Order;
 import io.signalbox.layer.job.Router;
+import io.signalbox.layer.tree.Corrections;
 import io.signalbox.runtime.Invariant;
 import io.signalbox.wire.Call;
 import io.signalbox.wire.ErrorCode;
@@ -22,10 +25,11 @@ import io.signalbox.wire.Reply;
 import io.signalbox.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 
 /**
  * Serves one session on one connection, a step at a time.
@@ -108,7 +112,7 @@ final class Session implements SharedLog.Listener {
     // The histories must reach to where listening began, and a fresh version does.
     observe(
         follows.isEmpty() ? version : Reader.FRESH,
-        false,
+        news(false),
         snapshot -> Relisting.histories(follows, lastZxidSeen, snapshot),
         (missed, _) -> missed.forEach(watches::add));
   }
@@ -158,7 +162,7 @@ final class Session implements SharedLog.Listener {
         if (rangAt <= cursor) {
           return false;
         }
-        observe(rangAt, false, _ -> true, (_, _) -> {});
+        observe(rangAt, news(false), _ -> true, (_, _) -> {});
       }
       case Request.Read _, Request.Write _ -> serve();
       case Request.SetWatches piece -> relist(piece);
@@ -191,35 +195,47 @@ final class Session implements SharedLog.Listener {
     run.forEach(call -> Watch.askedFor(call.request()).ifPresent(asked::add));
     var upkeep = Order.Upkeep.following(watches.follow(asked, Integer.MAX_VALUE));
     if (run.getFirst().request() instanceof Request.Write) {
-      submit(run, upkeep, lease.entrustToJob(access.loop().nowNanos()), this::collect);
+      submit(run, upkeep, lease.entrustToJob(access.loop().nowNanos()), done -> collect(run, done));
     } else if (upkeep.follow().isEmpty()) {
       read(run, Reader.FRESH);
     } else {
       // The follow depends on no node, so no writer can starve it. Its version is a fresh one.
-      submit(List.of(), upkeep, version -> read(run, version));
+      submit(List.of(), upkeep, done -> read(run, done.version()));
     }
   }
 
   private void read(List<Call> run, long version) {
     observe(
         version,
-        false,
+        news(false),
         snapshot -> Runs.read(run, id, snapshot),
         (replies, _) -> replies.forEach(reply -> answer(cursor, reply)));
   }
 
   /** Answers the calls of the job that has just happened, from its receipt. */
-  private void collect(long version) {
+  private void collect(List<Call> run, Answer done) {
+    var news = news(true);
     observe(
-        version,
-        true,
-        _ -> true,
-        (_, view) -> {
-          Receipt receipt = view.receipt();
-          Invariant.check(receipt.covers(lastJob()), "a job that is done has left its receipt");
+        done.version(),
+        news,
+        snapshot -> {
+          Corrections.prefetch(run, done.readVersion(), snapshot);
+          Receipt receipt = snapshot.get(news).receipt();
+          return receipt.covers(lastJob())
+              ? Corrections.apply(run, receipt, snapshot)
+              : Optional.<List<Reply>>empty();
+        },
+        (replies, view) -> {
+          Invariant.check(view.receipt().covers(lastJob()), "a job that is done has a receipt");
+          if (replies.isEmpty()) {
+            // This server was away for too long to say. The client knows what a lost link means.
+            access.meters().counter("signalbox.replies.forgotten").increment();
+            connection.close();
+            return;
+          }
           lease.jobHappened();
-          long zxid = receipt.firstZxid();
-          for (Reply reply : receipt.replies()) {
+          long zxid = view.receipt().firstZxid();
+          for (Reply reply : replies.get()) {
             answer(zxid++, reply);
           }
         });
@@ -250,7 +266,7 @@ final class Session implements SharedLog.Listener {
     }
     observe(
         Reader.FRESH,
-        false,
+        news(false),
         snapshot -> Relisting.examine(piece, id, snapshot),
         (findings, _) -> {
           relisting.accept(findings);
@@ -276,7 +292,7 @@ final class Session implements SharedLog.Listener {
     if (upkeep.unfollow().isEmpty() && upkeep.trimThrough() == 0) {
       return false;
     }
-    submit(List.of(), upkeep, this::collect);
+    submit(List.of(), upkeep, done -> collect(List.of(), done));
     return true;
   }
 
@@ -306,11 +322,11 @@ final class Session implements SharedLog.Listener {
     connection.closeAfterQueued();
   }
 
-  private void submit(List<Call> calls, Order.Upkeep upkeep, LongConsumer done) {
+  private void submit(List<Call> calls, Order.Upkeep upkeep, Consumer<Answer> done) {
     submit(calls, upkeep, false, done);
   }
 
-  private void submit(List<Call> calls, Order.Upkeep upkeep, boolean beats, LongConsumer done) {
+  private void submit(List<Call> calls, Order.Upkeep upkeep, boolean beats, Consumer<Answer> done) {
     jobs++;
     router.submit(new Order(lastJob(), cursor, calls, upkeep, beats), connection::isOpen, done);
   }
@@ -319,13 +335,17 @@ final class Session implements SharedLog.Listener {
     return new JobId(id, lease.epoch(), jobs);
   }
 
+  private Part<Sessions.View> news(boolean withReceipt) {
+    return access.tables().sessions().news(id, cursor, withReceipt);
+  }
+
   /** Ends a step, by looking at the given version or a later one. */
   private <T> void observe(
       long version,
-      boolean withReceipt,
+      Part<Sessions.View> news,
       Function<Snapshot, T> look,
       BiConsumer<T, Sessions.View> then) {
-    var news = access.tables().sessions().news(id, cursor, withReceipt);
+
     access
         .reader()
         .read(

@@ -26,9 +26,11 @@ record Check(Request.Check request) implements Operation {
         : Reply.refusal(ErrorCode.BAD_VERSION);
   }
 
-  /** For a node that exists. */
+  /** For a node that exists. A version that has passed is wrong whatever others write meanwhile. */
   static boolean hasVersion(Draft draft, String path, int version) {
+
     return version == Request.ANY_VERSION
-        || draft.node(path, Aspect.CONTENT).content().version() == version;
+        || (!draft.node(path, Aspect.IDENTITY).content().hasPassed(version)
+            && draft.node(path, Aspect.CONTENT).content().version() == version);
   }
 }

@@ -128,17 +128,23 @@ public final class Draft {
   public Effects finish(boolean shareAll) {
     Effects effects = new Effects();
     Nodes nodes = tables().nodes();
-    entries.forEach(
-        (path, entry) -> {
-          if (entry.used.contains(Aspect.EVERYTHING)) {
-            nodes.dependOn(path, Aspect.EVERYTHING, effects);
-          } else {
-            entry.used.forEach(aspect -> nodes.dependOn(path, aspect, effects));
-          }
-          if (entry.node != entry.stored) {
-            nodes.write(path, entry.stored, entry.node, effects);
-          }
-        });
+    int tallies = 0;
+    for (Map.Entry<String, Entry> each : entries.entrySet()) {
+      String path = each.getKey();
+      Entry entry = each.getValue();
+      if (entry.used.contains(Aspect.EVERYTHING)) {
+        nodes.dependOn(path, Aspect.EVERYTHING, effects);
+      } else {
+        entry.used.forEach(aspect -> nodes.dependOn(path, aspect, effects));
+      }
+      if (entry.node != entry.stored) {
+        nodes.write(path, entry.stored, entry.node, effects);
+      }
+      if (entry.wasSet) {
+        tables().tallies().add(path, entry.sets(), tallies++, effects);
+      }
+    }
+
     announcements.deliver(shareAll, effects);
     // Last, so that the removal of a session also removes what was just appended to its log.
     effects.addAll(others);
@@ -228,7 +234,14 @@ public final class Draft {
     announce(EventType.CHILDREN_CHANGED, parentPath);
   }
 
-  void announce(EventType type, String path) {
+  /** Replaces a node that has been looked at by one with new data. */
+  void putData(String path, Node node) {
+    put(path, node);
+    entries.get(path).wasSet = true;
+    announce(EventType.DATA_CHANGED, path);
+  }
+
+  private void announce(EventType type, String path) {
     announcements.add(new Change(zxid(), announcements.size(), type, path));
   }
 
@@ -248,10 +261,16 @@ public final class Draft {
     private final Set<Aspect> used = EnumSet.noneOf(Aspect.class);
     private Set<String> touchedChildren = Set.of();
     private Node node;
+    private boolean wasSet;
 
     Entry(Node stored) {
       this.stored = stored;
       this.node = stored;
+    }
+
+    /** If the node is deleted, whoever would have counted these conflicts. */
+    int sets() {
+      return stored.isSameNodeAs(node) ? node.content().version() - stored.content().version() : 0;
     }
 
     void touch(String child) {

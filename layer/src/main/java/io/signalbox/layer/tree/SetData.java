@@ -7,7 +7,10 @@ import io.signalbox.wire.Reply;
 import io.signalbox.wire.Request;
 import org.apache.zookeeper.proto.SetDataResponse;
 
-/** Replaces a node's data. */
+/**
+ * Replaces a node's data. Unless it names a version it does not depend on the old data, so sets of
+ * a hot node never conflict, and the version in its reply awaits {@link Corrections}.
+ */
 record SetData(Request.SetData request) implements Operation {
   @Override
   public void prefetch(Draft draft) {
@@ -22,12 +25,11 @@ record SetData(Request.SetData request) implements Operation {
       return checked;
     }
     // The Stat shows the children too, and must not be older than an event already sent.
-    Node node = draft.node(path, Aspect.EVERYTHING);
+    Node node = draft.node(path, Aspect.CHILDREN);
     int version = node.content().version() + 1;
     Node changed =
         node.with(Node.Content.of(draft.zxid(), draft.nowMillis(), version, request.data()));
-    draft.put(path, changed);
-    draft.announce(EventType.DATA_CHANGED, path);
+    draft.putData(path, changed);
     return Reply.withStat(new SetDataResponse(changed.stat()));
   }
 }
