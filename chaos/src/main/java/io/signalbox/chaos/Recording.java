@@ -30,6 +30,7 @@ final class Recording implements AutoCloseable {
     file = new HistoryFile(Files.newOutputStream(path));
     recorder = new Recorder(loop, file);
     workload = new Workload(loop, host.network(), recorder, load, random);
+    workload.includeBigValues();
     workload.includeOfficialClients(
         (network, owner) -> new OfficialClient(loop, network, load, random, owner));
   }

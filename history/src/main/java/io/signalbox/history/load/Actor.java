@@ -60,13 +60,19 @@ final class Actor implements Client.Owner {
   }
 
   void move() {
-    if (onlyWatches || dozing || !caller.isConnected() || caller.outstanding() > MAX_OUTSTANDING) {
+    if (!canMove()) {
       return;
     }
     if (random.nextInt(12) == 0) {
       locker.tryTurn(paths.lock(), moves.tag());
     } else {
       moves.makeOne(caller);
+    }
+  }
+
+  void moveBigValue() {
+    if (canMove()) {
+      moves.writeBigValue(caller);
     }
   }
 
@@ -148,6 +154,13 @@ final class Actor implements Client.Owner {
     if (onFinished != null) {
       writeLast();
     }
+  }
+
+  private boolean canMove() {
+    return !onlyWatches
+        && !dozing
+        && caller.isConnected()
+        && caller.outstanding() <= MAX_OUTSTANDING;
   }
 
   private void openSession() {

@@ -19,6 +19,9 @@ final class Moves {
   private static final int MAX_STORM = 20;
   private static final int MAX_MULTI_STEPS = 4;
 
+  /** From 1 kB to 256 kB. */
+  private static final int MAX_BIG_VALUE_DOUBLINGS = 8;
+
   /** Consumers trim the queue to this, which keeps its listings short. */
   private static final int QUEUE_LENGTH = 8;
 
@@ -58,6 +61,19 @@ final class Moves {
     } else {
       createOrDelete(caller, paths.hoard(random.nextInt(Paths.HOARD)));
     }
+  }
+
+  /** Reads the last one between two writes, so that it may come back in their transaction. */
+  void writeBigValue(Caller caller) {
+    String path = paths.root() + "/big";
+    String tag = tag() + " ";
+    String data = tag.repeat((1024 << random.nextInt(MAX_BIG_VALUE_DOUBLINGS + 1)) / tag.length());
+    caller.send(create(path, Step.PERSISTENT));
+    caller.send(Step.read(OpCode.GET_DATA, path, false));
+    caller.send(
+        random.nextInt(8) == 0
+            ? Step.delete(path, Step.ANY_VERSION)
+            : Step.setData(path, data, Step.ANY_VERSION));
   }
 
   Step anyRead(boolean watch) {

@@ -27,6 +27,9 @@ public final class Workload {
   private static final int MAX_FRAMES_BEFORE_HARM = 12;
   private static final Duration TICK = Duration.ofMillis(2);
 
+  /** They are kept rare because the history holds every byte. */
+  private static final Duration TIME_BETWEEN_BIG_VALUES = Duration.ofMillis(700);
+
   private final Loop loop;
   private final Network network;
   private final Recorder recorder;
@@ -35,6 +38,7 @@ public final class Workload {
   private final Paths paths;
   private final List<Actor> actors = new ArrayList<>();
   private Client.Factory officialClients;
+  private boolean withBigValues;
   private long nextMoveNanos;
   private boolean finishing;
   private int unfinished;
@@ -54,6 +58,11 @@ public final class Workload {
     officialClients = factory;
   }
 
+  /** Adds values that are too big for one key of a store. Call it before {@link #start}. */
+  public void includeBigValues() {
+    withBigValues = true;
+  }
+
   /** Builds the tree, starts the clients, and then says so. */
   public void start(Runnable onStarted) {
     List<Step> creates =
@@ -67,6 +76,9 @@ public final class Workload {
           nextMoveNanos = loop.nowNanos();
           move();
           disturbLater();
+          if (withBigValues) {
+            moveBigValue();
+          }
           onStarted.run();
         });
   }
@@ -131,6 +143,13 @@ public final class Workload {
       nextMoveNanos += upTo(Duration.ofSeconds(2).dividedBy(load.movesPerSecond())).toNanos();
     }
     loop.schedule(TICK, this::move);
+  }
+
+  private void moveBigValue() {
+    if (!finishing) {
+      anyActor().moveBigValue();
+      loop.schedule(TIME_BETWEEN_BIG_VALUES, this::moveBigValue);
+    }
   }
 
   private void disturbLater() {
