@@ -76,6 +76,33 @@ final class DiskFaults {
     }
   }
 
+  /** Most of a log is older than the checkpoint. This is in the part that a restart replays. */
+  static void flipBitAtLogEnd(Trial trial) {
+    int lane = trial.random.nextInt(trial.layout.lanes());
+    int node = trial.anyOf(trial.layout.laneReplicas(lane));
+    trial.kill(node);
+    flipBit(trial, node, filesOf(trial.cluster.disks[node], "lane-" + lane + ".log.*").getLast());
+    trial.start(node);
+    trial.expectCommitsFor(trial.between(500, 1500), ProcessFaults.MAX_GAP);
+  }
+
+  /** One replica checkpoints while the logs outgrow their bound, and then it loses its disk. */
+  static void loseOnlyCheckpoint(Trial trial) {
+    List<Integer> replicas = new ArrayList<>(trial.layout.partitionReplicas(trial.random.nextInt(trial.layout.partitions())));
+    int diligent = replicas.remove(trial.random.nextInt(replicas.size()));
+    for (int node : replicas) {
+      trial.note("%s stops writing checkpoints", host(node));
+      trial.cluster.loops(node).get("store-checkpoints").stall(Duration.ofHours(1));
+    }
+    trial.expectCommitsFor(trial.between(8000, 12_000), NetworkFaults.MAX_GAP);
+    replicas.forEach(trial::kill);
+    trial.kill(diligent);
+    trial.note("%s gets an empty disk", host(diligent));
+    trial.cluster.wipe(diligent);
+    trial.start(diligent);
+    replicas.forEach(trial::start);
+  }
+
   /** The node must stop, and the rest go on. It comes back when there is room again. */
   static void fillDisk(Trial trial) {
     int node = trial.victim();

@@ -76,6 +76,16 @@ final class ProcessFaults {
     insister.process.kill();
   }
 
+  /** One thread hangs, as in a sync on a sick disk, while the rest of its node looks well. */
+  static void stallThread(Trial trial) {
+    int node = trial.victim();
+    String name = trial.anyOf(List.copyOf(trial.cluster.loops(node).keySet()));
+    Duration stall = trial.between(300, 8000);
+    trial.note("%s of %s stalls for %s", name, host(node), stall);
+    trial.cluster.loops(node).get(name).stall(stall);
+    trial.expectCommitsFor(stall, NetworkFaults.MAX_GAP);
+  }
+
   /** Every clock gets its own rate and a jump: forwards by up to days, or backwards for a while. */
   static void wrongClocks(Trial trial) {
     int backwards = trial.victim();
