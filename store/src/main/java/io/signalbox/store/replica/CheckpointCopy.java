@@ -84,8 +84,10 @@ final class CheckpointCopy {
     }
   }
 
-  void tick() {
-    if (++silentTicks > PATIENCE_TICKS) {
+  /** Commits may be waiting for this node, so a donor that has gone is not waited for. */
+  void tick(View view) {
+    int donor = sources.get(finished.size()).node;
+    if (++silentTicks > PATIENCE_TICKS || !view.reports().containsKey(donor)) {
       fail();
     }
   }

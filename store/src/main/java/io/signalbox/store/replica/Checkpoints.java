@@ -71,7 +71,7 @@ public final class Checkpoints {
           view = newView;
           judgedWeight = newJudgedWeight;
           if (copy != null) {
-            copy.tick();
+            copy.tick(view);
           } else if (!busy && judgedWeight >= dueWeight) {
             busy = true;
             sequencer.snapshot(snapshot -> loop.execute(() -> new Writing(snapshot).next()));
