@@ -24,6 +24,9 @@ final class Handover {
   /** A successor must be this close to the end of the log before appends are held for it. */
   private static final int MAX_SUCCESSOR_LAG_ENTRIES = 64;
 
+  /** Views come every tick from the loop that answers commits, so without them that has hung. */
+  private static final int MAX_TICKS_WITHOUT_VIEW = 10;
+
   private static final int NOBODY = -1;
 
   private final Replica replica;
@@ -31,6 +34,7 @@ final class Handover {
   private final Map<Integer, Long> matchIndexes = new HashMap<>();
   private int successor = NOBODY;
   private long lastAttemptNanos;
+  private int ticksWithoutView;
 
   Handover(Replica replica, Consensus consensus) {
     this.replica = replica;
@@ -42,7 +46,16 @@ final class Handover {
     matchIndexes.merge(node, index, Math::max);
   }
 
+  void tick() {
+    if (++ticksWithoutView > MAX_TICKS_WITHOUT_VIEW && hasPassed(URGENT_PAUSE)) {
+      replica.peers().stream()
+          .min(Comparator.comparingLong(this::lagEntries))
+          .ifPresent(this::choose);
+    }
+  }
+
   void onView(View view) {
+    ticksWithoutView = 0;
     boolean urgent = !isFit(view, replica.self());
     if (successor != NOBODY || !hasPassed(urgent ? URGENT_PAUSE : ROUTINE_PAUSE)) {
       return;
@@ -52,11 +65,7 @@ final class Handover {
         .filter(peer -> urgent || (replica.layout().lanes() > 1 && peer.equals(order.getFirst())))
         .filter(peer -> isFit(view, peer) && lagEntries(peer) <= MAX_SUCCESSOR_LAG_ENTRIES)
         .min(Comparator.comparingInt(order::indexOf))
-        .ifPresent(
-            peer -> {
-              successor = peer;
-              lastAttemptNanos = replica.loop().nowNanos();
-            });
+        .ifPresent(this::choose);
   }
 
   /** Raft hands over only to a replica that has the whole log, so appends must pause first. */
@@ -71,6 +80,11 @@ final class Handover {
       successor = NOBODY;
     }
     return successor != NOBODY;
+  }
+
+  private void choose(int peer) {
+    successor = peer;
+    lastAttemptNanos = replica.loop().nowNanos();
   }
 
   private boolean isFit(View view, int node) {

@@ -102,6 +102,7 @@ final class Leader {
       dequeue().ticket().answerAll(Calls.BUSY);
     }
     freshness.tick();
+    handover.tick();
   }
 
   /** Does whatever has become possible. */

@@ -88,7 +88,9 @@ final class DiskFaults {
 
   /** One replica checkpoints while the logs outgrow their bound, and then it loses its disk. */
   static void loseOnlyCheckpoint(Trial trial) {
-    List<Integer> replicas = new ArrayList<>(trial.layout.partitionReplicas(trial.random.nextInt(trial.layout.partitions())));
+    List<Integer> replicas =
+        new ArrayList<>(
+            trial.layout.partitionReplicas(trial.random.nextInt(trial.layout.partitions())));
     int diligent = replicas.remove(trial.random.nextInt(replicas.size()));
     for (int node : replicas) {
       trial.note("%s stops writing checkpoints", host(node));

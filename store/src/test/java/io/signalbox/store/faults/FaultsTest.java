@@ -34,7 +34,15 @@ class FaultsTest {
           new Case(Fault.FLIPPED_BIT_IN_CHECKPOINT, 23),
           // Nothing read the end of the term's file.
           new Case(Fault.FLIPPED_BIT_IN_LOG, 60),
-          new Case(Fault.FLIPPED_BIT_IN_LOG, 61));
+          new Case(Fault.FLIPPED_BIT_IN_LOG, 61),
+          // A node waited for a checkpoint from a peer that had gone, and commits waited for that
+          // node.
+          new Case(Fault.FULL_DISK, 143),
+          new Case(Fault.PAUSE, 178),
+          // A leader went on leading while the thread that answers its commits hung.
+          new Case(Fault.STALLED_THREAD, 2),
+          new Case(Fault.STALLED_THREAD, 11),
+          new Case(Fault.STALLED_THREAD, 17));
 
   /** A node without peers cannot hide a fault, but must lose nothing. And 24 nodes must work. */
   private static final List<Case> OTHER_SIZES =
