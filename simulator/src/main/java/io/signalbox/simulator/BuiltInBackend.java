@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  * once {@code status} has said that the last one to be replaced has caught up.
  */
 final class BuiltInBackend implements Backend {
-  private static final String CLUSTER = "simulated";
+  static final String CLUSTER = "simulated";
   private static final Duration STATUS_PAUSE = Duration.ofMillis(300);
   private static final Duration BACKUP_PAUSE = Duration.ofSeconds(1);
 

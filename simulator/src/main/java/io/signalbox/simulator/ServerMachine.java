@@ -17,6 +17,8 @@ import java.util.random.RandomGenerator;
 
 /** A server of the layer, wired as in production, with a wall clock that cannot be trusted. */
 final class ServerMachine extends Machine {
+  static final int CLIENT_PORT = 2181;
+
   private static final LayerSettings SETTINGS =
       new LayerSettings(Duration.ofSeconds(1), Duration.ofSeconds(10), Tuning.DEFAULTS);
 
@@ -33,7 +35,7 @@ final class ServerMachine extends Machine {
   }
 
   Address address() {
-    return new Address(name, 2181);
+    return new Address(name, CLIENT_PORT);
   }
 
   @Override

@@ -46,6 +46,14 @@ record Shape(
         dice.scaled(10, 1000));
   }
 
+  /** Three store nodes and a server, for a caller that brings its own load and its own harm. */
+  static Shape quiet() {
+    Duration none = Duration.ZERO;
+    Tuning store = new Tuning(64, 1 << 20, 4 << 20, 64 << 20, 4 << 20, 64 << 10, 1000);
+    return new Shape(
+        3, 1, store, 1, 1, 0, 0, none, none, none, none, Duration.ofNanos(200_000), 1000);
+  }
+
   private static Tuning drawStoreTuning(Dice dice) {
     return new Tuning(
         1 << dice.from(5, 12),

@@ -9,11 +9,14 @@ record World(
     Simulation simulation, SimulatedNetwork network, Dice dice, Shape shape, Counters counters) {
   static World of(long seed) {
     Simulation simulation = new Simulation(seed);
+    return of(simulation, Shape.draw(new Dice(simulation.random())));
+  }
+
+  static World of(Simulation simulation, Shape shape) {
     Dice dice = new Dice(simulation.random());
     World world =
-        new World(
-            simulation, new SimulatedNetwork(simulation), dice, Shape.draw(dice), new Counters());
-    world.setNetworkDelay(world.shape.maxNetworkDelay());
+        new World(simulation, new SimulatedNetwork(simulation), dice, shape, new Counters());
+    world.setNetworkDelay(shape.maxNetworkDelay());
     return world;
   }
 

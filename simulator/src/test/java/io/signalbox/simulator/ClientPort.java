@@ -1,0 +1,95 @@
+package io.signalbox.simulator;
+
+import static io.signalbox.simulator.Attack.Move.BARGE_IN;
+import static io.signalbox.simulator.Attack.Move.GREET;
+import static io.signalbox.simulator.Attack.Move.WAIT;
+
+import io.signalbox.history.Frames;
+import io.signalbox.history.Request;
+import io.signalbox.history.Step;
+import io.signalbox.runtime.Address;
+import io.signalbox.wire.OpCode;
+import java.util.List;
+import org.apache.jute.Record;
+import org.apache.zookeeper.data.ACL;
+import org.apache.zookeeper.data.Id;
+import org.apache.zookeeper.proto.AuthPacket;
+import org.apache.zookeeper.proto.ConnectRequest;
+import org.apache.zookeeper.proto.GetACLRequest;
+import org.apache.zookeeper.proto.RequestHeader;
+import org.apache.zookeeper.proto.SetACLRequest;
+
+/** Where ZooKeeper's clients connect. */
+final class ClientPort implements Port {
+  static final byte[] CREATE = frame(Step.create("/a", "data", Step.PERSISTENT));
+  static final byte[] WATCH = frame(Step.read(OpCode.GET_DATA, "/a", true));
+  static final byte[] SET = frame(Step.setData("/a", "more", Step.ANY_VERSION));
+  static final byte[] MULTI =
+      Frames.encode(
+          1,
+          Request.multi(
+              List.of(
+                  Step.create2("/a/b-", "", Step.EPHEMERAL | Step.SEQUENTIAL),
+                  Step.check("/a", 0),
+                  Step.setData("/a", null, 0),
+                  Step.delete("/a/b-0000000000", 0))));
+
+  @Override
+  public Address address() {
+    return new Address("server-1", ServerMachine.CLIENT_PORT);
+  }
+
+  @Override
+  public byte[] greeting() {
+    return Frames.encode(new ConnectRequest(0, 0, 4000, 0, new byte[16], false), true);
+  }
+
+  @Override
+  public List<byte[]> examples() {
+    var resume = new ConnectRequest(0, Attack.VERSION, 1, Attack.SESSION, Attack.PASSWORD, false);
+    var watches = new Request.WatchList(Attack.VERSION, List.of("/a"), List.of("/b"), List.of("/"));
+    byte[] relist = Frames.encode(Frames.SET_WATCHES_XID, Request.setWatches(watches));
+    List<ACL> acl =
+        List.of(new ACL(31, new Id("digest", "me:hash")), new ACL(1, new Id("ip", "10.0.0.0/8")));
+    return List.of(
+            new Attack().then(CREATE).then(WATCH).then(MULTI).then(frame(Step.delete("/a", 1))),
+            new Attack()
+                .then(frame(Step.read(OpCode.EXISTS, "/a", true)))
+                .then(frame(Step.read(OpCode.GET_CHILDREN, "/", true)))
+                .then(GREET, frame(Step.create2("/a", "", Step.EPHEMERAL)))
+                .then(frame(Step.read(OpCode.GET_CHILDREN2, "/a", true)))
+                .then(WAIT, Frames.encode(1, Request.CLOSE)),
+            new Attack()
+                .then(BARGE_IN, Frames.encode(resume, true))
+                .then(CREATE)
+                .then(WATCH)
+                .then(WAIT, Frames.encode(Frames.PING_XID, Request.PING))
+                .then(BARGE_IN, Frames.encode(resume, false))
+                .then(SET)
+                .then(relist),
+            new Attack().then(relist).then(frame(Step.read(OpCode.SYNC, "/", false))),
+            new Attack()
+                .then(frame(OpCode.AUTH, new AuthPacket(0, "digest", Frames.bytes("me:secret"))))
+                .then(CREATE)
+                .then(frame(OpCode.SET_ACL, new SetACLRequest("/a", acl, 0)))
+                .then(frame(OpCode.GET_ACL, new GetACLRequest("/a"))),
+            new Attack()
+                .then(frame(Step.create("/a", Attack.big(100_000), Step.PERSISTENT)))
+                .then(WATCH)
+                .then(SET),
+            new Attack()
+                .then(frame(Step.read(OpCode.EXISTS, Attack.big(8000), true)))
+                .then(frame(Step.create(Attack.big(8000), "", Step.EPHEMERAL))))
+        .stream()
+        .map(Attack::toBytes)
+        .toList();
+  }
+
+  private static byte[] frame(Step step) {
+    return Frames.encode(1, Request.of(step));
+  }
+
+  private static byte[] frame(int op, Record body) {
+    return Frames.write(List.of(new RequestHeader(1, op), body));
+  }
+}

@@ -1,0 +1,23 @@
+package io.signalbox.simulator;
+
+import io.signalbox.runtime.Address;
+import java.util.List;
+
+/** A port that can be attacked. */
+interface Port {
+  static Port named(String name) {
+    return switch (name) {
+      case "client" -> new ClientPort();
+      case "store" -> new StorePort();
+      default -> throw new IllegalArgumentException("there is no " + name + " port");
+    };
+  }
+
+  Address address();
+
+  /** The frame that gets a link past the door, with {@link Attack}'s placeholders. */
+  byte[] greeting();
+
+  /** Attacks that are well formed, and between them use every kind of frame. */
+  List<byte[]> examples();
+}
