@@ -18,9 +18,9 @@ import java.util.random.RandomGenerator;
 /** A server of the layer, wired as in production, with a wall clock that cannot be trusted. */
 final class ServerMachine extends Machine {
   static final int CLIENT_PORT = 2181;
+ static final int PEER_PORT = 2182;
 
-  private static final LayerSettings SETTINGS =
-      new LayerSettings(Duration.ofSeconds(1), Duration.ofSeconds(10), Tuning.DEFAULTS);
+  
 
   private static final int MAX_CLOCK_JUMP_SECONDS = 86_400;
 
@@ -44,8 +44,8 @@ final class ServerMachine extends Machine {
     for (int i = 0; i < world.shape().serverLoops(); i++) {
       serving.add(newSeat());
     }
-    var peering = new Server.Peering(network(), new Address(name, 2182), name);
-    Server server = Server.start(serving, newSeat(), peering, SETTINGS, this::now, meters);
+    var peering = new Server.Peering(network(), new Address(name, PEER_PORT), name);
+    Server server = Server.start(serving, newSeat(), peering, world.shape().layer(), this::now, meters);
     network().listen(address(), Call.MAX_FRAME_BYTES, server.clientAcceptors());
   }
 

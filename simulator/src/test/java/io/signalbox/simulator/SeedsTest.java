@@ -33,7 +33,7 @@ class SeedsTest {
           "fault: torn step",
           "fault: unknown and late",
           "fault: unknown but committed",
-          "contract: commit CONFLICT",
+          "layer: signalbox.commit.folded","layer: signalbox.marks.moved","layer: signalbox.orders.abandoned","layer: signalbox.orders.forwarded","layer: signalbox.orders.redirected","layer: signalbox.sessions.ending.continued","layer: signalbox.sessions.upkeeps","layer: signalbox.shared.trimmed","contract: commit CONFLICT",
           "contract: commit UNKNOWN",
           "contract: read TOO_OLD",
           "store message: FellBehind",

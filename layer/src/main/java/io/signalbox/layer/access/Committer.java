@@ -37,6 +37,7 @@ public final class Committer {
   private final Tuning tuning;
   private final Map<String, Track> tracks = new HashMap<>();
   private final Counter attempts;
+  private final Counter folded;
   private final DistributionSummary committedBytes;
 
   Committer(
@@ -52,6 +53,7 @@ public final class Committer {
     this.versions = versions;
     this.wallClock = wallClock;
     this.attempts = meters.counter("signalbox.commit.attempts");
+    this.folded = meters.counter("signalbox.commit.folded");
     this.committedBytes = meters.summary("signalbox.commit.bytes");
   }
 
@@ -130,6 +132,7 @@ public final class Committer {
           outcome -> {
             if (outcome instanceof Outcome.Committed committed) {
               committedBytes.record(effects.sizeBytes());
+ folded.increment(fold.size() - 1);
               versions.learn(committed.version());
               finish(committed.version());
             } else {

@@ -100,9 +100,7 @@ final class Cleaner {
   private void trim(long version) {
     if (!trimming) {
       trimming = true;
-      Committer committer = access.committer();
-      committer.submit(
-          new Trimming(committer, ages.versionAged(retention), version, () -> trimming = false));
+      access.committer().submit(new Trimming(access, ages.versionAged(retention), version, () -> trimming = false));
     }
   }
 

@@ -195,6 +195,7 @@ public final class Ending implements Work {
       case SPARED -> ended.accept(OptionalLong.empty());
       case FINISHED -> ended.accept(OptionalLong.of(version));
       case UNFINISHED -> {
+ access.meters().counter("signalbox.sessions.ending.continued").increment();
         minVersion = version;
         removedThrough = draftedThrough;
         access.committer().submit(this);

@@ -1,6 +1,6 @@
 package io.signalbox.layer.expiry;
 
-import io.signalbox.layer.access.Committer;
+import io.signalbox.layer.access.Access;
 import io.signalbox.layer.access.Work;
 import io.signalbox.layer.data.Logs;
 import io.signalbox.layer.data.Part;
@@ -13,15 +13,15 @@ final class Trimming implements Work {
   /** Keeps a step to a few hundred kB. */
   private static final int MAX_STEP_ENTRIES = 2000;
 
-  private final Committer committer;
+  private final Access access;
   private final long throughZxid;
   private final Runnable finished;
   private long minVersion;
   private int stepEntries = MAX_STEP_ENTRIES;
-  private boolean more;
+  private int entriesDrafted;
 
-  Trimming(Committer committer, long throughZxid, long minVersion, Runnable finished) {
-    this.committer = committer;
+  Trimming(Access access, long throughZxid, long minVersion, Runnable finished) {
+    this.access = access;
     this.throughZxid = throughZxid;
     this.minVersion = minVersion;
     this.finished = finished;
@@ -40,7 +40,7 @@ final class Trimming implements Work {
   @Override
   public void apply(Draft draft) {
     List<Logs.SharedEntry> entries = draft.snapshot().get(oldest(draft));
-    more = entries.size() == stepEntries;
+    entriesDrafted = entries.size();
     if (!entries.isEmpty()) {
       draft.tables().logs().trimShared(entries, draft.effects());
     }
@@ -59,8 +59,8 @@ final class Trimming implements Work {
   @Override
   public void done(long version) {
     minVersion = version;
-    if (more) {
-      committer.submit(this);
+    access.meters().counter("signalbox.shared.trimmed").increment(entriesDrafted);
+ if (entriesDrafted == stepEntries) { access.committer().submit(this);
     } else {
       finished.run();
     }

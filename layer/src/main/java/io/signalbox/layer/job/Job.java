@@ -82,7 +82,8 @@ final class Job implements Work {
 
   @Override
   public void dropped() {
-    answer.accept(Answer.ABANDONED);
+    access.meters().counter("signalbox.orders.abandoned").increment();
+answer.accept(Answer.ABANDONED);
   }
 
   @Override

@@ -292,6 +292,7 @@ final class Session implements SharedLog.Listener {
     if (upkeep.unfollow().isEmpty() && upkeep.trimThrough() == 0) {
       return false;
     }
+    access.meters().counter("signalbox.sessions.upkeeps").increment();
     submit(List.of(), upkeep, done -> collect(List.of(), done));
     return true;
   }

@@ -108,6 +108,7 @@ final class SharedLog {
     if (seen.log.trimmedThrough() > tail) {
       listeners.values().forEach(told::addAll);
       told.forEach(Listener::missed);
+ access.meters().counter("signalbox.shared.missed").increment(told.size());
     }
     for (Logs.SharedEntry entry : seen.log.entries()) {
       listeners.computeIfPresent(
