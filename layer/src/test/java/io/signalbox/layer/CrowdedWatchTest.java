@@ -14,6 +14,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.fakes.ModelStore;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -110,6 +111,35 @@ class CrowdedWatchTest extends WatchTest {
     rig.runFor(ofSeconds(90));
 
     assertThat(rig.keys(key -> key.matches("(H|J|z\\\\x00l).*"))).isEmpty();
+  }
+
+  @Test
+  void theSharedLogWaitsForASessionThatStaysAliveWithoutCatchingUp() {
+    comeAndGoWhileAway(ofSeconds(150));
+
+    assertThat(watcher.events()).containsExactly("CREATED /x");
+  }
+
+  @Test
+  void theSharedLogDoesNotWaitForEver() {
+    comeAndGoWhileAway(ofSeconds(400));
+
+    assertThat(watcher.events()).isEmpty();
+    assertThat(rig.keys(key -> key.matches("(H|J|z\\\\x00l).*"))).isEmpty();
+  }
+
+  /** Each of the watcher's handshakes is a heartbeat, and it gets nothing else through. */
+  private void comeAndGoWhileAway(Duration absence) {
+    watcher.call(exists("/x", true));
+    watcher.cut();
+    writer.must(create("/x", PERSISTENT), delete("/x"));
+    for (Duration end = rig.now().plus(absence); rig.now().compareTo(end) < 0; ) {
+      rig.runFor(ofSeconds(5));
+      assertThat(watcher.connect(1)).isTrue();
+      watcher.cut();
+    }
+    assertThat(watcher.connect(2)).isTrue();
+    watcher.must(watcher.setWatches(List.of(), List.of("/x"), List.of()), get("/a", false));
   }
 
   private List<Client> crowd(int size) {

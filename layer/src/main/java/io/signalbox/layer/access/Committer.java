@@ -132,7 +132,7 @@ public final class Committer {
           outcome -> {
             if (outcome instanceof Outcome.Committed committed) {
               committedBytes.record(effects.sizeBytes());
- folded.increment(fold.size() - 1);
+              folded.increment(fold.size() - 1);
               versions.learn(committed.version());
               finish(committed.version());
             } else {

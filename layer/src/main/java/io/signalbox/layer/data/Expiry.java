@@ -40,14 +40,20 @@ public final class Expiry {
     return SLACK.plusMillis(timeoutMillis).toNanos();
   }
 
-  /** A row of the index. Its timeout is a hint for the cleaner; the session's state decides. */
-  public record Heartbeat(long session, long stamp, int timeoutMillis, long roster, Key key) {
+  /**
+   * A row of the index. Its timeout is a hint for the cleaner; the session's state decides.
+   *
+   * @param received the client is known to have every event through this zxid
+   */
+  public record Heartbeat(
+      long session, long stamp, int timeoutMillis, long received, long roster, Key key) {
     /** Both at once: the later stamp, and the more urgent hint. */
     public Heartbeat and(long otherStamp, int otherTimeoutMillis) {
       return new Heartbeat(
           session,
           Math.max(stamp, otherStamp),
           Math.min(timeoutMillis, otherTimeoutMillis),
+          received,
           roster,
           key);
     }
@@ -70,9 +76,10 @@ public final class Expiry {
   /** A server's last sign of life. */
   public record Pulse(Member member, long stamp) {}
 
-  public void beat(long session, int timeoutMillis, Effects into) {
-    byte[] timeout = ByteBuffer.allocate(Integer.BYTES).putInt(timeoutMillis).array();
-    into.add(new Mutation.SetStampedValue(heartbeatKey(session), 0, timeout));
+  public void beat(long session, int timeoutMillis, long received, Effects into) {
+    ByteBuffer value = ByteBuffer.allocate(Integer.BYTES + Long.BYTES);
+    value.putInt(timeoutMillis).putLong(received);
+    into.add(new Mutation.SetStampedValue(heartbeatKey(session), 0, value.array()));
   }
 
   public void forget(long session, Effects into) {
@@ -87,19 +94,20 @@ public final class Expiry {
 
   /** It writes the session's own key too, and so conflicts with its expiry. */
   public void join(long roster, Place place, Effects into) {
-    byte[] value = ByteBuffer.allocate(12).putInt(place.timeoutMillis).putLong(roster).array();
+    byte[] value =
+        ByteBuffer.allocate(20).putInt(place.timeoutMillis).putLong(0).putLong(roster).array();
     into.add(new Mutation.SetStampedValue(placeKey(place), 0, value));
     forget(place.session, into);
   }
 
   public void leave(Place place, Effects into) {
     into.add(new Mutation.Clear(placeKey(place)));
-    beat(place.session, place.timeoutMillis, into);
+    beat(place.session, place.timeoutMillis, 0, into);
   }
 
   /** Leaves an old stamp, in a row of its own so that it overwrites no newer one. */
   public void leaveAsOf(long stamp, Place place, Effects into) {
-    byte[] timeout = ByteBuffer.allocate(Integer.BYTES).putInt(place.timeoutMillis).array();
+    byte[] timeout = ByteBuffer.allocate(12).putInt(place.timeoutMillis).array();
     into.add(stamps.set(placeKey(place), stamp, timeout));
   }
 
@@ -208,8 +216,9 @@ public final class Expiry {
     long session = ByteBuffer.wrap(row.key().bytes()).getLong(row.key().groupLength() + 2);
     long stamp = stamps.get(value);
     int timeoutMillis = value.getInt();
+    long received = value.getLong();
     long roster = value.hasRemaining() ? value.getLong() : 0;
-    return new Heartbeat(session, stamp, timeoutMillis, roster, row.key());
+    return new Heartbeat(session, stamp, timeoutMillis, received, roster, row.key());
   }
 
   private static Key placeKey(Place place) {

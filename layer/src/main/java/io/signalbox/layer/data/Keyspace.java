@@ -33,7 +33,7 @@ import java.util.HexFormat;
  *                 m                  its bell: the last stamp to ring it
  *                 o                  live?, epoch, timeout, password       Sessions
  *                 r number           a chunk of its last job's receipt
- * x     slice     a session          its last heartbeat's stamp, timeout   Expiry
+ * x     slice     a session          last heartbeat, timeout, received     Expiry
  *                 a session epoch    the same, and the roster that it is on
  * w               a roster           its last heartbeat's stamp
  * y               a                  published ages of stamps

@@ -3,7 +3,6 @@ package io.signalbox.layer.expiry;
 import io.micrometer.core.instrument.Counter;
 import io.signalbox.contract.Outcome;
 import io.signalbox.layer.access.Access;
-import io.signalbox.layer.access.Committer;
 import io.signalbox.layer.data.Effects;
 import io.signalbox.layer.data.Expiry;
 import io.signalbox.layer.data.Expiry.Board;
@@ -44,12 +43,21 @@ final class Cleaner {
   /** Endings in flight: enough to hide the round trips, too few to crowd out clients. */
   private static final int MAX_ENDINGS = 256;
 
+  /**
+   * A session can stay alive without ever catching up, and the shared log waits for it. But not
+   * past this: the log must be bounded, and the session then gets what ZooKeeper would give it.
+   */
+  private static final Duration MAX_WAIT_FOR_A_SESSION = Duration.ofMinutes(5);
+
   private final Access access;
   private final Expiry expiry;
   private final RandomGenerator random;
   private final Ages ages;
 
-  /** How long the shared log is kept: a client may be deaf for a timeout, and then away for one. */
+  /**
+   * The shared log is kept this long anyway: a client may be deaf for a timeout, and then away for
+   * one.
+   */
   private final Duration retention;
 
   private final List<Slice> slices =
@@ -66,7 +74,7 @@ final class Cleaner {
     this.ages = ages;
     this.retention = access.settings().maxSessionTimeout().plus(Expiry.SLACK).multipliedBy(2);
     this.expirations = access.meters().counter("signalbox.sessions.expired");
-    ages.extendHorizon(retention.toNanos());
+    ages.extendHorizon(retention.plus(MAX_WAIT_FOR_A_SESSION).toNanos());
   }
 
   /** The clock has moved. */
@@ -100,8 +108,37 @@ final class Cleaner {
   private void trim(long version) {
     if (!trimming) {
       trimming = true;
-      access.committer().submit(new Trimming(access, ages.versionAged(retention), version, () -> trimming = false));
+      long aged = ages.versionAged(retention);
+      long overdue = ages.versionAged(retention.plus(MAX_WAIT_FOR_A_SESSION));
+      access
+          .reader()
+          .read(
+              version,
+              () -> true,
+              snapshot -> receivedByAll(aged, snapshot),
+              received ->
+                  access
+                      .committer()
+                      .submit(
+                          new Trimming(
+                              access,
+                              Math.max(received, overdue),
+                              version,
+                              () -> trimming = false)));
     }
+  }
+
+  /** How far every session's client has had its events, up to the given zxid. */
+  private long receivedByAll(long atMost, Snapshot snapshot) {
+    long received = atMost;
+    if (!snapshot.get(access.tables().logs().oldestShared(atMost, 1)).isEmpty()) {
+      for (Slice slice : slices) {
+        for (Heartbeat heartbeat : slice.scan(snapshot)) {
+          received = Math.min(received, heartbeat.received());
+        }
+      }
+    }
+    return received;
   }
 
   private final class Slice {

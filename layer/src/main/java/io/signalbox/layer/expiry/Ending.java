@@ -148,7 +148,7 @@ public final class Ending implements Work {
       tables.sessions().write(session, state.ended(), draft.effects());
       tables.logs().ring(session, draft.effects());
       // Due almost at once, so that a cleaner takes over if this server dies.
-      tables.expiry().beat(session, 0, draft.effects());
+      tables.expiry().beat(session, 0, Long.MAX_VALUE, draft.effects());
     }
     progress = Progress.UNFINISHED;
   }
@@ -195,7 +195,7 @@ public final class Ending implements Work {
       case SPARED -> ended.accept(OptionalLong.empty());
       case FINISHED -> ended.accept(OptionalLong.of(version));
       case UNFINISHED -> {
- access.meters().counter("signalbox.sessions.ending.continued").increment();
+        access.meters().counter("signalbox.sessions.ending.continued").increment();
         minVersion = version;
         removedThrough = draftedThrough;
         access.committer().submit(this);

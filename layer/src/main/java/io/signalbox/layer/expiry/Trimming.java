@@ -60,7 +60,8 @@ final class Trimming implements Work {
   public void done(long version) {
     minVersion = version;
     access.meters().counter("signalbox.shared.trimmed").increment(entriesDrafted);
- if (entriesDrafted == stepEntries) { access.committer().submit(this);
+    if (entriesDrafted == stepEntries) {
+      access.committer().submit(this);
     } else {
       finished.run();
     }

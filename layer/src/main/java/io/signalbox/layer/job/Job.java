@@ -83,7 +83,7 @@ final class Job implements Work {
   @Override
   public void dropped() {
     access.meters().counter("signalbox.orders.abandoned").increment();
-answer.accept(Answer.ABANDONED);
+    answer.accept(Answer.ABANDONED);
   }
 
   @Override
@@ -122,7 +122,7 @@ answer.accept(Answer.ABANDONED);
     keepUp(draft);
     if (order.beats()) {
       int timeoutMillis = standing.state().timeoutMillis();
-      draft.tables().expiry().beat(id.session(), timeoutMillis, draft.effects());
+      draft.tables().expiry().beat(id.session(), timeoutMillis, 0, draft.effects());
     }
     if (access.settings().trial().busyIsCrowded()) {
       for (Touch touch : touches) {

@@ -52,12 +52,13 @@ public final class Admission {
     long id = isNew ? random.nextLong(1, Long.MAX_VALUE) : handshake.sessionId();
     byte[] password = isNew ? newPassword() : handshake.password();
     int timeoutMillis = access.settings().negotiate(handshake.timeoutMillis());
-    var claim = new Attach.Claim(id, password, timeoutMillis, isNew);
+    var claim = new Attach.Claim(id, password, timeoutMillis, isNew, handshake.lastZxidSeen());
     Attach.Listener listener =
         new Attach.Listener() {
           @Override
-          public void attached(long epoch, long beatNanos, long version) {
-            Lease lease = new Lease(heartbeats, connection, id, epoch, timeoutMillis, beatNanos);
+          public void attached(long epoch, long beatNanos, long received, long version) {
+            Lease lease =
+                new Lease(heartbeats, connection, id, epoch, timeoutMillis, beatNanos, received);
             Session session = new Session(access, router, sharedLog, connection, lease, handshake);
             connection.admit(
                 lease, handshake.accept(timeoutMillis, id, password), session::advance);

@@ -1,6 +1,7 @@
 package io.signalbox.layer.session;
 
 import io.signalbox.layer.access.Work;
+import io.signalbox.layer.data.Expiry.Heartbeat;
 import io.signalbox.layer.data.SessionState;
 import io.signalbox.layer.data.Tables;
 import io.signalbox.layer.tree.Draft;
@@ -13,11 +14,12 @@ import java.util.function.BooleanSupplier;
  * earlier connection still has in flight either has committed by now or never will.
  */
 final class Attach implements Work {
-  record Claim(long session, byte[] password, int timeoutMillis, boolean isNew) {}
+  record Claim(
+      long session, byte[] password, int timeoutMillis, boolean isNew, long lastZxidSeen) {}
 
   interface Listener {
     /** An attach is a heartbeat, and this one was sent no sooner than {@code beatNanos}. */
-    void attached(long epoch, long beatNanos, long version);
+    void attached(long epoch, long beatNanos, long received, long version);
 
     /** The session has ended, or never was, or has another password. This is never a guess. */
     void refused();
@@ -31,6 +33,7 @@ final class Attach implements Work {
   private boolean granted;
   private long epoch;
   private long beatNanos;
+  private long received;
 
   Attach(Loop loop, Claim claim, long freshVersion, BooleanSupplier wanted, Listener listener) {
     this.loop = loop;
@@ -54,6 +57,7 @@ final class Attach implements Work {
   @Override
   public void prefetch(Draft draft) {
     draft.snapshot().want(draft.tables().sessions().state(claim.session));
+    draft.snapshot().want(draft.tables().expiry().heartbeat(claim.session));
   }
 
   @Override
@@ -66,10 +70,14 @@ final class Attach implements Work {
     if (granted) {
       epoch = state.epoch() + 1;
       beatNanos = loop.nowNanos();
+      received = claim.isNew ? freshVersion : claim.lastZxidSeen;
+      for (Heartbeat last : draft.snapshot().get(tables.expiry().heartbeat(claim.session))) {
+        received = Math.max(received, last.received());
+      }
       var attached = new SessionState(true, epoch, claim.timeoutMillis, claim.password);
       tables.sessions().dependOnStanding(claim.session, draft.effects());
       tables.sessions().write(claim.session, attached, draft.effects());
-      tables.expiry().beat(claim.session, claim.timeoutMillis, draft.effects());
+      tables.expiry().beat(claim.session, claim.timeoutMillis, received, draft.effects());
       tables.logs().ring(claim.session, draft.effects());
     }
   }
@@ -85,7 +93,7 @@ final class Attach implements Work {
       return;
     }
     if (granted) {
-      listener.attached(epoch, beatNanos, version);
+      listener.attached(epoch, beatNanos, received, version);
     } else {
       listener.refused();
     }

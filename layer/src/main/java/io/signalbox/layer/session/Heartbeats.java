@@ -64,7 +64,10 @@ final class Heartbeats {
   private void commit(List<Lease> batch) {
     Effects beats = new Effects();
     for (Lease lease : batch) {
-      access.tables().expiry().beat(lease.session(), lease.timeoutMillis(), beats);
+      access
+          .tables()
+          .expiry()
+          .beat(lease.session(), lease.timeoutMillis(), lease.received(), beats);
     }
     access.meters().counter("signalbox.heartbeats.batched").increment(batch.size());
     long sentNanos = access.loop().nowNanos();

@@ -26,6 +26,7 @@ final class Lease {
   /** When the last heartbeat that is known to have counted was sent. */
   private long beatNanos;
 
+  private long received;
   private boolean renewing;
 
   /** Whether the job under way is a heartbeat too, and since when. */
@@ -39,7 +40,9 @@ final class Lease {
       long session,
       long epoch,
       int timeoutMillis,
-      long beatNanos) {
+      long beatNanos,
+      long received) {
+    this.received = received;
     this.heartbeats = heartbeats;
     this.connection = connection;
     this.session = session;
@@ -62,6 +65,15 @@ final class Lease {
 
   long timeoutNanos() {
     return timeoutMillis * 1_000_000L;
+  }
+
+  /** The client is known to have every event through this zxid. Heartbeats say so. */
+  long received() {
+    return received;
+  }
+
+  void noteReceived(long zxid) {
+    received = Math.max(received, zxid);
   }
 
   boolean isWanted() {

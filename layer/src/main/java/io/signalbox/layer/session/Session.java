@@ -71,6 +71,7 @@ final class Session implements SharedLog.Listener {
   private long upkeepNanos;
 
   private long deliveredAtUpkeep;
+  private long sharedAtUpkeep;
   private boolean logHasGrown;
 
   Session(
@@ -289,6 +290,9 @@ final class Session implements SharedLog.Listener {
     upkeepNanos = access.loop().nowNanos();
     deliveredAtUpkeep = logHasGrown ? cursor : 0;
     logHasGrown = false;
+    lease.noteReceived(sharedAtUpkeep);
+    // An idle session's cursor stands still, though the shared log has had nothing for it.
+    sharedAtUpkeep = watches.hasUndelivered() ? cursor : Math.max(cursor, sharedLog.tail());
     if (upkeep.unfollow().isEmpty() && upkeep.trimThrough() == 0) {
       return false;
     }

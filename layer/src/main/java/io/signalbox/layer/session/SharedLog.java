@@ -69,6 +69,11 @@ final class SharedLog {
     }
   }
 
+  /** Every entry through here has been offered. */
+  long tail() {
+    return tail;
+  }
+
   void listen(Watch watch, Listener listener) {
     listeners.computeIfAbsent(watch, _ -> new LinkedHashSet<>(2)).add(listener);
   }
@@ -108,7 +113,7 @@ final class SharedLog {
     if (seen.log.trimmedThrough() > tail) {
       listeners.values().forEach(told::addAll);
       told.forEach(Listener::missed);
- access.meters().counter("signalbox.shared.missed").increment(told.size());
+      access.meters().counter("signalbox.shared.missed").increment(told.size());
     }
     for (Logs.SharedEntry entry : seen.log.entries()) {
       listeners.computeIfPresent(

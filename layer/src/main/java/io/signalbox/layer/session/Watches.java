@@ -170,6 +170,10 @@ final class Watches {
     }
   }
 
+  boolean hasUndelivered() {
+    return !changes.isEmpty();
+  }
+
   void add(Change change) {
     changes.add(change);
   }
