@@ -22,6 +22,17 @@ import org.junit.jupiter.api.Test;
 /** The ways in which a store of this design was expected to go wrong, one test for each. */
 class TrapsTest {
   @Test
+  void aClientLeavesANodeThatSpeaksButCannotHear() {
+    Story story = new Story(3, 1, Story.NO_CHECKPOINTS);
+    story.write(50);
+    story.cluster.network.cutOneWay("client-1", SimulatedCluster.host((story.leader() + 1) % 3));
+
+    assertThat(story.readAll(story.tryFreshVersion().orElseThrow()))
+        .isEqualTo(ReadResult.Failed.UNAVAILABLE);
+    story.assertNothingLost();
+  }
+
+  @Test
   void aReplicaThatRaftWouldSendASnapshotCountsOnlyWithEveryUntrimmedEntryOnDisk() {
     Story story = new Story(3, 1, Story.NO_CHECKPOINTS);
     int laggard = (story.leader() + 1) % 3;

@@ -42,6 +42,9 @@ final class Connection implements Link.Receiver {
   /** Ticks since the last frame, or since the link was made. */
   int silentTicks;
 
+  /** Ticks since the last answer, or since the link was made. News is no answer. */
+  int unansweredTicks;
+
   /** For how many more ticks reads should prefer other nodes. */
   int shunnedTicks;
 
@@ -124,6 +127,7 @@ final class Connection implements Link.Receiver {
   public void onFrame(ByteBuffer frame) {
     silentTicks = 0;
     if (frame.hasRemaining() && frame.get() == Calls.ANSWERS) {
+      unansweredTicks = 0;
       while (frame.hasRemaining() && news != null) {
         parse(frame, this::answer).run();
       }

@@ -152,7 +152,12 @@ public final class Dispatcher {
     loop.schedule(Nodes.TICK, this::tick);
     nodes.tick();
     for (Connection connection : nodes.connections()) {
-      for (Call call : connection.takeOverdue(loop.nowNanos())) {
+      List<Call> overdue = connection.takeOverdue(loop.nowNanos());
+      if (!overdue.isEmpty() && connection.unansweredTicks >= TIMEOUT.dividedBy(Nodes.TICK) / 2) {
+        // A node that can speak but not hear goes on sending news, and would get the next call too.
+        connection.close();
+      }
+      for (Call call : overdue) {
         settle(call);
         call.giveUp();
       }

@@ -90,6 +90,7 @@ final class Nodes {
       }
       Connection connection = connections[node];
       connection.silentTicks++;
+      connection.unansweredTicks++;
       connection.shunnedTicks = Math.max(0, connection.shunnedTicks - 1);
       highestRound = Math.max(highestRound, connection.news == null ? 0 : connection.news.round());
       anyUsable |= isUsable(connection);
