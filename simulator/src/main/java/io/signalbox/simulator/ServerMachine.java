@@ -2,13 +2,10 @@ package io.signalbox.simulator;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.signalbox.contract.Store;
-import io.signalbox.layer.LayerSettings;
 import io.signalbox.layer.Server;
-import io.signalbox.layer.Tuning;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
 import io.signalbox.wire.Call;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,9 +15,7 @@ import java.util.random.RandomGenerator;
 /** A server of the layer, wired as in production, with a wall clock that cannot be trusted. */
 final class ServerMachine extends Machine {
   static final int CLIENT_PORT = 2181;
- static final int PEER_PORT = 2182;
-
-  
+  static final int PEER_PORT = 2182;
 
   private static final int MAX_CLOCK_JUMP_SECONDS = 86_400;
 
@@ -45,7 +40,8 @@ final class ServerMachine extends Machine {
       serving.add(newSeat());
     }
     var peering = new Server.Peering(network(), new Address(name, PEER_PORT), name);
-    Server server = Server.start(serving, newSeat(), peering, world.shape().layer(), this::now, meters);
+    Server server =
+        Server.start(serving, newSeat(), peering, world.shape().layer(), this::now, meters);
     network().listen(address(), Call.MAX_FRAME_BYTES, server.clientAcceptors());
   }
 

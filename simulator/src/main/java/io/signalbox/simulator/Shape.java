@@ -17,7 +17,7 @@ record Shape(
     int lanes,
     io.signalbox.store.protocol.Tuning storeTuning,
     LayerSettings layer,
- int servers,
+    int servers,
     int serverLoops,
     int clients,
     int movesPerSecond,
@@ -32,17 +32,18 @@ record Shape(
     int storeNodes = dice.among(List.of(0, 0, 0, 0, 1, 3, 3, 3, 3, 3, 4, 5));
     // A few short runs are busy enough for long folds and queues. The rest see more faults.
     boolean busy = dice.oneIn(4);
- Duration sessionTimeout = dice.millis(1000, 6000);
+    Duration sessionTimeout = dice.millis(1000, 6000);
     return new Shape(
         storeNodes,
         storeNodes == 0 ? 0 : dice.from(1, 3),
         drawStoreTuning(dice),
- // The longest timeout decides how much of the shared log is kept.
- new LayerSettings(Duration.ofSeconds(1), sessionTimeout, drawLayerTuning(dice)),
+        // The longest timeout decides how much of the shared log is kept.
+        new LayerSettings(Duration.ofSeconds(1), sessionTimeout, drawLayerTuning(dice)),
         dice.among(List.of(1, 2, 2, 3, 3)),
         dice.from(1, 2),
         dice.scaled(4, 24),
-        busy ? dice.scaled(150, 1000) : dice.scaled(15, 100), sessionTimeout,
+        busy ? dice.scaled(150, 1000) : dice.scaled(15, 100),
+        sessionTimeout,
         dice.millis(1000, 15_000),
         busy ? dice.millis(200, 2000) : dice.millis(500, 6000),
         busy ? dice.millis(3000, 8000) : dice.millis(20_000, 60_000),
@@ -53,17 +54,38 @@ record Shape(
   /** Three store nodes and a server, for a caller that brings its own load and its own harm. */
   static Shape quiet() {
     Duration none = Duration.ZERO;
-    var store = new io.signalbox.store.protocol.Tuning(64, 1 << 20, 4 << 20, 64 << 20, 4 << 20, 64 << 10, 1000);
+    var store =
+        new io.signalbox.store.protocol.Tuning(
+            64, 1 << 20, 4 << 20, 64 << 20, 4 << 20, 64 << 10, 1000);
     return new Shape(
-        3, 1, store, LayerSettings.DEFAULTS, 1, 1, 0, 0, none, none, none, none, Duration.ofNanos(200_000), 1000);
+        3,
+        1,
+        store,
+        LayerSettings.DEFAULTS,
+        1,
+        1,
+        0,
+        0,
+        none,
+        none,
+        none,
+        none,
+        Duration.ofNanos(200_000),
+        1000);
   }
 
   /** An ending's steps stay big enough for its deadline to be met. */
- private static Tuning drawLayerTuning(Dice dice) {
-   return new Tuning(dice.scaled(1, 10) - 1, dice.scaled(4000, 1_000_000), dice.scaled(1, 1024), dice.scaled(8, 200), dice.millis(200, 10_000));
- }
+  private static Tuning drawLayerTuning(Dice dice) {
+    return new Tuning(
+        dice.scaled(1, 10) - 1,
+        dice.scaled(4000, 1_000_000),
+        dice.scaled(1, 1024),
+        dice.scaled(8, 200),
+        dice.millis(200, 10_000));
+  }
 
- private static io.signalbox.store.protocol.Tuning drawStoreTuning(Dice dice) { return new io.signalbox.store.protocol.Tuning(
+  private static io.signalbox.store.protocol.Tuning drawStoreTuning(Dice dice) {
+    return new io.signalbox.store.protocol.Tuning(
         1 << dice.from(5, 12),
         dice.scaled(2 << 10, 128 << 10),
         dice.scaled(16 << 10, 512 << 10),
