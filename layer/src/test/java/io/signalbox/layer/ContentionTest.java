@@ -175,6 +175,25 @@ class ContentionTest {
   }
 
   @Test
+  void aBacklogOverContendedNodesTanglesAndMarksNothing() {
+    hammer(8, _ -> set("/c", "v"));
+    hammer(4, _ -> create("/a/", SEQUENTIAL));
+    hammer(4, _ -> create("/b/", SEQUENTIAL));
+    run(ofMillis(500));
+    double marks = rig.count("marks.moved");
+    int last = 0;
+    for (int i = 0; i < 10; i++) {
+      admin.send(create("/a/", SEQUENTIAL));
+      admin.send(get("/c", false));
+      last = admin.send(create("/b/", SEQUENTIAL));
+    }
+    run(ofSeconds(1));
+
+    assertThat(admin.hasReply(last)).isTrue();
+    assertThat(rig.count("marks.moved")).isEqualTo(marks);
+  }
+
+  @Test
   void setsDoNotStarveThoseWhoDependOnTheData() {
     hammer(12, _ -> set("/a", "v"));
     assertNeverStarves(_ -> set("/a", "v".repeat(20_000)));

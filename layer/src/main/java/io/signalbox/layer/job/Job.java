@@ -35,14 +35,18 @@ final class Job implements Work {
   /** A stripe of tallies is trimmed by about one in this many of the sets that add to it. */
   private static final int SETS_FOR_EACH_TRIM = 32;
 
+  /** A long run may meet new rivals at every attempt. After this many, each halves it. */
+  static final int MAX_ATTEMPTS_IN_FULL = 3;
+
   private final Access access;
 
-  private final List<Touch> touches;
   private final String home;
   private final Bulletin bulletin;
   private final Consumer<Answer> answer;
   private final long startedNanos;
   private Order order;
+  private List<Touch> touches;
+  private int attempts;
   private boolean tooBig;
   private long attemptedVersion = Placement.NEVER_ABORTED;
   private long abortedVersion = Placement.NEVER_ABORTED;
@@ -99,6 +103,9 @@ final class Job implements Work {
   @Override
   public void prefetch(Draft draft) {
     abortedVersion = attemptedVersion;
+    if (++attempts > MAX_ATTEMPTS_IN_FULL) {
+      halve();
+    }
     draft.snapshot().want(draft.tables().sessions().standing(order.id().session()));
     order.calls().forEach(call -> Operation.of(call.request()).prefetch(draft));
   }
@@ -112,7 +119,7 @@ final class Job implements Work {
     if (!standing.state().admits(id.epoch()) || standing.receipt().covers(id) || draft.has(id)) {
       return;
     }
-    placement = Placement.of(touches, abortedVersion, bulletin, draft);
+    placement = Placement.of(order, touches, abortedVersion, bulletin, draft);
     if (isMisplaced()) {
       return;
     }
@@ -168,9 +175,9 @@ final class Job implements Work {
   }
 
   private List<Reply> execute(Draft draft) {
-    List<Reply> replies = new ArrayList<>(order.calls().size());
+    List<Reply> replies = new ArrayList<>(placement.calls());
     int replyBytes = 0;
-    for (Call call : order.calls()) {
+    for (Call call : order.calls().subList(0, placement.calls())) {
       Request request = call.request();
       long misses = draft.snapshot().misses();
       draft.nextSlot();
@@ -192,7 +199,12 @@ final class Job implements Work {
   @Override
   public void shrink() {
     tooBig = order.calls().size() == 1;
+    halve();
+  }
+
+  private void halve() {
     order = order.halved();
+    touches = Touch.of(order.calls());
   }
 
   @Override

@@ -15,33 +15,59 @@ import java.util.Map;
  * owners, so it <i>tangles</i> them: their marks then name the one home that all tangled nodes
  * share, until no such order has come for a mark's lifetime.
  *
- * @param home null if the order may run anywhere
- * @param moves marks that must be written before the order can count on that home
+ * <p>Only one request forces that. Calls that merely follow each other are cut apart instead: were
+ * they not, a backlog would tangle all that is hot, and the knot would keep the backlog going.
+ *
+ * @param calls how many of the order's calls go together
+ * @param home null if they may run anywhere
+ * @param moves marks that must be written before they can count on that home
  * @param renewals marks that are right, but will lapse unless they are written again
  */
-record Placement(String home, Map<String, Mark> moves, Map<String, Mark> renewals) {
+record Placement(int calls, String home, Map<String, Mark> moves, Map<String, Mark> renewals) {
   /** The home of all tangled nodes. It is no path. */
   static final String KNOT = "";
 
   static final long NEVER_ABORTED = Long.MAX_VALUE;
 
-  private static final Placement ANYWHERE = new Placement(null, Map.of(), Map.of());
+  /** A pipeline this deep loses more by a round trip for each call than others lose by the knot. */
+  private static final int MIN_CALLS_TO_TANGLE = 128;
 
   /** The order's last attempt, if it had one, read at {@code abortedVersion}. */
-  static Placement of(List<Touch> touches, long abortedVersion, Bulletin bulletin, Draft draft) {
+  static Placement of(
+      Order order, List<Touch> touches, long abortedVersion, Bulletin bulletin, Draft draft) {
+    boolean mayTangle = order.calls().size() >= MIN_CALLS_TO_TANGLE;
+    // What has changed since the session last looked is being written by someone else.
+    long quietSince = Math.min(order.minVersion(), abortedVersion);
     Map<String, Mark> needed = new LinkedHashMap<>(2);
     for (Touch touch : touches) {
       Node node = draft.stored(touch.path());
+      if (touch.role() == Touch.Role.READS) {
+        if (touch.call() > 0 && node.exists() && touch.wasDisturbed(node, quietSince)) {
+          return of(touch.call(), needed, bulletin, draft);
+        }
+        continue;
+      }
       Mark mark = node.liveMark(bulletin);
       boolean disturbed = node.exists() && touch.wasDisturbed(node, abortedVersion);
       if (disturbed || (mark != null && touch.honours(mark))) {
+        if (touch.call() > 0
+            && !mayTangle
+            && !needed.isEmpty()
+            && !needed.containsKey(touch.path())) {
+          return of(touch.call(), needed, bulletin, draft);
+        }
         Mark need = Mark.drafted(false, disturbed && touch.role().concernsData());
         needed.merge(touch.path(), mark == null ? need : need.with(mark), Mark::with);
       }
     }
+    return of(order.calls().size(), needed, bulletin, draft);
+  }
+
+  private static Placement of(int calls, Map<String, Mark> needed, Bulletin bulletin, Draft draft) {
     if (needed.isEmpty()) {
-      return ANYWHERE;
+      return new Placement(calls, null, Map.of(), Map.of());
     }
+
     boolean tangles = needed.size() > 1;
     Map<String, Mark> moves = new LinkedHashMap<>(2);
     Map<String, Mark> renewals = new LinkedHashMap<>(2);
@@ -57,6 +83,6 @@ record Placement(String home, Map<String, Mark> moves, Map<String, Mark> renewal
         });
     var first = needed.entrySet().iterator().next();
     return new Placement(
-        tangles || first.getValue().tangled() ? KNOT : first.getKey(), moves, renewals);
+        calls, tangles || first.getValue().tangled() ? KNOT : first.getKey(), moves, renewals);
   }
 }

@@ -22,9 +22,6 @@ public final class Router {
   /** Homes that are remembered. A forgotten one costs a look at its mark. */
   private static final int MAX_KNOWN_HOMES = 16_384;
 
-  /** A long run may meet new rivals at every attempt. After this many redirects each halves it. */
-  private static final int MAX_REDIRECTS_IN_FULL = 2;
-
   /** Several for each loop of a small cluster, so that a conflict aborts few bystanders. */
   private static final int POOLS = 128;
 
@@ -33,7 +30,7 @@ public final class Router {
   private final Network network;
   private final long self;
   private final Map<Member, Peer> peers = new LinkedHashMap<>();
-  private final LinkedHashMap<Touch, String> knownHomes = new LinkedHashMap<>(16, 0.75f, true);
+  private final LinkedHashMap<Touch.Kind, String> knownHomes = new LinkedHashMap<>(16, 0.75f, true);
   private final Counter forwarded;
   private final Counter redirected;
   private Bulletin bulletin = Bulletin.NONE;
@@ -89,7 +86,7 @@ public final class Router {
     String home = null;
     for (Touch touch : touches) {
       String known = knownHomes.get(touch.kind());
-      if (known != null) {
+      if (known != null && (home == null || touch.call() == 0)) {
         home = home == null || home.equals(known) ? known : Placement.KNOT;
       }
     }
@@ -158,7 +155,8 @@ public final class Router {
           redirected.increment();
           home = answer.home();
           order =
-              (++redirects > MAX_REDIRECTS_IN_FULL ? order.halved() : order).from(answer.version());
+              (++redirects >= Job.MAX_ATTEMPTS_IN_FULL ? order.halved() : order)
+                  .from(answer.version());
         }
         sendTo(home);
       }
@@ -166,13 +164,16 @@ public final class Router {
 
     /** Only an order that touches one thing in one way tells which thing the home is that of. */
     private void remember(String found) {
-      if (touches.isEmpty() || !touches.stream().allMatch(touches.getFirst()::equals)) {
+      if (touches.isEmpty()) {
+        return;
+      }
+      Touch.Kind kind = touches.getFirst().kind();
+      if (touches.size() > 1 && !touches.stream().map(Touch::kind).allMatch(kind::equals)) {
         return;
       }
       if (found == null) {
-        knownHomes.remove(touches.getFirst().kind());
-      } else if (knownHomes.put(touches.getFirst().kind(), found) == null
-          && knownHomes.size() > MAX_KNOWN_HOMES) {
+        knownHomes.remove(kind);
+      } else if (knownHomes.put(kind, found) == null && knownHomes.size() > MAX_KNOWN_HOMES) {
         knownHomes.pollFirstEntry();
       }
     }

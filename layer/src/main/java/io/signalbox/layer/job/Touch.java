@@ -11,9 +11,10 @@ import java.util.List;
 /**
  * A way in which an order could get in the way of other writers of a node, or they in its.
  *
+ * @param call the index of the call that does so
  * @param version that it expects the node to have, if it expects one
  */
-record Touch(String path, Role role, int version) {
+record Touch(int call, String path, Role role, int version) {
   enum Role {
     /** It may depend on anything about the node. */
     WHOLE,
@@ -24,56 +25,62 @@ record Touch(String path, Role role, int version) {
     /** It creates a plain child. Nothing disturbs it, but it disturbs the three above. */
     ADDS_CHILD,
     /** It deletes a child, which disturbs only the first two. */
-    REMOVES_CHILD;
+    REMOVES_CHILD,
+    /** It reads the node between two writes. If that is any trouble, it can wait its turn. */
+    READS;
 
     boolean concernsData() {
       return this == WHOLE || this == DATA;
     }
   }
 
-  Touch(String path, Role role) {
-    this(path, role, Request.ANY_VERSION);
-  }
+  /** The same for all orders that go to the same place. */
+  record Kind(String path, Role role) {}
 
-  /** The likeliest place of contention comes first. */
+  /** In order of call, and within a call the likeliest place of contention first. */
   static List<Touch> of(List<Call> calls) {
     List<Touch> touches = new ArrayList<>(2);
-    calls.forEach(call -> collect(call.request(), touches));
+    for (int call = 0; call < calls.size(); call++) {
+      collect(call, calls.get(call).request(), touches);
+    }
     touches.removeIf(touch -> !Paths.isValid(touch.path));
     return touches;
   }
 
-  private static void collect(Request request, List<Touch> into) {
+  private static void collect(int call, Request request, List<Touch> into) {
     switch (request) {
-      case Request.Create create ->
-          into.add(
-              new Touch(
-                  Paths.parent(create.path()),
-                  create.isSequential() ? Role.NUMBERS_CHILD : Role.ADDS_CHILD));
+      case Request.Create create -> {
+        Role role = create.isSequential() ? Role.NUMBERS_CHILD : Role.ADDS_CHILD;
+        into.add(of(call, Paths.parent(create.path()), role));
+      }
       case Request.Delete delete -> {
-        into.add(new Touch(Paths.parent(delete.path()), Role.REMOVES_CHILD));
-        into.add(new Touch(delete.path(), Role.WHOLE));
+        into.add(of(call, Paths.parent(delete.path()), Role.REMOVES_CHILD));
+        into.add(of(call, delete.path(), Role.WHOLE));
       }
       case Request.SetData set when set.data() != null && Nodes.isBig(set.data().length) ->
-          into.add(new Touch(set.path(), Role.WHOLE));
-      case Request.SetData set -> into.add(new Touch(set.path(), Role.DATA, set.version()));
-      case Request.Check check -> into.add(new Touch(check.path(), Role.DATA, check.version()));
-      case Request.Multi multi -> multi.steps().forEach(step -> collect(step, into));
-      case Request.SetAcl set -> into.add(new Touch(set.path(), Role.WHOLE));
+          into.add(of(call, set.path(), Role.WHOLE));
+      case Request.SetData set -> into.add(new Touch(call, set.path(), Role.DATA, set.version()));
+      case Request.Check check ->
+          into.add(new Touch(call, check.path(), Role.DATA, check.version()));
+      case Request.Multi multi -> multi.steps().forEach(step -> collect(call, step, into));
+      case Request.SetAcl set -> into.add(of(call, set.path(), Role.WHOLE));
       case Request.Sync _ -> {}
-      case Request.Read read -> into.add(new Touch(read.path(), Role.WHOLE));
+      case Request.Read read -> into.add(of(call, read.path(), Role.READS));
       default -> throw new IllegalArgumentException(request + " does not concern the tree");
     }
   }
 
-  /** The same for all orders that go to the same place. */
-  Touch kind() {
-    return version == Request.ANY_VERSION ? this : new Touch(path, role);
+  private static Touch of(int call, String path, Role role) {
+    return new Touch(call, path, role, Request.ANY_VERSION);
+  }
+
+  Kind kind() {
+    return new Kind(path, role);
   }
 
   /** Whether it must go where the mark says. */
   boolean honours(Node.Mark mark) {
-    return mark.whole() || role != Role.REMOVES_CHILD;
+    return role != Role.READS && (mark.whole() || role != Role.REMOVES_CHILD);
   }
 
   /** Whether a change since that version could have aborted it, and another one could again. */
@@ -83,7 +90,7 @@ record Touch(String path, Role role, int version) {
     boolean childrenChanged = node.pzxid() > sinceVersion;
     boolean staysInDoubt = version != Request.ANY_VERSION && !content.hasPassed(version);
     return switch (role) {
-      case WHOLE -> childrenChanged || dataChanged;
+      case WHOLE, READS -> childrenChanged || dataChanged;
       case DATA ->
           childrenChanged || (dataChanged && (staysInDoubt || Nodes.isBig(content.length())));
       case NUMBERS_CHILD -> childrenChanged;

@@ -25,13 +25,27 @@ final class Runs {
   /** After replies of this size the rest of a run of reads is left for the next step. */
   private static final int MAX_REPLY_BYTES = 1024 * 1024;
 
-  private Runs() {}
+  private final int maxCalls;
+
+  /**
+   * A job that does only its first calls has read for the rest in vain. So this follows what fits.
+   */
+  private int maxJobCalls;
+
+  Runs(int maxCalls) {
+    this.maxCalls = maxCalls;
+    this.maxJobCalls = maxCalls;
+  }
+
+  void noteWritten(int offered, int done) {
+    maxJobCalls = Math.min(maxCalls, 2 * (done < offered ? done : maxJobCalls));
+  }
 
   /**
    * The calls to serve next, given that the first is a read or a write: either reads alone, or
    * everything from one write to another.
    */
-  static List<Call> next(Iterable<Connection.Waiting> waiting, int maxCalls) {
+  List<Call> next(Iterable<Connection.Waiting> waiting) {
     List<Call> run = new ArrayList<>(1);
     int lastWrite = -1;
     int reads = 0;
@@ -45,7 +59,7 @@ final class Runs {
       bytes += Order.weightBytes(each.call());
       boolean fits =
           (write ? lastWrite >= 0 : request instanceof Request.Read)
-              && run.size() < maxCalls
+              && run.size() < (lastWrite >= 0 ? maxJobCalls : maxCalls)
               && reads <= MAX_READS
               && listings <= MAX_LISTINGS
               && bytes <= MAX_WRITE_BYTES;

@@ -56,6 +56,7 @@ final class Session implements SharedLog.Listener {
   private final SharedLog sharedLog;
   private final Watches watches;
   private final Relisting relisting;
+  private final Runs runs;
 
   /** The log has been read through here. */
   private long cursor;
@@ -88,6 +89,9 @@ final class Session implements SharedLog.Listener {
     this.connection = connection;
     this.lease = lease;
     this.id = lease.session();
+    this.runs =
+        new Runs(
+            Math.min(access.settings().tuning().runCalls(), access.store().stamps().maxSlots()));
     this.relisting = new Relisting(access.loop(), watches, handshake, this::deliverBacklog);
     this.cursor = Math.max(0, handshake.lastZxidSeen());
     this.upkeepNanos = access.loop().nowNanos();
@@ -189,9 +193,7 @@ final class Session implements SharedLog.Listener {
   }
 
   private void serve() {
-    int maxCalls =
-        Math.min(access.settings().tuning().runCalls(), access.store().stamps().maxSlots());
-    List<Call> run = Runs.next(connection.waiting(), maxCalls);
+    List<Call> run = runs.next(connection.waiting());
     List<Watch> asked = new ArrayList<>(0);
     run.forEach(call -> Watch.askedFor(call.request()).ifPresent(asked::add));
     var upkeep = Order.Upkeep.following(watches.follow(asked, Integer.MAX_VALUE));
@@ -235,6 +237,7 @@ final class Session implements SharedLog.Listener {
             return;
           }
           lease.jobHappened();
+          runs.noteWritten(run.size(), replies.get().size());
           long zxid = view.receipt().firstZxid();
           for (Reply reply : replies.get()) {
             answer(zxid++, reply);
