@@ -180,6 +180,20 @@ class WatchTest {
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "DATA_CHANGED /b");
   }
 
+  /** Go counts bytes and lengths, so it splits lists whose paths alone would fit in one piece. */
+  @Test
+  void goGetsItsEventBeforeAReadBetweenThePiecesOfItsList() {
+    watcher.likeGo = true;
+    watcher.must(get("/a", true), get("/b", true));
+    watcher.cut();
+    writer.must(set("/b", "v"));
+
+    watcher.connect(2);
+    watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
+    Client.Frame read = watcher.call(get("/b", false));
+    assertThat(watcher.transcript()).containsSequence("DATA_CHANGED /b", "reply " + read.xid());
+  }
+
   @Test
   void kazooWhichForgetsItsWatchesIsSentNothing() {
     watcher.must(get("/a", true), get("/b", true));

@@ -20,12 +20,16 @@ import java.util.stream.Stream;
  * is over. Nothing on the wire says so, and it may come in pieces, late or never.
  *
  * <p>Java and C send every piece ahead of anything else, and kazoo sends none, so any other request
- * ends the list. Go, known by its shorter handshake, may send requests first. Its events cannot
- * wait, so it is sent all that it might be owed, and ignores those that it has had.
+ * ends the list. Go, known by its shorter handshake, may send requests before and between its
+ * pieces. Its events cannot wait, so it is sent all that it might be owed, and ignores those that
+ * it has had.
  */
 final class Relisting {
   /** Clients cut their lists into pieces of this many characters of paths. */
   private static final int PIECE_CHARS = 128 * 1024;
+
+  /** Java and C give their pieces this xid, and Go an ordinary one. */
+  private static final int XID_OF_A_LIST_SENT_FIRST = -8;
 
   /** How long to wait for another piece when no stock client would send one. */
   private static final Duration QUIET = Duration.ofMillis(250);
@@ -42,11 +46,11 @@ final class Relisting {
 
   private final Loop loop;
   private final Watches watches;
-  private final boolean mayListLate;
+
   private final Runnable ended;
+  private boolean mayListLate;
   private boolean open;
-  private boolean fitsOnePiece;
-  private boolean heardPiece;
+
   private Loop.Timer quiet = () -> {};
 
   /** The callback runs if the list is ended by silence. */
@@ -59,9 +63,7 @@ final class Relisting {
 
   /** Begins to wait, once the session's follows have been restored. */
   void begin() {
-    long chars = watches.unlistedPathChars();
-    open = chars > 0;
-    fitsOnePiece = chars < PIECE_CHARS;
+    open = watches.unlistedPathChars() > 0;
   }
 
   boolean isOpen() {
@@ -74,7 +76,8 @@ final class Relisting {
   }
 
   /** Another piece has arrived. */
-  void keepWaiting() {
+  void keepWaiting(int xid) {
+    mayListLate &= xid != XID_OF_A_LIST_SENT_FIRST;
     quiet.cancel();
   }
 
@@ -82,7 +85,7 @@ final class Relisting {
     if (open) {
       open = false;
       quiet.cancel();
-      watches.endList(mayListLate && !(heardPiece && fitsOnePiece));
+      watches.endList(mayListLate);
     }
   }
 
@@ -97,7 +100,7 @@ final class Relisting {
         watches.add(evident);
       }
     }
-    heardPiece = true;
+
     if (open && watches.unlistedPathChars() < PIECE_CHARS) {
       quiet =
           loop.schedule(

@@ -255,7 +255,7 @@ final class Session implements SharedLog.Listener {
   }
 
   private void relist(Request.SetWatches piece) {
-    relisting.keepWaiting();
+    relisting.keepWaiting(connection.nextCall().xid());
     List<Watch> unknown = watches.follow(Relisting.watchesOf(piece), MAX_UPKEEP_PATH_CHARS);
     if (!unknown.isEmpty()) {
       submit(
