@@ -51,8 +51,8 @@ record Shape(
         dice.scaled(10, 1000));
   }
 
-  /** Three store nodes and a server, for a caller that brings its own load and its own harm. */
-  static Shape quiet() {
+  /** A small cluster for a caller that brings its own load and its own harm. */
+  static Shape quiet(int servers) {
     Duration none = Duration.ZERO;
     var store =
         new io.signalbox.store.protocol.Tuning(
@@ -62,7 +62,7 @@ record Shape(
         1,
         store,
         LayerSettings.DEFAULTS,
-        1,
+        servers,
         1,
         0,
         0,

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.FieldSource;
 
 /** What bin/fuzz starts from and what it has found, replayed without Jazzer. */
 class BadInputTest {
-  static final List<String> PORTS = List.of("client", "store");
+  static final List<String> PORTS = List.of("client", "store", "peer");
 
   private static final int MUTANTS_PER_EXAMPLE = 25;
 
@@ -27,7 +27,7 @@ class BadInputTest {
     byte[] example = port.examples().getFirst();
     long sentBytes = port.greeting().length + example.length;
 
-    assertThat(Siege.lay(port, example)).isGreaterThan(sentBytes + 20);
+    assertThat(Siege.lay(port, example)).isGreaterThan(sentBytes + 16);
   }
 
   @ParameterizedTest

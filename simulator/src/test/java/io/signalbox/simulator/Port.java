@@ -9,6 +9,7 @@ interface Port {
     return switch (name) {
       case "client" -> new ClientPort();
       case "store" -> new StorePort();
+      case "peer" -> new PeerPort();
       default -> throw new IllegalArgumentException("there is no " + name + " port");
     };
   }

@@ -3,24 +3,19 @@ package io.signalbox.simulator;
 import static io.signalbox.runtime.Invariant.check;
 
 import com.sun.management.ThreadMXBean;
+import io.signalbox.contract.Store;
 import io.signalbox.fakes.Simulation;
-import io.signalbox.history.ClientKind;
-import io.signalbox.history.Event;
 import io.signalbox.history.Frames;
-import io.signalbox.history.Reply;
-import io.signalbox.history.Request;
-import io.signalbox.history.Step;
-import io.signalbox.history.load.Client;
-import io.signalbox.history.load.Load;
-import io.signalbox.history.load.WireClient;
+import io.signalbox.layer.data.Snapshot;
+import io.signalbox.layer.data.Tables;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
-import io.signalbox.wire.OpCode;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,13 +35,12 @@ final class Siege {
 
   private static final Duration WAIT = Duration.ofMillis(10);
   private static final Duration PATIENCE = Duration.ofSeconds(2);
-  private static final String KEPT = "/a-name-that-no-fuzzer-guesses";
 
   private final Port port;
-  private final World world = World.of(new Simulation(1), Shape.quiet());
-  private final Cluster cluster = new Cluster(world);
-  private final Loop loop = world.simulation().newProcess().newLoop();
-  private final Network network = world.network().host("attacker");
+  final World world;
+  final Cluster cluster;
+  final Loop loop;
+  private final Network network;
   private final List<Link> links = new ArrayList<>();
   private final Map<Long, Long> numbers = new HashMap<>();
   private byte[] password = Attack.PASSWORD;
@@ -54,6 +48,10 @@ final class Siege {
 
   private Siege(Port port) {
     this.port = port;
+    world = World.of(new Simulation(1), Shape.quiet(port instanceof StorePort ? 0 : 1));
+    cluster = new Cluster(world);
+    loop = world.simulation().newProcess().newLoop();
+    network = world.network().host("attacker");
   }
 
   /** Returns how many bytes went to and from the port. */
@@ -74,22 +72,48 @@ final class Siege {
   }
 
   private Cost attack(byte[] input) {
-    Bystander bystander = new Bystander();
-    bystander.settleIn();
+    // A well-formed request may touch anything, so the bystander's name must stay out of its reach.
+    String secret = "/bystander-" + Arrays.hashCode(input);
+    Runnable checkBystander =
+        cluster.servers().isEmpty()
+            ? Bystanders.ofStore(this, secret)
+            : Bystanders.ofServer(this, secret);
     spy();
 
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long allocatedBefore = threads.getCurrentThreadAllocatedBytes();
     Attack.read(input).forEach(this::strike);
     run(() -> false, WAIT.multipliedBy(5));
-    bystander.checkUnharmed();
+    checkBystander.run();
     links.forEach(Link::close);
     run(() -> false, WAIT);
     return new Cost(trafficBytes, threads.getCurrentThreadAllocatedBytes() - allocatedBefore);
   }
 
-  /** Finds out what the placeholders stand for. The session is one of the attacker's own. */
+  /** Runs until the condition holds, which it soon must. */
+  void await(BooleanSupplier condition, String claim) {
+    check(run(condition, PATIENCE), claim);
+  }
+
+  /** Finds out what the placeholders stand for. */
   private void spy() {
+    Store store = cluster.backend().connect("attacker", loop);
+    store.freshVersion(version -> numbers.put(Attack.VERSION, version.orElseThrow()));
+    await(() -> numbers.containsKey(Attack.VERSION), "the store answers");
+    if (!cluster.servers().isEmpty()) {
+      openSession();
+      Snapshot snapshot =
+          new Snapshot(store, Tables.of(store.stamps()), numbers.get(Attack.VERSION));
+      var board = snapshot.tables().expiry().board();
+      snapshot.want(board);
+      snapshot.load(
+          () -> numbers.put(Attack.SERVER, snapshot.get(board).pulses().getFirst().member().id()),
+          () -> {});
+      await(() -> numbers.containsKey(Attack.SERVER), "the store names the server");
+    }
+  }
+
+  private void openSession() {
     List<ConnectResponse> welcomes = new ArrayList<>();
     Link link =
         network.connect(
@@ -106,15 +130,10 @@ final class Siege {
               public void onClosed() {}
             });
     link.send(ByteBuffer.wrap(new ClientPort().greeting()));
-    check(run(() -> !welcomes.isEmpty(), PATIENCE), "the attacker gets a session");
+    await(() -> !welcomes.isEmpty(), "the attacker gets a session");
     link.close();
     numbers.put(Attack.SESSION, welcomes.getFirst().getSessionId());
     password = welcomes.getFirst().getPasswd();
-    cluster
-        .backend()
-        .connect("attacker", loop)
-        .freshVersion(version -> numbers.put(Attack.VERSION, version.orElseThrow()));
-    check(run(() -> numbers.containsKey(Attack.VERSION), PATIENCE), "the store answers");
   }
 
   private void strike(Attack.Blow blow) {
@@ -153,57 +172,5 @@ final class Siege {
 
     @Override
     public void onClosed() {}
-  }
-
-  /** A session on the attacked server, with an ephemeral node and a watch. */
-  private final class Bystander implements Client.Owner {
-    private final Client client =
-        new WireClient(
-            loop,
-            world.network().host(Cluster.CLIENTS),
-            new Load(cluster.servers(), "/", 1, 1, Duration.ofSeconds(10), Duration.ZERO),
-            ClientKind.JAVA,
-            world.dice().random(),
-            this);
-
-    private final List<Event> events = new ArrayList<>();
-    private boolean connected;
-
-    void settleIn() {
-      check(run(() -> connected, PATIENCE), "the bystander connects");
-      ask(Step.create(KEPT, "mine", Step.EPHEMERAL));
-      ask(Step.read(OpCode.GET_DATA, KEPT, true));
-    }
-
-    void checkUnharmed() {
-      check(events.isEmpty(), "the bystander's watch has not fired");
-      ask(Step.setData(KEPT, "still mine", 0));
-      check(events.size() == 1, "the bystander's watch fires");
-    }
-
-    private void ask(Step step) {
-      List<Reply> replies = new ArrayList<>();
-      client.send(Request.of(step), replies::add);
-      check(run(() -> !replies.isEmpty(), PATIENCE), "the bystander is answered");
-      check(replies.getFirst().isOk(), "the bystander's " + step + " succeeds");
-    }
-
-    @Override
-    public void onConnected() {
-      connected = true;
-    }
-
-    @Override
-    public void onDisconnected() {
-      check(false, "the bystander stays connected");
-    }
-
-    @Override
-    public void onEvent(Event event) {
-      events.add(event);
-    }
-
-    @Override
-    public void onEnded() {}
   }
 }

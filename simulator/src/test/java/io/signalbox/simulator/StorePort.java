@@ -73,7 +73,7 @@ final class StorePort implements Port {
   private static Message peerHello() {
     String shape =
         "3 nodes, 1 lanes and "
-            + Shape.quiet().storeTuning().conflictBuckets()
+            + Shape.quiet(0).storeTuning().conflictBuckets()
             + " conflict buckets";
     return new Message.Hello(
         Message.Hello.PROTOCOL, Message.Role.PEER, BuiltInBackend.CLUSTER, shape, 7, 1);

@@ -1,0 +1,26 @@
+package io.signalbox.layer.job;
+
+import io.signalbox.layer.data.JobId;
+import io.signalbox.layer.data.Watch;
+import io.signalbox.wire.Call;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Lends the fuzzer the servers' own encoder, so that its examples cannot go out of date. */
+public final class PeerExamples {
+  private PeerExamples() {}
+
+  public static ByteBuffer greeting(long server) {
+    return PeerFrames.greeting(server);
+  }
+
+  /** An order that also follows the data of its home. */
+  public static ByteBuffer order(JobId id, long minVersion, String home, byte[]... requests) {
+    List<Call> calls =
+        Stream.of(requests).map(ByteBuffer::wrap).map(it -> Call.decode(it).orElseThrow()).toList();
+    var upkeep = Order.Upkeep.following(List.of(Watch.data(home)));
+    return PeerFrames.order(
+        new PeerFrames.Forwarded(1, new Order(id, minVersion, calls, upkeep, false), home));
+  }
+}
