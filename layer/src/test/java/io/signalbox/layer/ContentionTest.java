@@ -272,15 +272,11 @@ class ContentionTest {
     Client first = rig.connect(0);
     Client second = rig.connect(0);
     Client rival = rig.connect(1);
-    ModelStore.Hold blocker = rig.store.holdNext(Rig.touching("/q/blocker"));
-    admin.send(create("/q/blocker", PERSISTENT));
-    rig.await(blocker::hasCaught);
-    first.send(create("/q/x", PERSISTENT));
-    rig.runFor(ofMillis(10));
-    int resting = second.send(create("/q/x", PERSISTENT));
-    rig.runFor(ofMillis(10));
+    rig.network.setDelay(Duration.ZERO, Duration.ZERO);
     ModelStore.Hold fold = rig.store.holdNext(txn -> txn.slots() == 2);
-    blocker.release();
+    first.send(create("/q/x", PERSISTENT));
+    int resting = second.send(create("/q/x", PERSISTENT));
+
     rig.await(fold::hasCaught);
     rig.runFor(ofMillis(100));
     assertThat(second.hasReply(resting)).isFalse();

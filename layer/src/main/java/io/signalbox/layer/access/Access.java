@@ -29,7 +29,7 @@ public record Access(
         store,
         tables,
         new Reader(loop, store, tables, versions),
-        new Committer(store, tables, versions, wallClock, settings.tuning(), meters),
+        new Committer(loop, store, tables, versions, wallClock, settings.tuning(), meters),
         settings,
         meters);
   }

@@ -11,6 +11,7 @@ import io.signalbox.layer.data.Effects;
 import io.signalbox.layer.data.Snapshot;
 import io.signalbox.layer.data.Tables;
 import io.signalbox.layer.tree.Draft;
+import io.signalbox.runtime.Loop;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,33 +26,43 @@ import java.util.Map;
  * <p>Work that would only conflict with other work is put on the same <i>track</i>. A track has one
  * transaction in flight, and <i>folds</i> all that has gathered meanwhile into the next one. No
  * outcome leaves a fold before it commits, since later work may rest on earlier work.
+ *
+ * <p>Work that is unlikely to conflict with anything is folded too, only to share a transaction's
+ * cost, and only with what comes in the same turn of the loop. So it waits for nothing.
  */
 public final class Committer {
-  /** After this many conflicts in a row, new and departing followers may be the cause. */
-  private static final int MAX_CONFLICTS_WITH_FOLLOWERS = 2;
+  /** After this many conflicts in a row a fold stops depending on followers, and then shrinks. */
+  private static final int MAX_CONFLICTS_IN_FULL = 2;
 
+  /** Unrelated pieces of work in one transaction. One conflict costs each of them an attempt. */
+  private static final int MAX_COMPANIONS = 32;
+
+  private final Loop loop;
   private final Store store;
   private final Tables tables;
   private final Versions versions;
   private final InstantSource wallClock;
   private final Tuning tuning;
   private final Map<String, Track> tracks = new HashMap<>();
+  private List<Work> companions = new ArrayList<>();
   private final Counter attempts;
   private final Counter folded;
   private final DistributionSummary committedBytes;
 
   Committer(
+      Loop loop,
       Store store,
       Tables tables,
       Versions versions,
       InstantSource wallClock,
       Tuning tuning,
       MeterRegistry meters) {
-    this.tuning = tuning;
+    this.loop = loop;
     this.store = store;
     this.tables = tables;
     this.versions = versions;
     this.wallClock = wallClock;
+    this.tuning = tuning;
     this.attempts = meters.counter("signalbox.commit.attempts");
     this.folded = meters.counter("signalbox.commit.folded");
     this.committedBytes = meters.summary("signalbox.commit.bytes");
@@ -59,12 +70,28 @@ public final class Committer {
 
   /** Gives the work a transaction of its own. No callback runs inside this call. */
   public void submit(Work work) {
-    new Track(null).add(work);
+    new Track(null).addAll(List.of(work));
   }
 
   /** Puts the work at the end of the named track. No callback runs inside this call. */
   public void submit(String track, Work work) {
-    tracks.computeIfAbsent(track, Track::new).add(work);
+    tracks.computeIfAbsent(track, Track::new).addAll(List.of(work));
+  }
+
+  /** Lets the work share a transaction with any other. No callback runs inside this call. */
+  public void submitInCompany(Work work) {
+    if (companions.isEmpty()) {
+      loop.execute(this::startCompanions);
+    }
+    companions.add(work);
+  }
+
+  private void startCompanions() {
+    List<Work> all = companions;
+    companions = new ArrayList<>();
+    for (int from = 0; from < all.size(); from += MAX_COMPANIONS) {
+      new Track(null).addAll(all.subList(from, Math.min(all.size(), from + MAX_COMPANIONS)));
+    }
   }
 
   private final class Track {
@@ -77,20 +104,29 @@ public final class Committer {
     private boolean running;
     private int conflicts;
 
+    /**
+     * Halved when a fold keeps failing, since all that waits meanwhile would only make it riskier.
+     */
+    private int maxWorks = Integer.MAX_VALUE;
+
+    /** What the last fold committed, from which the next can guess what to read. */
+    private Draft committed;
+
     Track(String name) {
       this.name = name;
     }
 
-    void add(Work work) {
-      waiting.add(work);
+    void addAll(List<Work> works) {
+      waiting.addAll(works);
       if (!running) {
         running = true;
-        versions.recent(0, version -> begin(version, Integer.MAX_VALUE), this::retry);
+        versions.recent(0, this::begin, this::retry);
       }
     }
 
-    private void begin(long version, int maxWorks) {
+    private void begin(long version) {
       fold = new ArrayList<>();
+
       int slots = 0;
       long bytes = 0;
       while (!waiting.isEmpty() && fold.size() < maxWorks) {
@@ -105,6 +141,7 @@ public final class Committer {
       }
       Snapshot snapshot = new Snapshot(store, tables, version);
       Draft draft = new Draft(snapshot, 0, tuning.crowd());
+      draft.expectToFollow(committed);
       fold.forEach(work -> work.prefetch(draft));
       snapshot.load(() -> decide(snapshot), this::retry);
     }
@@ -113,7 +150,7 @@ public final class Committer {
       long misses = snapshot.misses();
       Draft draft = new Draft(snapshot, wallClock.millis(), tuning.crowd());
       fold.forEach(work -> work.apply(draft));
-      Effects effects = draft.finish(conflicts >= MAX_CONFLICTS_WITH_FOLLOWERS);
+      Effects effects = draft.finish(conflicts >= MAX_CONFLICTS_IN_FULL);
       if (snapshot.misses() != misses) {
         snapshot.load(() -> decide(snapshot), this::retry);
       } else if (effects.changeNothing()) {
@@ -121,22 +158,24 @@ public final class Committer {
       } else if (effects.sizeBytes() > Limits.MAX_TRANSACTION_BYTES) {
         split(snapshot.version());
       } else {
-        commit(effects, snapshot.version(), Math.max(1, draft.slots()));
+        commit(draft, effects);
       }
     }
 
-    private void commit(Effects effects, long readVersion, int slots) {
+    private void commit(Draft draft, Effects effects) {
       attempts.increment();
       store.commit(
-          effects.toTransaction(readVersion, slots),
+          effects.toTransaction(draft.snapshot().version(), Math.max(1, draft.slots())),
           outcome -> {
-            if (outcome instanceof Outcome.Committed committed) {
+            committed = outcome instanceof Outcome.Committed ? draft : null;
+            if (outcome instanceof Outcome.Committed(long _, long version)) {
               committedBytes.record(effects.sizeBytes());
               folded.increment(fold.size() - 1);
-              versions.learn(committed.version());
-              finish(committed.version());
+              versions.learn(version);
+              finish(version);
+            } else if (outcome == Outcome.Aborted.CONFLICT) {
+              onConflict();
             } else {
-              conflicts += outcome == Outcome.Aborted.CONFLICT ? 1 : 0;
               retry();
             }
           });
@@ -144,21 +183,41 @@ public final class Committer {
 
     private void finish(long version) {
       conflicts = 0;
+      maxWorks = (int) Math.min(Integer.MAX_VALUE, 2L * maxWorks);
       List<Work> finished = fold;
       fold = List.of();
       finished.forEach(work -> work.done(version));
       if (!stopIfIdle()) {
-        versions.recent(version, next -> begin(next, Integer.MAX_VALUE), this::retry);
+        versions.recent(version, this::begin, this::retry);
       }
     }
 
+    private void onConflict() {
+      if (name == null) {
+        // Companions part, so that only the one at fault is delayed again.
+        fold.stream().skip(1).forEach(work -> new Track(null).retryAlone(work));
+        fold = fold.subList(0, 1);
+      }
+      if (++conflicts > MAX_CONFLICTS_IN_FULL) {
+        maxWorks = Math.max(1, fold.size() / 2);
+      }
+      retry();
+    }
+
+    private void retryAlone(Work work) {
+      running = true;
+      conflicts = 1;
+      waiting.add(work);
+      retry();
+    }
+
     private void split(long version) {
-      int size = fold.size();
-      if (size == 1) {
+      if (fold.size() == 1) {
         fold.getFirst().shrink();
       }
+      maxWorks = Math.max(1, fold.size() / 2);
       unfold();
-      begin(version, Math.max(1, size / 2));
+      begin(version);
     }
 
     private void retry() {
@@ -167,7 +226,7 @@ public final class Committer {
       waiting.removeIf(work -> !work.isWanted() && unwanted.add(work));
       unwanted.forEach(Work::dropped);
       if (!stopIfIdle()) {
-        versions.fresh(version -> begin(version, Integer.MAX_VALUE), this::retry);
+        versions.fresh(this::begin, this::retry);
       }
     }
 

@@ -12,6 +12,7 @@ public final class Effects {
   private final List<Key> keys = new ArrayList<>();
   private final List<Range> ranges = new ArrayList<>();
   private final List<Mutation> mutations = new ArrayList<>();
+  private long sizeBytes = -1;
 
   void dependOn(Key key) {
     keys.add(key);
@@ -36,8 +37,12 @@ public final class Effects {
     return mutations.isEmpty();
   }
 
+  /** Nothing may be added afterwards. */
   public long sizeBytes() {
-    return Transaction.sizeBytes(keys, ranges, mutations);
+    if (sizeBytes < 0) {
+      sizeBytes = Transaction.sizeBytes(keys, ranges, mutations);
+    }
+    return sizeBytes;
   }
 
   public Transaction toTransaction(long readVersion, int slots) {

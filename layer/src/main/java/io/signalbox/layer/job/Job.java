@@ -1,6 +1,7 @@
 package io.signalbox.layer.job;
 
 import io.signalbox.layer.access.Access;
+import io.signalbox.layer.access.Committer;
 import io.signalbox.layer.access.Work;
 import io.signalbox.layer.data.Bulletin;
 import io.signalbox.layer.data.JobId;
@@ -65,12 +66,17 @@ final class Job implements Work {
     this.startedNanos = access.loop().nowNanos();
   }
 
-  /** Even at its origin, it would only conflict with other orders for the same node. */
   void submit() {
-    if (home == null && touches.isEmpty()) {
-      access.committer().submit(this);
+    Committer committer = access.committer();
+    if (home != null) {
+      committer.submit(home, this);
+    } else if (touches.stream().allMatch(Touch::isSociable)) {
+      committer.submitInCompany(this);
+    } else if (touches.size() == 1) {
+      // Even at its origin, it would only conflict with other orders like it.
+      committer.submit(touches.getFirst().path(), this);
     } else {
-      access.committer().submit(home == null ? touches.getFirst().path() : home, this);
+      committer.submit(this);
     }
   }
 

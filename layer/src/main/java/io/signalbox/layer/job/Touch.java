@@ -18,19 +18,21 @@ record Touch(int call, String path, Role role, int version) {
   enum Role {
     /** It may depend on anything about the node. */
     WHOLE,
+    /** It deletes the node. That depends on all of it, unless it is ephemeral, as most are. */
+    REMOVES,
     /** It sets or checks the data. Other sets either do not disturb it or make it fail. */
     DATA,
     /** It creates a sequential child, and so depends on every other create. */
     NUMBERS_CHILD,
-    /** It creates a plain child. Nothing disturbs it, but it disturbs the three above. */
+    /** It creates a plain child. Nothing disturbs it, but it disturbs all those above. */
     ADDS_CHILD,
-    /** It deletes a child, which disturbs only the first two. */
+    /** It deletes a child, which disturbs all those above but the last two. */
     REMOVES_CHILD,
     /** It reads the node between two writes. If that is any trouble, it can wait its turn. */
     READS;
 
     boolean concernsData() {
-      return this == WHOLE || this == DATA;
+      return this == WHOLE || this == REMOVES || this == DATA;
     }
   }
 
@@ -55,7 +57,7 @@ record Touch(int call, String path, Role role, int version) {
       }
       case Request.Delete delete -> {
         into.add(of(call, Paths.parent(delete.path()), Role.REMOVES_CHILD));
-        into.add(of(call, delete.path(), Role.WHOLE));
+        into.add(of(call, delete.path(), Role.REMOVES));
       }
       case Request.SetData set when set.data() != null && Nodes.isBig(set.data().length) ->
           into.add(of(call, set.path(), Role.WHOLE));
@@ -78,6 +80,15 @@ record Touch(int call, String path, Role role, int version) {
     return new Kind(path, role);
   }
 
+  /** Whether it hardly ever conflicts, however busy the node is. */
+  boolean isSociable() {
+    return switch (role) {
+      case DATA -> version == Request.ANY_VERSION;
+      case REMOVES, ADDS_CHILD, REMOVES_CHILD -> true;
+      case WHOLE, NUMBERS_CHILD, READS -> false;
+    };
+  }
+
   /** Whether it must go where the mark says. */
   boolean honours(Node.Mark mark) {
     return role != Role.READS && (mark.whole() || role != Role.REMOVES_CHILD);
@@ -90,7 +101,7 @@ record Touch(int call, String path, Role role, int version) {
     boolean childrenChanged = node.pzxid() > sinceVersion;
     boolean staysInDoubt = version != Request.ANY_VERSION && !content.hasPassed(version);
     return switch (role) {
-      case WHOLE, READS -> childrenChanged || dataChanged;
+      case WHOLE, REMOVES, READS -> childrenChanged || dataChanged;
       case DATA ->
           childrenChanged || (dataChanged && (staysInDoubt || Nodes.isBig(content.length())));
       case NUMBERS_CHILD -> childrenChanged;

@@ -9,6 +9,7 @@ import io.signalbox.wire.EventType;
 import io.signalbox.wire.Reply;
 import io.signalbox.wire.Request;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.apache.zookeeper.proto.Create2Response;
 import org.apache.zookeeper.proto.CreateResponse;
 
@@ -23,9 +24,13 @@ record Create(Request.Create request) implements Operation {
 
   @Override
   public void prefetch(Draft draft) {
-    draft.want(Paths.parent(request.path()), EventType.CHILDREN_CHANGED);
+    String parent = Paths.parent(request.path());
+    draft.want(parent, EventType.CHILDREN_CHANGED);
+    OptionalLong number = draft.expectChild(parent);
     if (!request.isSequential()) {
       draft.want(request.path(), EventType.CREATED);
+    } else if (number.isPresent()) {
+      draft.want(numbered(number.getAsLong()), EventType.CREATED);
     }
   }
 
@@ -49,12 +54,12 @@ record Create(Request.Create request) implements Operation {
     }
     String path = request.path();
     if (request.isSequential()) {
-      String number = Long.toString(draft.node(parentPath, Aspect.SEQUENCE).children().created());
-      if (number.length() > SUFFIX_DIGITS) {
+      path = numbered(draft.node(parentPath, Aspect.SEQUENCE).children().created());
+      if (path.length() > request.path().length() + SUFFIX_DIGITS) {
         return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
       }
-      path += "0".repeat(SUFFIX_DIGITS - number.length()) + number;
     }
+
     if (!Paths.isValid(path)) {
       return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
     }
@@ -75,5 +80,10 @@ record Create(Request.Create request) implements Operation {
     return request.withStat()
         ? Reply.withStat(new Create2Response(path, node.stat()))
         : Reply.of(new CreateResponse(path));
+  }
+
+  private String numbered(long number) {
+    String digits = Long.toString(number);
+    return request.path() + "0".repeat(Math.max(0, SUFFIX_DIGITS - digits.length())) + digits;
   }
 }

@@ -14,11 +14,13 @@ import io.signalbox.layer.data.Watch;
 import io.signalbox.wire.EventType;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
@@ -36,6 +38,7 @@ public final class Draft {
   private final Announcements announcements;
   private final Set<JobId> jobs = new HashSet<>();
   private final Effects others = new Effects();
+  private final Map<String, Long> expectedChildren = new HashMap<>();
   private int slots;
 
   /**
@@ -90,6 +93,18 @@ public final class Draft {
     Node node = node(path, Aspect.IDENTITY);
     if (node.exists()) {
       put(path, node.with(mark));
+    }
+  }
+
+  /** Notes what was committed just before, if anything, as a guide to what to prefetch. */
+  public void expectToFollow(Draft previous) {
+    if (previous != null) {
+      previous.entries.forEach(
+          (path, entry) -> {
+            if (entry.used.contains(Aspect.SEQUENCE)) {
+              expectedChildren.put(path, entry.node.children().created());
+            }
+          });
     }
   }
 
@@ -173,6 +188,12 @@ public final class Draft {
     if (Paths.isValid(path)) {
       snapshot.want(tables().nodes().node(path));
     }
+  }
+
+  /** A guess at the number of the next child to be created, if there is anything to go by. */
+  OptionalLong expectChild(String parent) {
+    Long next = expectedChildren.computeIfPresent(parent, (_, count) -> count + 1);
+    return next == null ? OptionalLong.empty() : OptionalLong.of(next - 1);
   }
 
   /** The node at any string at all. The caller may rely only on the aspect that it names. */
