@@ -28,7 +28,9 @@ enum Fault {
   ONLY_CHECKPOINT_LOST(DiskFaults::loseOnlyCheckpoint),
   OLD_DISK(trial -> DiskFaults.forget(trial, true)),
   FOREIGN_NODE(DiskFaults::bringForeignDisk),
-  STORM(trial -> new Storm(trial).rage());
+  STORM(trial -> new Storm(trial, trial.victim()).rage()),
+  /** It begins while the cluster is still forming, when no node has data that it can spare. */
+  STORM_AT_BIRTH(trial -> new Storm(trial, Storm.NOBODY).rage());
 
   private final Consumer<Trial> script;
 
@@ -36,7 +38,7 @@ enum Fault {
     this.script = script;
   }
 
-  /** The cluster is whole before this, and has to make itself whole again. */
+  /** After this, the cluster has to make itself whole. */
   void strike(Trial trial) {
     trial.note("-- %s", this);
     script.accept(trial);

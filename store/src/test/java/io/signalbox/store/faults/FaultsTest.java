@@ -66,7 +66,11 @@ class FaultsTest {
     Verdict run() {
       Trial trial = new Trial(31 * seed + fault.name().hashCode(), nodes, lanes);
       try {
-        trial.begin();
+        if (fault == Fault.STORM_AT_BIRTH) {
+          trial.startLoad();
+        } else {
+          trial.begin();
+        }
         for (int strike = 0; strike < STRIKES; strike++) {
           fault.strike(trial);
         }

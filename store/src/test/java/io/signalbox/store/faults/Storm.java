@@ -13,6 +13,8 @@ import java.util.List;
  * storm is over, but the history has to be right all through it.
  */
 final class Storm {
+  static final int NOBODY = -1;
+
   private static final int BLOWS = 40;
 
   private final Trial trial;
@@ -22,16 +24,16 @@ final class Storm {
   /** The most time between blows: some storms are over in the time that one election takes. */
   private final int maxPauseMillis;
 
-  Storm(Trial trial) {
+  Storm(Trial trial, int unlucky) {
     this.trial = trial;
-    unlucky = trial.victim();
+    this.unlucky = unlucky;
     maxPauseMillis = trial.anyOf(List.of(30, 300, 1000));
     oldDisks.add(new SimulatedDisk(trial.random));
   }
 
   void rage() {
     for (int blow = 0; blow < BLOWS; blow++) {
-      if (trial.random.nextInt(4) == 0) {
+      if (unlucky != NOBODY && trial.random.nextInt(4) == 0) {
         oldDisks.add(trial.cluster.disks[unlucky].copy());
       }
       if (trial.random.nextInt(5) < 2) {
@@ -52,7 +54,7 @@ final class Storm {
         trial.random.nextInt(4) == 0
             ? NetworkFaults.anyClient(trial)
             : host(trial.anyOf(trial.allNodes()));
-    switch (trial.random.nextInt(11)) {
+    switch (trial.random.nextInt(unlucky == NOBODY ? 10 : 11)) {
       case 0 -> trial.kill(node);
       case 1 -> trial.losePower(node);
       case 2 -> {

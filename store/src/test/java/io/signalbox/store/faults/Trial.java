@@ -72,6 +72,11 @@ final class Trial {
   /** Starts the load, and lets it write enough that there are checkpoints and trimmed logs. */
   void begin() {
     awaitRecovery();
+    startLoad();
+    expectCommitsFor(between(1000, 3000), Duration.ofSeconds(1));
+  }
+
+  void startLoad() {
     run =
         RecordedRun.start(
             "trial",
@@ -79,7 +84,6 @@ final class Trial {
             LOAD,
             random.nextLong(),
             simulation::nowNanos);
-    expectCommitsFor(between(1000, 3000), Duration.ofSeconds(1));
   }
 
   Verdict end() {
