@@ -1,34 +1,50 @@
 package io.signalbox.host;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.signalbox.runtime.Disk;
 import io.signalbox.runtime.DiskException;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A real directory, locked against other processes for as long as this is open. */
+/**
+ * A real directory, locked against other processes for as long as this is open. Its files bypass
+ * the page cache: a store writes far more than it will ever read, and filling and freeing the cache
+ * stalled its logs for longer than the disk did.
+ */
 public final class FileDisk implements Disk, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
   private static final String LOCK_NAME = "lock";
+
+  /** A disk that stalls this long shows in the store's latency, and the operator should know. */
+  private static final long SLOW_MILLIS = 20;
 
   private final Path directory;
   private final FileChannel lock;
-  private final Set<FileChannel> channels = ConcurrentHashMap.newKeySet();
+  private final Set<DirectFile> files = ConcurrentHashMap.newKeySet();
+  private final Queue<ByteBuffer> spareBuffers = new ConcurrentLinkedQueue<>();
 
-  private FileDisk(Path directory, FileChannel lock) {
+  private final boolean isDirect;
+
+  private FileDisk(Path directory, FileChannel lock) throws IOException {
+    this.isDirect = DirectFile.BLOCK_BYTES % Files.getFileStore(directory).getBlockSize() == 0;
     this.directory = directory;
     this.lock = lock;
   }
@@ -92,7 +108,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   @Override
   public File open(String name) {
     Path path = directory.resolve(name);
-    return attempt("open", path, () -> new OpenFile(path, FileChannel.open(path, READ, WRITE)));
+    return attempt("open", path, () -> openFile(path));
   }
 
   @Override
@@ -103,7 +119,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         path,
         () -> {
           Files.deleteIfExists(path);
-          return new OpenFile(path, FileChannel.open(path, CREATE_NEW, READ, WRITE));
+          return openFile(Files.createFile(path));
         });
   }
 
@@ -132,108 +148,69 @@ public final class FileDisk implements Disk, AutoCloseable {
         "close",
         directory,
         () -> {
-          for (FileChannel channel : channels) {
-            channel.close();
+          for (DirectFile file : files) {
+            file.abandon();
           }
           lock.close();
           return null;
         });
   }
 
-  private static <T> T attempt(String verb, Path path, Operation<T> operation) {
+  private DirectFile openFile(Path path) throws IOException {
+    DirectFile file = new DirectFile(path, openChannel(path), spareBuffers, files::remove);
+    files.add(file);
+    return file;
+  }
+
+  /** Where the file system cannot bypass its cache, the same whole blocks go through it. */
+  private FileChannel openChannel(Path path) throws IOException {
+    if (isDirect) {
+      try {
+        return FileChannel.open(path, READ, WRITE, directOption());
+      } catch (IOException
+          | UnsupportedOperationException
+          | ReflectiveOperationException unsupported) {
+        LOG.debug("Using the page cache for {}: {}", path, unsupported.toString());
+      }
+    }
+    return FileChannel.open(path, READ, WRITE);
+  }
+
+  /** The option is no part of Java SE, so a runtime may lack it. */
+  private static OpenOption directOption() throws ReflectiveOperationException {
+    return (OpenOption)
+        Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+  }
+
+  static <T> T attempt(String verb, Path path, Operation<T> operation) {
+    long startNanos = System.nanoTime();
     try {
-      return operation.run();
+      T result = operation.run();
+      long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+      if (millis >= SLOW_MILLIS) {
+        LOG.warn("It took {} ms to {} {}", millis, verb, path);
+      }
+      return result;
     } catch (IOException failure) {
       throw new DiskException("cannot " + verb + " " + path + ": " + failure, failure);
     }
   }
 
-  private interface Operation<T> {
+  static void perform(String verb, Path path, Action action) {
+    attempt(
+        verb,
+        path,
+        () -> {
+          action.run();
+          return null;
+        });
+  }
+
+  interface Operation<T> {
     T run() throws IOException;
   }
 
-  private final class OpenFile implements File {
-    private final Path path;
-    private final FileChannel channel;
-    private long size;
-
-    OpenFile(Path path, FileChannel channel) throws IOException {
-      this.path = path;
-      this.channel = channel;
-      this.size = channel.size();
-      channel.position(size);
-      channels.add(channel);
-    }
-
-    @Override
-    public long size() {
-      return size;
-    }
-
-    @Override
-    public ByteBuffer read(long offset, int length) {
-      return attempt(
-          "read",
-          path,
-          () -> {
-            ByteBuffer bytes = ByteBuffer.allocate(length);
-            while (bytes.hasRemaining()) {
-              if (channel.read(bytes, offset + bytes.position()) < 0) {
-                throw new EOFException("it ends before byte " + (offset + length));
-              }
-            }
-            return bytes.flip();
-          });
-    }
-
-    @Override
-    public void append(ByteBuffer... parts) {
-      ByteBuffer[] unwritten = new ByteBuffer[parts.length];
-      long bytes = 0;
-      for (int i = 0; i < parts.length; i++) {
-        unwritten[i] = parts[i].duplicate();
-        bytes += parts[i].remaining();
-      }
-      long end = size + bytes;
-      attempt(
-          "write",
-          path,
-          () -> {
-            while (size < end) {
-              size += channel.write(unwritten);
-            }
-            return null;
-          });
-    }
-
-    @Override
-    public void truncate(long newSize) {
-      attempt("truncate", path, () -> channel.truncate(newSize));
-      size = newSize;
-      sync();
-    }
-
-    @Override
-    public void sync() {
-      attempt(
-          "sync",
-          path,
-          () -> {
-            channel.force(false);
-            return null;
-          });
-    }
-
-    @Override
-    public void close() {
-      channels.remove(channel);
-      attempt(
-          "close",
-          path,
-          () -> {
-            channel.close();
-            return null;
-          });
-    }
+  interface Action {
+    void run() throws IOException;
   }
 }

@@ -7,6 +7,7 @@ import io.signalbox.runtime.Disk;
 import io.signalbox.runtime.DiskException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,14 +31,52 @@ class FileDiskTest {
       file.append(bytes(1, 2), bytes(3, 4));
       file.truncate(3);
       file.append(bytes(5));
+      file.close();
       disk.rename("draft", "final");
-      disk.open("final").append(bytes(6));
+      file = disk.open("final");
+      file.append(bytes(6));
+      file.close();
+      file = disk.open("final");
 
       assertThat(disk.list()).containsExactly("final");
       assertThat(disk.open("final").read(1, 4)).isEqualTo(bytes(2, 3, 5, 6));
       assertThatThrownBy(() -> disk.open("final").read(1, 5)).isInstanceOf(DiskException.class);
       disk.delete("final");
       assertThat(file.read(0, 1)).isEqualTo(bytes(1));
+    }
+  }
+
+  @Test
+  void bytesComeBackWhereverAppendsSyncsAndCutsFallAmongTheBlocks() {
+    SplittableRandom random = new SplittableRandom(1);
+    ByteBuffer expected = ByteBuffer.allocate(64 << 20);
+    try (FileDisk disk = FileDisk.open(directory)) {
+      Disk.File file = disk.create("file");
+      for (int step = 0; step < 600; step++) {
+        int size = expected.position();
+        switch (random.nextInt(8)) {
+          case 0 -> file.sync();
+          case 1 -> file.truncate(expected.position(random.nextInt(size / 2, size + 1)).position());
+          case 2 -> {
+            file.close();
+            file = disk.open("file");
+          }
+          case 3 -> {
+            int offset = random.nextInt(size + 1);
+            int length = random.nextInt(size - offset + 1);
+            assertThat(file.read(offset, length)).isEqualTo(expected.slice(offset, length));
+          }
+          default -> {
+            int length = random.nextInt(1 << random.nextInt(21));
+            byte[] bytes =
+                new byte[random.nextBoolean() ? length : length + (-(size + length) & 4095)];
+            random.nextBytes(bytes);
+            file.append(ByteBuffer.wrap(bytes));
+            expected.put(bytes);
+          }
+        }
+        assertThat(file.size()).isEqualTo(expected.position());
+      }
     }
   }
 

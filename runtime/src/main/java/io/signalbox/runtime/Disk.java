@@ -8,7 +8,8 @@ import java.util.List;
  * DiskException} when they fail.
  *
  * <p>Changes to names are durable when they return. A file's bytes are durable only once synced: a
- * power loss may keep any part of the rest, in any order.
+ * crash may keep any part of the rest, in any order. It may also leave junk after the last byte,
+ * unless the file has been truncated since that was appended.
  */
 public interface Disk {
   /** The names of all files, sorted. */
@@ -36,10 +37,10 @@ public interface Disk {
     /** Reads a part of the file, which must all be there, into a new array. */
     ByteBuffer read(long offset, int length);
 
-    /** Writes the buffers' remaining bytes at the end, and leaves their positions alone. */
+    /** Adds the buffers' remaining bytes, which nobody may change afterwards. Positions stay. */
     void append(ByteBuffer... parts);
 
-    /** Cuts the file short, durably. */
+    /** Makes the file exactly this long, and all of it durable. It must not grow. */
     void truncate(long size);
 
     /** Makes durable all that was appended before this call. */

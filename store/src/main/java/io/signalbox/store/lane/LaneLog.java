@@ -226,7 +226,9 @@ final class LaneLog {
   void append(Batch batch) {
     Invariant.check(batch.round() > lastRound(), "rounds rise within a lane");
     if (weight(segments.getLast().baseIndex, lastIndex()) >= tuning.segmentBytes()) {
-      sync();
+      // Only the last segment may end in junk.
+      segments.getLast().file.truncate(segments.getLast().file.size());
+      syncedIndex = lastIndex();
       startSegment(last(), lastRound());
     }
     Segment segment = segments.getLast();

@@ -21,7 +21,7 @@ public record Tuning(
     int raftSnapshotEntries) {
 
   public static final Tuning DEFAULT =
-      new Tuning(1 << 17, 64L << 20, 256L << 20, 8L << 30, 32L << 20, 256 << 10, 100_000);
+      new Tuning(1 << 17, 64L << 20, 256L << 20, 8L << 30, 64L << 20, 256 << 10, 100_000);
 
   public Tuning {
     if (Integer.bitCount(conflictBuckets) != 1) {
