@@ -34,7 +34,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private static final String LOCK_NAME = "lock";
 
   /** A disk that stalls this long shows in the store's latency, and the operator should know. */
-  private static final long SLOW_MILLIS = 20;
+  private static final long SLOW_MILLIS = 200;
 
   private final Path directory;
   private final FileChannel lock;

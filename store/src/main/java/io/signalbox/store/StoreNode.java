@@ -212,6 +212,7 @@ public final class StoreNode {
             sequencer,
             shards,
             (newObstacle, round) -> loop.execute(() -> onCheckpointChange(newObstacle, round)));
+    Loop choreLoop = newLoop.apply("store-chores");
     Map<Integer, Lane> lanes = new TreeMap<>();
     for (int lane = 0; lane < layout.lanes(); lane++) {
       if (layout.laneReplicas(lane).contains(self)) {
@@ -221,6 +222,7 @@ public final class StoreNode {
                 lane,
                 context(layout, newLoop.apply("store-lane-" + lane)),
                 newLoop.apply("store-sync-" + lane),
+                choreLoop,
                 sequencer,
                 report -> loop.execute(() -> onLaneReport(report))));
       }

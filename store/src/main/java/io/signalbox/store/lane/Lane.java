@@ -44,10 +44,11 @@ public final class Lane {
       int number,
       Context context,
       Loop syncLoop,
+      Loop choreLoop,
       Sequencer sequencer,
       Consumer<LaneReport> reports) {
     this.loop = context.loop();
-    this.log = new LaneLog(number, context.disk(), loop, syncLoop, context.tuning());
+    this.log = new LaneLog(number, context.disk(), loop, syncLoop, choreLoop, context.tuning());
     this.replica =
         new Replica(
             number,

@@ -18,17 +18,16 @@ import java.util.function.Consumer;
  * A replica's copy of one lane's log: every entry after its <i>base</i>, in checksummed segment
  * files, with an index and the newest batches in memory. Rounds rise strictly along it.
  *
- * <p>It belongs to the lane's loop, and lends a second loop the work that can wait for a disk.
+ * <p>It belongs to the lane's loop, but waits for the disk on others where it can: one for syncs,
+ * and one for freeing files, which can take tens of milliseconds.
  */
 final class LaneLog {
   static final ByteBuffer EMPTY = ByteBuffer.allocate(0);
 
-  /** Each file costs a sync of the directory, so a long log is dropped over several calls. */
-  private static final int MAX_TRIM_BYTES = 32 << 20;
-
   private final Disk disk;
   private final Loop loop;
   private final Loop syncLoop;
+  private final Loop choreLoop;
   private final Tuning tuning;
   private final String prefix;
   private final List<Segment> segments = new ArrayList<>();
@@ -65,7 +64,8 @@ final class LaneLog {
     }
   }
 
-  LaneLog(int lane, Disk disk, Loop loop, Loop syncLoop, Tuning tuning) {
+  LaneLog(int lane, Disk disk, Loop loop, Loop syncLoop, Loop choreLoop, Tuning tuning) {
+    this.choreLoop = choreLoop;
     this.disk = disk;
     this.loop = loop;
     this.syncLoop = syncLoop;
@@ -287,17 +287,18 @@ final class LaneLog {
     rewrites++;
   }
 
-  /** Drops some of the segments that hold only committed entries through the round. */
+  /** Drops the segments that hold only committed entries through the round. */
   void trim(long round) {
-    for (long dropped = 0; dropped < MAX_TRIM_BYTES && segments.size() > 1; ) {
+    while (segments.size() > 1) {
       long newBase = segments.get(1).baseIndex;
       if (newBase > commitIndex || round(newBase) > round) {
         return;
       }
-      dropped += weight(baseIndex(), newBase);
       entries.subList(0, (int) (newBase - baseIndex())).clear();
       entries.getFirst().cached = null;
-      delete(segments.removeFirst());
+      Segment segment = segments.removeFirst();
+      choreLoop.execute(() -> disk.delete(segment.name));
+      closeLater(segment);
     }
   }
 
@@ -320,14 +321,14 @@ final class LaneLog {
     segments.add(Segment.create(disk, name, base.index(), record));
   }
 
-  /** The file's space is freed when it is closed, which can take a while. */
   private void delete(Segment segment) {
     disk.delete(segment.name);
     closeLater(segment);
   }
 
+  /** After any sync of it that is under way. */
   private void closeLater(Segment segment) {
-    syncLoop.execute(segment.file::close);
+    syncLoop.execute(() -> choreLoop.execute(segment.file::close));
   }
 
   private long timedSync(Segment segment) {

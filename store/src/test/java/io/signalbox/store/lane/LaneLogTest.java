@@ -10,6 +10,7 @@ import io.signalbox.store.SimulatedCluster;
 import io.signalbox.store.disk.Damage;
 import io.signalbox.store.protocol.Batch;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -63,6 +64,7 @@ class LaneLogTest {
     final SimulatedDisk disk;
     final List<Batch> written = new ArrayList<>();
     final List<Damage> damage = new ArrayList<>();
+    Simulation.Process process;
     LaneLog log;
     long synced;
     long round;
@@ -75,8 +77,12 @@ class LaneLogTest {
     }
 
     void reopen() {
-      Loop loop = simulation.newProcess().newLoop();
-      log = new LaneLog(0, disk, loop, loop, SimulatedCluster.TINY);
+      if (process != null) {
+ process.kill();
+ }
+ process = simulation.newProcess();
+ Loop loop = process.newLoop();
+      log = new LaneLog(0, disk, loop, loop, loop, SimulatedCluster.TINY);
       log.recover(!written.isEmpty(), damage::add);
     }
 
@@ -87,7 +93,10 @@ class LaneLogTest {
           synced = log.lastIndex();
         }
         case 2 -> log.commit(synced);
-        case 3 -> log.trim(random.nextLong(round + 1));
+        case 3 -> {
+          log.trim(random.nextLong(round + 1));
+          simulation.runFor(Duration.ZERO);
+        }
         case 4 -> {
           if (log.commitIndex() < log.lastIndex()) {
             long index = random.nextLong(log.commitIndex(), log.lastIndex()) + 1;
