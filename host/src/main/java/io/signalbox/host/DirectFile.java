@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -161,8 +162,21 @@ final class DirectFile implements Disk.File {
   }
 
   private void writeFully(ByteBuffer buffer, long offset) throws IOException {
+    try {
+      writeFully(channel, buffer, offset);
+    } catch (IOException failure) {
+      // A direct write that hits a limit in mid-block fails only as an "invalid argument". An
+      // ordinary one either works or says what is wrong.
+      try (FileChannel cached = FileChannel.open(path, StandardOpenOption.WRITE)) {
+        writeFully(cached, buffer, offset);
+      }
+    }
+  }
+
+  private static void writeFully(FileChannel target, ByteBuffer buffer, long offset)
+      throws IOException {
     while (buffer.hasRemaining()) {
-      channel.write(buffer, offset + buffer.position());
+      target.write(buffer, offset + buffer.position());
     }
   }
 
