@@ -2,8 +2,8 @@ package io.signalbox.store.replica;
 
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Row;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -12,42 +12,40 @@ import java.util.function.Predicate;
  * One group of keys, in order and with their versions. Two groups with the same hash would share
  * one of these, and be none the worse for it.
  *
- * <p>Nearly all groups are small. Such a group is a single {@link Packed} array, because cache
- * misses and the collector both charge by the object. One that outgrows that moves its rows to a
- * tree of cells, each with its own versions, until the tree is empty again. So at any round the
- * rows are in the array if there is one, and otherwise in the tree.
+ * <p>Rows lie {@link Packed} in pages, because cache misses and the collector both charge by the
+ * object. Nearly all groups are a single page, which is this object itself. A page that grows too
+ * large splits, and the later pages are kept in a tree by their lowest keys. They never merge, but
+ * go once no version sees a row in them.
  */
 final class Group extends Versioned {
-  /** Bounds what one change copies, and keeps for the lifetime of a version. */
-  private static final int MAX_PACKED_BYTES = 1024;
+  /** Bounds what one change copies. A single row may be larger, and then has a page to itself. */
+  private static final int MAX_PAGE_BYTES = 1024;
 
   final long hash;
 
   /** The next group in the same bucket of a {@link GroupIndex}. */
   Group next;
 
-  private TreeMap<byte[], Cell> tree;
+  /** Null while there are none. */
+  private TreeMap<byte[], Page> laterPages;
 
-  /** One key of a large group. */
-  final class Cell extends Versioned {
-    private final byte[] key;
+  /** The rows from a key up to the next page's. */
+  final class Page extends Versioned {
+    private final byte[] lowestKey;
 
-    private Cell(byte[] key) {
-      this.key = key;
+    /** Before this round, its keys were in an earlier page. */
+    private final long firstRound;
+
+    private Page(byte[] lowestKey, long firstRound) {
+      this.lowestKey = lowestKey;
+      this.firstRound = firstRound;
     }
 
-    private byte[] copyAt(long round, History history) {
-      ByteBuffer value = at(round, history);
-      return value == null
-          ? null
-          : Arrays.copyOfRange(value.array(), value.position(), value.limit());
-    }
-
-    /** Takes this blank cell out of its group, and gives the group. */
+    /** Takes this blank page out of its group, and gives the group. */
     Group remove() {
-      tree.remove(key);
-      if (tree.isEmpty()) {
-        tree = null;
+      laterPages.remove(lowestKey);
+      if (laterPages.isEmpty()) {
+        laterPages = null;
       }
       return Group.this;
     }
@@ -59,16 +57,13 @@ final class Group extends Versioned {
 
   /** Whether no version sees any row. */
   boolean isEmpty() {
-    return isBlank() && tree == null;
+    return isBlank() && laterPages == null;
   }
 
   byte[] get(byte[] key, long round, History history) {
-    if (at(round, history) instanceof ByteBuffer bytes) {
-      Packed rows = Packed.of(bytes);
-      int row = rows.seek(rows.start(), key);
-      return rows.hasKey(row, key) ? rows.value(row) : null;
-    }
-    return tree != null && tree.get(key) instanceof Cell cell ? cell.copyAt(round, history) : null;
+    Packed rows = Packed.of(pageOf(key, round).at(round, history));
+    int row = rows.seek(rows.start(), key);
+    return rows.hasKey(row, key) ? rows.value(row) : null;
   }
 
   /**
@@ -77,66 +72,98 @@ final class Group extends Versioned {
    * @param end null for no end
    */
   void scan(byte[] begin, byte[] end, long round, History history, Predicate<Row> visitor) {
-    if (at(round, history) instanceof ByteBuffer bytes) {
-      Packed rows = Packed.of(bytes);
-      int row = rows.seek(rows.start(), begin);
-      int stop = end == null ? rows.end() : rows.seek(row, end);
-      while (row < stop && visitor.test(rows.row(row))) {
-        row = rows.next(row);
-      }
-    } else if (tree != null) {
-      for (Cell cell : (end == null ? tree.tailMap(begin) : tree.subMap(begin, end)).values()) {
-        byte[] value = cell.copyAt(round, history);
-        if (value != null && !visitor.test(new Row(new Key(cell.key), value))) {
-          return;
-        }
-      }
-    }
+    visitPages(
+        begin,
+        end,
+        round,
+        page -> {
+          Packed rows = Packed.of(page.at(round, history));
+          int row = rows.seek(rows.start(), begin);
+          int stop = end == null ? rows.end() : rows.seek(row, end);
+          while (row < stop && visitor.test(rows.row(row))) {
+            row = rows.next(row);
+          }
+          return row == rows.end();
+        });
   }
 
   void set(byte[] key, byte[] value, long round, History history) {
-    if (tree == null) {
-      Packed rows = Packed.of(latest());
-      int from = rows.seek(rows.start(), key);
+    Versioned page = pageOf(key, round);
+    Packed rows = Packed.of(page.latest());
+    int from = rows.seek(rows.start(), key);
+    if (from == rows.end()
+        && rows.size() > 0
+        && rows.size() + Packed.size(key, value) > MAX_PAGE_BYTES) {
+      // Logs grow at the end, and so leave full pages behind them.
+      addPage(key, round).change(Packed.NONE.with(0, 0, key, value), round, history);
+    } else {
       int to = rows.hasKey(from, key) ? rows.next(from) : from;
-      if (rows.with(from, to, key, value, MAX_PACKED_BYTES) instanceof byte[] changed) {
-        change(changed, round, history);
-        return;
-      }
-      unpack(rows, round, history);
+      fill(page, rows.with(from, to, key, value), round, history);
     }
-    tree.computeIfAbsent(key, Cell::new).change(value, round, history);
   }
 
   /** Clears from one key up to another, and tells each key that was there. */
   void clear(byte[] begin, byte[] end, long round, History history, Consumer<Key> cleared) {
-    if (tree != null) {
-      for (Cell cell : tree.subMap(begin, end).values()) {
-        if (cell.latest() != null) {
-          cell.change(null, round, history);
-          cleared.accept(new Key(cell.key));
-        }
-      }
+    visitPages(
+        begin,
+        end,
+        round,
+        page -> {
+          Packed rows = Packed.of(page.latest());
+          int from = rows.seek(rows.start(), begin);
+          int to = rows.seek(from, end);
+          for (int row = from; row < to; row = rows.next(row)) {
+            cleared.accept(rows.key(row));
+          }
+          if (from < to) {
+            page.change(rows.without(from, to), round, history);
+          }
+          return to == rows.end();
+        });
+  }
+
+  /** The page that had the key's place at the end of a round. */
+  private Versioned pageOf(byte[] key, long round) {
+    Map.Entry<byte[], Page> entry = laterPages == null ? null : laterPages.floorEntry(key);
+    while (entry != null && entry.getValue().firstRound > round) {
+      entry = laterPages.lowerEntry(entry.getKey());
+    }
+    return entry == null ? this : entry.getValue();
+  }
+
+  private void visitPages(byte[] begin, byte[] end, long round, Predicate<Versioned> visitor) {
+    if (!visitor.test(pageOf(begin, round)) || laterPages == null) {
       return;
     }
-    Packed rows = Packed.of(latest());
-    int from = rows.seek(rows.start(), begin);
-    int to = rows.seek(from, end);
-    for (int row = from; row < to; row = rows.next(row)) {
-      cleared.accept(rows.key(row));
-    }
-    if (from < to) {
-      change(rows.without(from, to), round, history);
+    for (Page page : laterPages.tailMap(begin, false).values()) {
+      if ((end != null && Arrays.compareUnsigned(page.lowestKey, end) >= 0)
+          || !visitor.test(page)) {
+        return;
+      }
     }
   }
 
-  private void unpack(Packed rows, long round, History history) {
-    tree = new TreeMap<>(Arrays::compareUnsigned);
-    for (int row = rows.start(); row < rows.end(); row = rows.next(row)) {
-      set(rows.key(row).bytes(), rows.value(row), round, history);
+  /** Puts the rows in the page, and those that do not fit in new pages after it. */
+  private void fill(Versioned page, byte[] bytes, long round, History history) {
+    Packed rows = new Packed(bytes, 0, bytes.length);
+    if (bytes.length <= MAX_PAGE_BYTES || rows.next(0) == bytes.length) {
+      page.change(bytes, round, history);
+      return;
     }
-    if (latest() != null) {
-      change(null, round, history);
+    int middle = rows.next(0);
+    while (middle < bytes.length / 2 && rows.next(middle) < bytes.length) {
+      middle = rows.next(middle);
     }
+    fill(page, rows.without(middle, bytes.length), round, history);
+    fill(addPage(rows.key(middle).bytes(), round), rows.without(0, middle), round, history);
+  }
+
+  private Page addPage(byte[] lowestKey, long round) {
+    if (laterPages == null) {
+      laterPages = new TreeMap<>(Arrays::compareUnsigned);
+    }
+    Page page = new Page(lowestKey, round);
+    laterPages.put(lowestKey, page);
+    return page;
   }
 }

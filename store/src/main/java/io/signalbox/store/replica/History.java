@@ -17,8 +17,10 @@ final class History {
   /** The round from which the value held, the address of the one before, and its length. */
   private static final int HEADER_BYTES = 2 * Long.BYTES + Integer.BYTES;
 
+  /** The next power of two leaves room for the headers of the largest row. */
   private static final int CHUNK_BYTES =
-      Integer.highestOneBit(2 * (Limits.MAX_VALUE_BYTES + HEADER_BYTES));
+      Integer.highestOneBit(2 * (Limits.MAX_KEY_BYTES + Limits.MAX_VALUE_BYTES));
+
   private static final int NO_VALUE = -1;
   private static final int MIN_EXPIRED = 128;
 

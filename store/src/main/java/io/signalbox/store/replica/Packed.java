@@ -2,16 +2,33 @@ package io.signalbox.store.replica;
 
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Row;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * A few rows, end to end in a part of an array and in key order. Each is two short lengths, its key
- * and its value, and is named by its offset in the array.
+ * A few rows, end to end in a part of an array and in key order. Each is the lengths of its key and
+ * its value, then those, and is named by its offset in the array.
  */
 record Packed(byte[] array, int start, int end) {
-  private static final int HEADER_BYTES = 2 * Short.BYTES;
-  private static final Packed NONE = new Packed(new byte[0], 0, 0);
+  static final Packed NONE = new Packed(new byte[0], 0, 0);
+
+  /** Fourteen bits for the key's length, and eighteen for the value's. */
+  private static final int HEADER_BYTES = Integer.BYTES;
+
+  private static final int VALUE_BITS = 18;
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
+  static int size(byte[] key, byte[] value) {
+    return HEADER_BYTES + key.length + value.length;
+  }
+
+  int size() {
+    return end - start;
+  }
 
   /** The buffer's remaining bytes. Null has no rows. */
   static Packed of(ByteBuffer rows) {
@@ -32,7 +49,7 @@ record Packed(byte[] array, int start, int end) {
   }
 
   int next(int row) {
-    return valueStart(row) + shortAt(row + Short.BYTES);
+    return valueStart(row) + (header(row) & (1 << VALUE_BITS) - 1);
   }
 
   Key key(int row) {
@@ -49,37 +66,33 @@ record Packed(byte[] array, int start, int end) {
 
   /** A copy without the rows between two offsets, or null if that leaves none. */
   byte[] without(int from, int to) {
-    return to - from == end - start ? null : splice(from, to, 0);
+    return to - from == size() ? null : splice(from, to, 0);
   }
 
-  /** A copy with one row in place of those between two offsets, or null if that is too large. */
-  byte[] with(int from, int to, byte[] key, byte[] value, int maxBytes) {
-    int rowBytes = HEADER_BYTES + key.length + value.length;
-    if (end - start - (to - from) + rowBytes > maxBytes) {
-      return null;
-    }
+  /** A copy with one row in place of those between two offsets. */
+  byte[] with(int from, int to, byte[] key, byte[] value) {
+    int rowBytes = size(key, value);
     byte[] rows = splice(from, to, rowBytes);
     ByteBuffer.wrap(rows, from - start, rowBytes)
-        .putShort((short) key.length)
-        .putShort((short) value.length)
+        .putInt(key.length << VALUE_BITS | value.length)
         .put(key)
         .put(value);
     return rows;
   }
 
   private byte[] splice(int from, int to, int gap) {
-    byte[] rows = new byte[end - start - (to - from) + gap];
+    byte[] rows = new byte[size() - (to - from) + gap];
     System.arraycopy(array, start, rows, 0, from - start);
     System.arraycopy(array, to, rows, from - start + gap, end - to);
     return rows;
   }
 
   private int valueStart(int row) {
-    return row + HEADER_BYTES + shortAt(row);
+    return row + HEADER_BYTES + (header(row) >>> VALUE_BITS);
   }
 
-  private int shortAt(int offset) {
-    return array[offset] << Byte.SIZE | array[offset + 1] & 0xff;
+  private int header(int row) {
+    return (int) INTS.get(array, row);
   }
 
   private int compare(int row, byte[] key) {

@@ -102,7 +102,7 @@ final class Partition {
     history.expire(
         Math.min(oldestRound, pinnedRound),
         blank -> {
-          Group group = blank instanceof Group.Cell cell ? cell.remove() : (Group) blank;
+          Group group = blank instanceof Group.Page page ? page.remove() : (Group) blank;
           if (group.isEmpty()) {
             groups.remove(group);
           }

@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
  * overwritten in place where it fits, and its earlier values go to a {@link History}, so that a
  * steady stream of writes leaves the collector no objects to trace.
  */
-abstract sealed class Versioned permits Group, Group.Cell {
+abstract sealed class Versioned permits Group, Group.Page {
   /** Null for no value. Its start holds the value. */
   private byte[] space;
 

@@ -59,11 +59,19 @@ class PartitionTest {
     var rows = partition.scan(ALL, Integer.MAX_VALUE, round);
     assertThat(rows.stream().map(row -> row.key()).toList())
         .isEqualTo(List.copyOf(expected.keySet()));
+    for (Key begin : expected.keySet()) {
+      Key end = new Key(new byte[] {begin.bytes()[0], 1});
+      assertThat(
+              partition.scan(new Range(begin.successor(), end), 3, round).stream()
+                  .map(row -> row.key())
+                  .toList())
+          .isEqualTo(expected.subMap(begin.successor(), end).keySet().stream().limit(3).toList());
+    }
     rows.forEach(row -> assertThat(row.value()).isEqualTo(expected.get(row.key())));
     expected.forEach((key, value) -> assertThat(partition.get(key, round)).isEqualTo(value));
   }
 
-  /** Values are sized so that groups keep crossing between packed and not. */
+  /** Values are sized so that pages keep splitting and emptying. */
   private static final class Rig {
     final SplittableRandom random;
     final int groups;
@@ -84,7 +92,7 @@ class PartitionTest {
       rounds.add(model);
       for (int i = random.nextInt(8); i > 0; i--) {
         byte group = (byte) (1 + random.nextInt(groups));
-        Key key = new Key(new byte[] {group, 0, (byte) random.nextInt(6)});
+        Key key = new Key(new byte[] {group, 0, (byte) random.nextInt(20)});
         Mutation mutation =
             switch (random.nextInt(6)) {
               case 0 -> {
