@@ -9,6 +9,7 @@ import io.signalbox.contract.Transaction;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 
@@ -24,7 +25,7 @@ public final class Codec {
   private static final byte ADD = 3;
   private static final byte SET_STAMPED_KEY = 4;
   private static final byte SET_STAMPED_VALUE = 5;
-  private static final int ABSENT = -1;
+  private static final byte[] NOTHING = {};
 
   private Codec() {}
 
@@ -34,33 +35,45 @@ public final class Codec {
     }
   }
 
+  /** Reads what {@link Writer#putNumber} wrote. */
+  public static long number(ByteBuffer in) {
+    long number = 0;
+    for (int shift = 0; ; shift += 7) {
+      byte next = in.get();
+      number |= (next & 0x7fL) << shift;
+      if (next >= 0) {
+        return number;
+      }
+    }
+  }
+
   public static void putKey(Writer out, Key key) {
-    out.putShort(key.length()).put(key.bytes());
+    putKey(out, key, 0);
   }
 
   public static Key key(ByteBuffer in) {
-    return new Key(bytes(in, in.getShort()));
+    return key(in, NOTHING);
   }
 
   public static void putValue(Writer out, byte[] value) {
-    out.putInt(value.length).put(value);
+    out.putNumber(value.length).put(value);
   }
 
   public static byte[] value(ByteBuffer in) {
-    return bytes(in, in.getInt());
+    return bytes(in, NOTHING, number(in));
   }
 
   public static void putValueOrNull(Writer out, byte[] value) {
     if (value == null) {
-      out.putInt(ABSENT);
+      out.putNumber(0);
     } else {
-      putValue(out, value);
+      out.putNumber(value.length + 1).put(value);
     }
   }
 
   public static byte[] valueOrNull(ByteBuffer in) {
-    int length = in.getInt();
-    return length == ABSENT ? null : bytes(in, length);
+    long length = number(in) - 1;
+    return length == -1 ? null : bytes(in, NOTHING, length);
   }
 
   public static void putRow(Writer out, Row row) {
@@ -76,7 +89,7 @@ public final class Codec {
   public static void putQuery(Writer out, Query query) {
     switch (query) {
       case Query.Get get -> putKey(out.putInt(0), get.key());
-      case Query.Scan scan -> putRange(out.putInt(scan.limit()), scan.range());
+      case Query.Scan scan -> putRange(out.putInt(scan.limit()), scan.range(), 0);
     }
   }
 
@@ -85,39 +98,41 @@ public final class Codec {
     return limit == 0 ? new Query.Get(key(in)) : new Query.Scan(range(in), limit);
   }
 
-  public static void putMutation(Writer out, Mutation mutation) {
+  /** Leaves out the first bytes of its keys, which the reader must know. */
+  public static void putMutation(Writer out, Mutation mutation, int known) {
     switch (mutation) {
       case Mutation.Set set -> {
-        putKey(out.putByte(SET), set.key());
+        putKey(out.putByte(SET), set.key(), known);
         putValue(out, set.value());
       }
-      case Mutation.Clear clear -> putKey(out.putByte(CLEAR), clear.key());
-      case Mutation.ClearRange clear -> putRange(out.putByte(CLEAR_RANGE), clear.range());
+      case Mutation.Clear clear -> putKey(out.putByte(CLEAR), clear.key(), known);
+      case Mutation.ClearRange clear -> putRange(out.putByte(CLEAR_RANGE), clear.range(), known);
       case Mutation.Add add -> {
-        putKey(out.putByte(ADD), add.key());
-        out.putLong(add.delta());
+        putKey(out.putByte(ADD), add.key(), known);
+        out.putNumber(add.delta());
       }
       case Mutation.SetStampedKey set -> {
-        putKey(out.putByte(SET_STAMPED_KEY), set.prefix());
-        putValue(out.putShort(set.slot()), set.suffix());
+        putKey(out.putByte(SET_STAMPED_KEY), set.prefix(), known);
+        putValue(out.putNumber(set.slot()), set.suffix());
         putValue(out, set.value());
       }
       case Mutation.SetStampedValue set -> {
-        putKey(out.putByte(SET_STAMPED_VALUE), set.key());
-        putValue(out.putShort(set.slot()), set.suffix());
+        putKey(out.putByte(SET_STAMPED_VALUE), set.key(), known);
+        putValue(out.putNumber(set.slot()), set.suffix());
       }
     }
   }
 
-  public static Mutation mutation(ByteBuffer in) {
+  public static Mutation mutation(ByteBuffer in, byte[] known) {
     return switch (in.get()) {
-      case SET -> new Mutation.Set(key(in), value(in));
-      case CLEAR -> new Mutation.Clear(key(in));
-      case CLEAR_RANGE -> new Mutation.ClearRange(range(in));
-      case ADD -> new Mutation.Add(key(in), in.getLong());
+      case SET -> new Mutation.Set(key(in, known), value(in));
+      case CLEAR -> new Mutation.Clear(key(in, known));
+      case CLEAR_RANGE -> new Mutation.ClearRange(new Range(key(in, known), key(in, known)));
+      case ADD -> new Mutation.Add(key(in, known), number(in));
       case SET_STAMPED_KEY ->
-          new Mutation.SetStampedKey(key(in), in.getShort(), value(in), value(in));
-      case SET_STAMPED_VALUE -> new Mutation.SetStampedValue(key(in), in.getShort(), value(in));
+          new Mutation.SetStampedKey(key(in, known), (int) number(in), value(in), value(in));
+      case SET_STAMPED_VALUE ->
+          new Mutation.SetStampedValue(key(in, known), (int) number(in), value(in));
       default -> throw new IllegalArgumentException("malformed input: no such mutation");
     };
   }
@@ -126,9 +141,9 @@ public final class Codec {
     out.putLong(transaction.readVersion()).putInt(transaction.readKeys().size());
     transaction.readKeys().forEach(key -> putKey(out, key));
     out.putInt(transaction.readRanges().size());
-    transaction.readRanges().forEach(range -> putRange(out, range));
+    transaction.readRanges().forEach(range -> putRange(out, range, 0));
     out.putInt(transaction.mutations().size());
-    transaction.mutations().forEach(mutation -> putMutation(out, mutation));
+    transaction.mutations().forEach(mutation -> putMutation(out, mutation, 0));
     out.putShort(transaction.slots());
   }
 
@@ -138,7 +153,7 @@ public final class Codec {
             in.getLong(),
             list(in, Codec::key),
             list(in, Codec::range),
-            list(in, Codec::mutation),
+            list(in, each -> mutation(each, NOTHING)),
             in.getShort());
     require(transaction.slots() <= Rounds.STAMPS.maxSlots(), "fewer slots");
     return transaction;
@@ -164,19 +179,27 @@ public final class Codec {
     return slice;
   }
 
-  private static void putRange(Writer out, Range range) {
-    putKey(out, range.begin());
-    putKey(out, range.end());
+  private static void putRange(Writer out, Range range, int known) {
+    putKey(out, range.begin(), known);
+    putKey(out, range.end(), known);
   }
 
   private static Range range(ByteBuffer in) {
     return new Range(key(in), key(in));
   }
 
-  private static byte[] bytes(ByteBuffer in, int length) {
+  private static void putKey(Writer out, Key key, int known) {
+    out.putNumber(key.length() - known).put(key.bytes(), known);
+  }
+
+  private static Key key(ByteBuffer in, byte[] known) {
+    return new Key(bytes(in, known, number(in)));
+  }
+
+  private static byte[] bytes(ByteBuffer in, byte[] known, long length) {
     require(length >= 0 && length <= in.remaining(), "a length that the input can hold");
-    byte[] bytes = new byte[length];
-    in.get(bytes);
+    byte[] bytes = Arrays.copyOf(known, known.length + (int) length);
+    in.get(bytes, known.length, (int) length);
     return bytes;
   }
 }

@@ -20,12 +20,15 @@ public record Tuning(
     int pieceBytes,
     int raftSnapshotEntries) {
 
+  /** The log holds only enough of each hash to tell this many apart. */
+  private static final int MAX_CONFLICT_BUCKETS = 1 << 18;
+
   public static final Tuning DEFAULT =
       new Tuning(1 << 17, 64L << 20, 256L << 20, 8L << 30, 64L << 20, 256 << 10, 100_000);
 
   public Tuning {
-    if (Integer.bitCount(conflictBuckets) != 1) {
-      throw new IllegalArgumentException(conflictBuckets + " buckets is not a power of two");
+    if (Integer.bitCount(conflictBuckets) != 1 || conflictBuckets > MAX_CONFLICT_BUCKETS) {
+      throw new IllegalArgumentException(conflictBuckets + " buckets is not a small power of two");
     }
   }
 }

@@ -34,9 +34,22 @@ public final class Writer {
     return this;
   }
 
-  public Writer put(byte[] bytes) {
-    room(bytes.length).put(bytes);
+  /** Seven bits to a byte, so a small number is short and a negative one is long. */
+  public Writer putNumber(long value) {
+    long rest = value;
+    for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
+      putByte((int) rest | 0x80);
+    }
+    return putByte((int) rest);
+  }
+
+  public Writer put(byte[] bytes, int offset) {
+    room(bytes.length - offset).put(bytes, offset, bytes.length - offset);
     return this;
+  }
+
+  public Writer put(byte[] bytes) {
+    return put(bytes, 0);
   }
 
   /** Copies the remaining bytes, and leaves the source's position alone. */
@@ -58,9 +71,9 @@ public final class Writer {
     buffer.putInt(offset, value);
   }
 
-  /** Fills a reserved number with how many bytes have been written after it. */
-  public void fillLength(int offset) {
-    fillInt(offset, size() - offset - Integer.BYTES);
+  /** Starts again, over whatever {@link #finish} gave. */
+  public void clear() {
+    buffer.clear();
   }
 
   /** What was written. */

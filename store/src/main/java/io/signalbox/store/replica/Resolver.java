@@ -20,6 +20,9 @@ final class Resolver {
   private static final int TAG_BITS = 18;
   private static final long TAG_MASK = (1L << TAG_BITS) - 1;
 
+  /** Changes only the tag, so that a group's sweeps lie in the same cache line as its writes. */
+  private static final long SWEEP_MARK = 1;
+
   private final long[] state;
   private final int bucketMask;
 
@@ -69,8 +72,12 @@ final class Resolver {
     if (state[transaction.readsWide() ? lastWrite : lastWideClear] > readRound) {
       return Calls.CONFLICT;
     }
-    for (int i = transaction.readCount() - 1; i >= 0; i--) {
-      if (mayBeWrittenAfter(transaction.readHash(i), readRound)) {
+    for (int i = 0; i < transaction.footprintCount(); i++) {
+      long footprint = transaction.footprint(i);
+      long hash = footprint >>> BatchFormat.USE_BITS;
+      if (((footprint & BatchFormat.READ) != 0 && mayBeWrittenAfter(hash, readRound))
+          || ((footprint & BatchFormat.DEPENDS_ON_SWEEPS) != 0
+              && mayBeWrittenAfter(hash ^ SWEEP_MARK, readRound))) {
         return Calls.CONFLICT;
       }
     }
@@ -82,8 +89,15 @@ final class Resolver {
     if (transaction.clearsWide()) {
       state[lastWideClear] = round;
     }
-    for (int i = transaction.writeCount() - 1; i >= 0; i--) {
-      remember(transaction.writeHash(i), round);
+    for (int i = 0; i < transaction.footprintCount(); i++) {
+      long footprint = transaction.footprint(i);
+      long hash = footprint >>> BatchFormat.USE_BITS;
+      if ((footprint & BatchFormat.WRITE) != 0) {
+        remember(hash, round);
+      }
+      if ((footprint & BatchFormat.SWEEP) != 0) {
+        remember(hash ^ SWEEP_MARK, round);
+      }
     }
   }
 
@@ -120,6 +134,6 @@ final class Resolver {
   }
 
   private int bucketOf(long hash) {
-    return ((int) (hash >>> Integer.SIZE) & bucketMask) * BUCKET_LONGS;
+    return ((int) (hash >>> TAG_BITS) & bucketMask) * BUCKET_LONGS;
   }
 }

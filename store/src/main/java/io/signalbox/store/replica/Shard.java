@@ -1,5 +1,6 @@
 package io.signalbox.store.replica;
 
+import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Query;
 import io.signalbox.runtime.Disk;
 import io.signalbox.runtime.Loop;
@@ -139,21 +140,20 @@ public final class Shard {
         continue;
       }
       long stamp = Rounds.stamp(round, judged.lane(), cursor.position());
-      while (cursor.nextMutation()) {
-        if (cursor.partition() != BatchFormat.EVERY_PARTITION) {
-          apply(partitions[cursor.partition()], cursor, stamp);
-        } else {
-          for (int number : numbers) {
-            apply(partitions[number], cursor, stamp);
-          }
+      while (cursor.nextRun()) {
+        if (cursor.partition() == BatchFormat.EVERY_PARTITION) {
+          List<Mutation> clears = cursor.mutations();
+          numbers.forEach(number -> apply(partitions[number], clears, stamp));
+        } else if (partitions[cursor.partition()] instanceof Partition partition) {
+          apply(partition, cursor.mutations(), stamp);
         }
       }
     }
   }
 
-  private void apply(Partition partition, BatchFormat.Cursor cursor, long stamp) {
-    if (partition != null && Rounds.ofVersion(stamp) > partition.firstRound) {
-      partition.apply(cursor.mutation(), stamp);
+  private static void apply(Partition partition, List<Mutation> mutations, long stamp) {
+    if (Rounds.ofVersion(stamp) > partition.firstRound) {
+      mutations.forEach(mutation -> partition.apply(mutation, stamp));
     }
   }
 

@@ -78,10 +78,10 @@ class LaneLogTest {
 
     void reopen() {
       if (process != null) {
- process.kill();
- }
- process = simulation.newProcess();
- Loop loop = process.newLoop();
+        process.kill();
+      }
+      process = simulation.newProcess();
+      Loop loop = process.newLoop();
       log = new LaneLog(0, disk, loop, loop, loop, SimulatedCluster.TINY);
       log.recover(!written.isEmpty(), damage::add);
     }
