@@ -30,7 +30,8 @@ abstract class PromisesUnderFaults {
   private static final String COMMON_OPTIONS =
       "chaos --clients=30 --rate=150 --session-seconds=4 --set=server.loops=2";
 
-  private Launcher.Result run;
+  private Path history;
+private Launcher.Result run;
   private Verdict verdict;
 
   /** The options of {@code signalbox chaos} that say which cluster and which faults. */
@@ -45,10 +46,11 @@ abstract class PromisesUnderFaults {
       command.addAll(List.of("--dir=" + directory, "--port=" + ports.first()));
       run = Launcher.run(command.toArray());
     }
-    assertThat(directory.resolve("history")).as(run.output()).exists();
+    history = directory.resolve("history");
+assertThat(history).as(run.output()).exists();
     Checker checker = new Checker();
-    try (InputStream history = Files.newInputStream(directory.resolve("history"))) {
-      HistoryFile.read(history, checker);
+    try (InputStream in = Files.newInputStream(history)) {
+HistoryFile.read(in, checker);
     }
     verdict = checker.verdict();
   }
@@ -58,6 +60,13 @@ abstract class PromisesUnderFaults {
   void isTestedAndHolds(Promise promise) {
     assertThat(verdict.broken()).as(run.output()).doesNotContain(promise);
     assertThat(verdict.cases(promise)).as(run.output()).isPositive();
+  }
+
+  @Test
+  void theSavedHistoryCanBeCheckedAgainAndTraced() {
+    assertThat(Launcher.run("chaos", "--check", history).output()).contains(verdict.render());
+    assertThat(Launcher.run("chaos", "--check", history, "--trace", 2).orThrow())
+        .contains("handshake for session", "FAULT ", "create -e /chaos-");
   }
 
   @Test

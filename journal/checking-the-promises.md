@@ -1,0 +1,99 @@
+# Checking the promises from outside
+
+Every figure here was measured for this entry, on one busy 32-core machine.
+
+## The problem
+
+The layer's own tests were written with the layer, and share its author's blind spots. We wanted a
+check that knows only the ten promises and the protocol, sees only what clients see, and was written
+by somebody else. The checker and its clients were finished before their author read the layer.
+
+## What is recorded
+
+Raw frames, at the client's end, on one thread and so in one order. Recording calls and callbacks would
+have been easier, but a client hides exactly what we promise not to do: it drops an event that it has no
+watch for, and it does not show a reply's zxid. The official client has its own sockets, so it goes
+through a relay. It may then not have read the last frames of a broken connection, and the checker works
+that out from its next handshake and watch list.
+
+## How it is checked
+
+Every reply names its zxid, so there is no order to search for: sort by zxid, rebuild the tree, compare.
+Real time is checked apart from that. The whole difficulty is writes that got no answer, and cleanups,
+whose zxids nobody is told. We thought through three ways, and built the third.
+
+1. *Search for a linearization.* One killed server leaves hundreds of pipelined writes in doubt on
+   three hot nodes. The search is exponential in just the case that matters.
+2. *Don't check a node while a write to it is in doubt.* Under steady faults the hot nodes always are.
+3. *Take the evidence that there is, and bound the rest.* No two writes carry the same data, so reading
+   it gives the write's zxid. Each multi also sets a private node, which settles whether it happened.
+   Stats and events name more zxids. Any change that is still unexplained must be matched to a write in
+   doubt of the right kind, within the zxids between its sending and its session's next answer, and each
+   such write is good for one change. Greedy matching by earliest end decides that.
+
+So a path is checked exactly, except that it may be ahead by the writes in doubt at that moment. A history
+of 521,000 requests, 14,700 of them unanswered writes, is checked in 12 s and 600 MB.
+
+Time limits need care from outside. *No-early-expiry* counts from when an answered request was sent,
+which the client knows for sure. *Prompt-cleanup* counts only time in which some write was acknowledged
+every half second, and starts after any pause or cut that could have held up a heartbeat. It counts as
+tested only if somebody saw the node gone before the deadline.
+
+## Can it fail? Can it pass?
+
+Each unit test tells a story twice, honestly and with one lie, and only the lie may be caught.
+
+**ZooKeeper 3.9.6**, three servers, six kills, 110,000 requests: no complaint about the tree, its Stats or
+its suffixes, which is our evidence against false alarms. It broke *resumable* 295 times (lost and
+mistyped events), *fresh* 129 and *ordered* 59, as we knew it would. We had not expected
+*no-early-expiry*: two sessions with 6 s timeouts expired within 0.4 s of sending a request that was
+answered. We suppose that a follower answers before the leader hears of it.
+
+**Defects planted in the layer**, one at a time, each under 30 s of chaos on one store node:
+
+| defect | caught as |
+|---|---|
+| a reply goes ahead of its events | event-first (519 times) |
+| a writer does not conflict with new watchers | event-first (14) |
+| the bell is not rung | event-first (8) |
+| a watch list's reply carries a zxid | resumable (6) |
+| a read uses the session's last version | fresh (4,443) |
+| a sequential create does not conflict on the counter | sequential (14), lock exclusion (2) |
+| a failed multi is not taken back | atomic (553) |
+| expiry does not look at the heartbeat again | no-early-expiry (7) |
+| sessions expire 4 s later | prompt-cleanup (3) |
+| a retry does not look for its receipt | missed; durable (5) in 60 s on three store nodes |
+| a write does not check its connection's epoch | **missed** |
+| a request is answered before a heartbeat covers it | **missed** |
+
+The last two were still missed in a minute of paused and cut servers. For the epoch we added a print,
+and the faulty path never ran: a woken server nearly always learns that the session has moved before it
+gets to the old requests. Real processes seldom hit such narrow windows, so those two rest on the scripted
+tests (`ExactlyOnceTest`, `SessionLifeTest`) and the simulator. With one defect a violation often shows
+under several names: read the earliest.
+
+## What it found in Signalbox
+
+No wrong answer and no lost write, in any run. One failure to make progress:
+
+**Starvation.** `chaos --seconds 150 --seed 2 --rate 1500 --clients 80`, with every fault but lost disks,
+before writes were forwarded. Ten times a connected session went over 5 s without an event that it was
+owed. Our first guess was a key watch left on a paused store node. The trace showed a write stuck for 13 s
+instead, with the events behind it. A session's whole backlog went into one transaction, which touched
+twenty contended nodes and lost to every small one, while the backlog grew. Contended nodes now have
+owners, a run that keeps losing is halved, and a fold that keeps losing stops depending on watchers.
+
+| the same command | requests answered | took over 1 s | late events |
+|---|---|---|---|
+| before | 197,000 | 508 | 10 |
+| after | 308,000 | 25 | 0 |
+
+Bugs that the simulator found with the same checker are in its own entry.
+
+## What we got wrong
+
+- The first checker scanned all of a path's doubts for every answer, which is quadratic in a long run.
+- It counted a cleanup as a test of *prompt-cleanup* even if nobody had looked until long after.
+- Our clients sometimes cut a watch list at 100 characters, to reach that code more often. No stock client
+  does, and the layer relied on that: in the simulator a Go client's read overtook the events of its second
+  piece. The layer was changed, not the clients.
