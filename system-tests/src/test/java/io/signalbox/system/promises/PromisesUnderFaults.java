@@ -31,7 +31,7 @@ abstract class PromisesUnderFaults {
       "chaos --clients=30 --rate=150 --session-seconds=4 --set=server.loops=2";
 
   private Path history;
-private Launcher.Result run;
+  private Launcher.Result run;
   private Verdict verdict;
 
   /** The options of {@code signalbox chaos} that say which cluster and which faults. */
@@ -47,10 +47,10 @@ private Launcher.Result run;
       run = Launcher.run(command.toArray());
     }
     history = directory.resolve("history");
-assertThat(history).as(run.output()).exists();
+    assertThat(history).as(run.output()).exists();
     Checker checker = new Checker();
     try (InputStream in = Files.newInputStream(history)) {
-HistoryFile.read(in, checker);
+      HistoryFile.read(in, checker);
     }
     verdict = checker.verdict();
   }
