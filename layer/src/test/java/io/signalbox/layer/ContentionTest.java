@@ -13,6 +13,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.contract.Transaction;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.layer.Client.Frame;
 import io.signalbox.layer.Client.Op;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -175,6 +177,22 @@ class ContentionTest {
   }
 
   @Test
+  void underOverloadWritesWaitTheirTurnOutsideTheStoreWhileHeartbeatsGoOn() {
+    IntStream.range(0, 1000).forEach(_ -> hammers.add(new Hammer(0, _ -> set("/a", "v"))));
+    int[] inFlight = new int[1];
+    Predicate<Transaction> counted =
+        Rig.touching("/a").and(txn -> (inFlight[0] += txn.slots()) > 0);
+    List<ModelStore.Hold> held = hammers.stream().map(_ -> rig.store.holdNext(counted)).toList();
+    run(ofMillis(1600));
+    admin.must(get("/b", false));
+
+    assertThat(inFlight[0]).isBetween(512, 512 + 32);
+    held.stream().filter(ModelStore.Hold::hasCaught).forEach(ModelStore.Hold::release);
+    rig.runFor(ofMillis(100));
+    assertThat(inFlight[0]).isEqualTo(1000);
+  }
+
+  @Test
   void aBacklogOverContendedNodesTanglesAndMarksNothing() {
     hammer(8, _ -> set("/c", "v"));
     hammer(4, _ -> create("/a/", SEQUENTIAL));
@@ -272,11 +290,13 @@ class ContentionTest {
     Client first = rig.connect(0);
     Client second = rig.connect(0);
     Client rival = rig.connect(1);
-    rig.network.setDelay(Duration.ZERO, Duration.ZERO);
+    rig.server(0).pause();
     ModelStore.Hold fold = rig.store.holdNext(txn -> txn.slots() == 2);
     first.send(create("/q/x", PERSISTENT));
     int resting = second.send(create("/q/x", PERSISTENT));
 
+    rig.runFor(ofMillis(10));
+    rig.server(0).resume();
     rig.await(fold::hasCaught);
     rig.runFor(ofMillis(100));
     assertThat(second.hasReply(resting)).isFalse();

@@ -29,6 +29,9 @@ import java.util.Map;
  *
  * <p>Work that is unlikely to conflict with anything is folded too, only to share a transaction's
  * cost, and only with what comes in the same turn of the loop. So it waits for nothing.
+ *
+ * <p>Under overload work waits here, before it has a version. Waiting in the store instead would
+ * stretch the time in which each transaction can be aborted, and heartbeats would wait there too.
  */
 public final class Committer {
   /** After this many conflicts in a row a fold stops depending on followers, and then shrinks. */
@@ -37,6 +40,9 @@ public final class Committer {
   /** Unrelated pieces of work in one transaction. One conflict costs each of them an attempt. */
   private static final int MAX_COMPANIONS = 32;
 
+  /** Work between read and commit, a named track counting as one. It is 50 ms of a loop's time. */
+  private static final int MAX_UNDER_WAY = 512;
+
   private final Loop loop;
   private final Store store;
   private final Tables tables;
@@ -44,10 +50,19 @@ public final class Committer {
   private final InstantSource wallClock;
   private final Tuning tuning;
   private final Map<String, Track> tracks = new HashMap<>();
-  private List<Work> companions = new ArrayList<>();
+
   private final Counter attempts;
   private final Counter folded;
   private final DistributionSummary committedBytes;
+
+  /** Tracks that wait for room, in order. */
+  private final Deque<Track> queue = new ArrayDeque<>();
+
+  /** The track in the queue that companions may still join, or null. */
+  private Track company;
+
+  private int underWay;
+  private boolean startScheduled;
 
   Committer(
       Loop loop,
@@ -70,27 +85,35 @@ public final class Committer {
 
   /** Gives the work a transaction of its own. No callback runs inside this call. */
   public void submit(Work work) {
-    new Track(null).addAll(List.of(work));
+    new Track(null).add(work);
   }
 
   /** Puts the work at the end of the named track. No callback runs inside this call. */
   public void submit(String track, Work work) {
-    tracks.computeIfAbsent(track, Track::new).addAll(List.of(work));
+    tracks.computeIfAbsent(track, Track::new).add(work);
   }
 
   /** Lets the work share a transaction with any other. No callback runs inside this call. */
   public void submitInCompany(Work work) {
-    if (companions.isEmpty()) {
-      loop.execute(this::startCompanions);
+    if (company == null || company.waiting.size() == MAX_COMPANIONS) {
+      company = new Track(null);
     }
-    companions.add(work);
+    company.add(work);
   }
 
-  private void startCompanions() {
-    List<Work> all = companions;
-    companions = new ArrayList<>();
-    for (int from = 0; from < all.size(); from += MAX_COMPANIONS) {
-      new Track(null).addAll(all.subList(from, Math.min(all.size(), from + MAX_COMPANIONS)));
+  private void scheduleStart() {
+    if (!startScheduled && !queue.isEmpty()) {
+      startScheduled = true;
+      loop.execute(this::startQueued);
+    }
+  }
+
+  private void startQueued() {
+    startScheduled = false;
+    while (!queue.isEmpty() && underWay < MAX_UNDER_WAY) {
+      Track track = queue.remove();
+      company = track == company ? null : company;
+      track.start();
     }
   }
 
@@ -101,7 +124,11 @@ public final class Committer {
     private final Deque<Work> waiting = new ArrayDeque<>(2);
 
     private List<Work> fold = List.of();
-    private boolean running;
+    private boolean active;
+
+    /** Its share of what is under way. */
+    private int share;
+
     private int conflicts;
 
     /**
@@ -116,12 +143,19 @@ public final class Committer {
       this.name = name;
     }
 
-    void addAll(List<Work> works) {
-      waiting.addAll(works);
-      if (!running) {
-        running = true;
-        versions.recent(0, this::begin, this::retry);
+    void add(Work work) {
+      waiting.add(work);
+      if (!active) {
+        active = true;
+        queue.add(this);
+        scheduleStart();
       }
+    }
+
+    void start() {
+      share = name == null ? waiting.size() : 1;
+      underWay += share;
+      versions.recent(this::begin, this::retry);
     }
 
     private void begin(long version) {
@@ -187,15 +221,14 @@ public final class Committer {
       List<Work> finished = fold;
       fold = List.of();
       finished.forEach(work -> work.done(version));
-      if (!stopIfIdle()) {
-        versions.recent(version, this::begin, this::retry);
-      }
+      makeRoom();
     }
 
     private void onConflict() {
       if (name == null) {
         // Companions part, so that only the one at fault is delayed again.
         fold.stream().skip(1).forEach(work -> new Track(null).retryAlone(work));
+        share -= fold.size() - 1;
         fold = fold.subList(0, 1);
       }
       if (++conflicts > MAX_CONFLICTS_IN_FULL) {
@@ -205,7 +238,8 @@ public final class Committer {
     }
 
     private void retryAlone(Work work) {
-      running = true;
+      active = true;
+      share = 1;
       conflicts = 1;
       waiting.add(work);
       retry();
@@ -225,7 +259,9 @@ public final class Committer {
       List<Work> unwanted = new ArrayList<>();
       waiting.removeIf(work -> !work.isWanted() && unwanted.add(work));
       unwanted.forEach(Work::dropped);
-      if (!stopIfIdle()) {
+      if (waiting.isEmpty()) {
+        makeRoom();
+      } else {
         versions.fresh(this::begin, this::retry);
       }
     }
@@ -235,11 +271,15 @@ public final class Committer {
       fold = List.of();
     }
 
-    private boolean stopIfIdle() {
+    /** With more to do, it goes to the back of the queue. */
+    private void makeRoom() {
+      underWay -= share;
       if (waiting.isEmpty()) {
         tracks.remove(name);
+      } else {
+        queue.add(this);
       }
-      return waiting.isEmpty();
+      scheduleStart();
     }
   }
 }

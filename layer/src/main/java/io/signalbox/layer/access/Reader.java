@@ -4,7 +4,9 @@ import io.signalbox.contract.Store;
 import io.signalbox.layer.data.Snapshot;
 import io.signalbox.layer.data.Tables;
 import io.signalbox.runtime.Loop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -19,14 +21,23 @@ public final class Reader {
   /** In place of a version: one that includes everything that anyone has seen by now. */
   public static final long FRESH = -1;
 
+  /**
+   * Past this many readings under way, those that need a fresh version wait. They are what begins a
+   * step, while the others finish one or confirm a heartbeat.
+   */
+  private static final int MAX_UNDER_WAY = 1024;
+
   private final Loop loop;
   private final Store store;
   private final Tables tables;
   private final Versions versions;
+  private final Deque<Reading<?>> needFresh = new ArrayDeque<>();
   private LongConsumer onEachVersion = _ -> {};
-  private List<Reading<?>> needFresh = new ArrayList<>();
+
   private List<Reading<?>> ready = new ArrayList<>();
   private long readyVersion;
+  private int underWay;
+  private boolean startScheduled;
 
   private record Reading<T>(BooleanSupplier wanted, Function<Snapshot, T> look, Consumer<T> done) {
     /** Tells whether this is over. */
@@ -59,7 +70,14 @@ public final class Reader {
    */
   public <T> void read(
       long version, BooleanSupplier wanted, Function<Snapshot, T> look, Consumer<T> done) {
-    enqueue(version, List.of(new Reading<>(wanted, look, done)));
+    Reading<T> reading = new Reading<>(wanted, look, done);
+    if (version == FRESH) {
+      needFresh.add(reading);
+      scheduleStart();
+    } else {
+      underWay++;
+      makeReady(version, List.of(reading));
+    }
   }
 
   /** Tells the one listener of each version that is about to be read at. */
@@ -67,27 +85,39 @@ public final class Reader {
     onEachVersion = listener;
   }
 
-  private void enqueue(long version, List<Reading<?>> readings) {
-    if (needFresh.isEmpty() && ready.isEmpty()) {
+  private void makeReady(long version, List<Reading<?>> readings) {
+    ready.addAll(readings);
+    readyVersion = Math.max(readyVersion, version);
+    scheduleStart();
+  }
+
+  private void scheduleStart() {
+    if (!startScheduled && !(ready.isEmpty() && needFresh.isEmpty())) {
+      startScheduled = true;
       loop.execute(this::start);
     }
-    (version == FRESH ? needFresh : ready).addAll(readings);
-    readyVersion = Math.max(readyVersion, version);
   }
 
   private void start() {
     if (!ready.isEmpty()) {
       onEachVersion.accept(readyVersion);
     }
-    List<Reading<?>> asking = needFresh;
-    List<Reading<?>> starting = ready;
-    needFresh = new ArrayList<>();
-    ready = new ArrayList<>();
-    if (!asking.isEmpty()) {
-      versions.fresh(fresh -> enqueue(fresh, asking), () -> retry(asking));
+    startScheduled = false;
+    List<Reading<?>> asking = new ArrayList<>();
+    for (; !needFresh.isEmpty() && underWay < MAX_UNDER_WAY; underWay++) {
+      asking.add(needFresh.remove());
     }
-    if (!starting.isEmpty()) {
+    askFresh(asking);
+    if (!ready.isEmpty()) {
+      List<Reading<?>> starting = ready;
+      ready = new ArrayList<>();
       attempt(new Snapshot(store, tables, readyVersion), starting);
+    }
+  }
+
+  private void askFresh(List<Reading<?>> readings) {
+    if (!readings.isEmpty()) {
+      versions.fresh(fresh -> makeReady(fresh, readings), () -> retry(readings));
     }
   }
 
@@ -98,15 +128,24 @@ public final class Reader {
         unfinished.add(reading);
       }
     }
+    makeRoom(readings.size() - unfinished.size());
     if (!unfinished.isEmpty()) {
       snapshot.load(() -> attempt(snapshot, unfinished), () -> retry(unfinished));
     }
   }
 
   private void retry(List<Reading<?>> readings) {
+    int before = readings.size();
     readings.removeIf(reading -> !reading.wanted.getAsBoolean());
-    if (!readings.isEmpty()) {
-      enqueue(FRESH, readings);
+    makeRoom(before - readings.size());
+    needFresh.removeIf(reading -> !reading.wanted.getAsBoolean());
+    askFresh(readings);
+  }
+
+  private void makeRoom(int readings) {
+    underWay -= readings;
+    if (readings > 0) {
+      scheduleStart();
     }
   }
 }

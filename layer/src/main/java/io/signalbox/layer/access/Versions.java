@@ -41,9 +41,9 @@ final class Versions {
   }
 
   /** Gets a version that is good enough to start a transaction from, perhaps inside this call. */
-  void recent(long atLeast, LongConsumer then, Runnable failed) {
+  void recent(LongConsumer then, Runnable failed) {
     if (loop.nowNanos() - learnedNanos < RECENT.toNanos()) {
-      then.accept(Math.max(newest, atLeast));
+      then.accept(newest);
     } else {
       fresh(then, failed);
     }

@@ -24,7 +24,7 @@ public interface Work {
   /** Even alone it was too big for a transaction, and must attempt less. */
   void shrink();
 
-  /** Work that is no longer wanted is dropped between attempts. */
+  /** Asked after each failure. Work that is no longer wanted is dropped. */
   default boolean isWanted() {
     return true;
   }

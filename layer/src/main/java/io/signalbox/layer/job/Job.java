@@ -44,10 +44,12 @@ final class Job implements Work {
   private final String home;
   private final Bulletin bulletin;
   private final Consumer<Answer> answer;
-  private final long startedNanos;
+
   private Order order;
   private List<Touch> touches;
   private int attempts;
+  private boolean failing;
+  private long failingSinceNanos;
   private boolean tooBig;
   private long attemptedVersion = Placement.NEVER_ABORTED;
   private long abortedVersion = Placement.NEVER_ABORTED;
@@ -63,7 +65,6 @@ final class Job implements Work {
     this.home = home;
     this.bulletin = bulletin;
     this.answer = answer;
-    this.startedNanos = access.loop().nowNanos();
   }
 
   void submit() {
@@ -87,7 +88,11 @@ final class Job implements Work {
 
   @Override
   public boolean isWanted() {
-    return access.loop().nowNanos() - startedNanos < MAX_STAY.toNanos();
+    if (!failing) {
+      failing = true;
+      failingSinceNanos = access.loop().nowNanos();
+    }
+    return access.loop().nowNanos() - failingSinceNanos < MAX_STAY.toNanos();
   }
 
   @Override
