@@ -35,11 +35,11 @@ class CrowdedWatchTest extends WatchTest {
 
   @Test
   void aChangeWritesAsManyKeysForAThousandWatchersAsForTen() {
-    assertThat(keysWrittenBy(set("/a", "few"))).isEqualTo(7);
+    assertThat(keysWrittenBy(set("/a", "few"))).isEqualTo(8);
     List<Client> herd = crowd(1000);
     herd.forEach(client -> client.must(get("/a", true)));
 
-    assertThat(keysWrittenBy(set("/a", "many"))).isEqualTo(7);
+    assertThat(keysWrittenBy(set("/a", "many"))).isEqualTo(8);
     rig.await(() -> herd.stream().allMatch(client -> client.events().size() == 1));
   }
 

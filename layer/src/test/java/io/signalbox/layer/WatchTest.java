@@ -11,6 +11,9 @@ import static io.signalbox.layer.Client.set;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Mutation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -239,6 +242,30 @@ class WatchTest {
         .endsWith("/b");
     writer.must(set("/b", "v"));
     rig.await(() -> watcher.events().equals(List.of("DATA_CHANGED /a", "DATA_CHANGED /b")));
+  }
+
+  @Test
+  void aSessionsWritesDependOnNothingInTheGroupOfItsLog() {
+    watcher.must(get("/a", true));
+    List<String> dependedOn = new ArrayList<>();
+    List<String> appendedTo = new ArrayList<>();
+    rig.store.holdNext(
+        txn -> {
+          txn.readKeys().forEach(key -> dependedOn.add(group(key)));
+          txn.mutations().stream()
+              .filter(Mutation.SetStampedKey.class::isInstance)
+              .forEach(append -> appendedTo.add(group(Rig.key(append))));
+          return false;
+        });
+    watcher.must(set("/a", "v"));
+    rig.runFor(ofSeconds(90));
+
+    assertThat(appendedTo).isNotEmpty();
+    assertThat(dependedOn).isNotEmpty().doesNotContainAnyElementsOf(appendedTo);
+  }
+
+  private static String group(Key key) {
+    return key.toString().split("\\\\x00")[0];
   }
 
   @Test

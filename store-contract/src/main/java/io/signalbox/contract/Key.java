@@ -7,7 +7,9 @@ import java.util.Arrays;
  *
  * <p>A key's <b>group</b> is everything before its first zero byte, or all of it if it has none.
  * Groups never change an answer, only its cost: a store keeps a group together, so a range inside
- * one is cheap, while a range across groups is slow and may conflict with any write at all.
+ * one is cheap, while a range across groups is slow and may conflict with any write at all. Within
+ * a group, a range that was read may conflict with any write, and a stamped key or a cleared range
+ * with any read.
  */
 public final class Key implements Comparable<Key> {
   private final byte[] bytes;

@@ -22,6 +22,12 @@ public final class Effects {
     ranges.add(range);
   }
 
+  /** Of the transactions that take a turn at one key from the same version, only one commits. */
+  void takeTurn(Key turn) {
+    keys.add(turn);
+    mutations.add(new Mutation.Clear(turn));
+  }
+
   void add(Mutation mutation) {
     mutations.add(mutation);
   }

@@ -33,6 +33,7 @@ import java.util.HexFormat;
  *                 m                  its bell: the last stamp to ring it
  *                 o                  live?, epoch, timeout, password       Sessions
  *                 r number           a chunk of its last job's receipt
+ * T     session                      (never there: only conflicted on)
  * x     slice     a session          last heartbeat, timeout, received     Expiry
  *                 a session epoch    the same, and the roster that it is on
  * w               a roster           its last heartbeat's stamp
@@ -101,6 +102,14 @@ final class Keyspace {
 
   static Key session(long id, char item) {
     return key('s', HexFormat.of().toHexDigits(id), item);
+  }
+
+  /**
+   * A key to take turns at. It has a group to itself, because in the group of a log every append
+   * could be taken for a conflict.
+   */
+  static Key turn(String name) {
+    return key('T', name, MEMBER);
   }
 
   static Key heartbeats(int slice) {

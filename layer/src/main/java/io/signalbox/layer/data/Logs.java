@@ -149,7 +149,7 @@ public final class Logs {
     Key log = Keyspace.shared(LOG);
     Key lastKey = stamps.at(log, last.zxid()).append(ordinal(oldest.getLast().watch, last));
     into.add(new Mutation.ClearRange(new Range(log, lastKey.successor())));
-    into.dependOn(Keyspace.shared(TRIMMED));
+    into.takeTurn(Keyspace.turn("trim"));
     into.add(stamps.set(Keyspace.shared(TRIMMED), last.zxid(), PRESENT));
   }
 

@@ -44,10 +44,11 @@ public final class Sessions {
     return view(new Range(stamps.after(Keyspace.session(session, LOG), afterZxid), end));
   }
 
-  /** Makes a transaction conflict with any job of the session, and any change of its state. */
-  public void dependOnStanding(long session, Effects into) {
-    into.dependOn(Keyspace.session(session, STATE));
-    into.dependOn(Chunks.key(Keyspace.session(session, RECEIPT), 0));
+  /**
+   * Whoever changes a session's state or receipt does this, and so conflicts with all the others.
+   */
+  public void takeTurn(long session, Effects into) {
+    into.takeTurn(Keyspace.turn(Long.toHexString(session)));
   }
 
   public void write(long session, SessionState state, Effects into) {

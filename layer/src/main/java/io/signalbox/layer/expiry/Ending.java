@@ -133,7 +133,7 @@ public final class Ending implements Work {
       progress = Progress.SPARED;
       return;
     }
-    tables.sessions().dependOnStanding(session, draft.effects());
+    tables.sessions().takeTurn(session, draft.effects());
     draft.nextSlot();
     if (removeEphemerals(draft) && removeFollows(draft)) {
       tables.sessions().forget(session, draft.effects());

@@ -136,7 +136,7 @@ final class Job implements Work {
     }
     attemptedVersion = draft.snapshot().version();
     draft.add(id);
-    sessions.dependOnStanding(id.session(), draft.effects());
+    sessions.takeTurn(id.session(), draft.effects());
     keepUp(draft);
     if (order.beats()) {
       int timeoutMillis = standing.state().timeoutMillis();

@@ -75,7 +75,7 @@ final class Attach implements Work {
         received = Math.max(received, last.received());
       }
       var attached = new SessionState(true, epoch, claim.timeoutMillis, claim.password);
-      tables.sessions().dependOnStanding(claim.session, draft.effects());
+      tables.sessions().takeTurn(claim.session, draft.effects());
       tables.sessions().write(claim.session, attached, draft.effects());
       tables.expiry().beat(claim.session, claim.timeoutMillis, received, draft.effects());
       tables.logs().ring(claim.session, draft.effects());
