@@ -37,6 +37,20 @@ class SessionPromisesTest {
   }
 
   @Test
+  void anUnansweredCreateMayTakeAnEphemeralsNameLongAfterItWasSent() {
+    assertCaught(
+        NO_EARLY_EXPIRY,
+        (script, lie) -> {
+          ownEphemeral(script);
+          script.open().send(Step.create("/d/e", "c", Step.PERSISTENT));
+          script.pass(Duration.ofMillis(lie ? 3_999 : 4_000));
+          Peer reader = script.open();
+          reader.read("/d/e", 9, "c", Script.stat(8, 8, 0));
+          reader.miss("/x", 9);
+        });
+  }
+
+  @Test
   void aCleanerDeletesTheNodeOfTheNextOwner() {
     assertCaught(
         NO_EARLY_EXPIRY,

@@ -19,7 +19,7 @@ final class Cluster {
   private final Backend backend;
   private final MeterRegistry meters = new SimpleMeterRegistry();
   private final List<Machine> machines = new ArrayList<>();
-  private final List<Address> servers = new ArrayList<>();
+  private final List<ServerMachine> servers = new ArrayList<>();
 
   Cluster(World world) {
     this.world = world;
@@ -28,7 +28,7 @@ final class Cluster {
     for (int number = 1; number <= world.shape().servers(); number++) {
       ServerMachine server = new ServerMachine(world, number, backend, meters);
       machines.add(server);
-      servers.add(server.address());
+      servers.add(server);
     }
     machines.forEach(Machine::start);
   }
@@ -38,7 +38,7 @@ final class Cluster {
   }
 
   List<Address> servers() {
-    return servers;
+    return servers.stream().map(ServerMachine::address).toList();
   }
 
   List<Fault> faults(Episodes episodes) {
@@ -47,6 +47,7 @@ final class Cluster {
     List<Fault> faults = new ArrayList<>(backend.faults(episodes));
     faults.addAll(new ProcessFaults(world, episodes, machines).all());
     faults.addAll(new NetworkFaults(world, episodes, hosts).all());
+    faults.add(new Fault("held commits", () -> world.dice().among(servers).holdCommits(episodes)));
     return faults;
   }
 

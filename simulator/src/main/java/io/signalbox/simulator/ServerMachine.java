@@ -6,6 +6,7 @@ import io.signalbox.layer.Server;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
 import io.signalbox.wire.Call;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,8 +20,11 @@ final class ServerMachine extends Machine {
 
   private static final int MAX_CLOCK_JUMP_SECONDS = 86_400;
 
+  private static final int MAX_HOLD_MILLIS = 1000;
+
   private final Backend backend;
   private final MeterRegistry meters;
+  private int holdOdds;
   private Instant clockOrigin = Instant.parse("2030-01-01T00:00:00Z");
 
   ServerMachine(World world, int number, Backend backend, MeterRegistry meters) {
@@ -56,12 +60,34 @@ final class ServerMachine extends Machine {
     clockOrigin = clockOrigin.plusSeconds(world.dice().oneIn(2) ? seconds : -seconds);
   }
 
+  /**
+   * Keeps some transactions back between their reads and their commit, while all else goes on. That
+   * opens wide the races that a missing conflict would lose.
+   */
+  void holdCommits(Episodes episodes) {
+    holdOdds = world.dice().scaled(2, 30);
+    Duration duration = world.dice().millis(1000, 12_000);
+    episodes.begin(
+        "held commits",
+        name,
+        Episodes.HOLDS_HEARTBEATS,
+        duration,
+        Duration.ofMillis(MAX_HOLD_MILLIS),
+        () -> holdOdds = 0);
+  }
+
+  private Duration nextHold() {
+    return holdOdds > 0 && world.dice().oneIn(holdOdds)
+        ? world.dice().millis(20, MAX_HOLD_MILLIS)
+        : Duration.ZERO;
+  }
+
   private Instant now() {
     return clockOrigin.plusNanos(world.simulation().nowNanos());
   }
 
   private Store store(Loop loop) {
-    return new CountingStore(backend.connect(name, loop), world.counters());
+    return new TappedStore(backend.connect(name, loop), loop, this::nextHold, world.counters());
   }
 
   private RandomGenerator newRandom() {

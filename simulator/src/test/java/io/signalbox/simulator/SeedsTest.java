@@ -16,7 +16,7 @@ class SeedsTest {
    * Every seed that ever failed: journal/simulator.md says why. Any change to the code changes what
    * a seed does, so each bug has a scripted test of its own as well.
    */
-  private static final long[] ONCE_FAILED = {6, 372, 839};
+  private static final long[] ONCE_FAILED = {6, 372, 839, 6932, 8034};
 
   private static final List<String> RARE_PATHS =
       List.of(
@@ -25,6 +25,7 @@ class SeedsTest {
           "fault: crash",
           "fault: delay",
           "fault: empty disk",
+          "fault: held commits",
           "fault: old disk",
           "fault: one-way partition",
           "fault: partition",

@@ -127,7 +127,11 @@ final class Lifetimes {
   }
 
   private long latestNanosOf(Change change) {
-    return Math.min(timeline.committedByNanos(change.zxid()), Node.nanosOf(change.source()));
+    long committedNanos = timeline.committedByNanos(change.zxid());
+    // A request that got no answer may have taken effect at any time after it was sent.
+    return change.source() instanceof Call call && call.reply == null
+        ? committedNanos
+        : Math.min(committedNanos, Node.nanosOf(change.source()));
   }
 
   private static long lastHeartbeatNanos(Session session, long nanos) {

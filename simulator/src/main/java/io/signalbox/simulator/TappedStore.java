@@ -7,13 +7,17 @@ import io.signalbox.contract.ReadResult;
 import io.signalbox.contract.StampFormat;
 import io.signalbox.contract.Store;
 import io.signalbox.contract.Transaction;
+import io.signalbox.runtime.Loop;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
-/** Counts the bad news that the layer gets from its store. */
-record CountingStore(Store store, Counters counters) implements Store {
+/** Counts the bad news that one loop gets from its store, and can hold its commits back. */
+record TappedStore(Store store, Loop loop, Supplier<Duration> holds, Counters counters)
+    implements Store {
   @Override
   public void freshVersion(Consumer<OptionalLong> done) {
     store.freshVersion(
@@ -40,6 +44,15 @@ record CountingStore(Store store, Counters counters) implements Store {
 
   @Override
   public void commit(Transaction transaction, Consumer<Outcome> done) {
+    Duration hold = transaction.isBlind() ? Duration.ZERO : holds.get();
+    if (hold.isZero()) {
+      send(transaction, done);
+    } else {
+      loop.schedule(hold, () -> send(transaction, done));
+    }
+  }
+
+  private void send(Transaction transaction, Consumer<Outcome> done) {
     store.commit(
         transaction,
         outcome -> {
