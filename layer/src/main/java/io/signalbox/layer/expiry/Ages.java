@@ -18,6 +18,11 @@ final class Ages {
   /** The most that the time between two pulses counts for. The rest of it was an outage. */
   static final Duration MAX_STEP = Duration.ofMillis(500);
 
+  /** Ages are told apart for this long past the horizon too, but only roughly. */
+  static final Duration TAIL = Duration.ofMinutes(5);
+
+  private static final int TAIL_INTERVALS = 50;
+
   /** Marks are kept this close together, which is by how much an age may be too low. */
   private static final Duration FINEST = Duration.ofMillis(150);
 
@@ -99,13 +104,15 @@ final class Ages {
 
   /** Drops marks that are not needed. That can only make a stamp seem younger. */
   private void thin() {
-    long spacingNanos = Math.max(FINEST.toNanos(), horizonNanos / (MAX_INTERVALS - 10));
+    long fineNanos =
+        Math.max(FINEST.toNanos(), horizonNanos / (MAX_INTERVALS - 2 * TAIL_INTERVALS));
     List<Mark> kept = new ArrayList<>();
     for (int i = 0; i < marks.size() - 1; i++) {
       long nextNanos = marks.get(i + 1).seenNanos;
-      boolean beyondHorizon = clockNanos - nextNanos > horizonNanos;
+      long pastHorizonNanos = clockNanos - nextNanos - horizonNanos;
+      long spacingNanos = pastHorizonNanos > 0 ? TAIL.toNanos() / TAIL_INTERVALS : fineNanos;
       boolean crowded = !kept.isEmpty() && nextNanos - kept.getLast().seenNanos <= spacingNanos;
-      if (!beyondHorizon && !crowded) {
+      if (pastHorizonNanos <= TAIL.toNanos() && !crowded) {
         kept.add(marks.get(i));
       }
     }

@@ -9,11 +9,12 @@ import io.signalbox.layer.data.Expiry.Board;
 import io.signalbox.layer.data.Expiry.Heartbeat;
 import io.signalbox.layer.data.Snapshot;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashSet;
-import java.util.Iterator;
-import java.util.LinkedList;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -40,14 +41,19 @@ final class Cleaner {
   /** Few, so that slices spread over the cleaners; enough for one to keep up alone. */
   private static final int MAX_CLAIMS_A_PULSE = 3;
 
-  /** Endings in flight: enough to hide the round trips, too few to crowd out clients. */
-  private static final int MAX_ENDINGS = 256;
+  /** Endings in flight: enough to hide the round trips, too few for clients to feel a lost rack. */
+  private static final int MAX_ENDINGS = 24;
+
+  /** For sessions that are overdue by {@link #LATE}, the promise comes before clients' comfort. */
+  private static final int MAX_LATE_ENDINGS = 512;
+
+  private static final Duration LATE = Duration.ofSeconds(1);
 
   /**
    * A session can stay alive without ever catching up, and the shared log waits for it. But not
    * past this: the log must be bounded, and the session then gets what ZooKeeper would give it.
    */
-  private static final Duration MAX_WAIT_FOR_A_SESSION = Duration.ofMinutes(5);
+  private static final Duration MAX_WAIT_FOR_A_SESSION = Ages.TAIL;
 
   private final Access access;
   private final Expiry expiry;
@@ -74,7 +80,7 @@ final class Cleaner {
     this.ages = ages;
     this.retention = access.settings().maxSessionTimeout().plus(Expiry.SLACK).multipliedBy(2);
     this.expirations = access.meters().counter("signalbox.sessions.expired");
-    ages.extendHorizon(retention.plus(MAX_WAIT_FOR_A_SESSION).toNanos());
+    ages.extendHorizon(retention.toNanos());
   }
 
   /** The clock has moved. */
@@ -144,7 +150,7 @@ final class Cleaner {
   private final class Slice {
     private final int number;
     private final Set<Long> ending = new HashSet<>();
-    private List<Heartbeat> soonDue = new LinkedList<>();
+    private final Deque<Heartbeat> soonDue = new ArrayDeque<>();
     private long scanVersion;
     private long ownClaim;
     private boolean claiming;
@@ -184,24 +190,23 @@ final class Cleaner {
 
     private void remember(List<Heartbeat> heartbeats) {
       claiming = false;
-      soonDue = new LinkedList<>();
-      for (Heartbeat heartbeat : heartbeats) {
-        ages.extendHorizon(Expiry.lifetimeNanos(heartbeat.timeoutMillis()));
-        if (nanosLeft(heartbeat) <= LOOK_AHEAD.toNanos()) {
-          soonDue.add(heartbeat);
-        }
-      }
+      soonDue.clear();
+      heartbeats.forEach(each -> ages.extendHorizon(Expiry.lifetimeNanos(each.timeoutMillis())));
+      heartbeats.stream()
+          .filter(heartbeat -> nanosLeft(heartbeat) <= LOOK_AHEAD.toNanos())
+          .sorted(Comparator.comparingLong(this::nanosLeft))
+          .forEach(soonDue::add);
       expireDue();
     }
 
     void expireDue() {
-      for (Iterator<Heartbeat> each = soonDue.iterator();
-          each.hasNext() && endings < MAX_ENDINGS; ) {
-        Heartbeat heartbeat = each.next();
-        if (nanosLeft(heartbeat) <= 0) {
-          each.remove();
-          expire(heartbeat.session());
+      while (!soonDue.isEmpty()) {
+        long overdueNanos = -nanosLeft(soonDue.peek());
+        if (overdueNanos < 0
+            || endings >= (overdueNanos < LATE.toNanos() ? MAX_ENDINGS : MAX_LATE_ENDINGS)) {
+          return;
         }
+        expire(soonDue.remove().session());
       }
     }
 
@@ -221,9 +226,8 @@ final class Cleaner {
               expirations.increment();
             }
             ending.remove(session);
-            if (endings-- == MAX_ENDINGS) {
-              Cleaner.this.expireDue();
-            }
+            endings--;
+            Cleaner.this.expireDue();
           });
     }
 

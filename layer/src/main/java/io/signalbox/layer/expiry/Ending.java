@@ -159,8 +159,11 @@ public final class Ending implements Work {
     List<String> paths =
         snapshot.get(draft.tables().nodes().ephemerals(session, removedThrough, stepItems));
     List<DeleteEphemeral> deletes = fitting(paths).stream().map(DeleteEphemeral::new).toList();
+    long misses = snapshot.misses();
     deletes.forEach(delete -> delete.prefetch(draft));
-    deletes.forEach(delete -> delete.apply(draft, session));
+    if (snapshot.misses() == misses) {
+      deletes.forEach(delete -> delete.apply(draft, session));
+    }
     draftedThrough = deletes.isEmpty() ? removedThrough : deletes.getLast().path();
     return deletes.size() == paths.size() && paths.size() < stepItems;
   }
