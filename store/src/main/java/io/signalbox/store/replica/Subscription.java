@@ -6,7 +6,6 @@ import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.View;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * One lane's committed batches as they reach a node: in order, without gaps, from whichever replica
@@ -93,8 +92,8 @@ final class Subscription {
   }
 
   /**
-   * A replica on this node costs no traffic. Otherwise the leader is soonest, which matters to a
-   * node that answers commits; the other nodes spare the leader's network by spreading out.
+   * A replica on this node costs no traffic. Otherwise the followers share the work: the leader is
+   * a little sooner, but it already sends each batch twice, and its network limits the lane's rate.
    */
   private int bestSource(View view) {
     int self = context.self();
@@ -102,11 +101,11 @@ final class Subscription {
       return self;
     }
     int leader = view.leader(lane).orElse(replicas.getFirst());
-    boolean leads =
-        IntStream.range(0, context.layout().lanes())
-            .anyMatch(each -> view.leader(each).orElse(-1) == self);
-    int spread = replicas.get(self % replicas.size());
-    return !leads && view.isSound(spread, lane) ? spread : leader;
+    List<Integer> followers =
+        replicas.stream().filter(node -> node != leader && view.isSound(node, lane)).toList();
+    return followers.isEmpty() || replicas.contains(self)
+        ? leader
+        : followers.get(self % followers.size());
   }
 
   private void subscribe(int node) {
