@@ -51,6 +51,8 @@ final class Connection implements Link.Receiver {
   /** The node has turned away a call for a leader, so its news is out of date. */
   boolean disownsLeadership;
 
+  int commitsUnderWay;
+
   boolean closed;
 
   Connection(Dispatcher dispatcher, Function<Link.Receiver, Link> connect, String cluster) {
@@ -83,6 +85,7 @@ final class Connection implements Link.Receiver {
       commitsLane = lane;
     }
     call.put(commits.putLong(register(call)));
+    commitsUnderWay++;
     if (commits.size() >= FULL_FRAME_BYTES) {
       flush();
     }
@@ -230,6 +233,8 @@ final class Connection implements Link.Receiver {
     Call call = calls.remove(id);
     if (call == null) {
       call = watches.remove(id);
+    } else if (call instanceof CommitCall) {
+      commitsUnderWay--;
     }
     call.connection = null;
     return call;

@@ -180,7 +180,7 @@ public final class Dispatcher {
     List<Call> calls = ready;
     ready = new ArrayList<>();
     long nowNanos = loop.nowNanos();
-    nextLane++;
+    chooseLane();
     for (Call call : calls) {
       if (call instanceof WatchCall watch) {
         if (!watch.cancelled) {
@@ -227,7 +227,25 @@ public final class Dispatcher {
     return true;
   }
 
-  /** Any lane will do. A turn's calls go to one, and turns take the lanes in rotation. */
+  /**
+   * A turn's calls go to the lane where the fewest of this client's commits wait, and equal lanes
+   * take turns. With equal shares, the slowest lane would set the rate of all.
+   */
+  private void chooseLane() {
+    int lanes = nodes.layout() == null ? 0 : nodes.layout().lanes();
+    int first = nextLane + 1;
+    int fewest = Integer.MAX_VALUE;
+    for (int i = 0; i < lanes; i++) {
+      int lane = (first + i) % lanes;
+      Connection leader = nodes.leaderOf(lane);
+      if (leader != null && leader.commitsUnderWay < fewest) {
+        fewest = leader.commitsUnderWay;
+        nextLane = lane;
+      }
+    }
+  }
+
+  /** Any lane will do, if the chosen one cannot take the call. */
   private boolean sendToLeader(Call call) {
     int lanes = nodes.layout().lanes();
     for (int i = 0; i < lanes; i++) {
