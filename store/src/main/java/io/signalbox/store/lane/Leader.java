@@ -25,8 +25,11 @@ final class Leader {
   /** Even an idle lane appends this often: rounds are the store's clock and its sign of life. */
   private static final Duration MAX_IDLE = Duration.ofMillis(100);
 
-  /** A batch takes no more bundles past this, so that one write never holds a lane for long. */
-  private static final int MAX_BATCH_BYTES = 4 << 20;
+  /**
+   * A batch takes no more bundles past its lane's share of this. A round passes whole from one stage
+   * to the next (wire, disk, feed, resolver), so the stages overlap only if rounds are small.
+   */
+  private static final int MAX_ROUND_BYTES = 4 << 20;
 
   /** With this much appended but not yet judged, the lane waits for the rest of the store. */
   private static final int MAX_UNJUDGED_BYTES = 8 << 20;
@@ -134,7 +137,7 @@ final class Leader {
     int bytes = 0;
     int slots = 0;
     while (!queue.isEmpty()
-        && bytes < MAX_BATCH_BYTES
+        && bytes < MAX_ROUND_BYTES / replica.layout().lanes()
         && slots + queue.peek().bundle.slots() <= Rounds.MAX_BATCH_SLOTS) {
       bundles.add(dequeue());
       bytes += bundles.getLast().body().remaining();
