@@ -24,6 +24,11 @@ import java.util.function.Consumer;
 final class LaneLog {
   static final ByteBuffer EMPTY = ByteBuffer.allocate(0);
 
+  /** One stall, however long, moves the mean sync by less than the margin that marks a slow disk. */
+  private static final int SYNCS_IN_MEAN = 128;
+
+  private static final int MAX_COUNTED_SYNC_MICROS = 100_000;
+
   private final Disk disk;
   private final Loop loop;
   private final Loop syncLoop;
@@ -42,7 +47,7 @@ final class LaneLog {
   private long rewrites;
 
   private long firstCachedIndex;
-  private long syncMicros = 100;
+  private double syncMicros = 100;
 
   private static final class Entry {
     final int term;
@@ -204,7 +209,7 @@ final class LaneLog {
   }
 
   long syncMicros() {
-    return syncMicros;
+    return Math.round(syncMicros);
   }
 
   /** Throws {@link Damage} if the batch has gone bad on disk. */
@@ -337,10 +342,10 @@ final class LaneLog {
     return (loop.nowNanos() - startNanos) / 1000;
   }
 
-  /** Small steps toward each sample settle on the median, which one long stall does not move. */
+  /** A mean, not a median: a disk that is held to a rate is quick most times, and then stalls. */
   private void onSynced(long index, long micros) {
     syncedIndex = Math.max(syncedIndex, index);
-    syncMicros += Long.signum(micros - syncMicros) * (1 + syncMicros / 16);
+    syncMicros += (Math.min(micros, MAX_COUNTED_SYNC_MICROS) - syncMicros) / SYNCS_IN_MEAN;
   }
 
   private Entry entry(long index) {

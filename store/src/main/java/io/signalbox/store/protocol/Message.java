@@ -78,7 +78,7 @@ public sealed interface Message {
    * One replica of one lane.
    *
    * @param obstacle why it neither votes nor acknowledges, or else empty
-   * @param syncMicros about the median time of its latest syncs
+   * @param syncMicros the mean time of its latest syncs
    */
   record LaneReport(
       int lane,
