@@ -24,7 +24,9 @@ import java.util.function.Consumer;
 final class LaneLog {
   static final ByteBuffer EMPTY = ByteBuffer.allocate(0);
 
-  /** One stall, however long, moves the mean sync by less than the margin that marks a slow disk. */
+  /**
+   * One stall, however long, moves the mean sync by less than the margin that marks a slow disk.
+   */
   private static final int SYNCS_IN_MEAN = 128;
 
   private static final int MAX_COUNTED_SYNC_MICROS = 100_000;

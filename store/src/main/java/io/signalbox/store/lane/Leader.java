@@ -26,8 +26,8 @@ final class Leader {
   private static final Duration MAX_IDLE = Duration.ofMillis(100);
 
   /**
-   * A batch takes no more bundles past its lane's share of this. A round passes whole from one stage
-   * to the next (wire, disk, feed, resolver), so the stages overlap only if rounds are small.
+   * A batch takes no more bundles past its lane's share of this. A round passes whole from one
+   * stage to the next (wire, disk, feed, resolver), so the stages overlap only if rounds are small.
    */
   private static final int MAX_ROUND_BYTES = 4 << 20;
 
