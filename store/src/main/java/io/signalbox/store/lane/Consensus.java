@@ -37,6 +37,12 @@ final class Consensus {
   private static final int HEARTBEAT_TIMEOUT_SECONDS = 4;
   private static final int ELECTION_TIMEOUT_MILLIS = 800;
 
+  /**
+   * Each replica waits this much longer than the one before it. Raft's own randomness comes to 10 ms
+   * of ours, so little that two candidates could split the vote many times in a row.
+   */
+  private static final int ELECTION_STAGGER_MILLIS = 300;
+
   /** A leader has one batch under way, so only a run of failed elections adds more. */
   private static final int MAX_UNCOMMITTED_ENTRIES = 1000;
 
@@ -108,10 +114,11 @@ final class Consensus {
     while (interval - log.commitIndex() % interval <= interval / 10 + 1) {
       interval++;
     }
+    int rank = replica.layout().laneReplicas(replica.lane()).indexOf(replica.self());
     return RaftConfig.newBuilder()
         .setLeaderHeartbeatPeriodSecs(HEARTBEAT_SECONDS)
         .setLeaderHeartbeatTimeoutSecs(HEARTBEAT_TIMEOUT_SECONDS)
-        .setLeaderElectionTimeoutMillis(ELECTION_TIMEOUT_MILLIS)
+        .setLeaderElectionTimeoutMillis(ELECTION_TIMEOUT_MILLIS + rank * ELECTION_STAGGER_MILLIS)
         .setCommitCountToTakeSnapshot(interval)
         .setMaxPendingLogEntryCount(MAX_UNCOMMITTED_ENTRIES)
         .setTransferSnapshotsFromFollowersEnabled(false)
