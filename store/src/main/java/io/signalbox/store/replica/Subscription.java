@@ -97,15 +97,21 @@ final class Subscription {
    */
   private int bestSource(View view) {
     int self = context.self();
-    if (view.isSound(self, lane)) {
+    if (canFeed(view, self)) {
       return self;
     }
     int leader = view.leader(lane).orElse(replicas.getFirst());
     List<Integer> followers =
-        replicas.stream().filter(node -> node != leader && view.isSound(node, lane)).toList();
+        replicas.stream().filter(node -> node != leader && canFeed(view, node)).toList();
     return followers.isEmpty() || replicas.contains(self)
         ? leader
         : followers.get(self % followers.size());
+  }
+
+  /** A lane commits without its slowest follower, whose log may therefore be far behind. */
+  private boolean canFeed(View view, int node) {
+    return view.isSound(node, lane)
+        && view.replica(node, lane).orElseThrow().lastRound() >= view.requiredRound();
   }
 
   private void subscribe(int node) {
