@@ -38,8 +38,8 @@ final class Consensus {
   private static final int ELECTION_TIMEOUT_MILLIS = 800;
 
   /**
-   * Each replica waits this much longer than the one before it. Raft's own randomness comes to 10 ms
-   * of ours, so little that two candidates could split the vote many times in a row.
+   * Each replica waits this much longer than the one before it. Raft's own randomness comes to 10
+   * ms of ours, so little that two candidates could split the vote many times in a row.
    */
   private static final int ELECTION_STAGGER_MILLIS = 300;
 
