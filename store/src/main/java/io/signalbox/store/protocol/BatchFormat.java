@@ -143,7 +143,7 @@ public final class BatchFormat {
   }
 
   /** A key in the group that the mutation changes. */
-  private static Key keyOf(Mutation mutation) {
+  public static Key keyOf(Mutation mutation) {
     return switch (mutation) {
       case Mutation.Set set -> set.key();
       case Mutation.Clear clear -> clear.key();

@@ -24,8 +24,12 @@ final class GroupIndex {
     return size;
   }
 
+  Group firstInBucket(long hash) {
+    return buckets[bucketOf(hash)];
+  }
+
   Group find(long hash) {
-    Group group = buckets[bucketOf(hash)];
+    Group group = firstInBucket(hash);
     while (group != null && group.hash != hash) {
       group = group.next;
     }

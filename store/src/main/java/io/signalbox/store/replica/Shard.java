@@ -1,5 +1,6 @@
 package io.signalbox.store.replica;
 
+import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Query;
 import io.signalbox.runtime.Disk;
@@ -42,6 +43,7 @@ public final class Shard {
   /** By number: null for another shard's, and for all while they are not loaded. */
   private final Partition[] partitions;
 
+  private final Prefetch prefetch;
   private final Watches watches = new Watches();
   private List<Waiting> waiting = new ArrayList<>();
   private boolean timerIsSet;
@@ -49,10 +51,24 @@ public final class Shard {
 
   private record Waiting(Caller caller, List<Lookup> lookups, int cost, long sinceNanos) {}
 
+  /** Mutations of one group, from a transaction that committed. */
+  private record Run(Partition partition, List<Mutation> mutations, long firstStamp) {
+    Key key() {
+      return BatchFormat.keyOf(mutations.getFirst());
+    }
+
+    void apply() {
+      if (Rounds.ofVersion(firstStamp) > partition.firstRound) {
+        mutations.forEach(mutation -> partition.apply(mutation, firstStamp));
+      }
+    }
+  }
+
   public Shard(Loop loop, Layout layout, List<Integer> numbers) {
     this.loop = loop;
     this.layout = layout;
     this.numbers = numbers;
+    this.prefetch = new Prefetch(layout);
     this.partitions = new Partition[layout.partitions()];
   }
 
@@ -135,6 +151,7 @@ public final class Shard {
 
   private void apply(Judged judged) {
     long round = judged.batch().round();
+    List<Run> runs = new ArrayList<>();
     for (var cursor = new BatchFormat.Cursor(judged.batch()); cursor.nextTransaction(); ) {
       if (judged.verdicts()[cursor.index()] != Calls.COMMITTED) {
         continue;
@@ -143,38 +160,37 @@ public final class Shard {
       while (cursor.nextRun()) {
         if (cursor.partition() == BatchFormat.EVERY_PARTITION) {
           List<Mutation> clears = cursor.mutations();
-          numbers.forEach(number -> apply(partitions[number], clears, stamp));
+          numbers.forEach(number -> runs.add(new Run(partitions[number], clears, stamp)));
         } else if (partitions[cursor.partition()] instanceof Partition partition) {
-          apply(partition, cursor.mutations(), stamp);
+          runs.add(new Run(partition, cursor.mutations(), stamp));
         }
       }
     }
-  }
-
-  private static void apply(Partition partition, List<Mutation> mutations, long stamp) {
-    if (Rounds.ofVersion(stamp) > partition.firstRound) {
-      mutations.forEach(mutation -> partition.apply(mutation, stamp));
-    }
+    prefetch.forEach(runs, Run::partition, Run::key, Run::apply);
   }
 
   private void serve(Waiting calls) {
     boolean mayWait = loop.nowNanos() - calls.sinceNanos < MAX_WAIT.toNanos();
     Writer out = Calls.answers(64 * calls.lookups.size());
     List<Lookup> early = new ArrayList<>();
-    for (Lookup lookup : calls.lookups) {
-      if (lookup instanceof Lookup.Cancel) {
-        watches.cancel(calls.caller, lookup.id());
-        withdraw(calls.caller, lookup.id(), early);
-      } else if (out.size() > MAX_ANSWER_BYTES) {
-        out.putLong(lookup.id()).putByte(Calls.BUSY);
-      } else if (!tryAnswer(calls.caller, lookup, out)) {
-        if (mayWait) {
-          early.add(lookup);
-        } else {
-          out.putLong(lookup.id()).putByte(Calls.ELSEWHERE);
-        }
-      }
-    }
+    prefetch.forEach(
+        calls.lookups,
+        lookup -> partitions[lookup.partition()],
+        Lookup::key,
+        lookup -> {
+          if (lookup instanceof Lookup.Cancel) {
+            watches.cancel(calls.caller, lookup.id());
+            withdraw(calls.caller, lookup.id(), early);
+          } else if (out.size() > MAX_ANSWER_BYTES) {
+            out.putLong(lookup.id()).putByte(Calls.BUSY);
+          } else if (!tryAnswer(calls.caller, lookup, out)) {
+            if (mayWait) {
+              early.add(lookup);
+            } else {
+              out.putLong(lookup.id()).putByte(Calls.ELSEWHERE);
+            }
+          }
+        });
     if (early.isEmpty() || out.size() > 1) {
       calls.caller.answer(out.finish(), early.isEmpty() ? calls.cost : 0);
     }

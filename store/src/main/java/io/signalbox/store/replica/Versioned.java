@@ -8,6 +8,9 @@ import java.nio.ByteBuffer;
  * steady stream of writes leaves the collector no objects to trace.
  */
 abstract sealed class Versioned permits Group, Group.Page {
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int MAX_TOUCHED_BYTES = 512;
+
   /** Null for no value. Its start holds the value. */
   private byte[] space;
 
@@ -47,6 +50,15 @@ abstract sealed class Versioned permits Group, Group.Page {
     if (value == null) {
       history.addCleared(this, newRound);
     }
+  }
+
+  /** Reads a byte in each cache line of the latest value's start: see {@link Prefetch}. */
+  final int touch() {
+    int sum = 0;
+    for (int at = 0; at < Math.min(length, MAX_TOUCHED_BYTES); at += CACHE_LINE_BYTES) {
+      sum += space[at];
+    }
+    return sum;
   }
 
   /** Whether no version sees any value, and the history has no note of this. */

@@ -1,0 +1,65 @@
+package io.signalbox.store.replica;
+
+import io.signalbox.contract.Key;
+import io.signalbox.store.protocol.Layout;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Pulls groups into the processor's cache a little ahead of their use, and changes nothing. To
+ * reach a group's rows takes three cache misses, each waiting for the one before, and that was half
+ * of a shard's time. Taking each step for many groups in a tight loop lets their misses overlap.
+ */
+final class Prefetch {
+  /** About as many misses as a core can have under way. */
+  private static final int WINDOW = 16;
+
+  private final Layout layout;
+  private final GroupIndex[] indexes = new GroupIndex[WINDOW];
+  private final long[] hashes = new long[WINDOW];
+  private final Group[] groups = new Group[WINDOW];
+
+  /** Keeps the compiler from dropping loads whose results nobody wants. */
+  int sink;
+
+  Prefetch(Layout layout) {
+    this.layout = layout;
+  }
+
+  /** Runs the action on each item in order. An item's partition or key may be null. */
+  <T> void forEach(
+      List<T> items,
+      Function<T, Partition> partitionOf,
+      Function<T, Key> keyOf,
+      Consumer<T> action) {
+    for (int start = 0; start < items.size(); start += WINDOW) {
+      List<T> window = items.subList(start, Math.min(items.size(), start + WINDOW));
+      int count = 0;
+      for (T item : window) {
+        if (partitionOf.apply(item) instanceof Partition partition
+            && keyOf.apply(item) instanceof Key key) {
+          indexes[count] = partition.groups;
+          hashes[count++] = layout.hashOfGroup(key);
+        }
+      }
+      fetch(count);
+      window.forEach(action);
+    }
+  }
+
+  private void fetch(int count) {
+    for (int i = 0; i < count; i++) {
+      groups[i] = indexes[i].firstInBucket(hashes[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      sink += groups[i] == null ? 0 : (int) groups[i].hash;
+    }
+    for (int i = 0; i < count; i++) {
+      groups[i] = indexes[i].find(hashes[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      sink += groups[i] == null ? 0 : groups[i].touch();
+    }
+  }
+}
