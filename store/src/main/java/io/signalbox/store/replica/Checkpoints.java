@@ -9,6 +9,7 @@ import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.View;
 import io.signalbox.store.replica.Sequencer.Snapshot;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +32,12 @@ public final class Checkpoints {
 
   private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
 
+  /**
+   * A checkpoint is written at twice the pace of the log, and so ends well before the next is due,
+   * but at no less than this. Written at full speed, it would hold up the log's syncs.
+   */
+  private static final long MIN_BYTES_PER_SECOND = 32 << 20;
+
   private final Context context;
   private final Loop loop;
   private final Disk disk;
@@ -43,6 +50,7 @@ public final class Checkpoints {
   private long round;
   private long judgedWeight;
   private long dueWeight;
+  private long bytesPerSecond;
   private Optional<Damage> damage = Optional.empty();
 
   /** Called on the checkpoints' loop. */
@@ -69,6 +77,9 @@ public final class Checkpoints {
     loop.execute(
         () -> {
           view = newView;
+          long logBytesPerSecond =
+              (newJudgedWeight - judgedWeight) * Duration.ofSeconds(1).dividedBy(Context.TICK);
+          bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, 2 * logBytesPerSecond);
           judgedWeight = newJudgedWeight;
           if (copy != null) {
             copy.tick(view);
@@ -230,7 +241,8 @@ public final class Checkpoints {
       loop.execute(
           () -> {
             if (block.hasRemaining()) {
-              shard.loop().execute(() -> step(shard, source, draft));
+              Duration pause = Duration.ofSeconds(block.remaining()).dividedBy(bytesPerSecond);
+              loop.schedule(pause, () -> shard.loop().execute(() -> step(shard, source, draft)));
               draft.add(block);
             } else {
               draft.finish();
