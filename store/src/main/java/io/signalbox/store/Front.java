@@ -167,13 +167,17 @@ final class Front {
                   }));
     }
 
+    /** A node that does not know its cluster yet needs every report, and nothing else. */
     private void onPeerMessage(Message message) {
-      if (message instanceof Message.Report report) {
+      long clusterId = message instanceof Message.Report it ? it.clusterId() : hello.clusterId();
+      if (parts != null && clusterId != parts.layout().clusterId()) {
+        if (clusterId != 0) {
+          refuse("it is a node of another cluster");
+        }
+      } else if (message instanceof Message.Report report) {
         node.onReport(hello.node(), this, report);
-      } else if (parts != null && hello.clusterId() == parts.layout().clusterId()) {
-        parts.deliver(hello.node(), message);
       } else if (parts != null) {
-        refuse("it is a node of another cluster");
+        parts.deliver(hello.node(), message);
       }
     }
 

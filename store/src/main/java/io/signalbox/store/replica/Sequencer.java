@@ -10,6 +10,7 @@ import io.signalbox.store.protocol.Rounds;
 import io.signalbox.store.protocol.Ticket;
 import io.signalbox.store.protocol.View;
 import io.signalbox.store.protocol.Writer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +25,9 @@ import java.util.function.Consumer;
  * <p>It belongs to the node's control loop. Its methods may be called from any, unless they say so.
  */
 public final class Sequencer {
+  /** Calls for a fresh version must not pile up for as long as some lane is down. */
+  private static final Duration MAX_WAIT = Duration.ofSeconds(2);
+
   private final Context context;
   private final Loop loop;
   private final List<Shard> shards;
@@ -44,7 +48,7 @@ public final class Sequencer {
   private boolean mergeScheduled;
 
   /** Calls for a fresh version. */
-  private record Waiter(long round, List<Ticket> tickets) {}
+  private record Waiter(long round, List<Ticket> tickets, long sinceNanos) {}
 
   /** The resolver's state at the end of a round. */
   record Snapshot(long round, long[] resolverState) {}
@@ -72,6 +76,10 @@ public final class Sequencer {
   /** Only on the sequencer's loop. */
   public void onView(View view, boolean isTick) {
     subscriptions.forEach(subscription -> subscription.onView(view, isTick));
+    while (!waiters.isEmpty()
+        && loop.nowNanos() - waiters.getFirst().sinceNanos > MAX_WAIT.toNanos()) {
+      waiters.removeFirst().tickets.forEach(ticket -> ticket.answerAll(Calls.BUSY));
+    }
   }
 
   public void receive(Message.Feed feed) {
@@ -112,7 +120,7 @@ public final class Sequencer {
   public void answerWhenComplete(long round, List<Ticket> tickets) {
     loop.execute(
         () -> {
-          Waiter waiter = new Waiter(round, tickets);
+          Waiter waiter = new Waiter(round, tickets, loop.nowNanos());
           if (!tryAnswer(waiter)) {
             waiters.add(waiter);
           }
