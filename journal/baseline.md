@@ -111,6 +111,5 @@ These are inferences from the figures and from CPU times, not from a profile.
 - **Crowds.** The herd and the rack both write an event for every watcher, and the bystanders
   probably queue behind those. One session's 100,000 deletions cost bystanders almost nothing.
 
-The guess beforehand was that `fleet` would collapse below 5,000 writes a second, since a small tree
-with 80 clients had collapsed at 400. It held to three or four times that: its busiest node takes
-only 3% of the sets.
+The guess beforehand was that hot keys might make `fleet` collapse below 5,000 writes a second. It
+held to three or four times that, probably because its busiest node takes only 3% of the sets.
