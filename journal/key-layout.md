@@ -29,3 +29,12 @@ access. No application that we know of comes near. A multi of long paths can sti
 
 **A wrong guess.** The version began inside the content's value. It is now a counter of its own: see
 [hot keys](hot-keys.md).
+
+**A worse one.** A session's jobs depended on its state and receipt, which lie beside its log. The
+built-in store knows a stamped key only by its group, so every event for the session aborted them.
+A session that watched one busy node could not write, could not reconnect, and *could not be
+expired*. The shared log's trimming had the same flaw. The layer's tests missed it because their
+store has exact conflicts. Moving the state would have cost every step a second scan. Instead those
+transactions all read and clear a *turn*: a key that is never there, in a group of its own. For the
+same reason a set clears old chunks one by one, not as a range. `BusyNeighbourTest` runs on a store
+with those false conflicts.

@@ -72,6 +72,7 @@ public final class ModelStore {
   private final List<Commit> batch = new ArrayList<>();
   private final List<Hold> holds = new ArrayList<>();
   private final Map<Key, Set<KeyWatch>> watches = new HashMap<>();
+  private GroupConflicts groupConflicts;
 
   /** Each readable version but the newest, with the time at which it stopped being the newest. */
   private final NavigableMap<Long, Long> supersededNanos = new TreeMap<>();
@@ -115,6 +116,14 @@ public final class ModelStore {
   /** The usual bound on a trip to or from the store. One in fifty takes up to ten times that. */
   public void setMaxDelay(Duration maxDelay) {
     this.maxDelay = maxDelay;
+  }
+
+  /**
+   * From now on, finds all the false conflicts that {@link Key} allows within a group. Tests of
+   * starvation want them. Tests of safety do not, since they hide a dependency that is missing.
+   */
+  public void conflictByGroup() {
+    groupConflicts = new GroupConflicts();
   }
 
   /** Stops the next matching commit on its way to the store. */
@@ -166,6 +175,9 @@ public final class ModelStore {
       long firstStamp = lastStamp + 1 + gap();
       lastStamp = firstStamp + transaction.slots() - 1;
       data.apply(transaction.mutations(), firstStamp, written::add);
+      if (groupConflicts != null) {
+        groupConflicts.note(transaction.mutations(), firstStamp);
+      }
       commits++;
       mutations += transaction.mutations().size();
       firstStamps.put(commit, firstStamp);
@@ -185,7 +197,10 @@ public final class ModelStore {
     } else if (!isReadable(transaction.readVersion())) {
       return Outcome.Aborted.TOO_OLD;
     }
-    boolean conflict = data.conflicts(transaction) || data.overlapsClearedRange(transaction);
+    boolean conflict =
+        data.conflicts(transaction)
+            || data.overlapsClearedRange(transaction)
+            || (groupConflicts != null && groupConflicts.abort(transaction));
     return conflict || strikes(Fault.FALSE_CONFLICT) ? Outcome.Aborted.CONFLICT : null;
   }
 

@@ -24,6 +24,10 @@ final class Chunks {
     return rows;
   }
 
+  static int count(int valueBytes) {
+    return Math.ceilDiv(valueBytes, CHUNK_BYTES);
+  }
+
   static Key key(Key prefix, int number) {
     return prefix.append((byte) (number >> 8), (byte) number);
   }

@@ -21,6 +21,7 @@ import io.signalbox.layer.data.Node.Children;
 import io.signalbox.layer.data.Node.Content;
 import io.signalbox.layer.data.Node.Identity;
 import io.signalbox.layer.data.Node.Mark;
+import io.signalbox.wire.Call;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -142,7 +143,7 @@ public final class Nodes {
       // Another set may have come since the read, so "before" only hints at what is there.
       if (before.exists()
           && (isBig(before.content().length()) || isBig(after.content().length()))) {
-        into.add(new Mutation.ClearRange(chunks(path)));
+        clearChunks(path, into);
       }
       writeContent(path, after.content(), into);
       int sets = after.content().version() - (before.exists() ? before.content().version() : 0);
@@ -165,6 +166,13 @@ public final class Nodes {
       Mark mark = after.mark();
       byte[] flags = {(byte) (mark.tangled() ? 1 : 0), (byte) (mark.whole() ? 1 : 0)};
       into.add(stamps.set(Keyspace.node(path, MARK), mark.stamp(), flags));
+    }
+  }
+
+  /** One by one, since a cleared range may abort all who depend on anything about the node. */
+  private static void clearChunks(String path, Effects into) {
+    for (int number = 0; number < Chunks.count(Call.MAX_FRAME_BYTES); number++) {
+      into.add(new Mutation.Clear(Chunks.key(Keyspace.node(path, CHUNK), number)));
     }
   }
 

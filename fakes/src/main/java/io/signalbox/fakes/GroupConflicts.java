@@ -1,0 +1,48 @@
+package io.signalbox.fakes;
+
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Transaction;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The false conflicts of a store that knows ranges and stamped keys only by their groups. */
+final class GroupConflicts {
+  private final Map<Key, Long> lastWrites = new HashMap<>();
+
+  /** A sweep is a cleared range or a stamped key. */
+  private final Map<Key, Long> lastSweeps = new HashMap<>();
+
+  void note(List<Mutation> mutations, long stamp) {
+    for (Mutation mutation : mutations) {
+      Key group =
+          groupOf(
+              switch (mutation) {
+                case Mutation.Set set -> set.key();
+                case Mutation.Clear clear -> clear.key();
+                case Mutation.ClearRange clear -> clear.range().begin();
+                case Mutation.Add add -> add.key();
+                case Mutation.SetStampedKey set -> set.prefix();
+                case Mutation.SetStampedValue set -> set.key();
+              });
+      lastWrites.put(group, stamp);
+      if (mutation instanceof Mutation.ClearRange || mutation instanceof Mutation.SetStampedKey) {
+        lastSweeps.put(group, stamp);
+      }
+    }
+  }
+
+  boolean abort(Transaction transaction) {
+    long version = transaction.readVersion();
+    return transaction.readKeys().stream()
+            .anyMatch(key -> lastSweeps.getOrDefault(groupOf(key), 0L) > version)
+        || transaction.readRanges().stream()
+            .anyMatch(range -> lastWrites.getOrDefault(groupOf(range.begin()), 0L) > version);
+  }
+
+  private static Key groupOf(Key key) {
+    return new Key(Arrays.copyOf(key.bytes(), key.groupLength()));
+  }
+}

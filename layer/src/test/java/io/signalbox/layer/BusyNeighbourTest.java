@@ -1,0 +1,117 @@
+package io.signalbox.layer;
+
+import static io.signalbox.layer.Client.EPHEMERAL;
+import static io.signalbox.layer.Client.PERSISTENT;
+import static io.signalbox.layer.Client.create;
+import static io.signalbox.layer.Client.exists;
+import static io.signalbox.layer.Client.get;
+import static io.signalbox.layer.Client.set;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.contract.Transaction;
+import io.signalbox.fakes.ModelStore;
+import io.signalbox.layer.Client.Op;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A stream of writes starves nothing that merely shares a group of keys with what it writes. */
+class BusyNeighbourTest {
+  private static final Duration TIMEOUT = ofSeconds(10);
+
+  private final Rig rig = new Rig(2);
+  private final Client victim = rig.connect(0);
+  private final Client observer = rig.connect(1);
+  private final List<Client> writers =
+      IntStream.range(0, 16).mapToObj(i -> rig.connect(i % 2)).toList();
+
+  @BeforeEach
+  void takeALock() {
+    rig.store.conflictByGroup();
+    victim.must(create("/busy", PERSISTENT), create("/busy/lock", EPHEMERAL));
+    observer.must(exists("/busy/lock", true));
+  }
+
+  @Test
+  void aSessionWhoseLogIsBusyCanWrite() {
+    victim.must(get("/busy", true));
+    keepSending(set("/busy", "v"), ofMillis(100), () -> false);
+    int xid = victim.send(create("/other", PERSISTENT));
+
+    assertThat(keepSending(set("/busy", "v"), ofMillis(50), () -> victim.hasReply(xid))).isTrue();
+  }
+
+  @Test
+  void aSessionWhoseLogIsBusyCanMove() {
+    victim.must(get("/busy", true));
+    keepSending(set("/busy", "v"), ofMillis(100), () -> false);
+    victim.cut();
+    victim.beginToConnect(1);
+
+    assertThat(keepSending(set("/busy", "v"), ofMillis(50), victim::wasAnswered)).isTrue();
+  }
+
+  @Test
+  void aSessionWhoseLogIsBusyExpires() {
+    victim.must(get("/busy", true));
+    victim.cut();
+    rig.runFor(TIMEOUT);
+    keepSending(set("/busy", "v"), ofSeconds(5), () -> !observer.events().isEmpty());
+
+    assertThat(observer.events()).containsExactly("DELETED /busy/lock");
+  }
+
+  @Test
+  void aBigValueForItsParentDoesNotAbortTheCleanupOfALock() {
+    victim.cut();
+
+    assertSurvives(Rig.touching("/busy/lock"), set("/busy", "v".repeat(17_000)));
+  }
+
+  @Test
+  void anEntryInTheSharedLogDoesNotAbortItsTrimming() {
+    writers.forEach(writer -> writer.must(get("/busy", true)));
+    victim.must(set("/busy", "old"));
+    writers.forEach(writer -> writer.must(get("/busy", true)));
+    rig.runFor(ofSeconds(60));
+
+    assertSurvives(
+        txn ->
+            txn.mutations().stream()
+                .anyMatch(mutation -> Rig.key(mutation).toString().equals("z\\x00o")),
+        set("/busy", "new"));
+  }
+
+  /** Lets the write commit while the next matching transaction is on its way. */
+  private void assertSurvives(Predicate<Transaction> matches, Op write) {
+    ModelStore.Hold hold = rig.store.holdNext(matches);
+    rig.await(hold::hasCaught);
+    observer.must(write);
+    double attempts = rig.count("commit.attempts");
+    hold.release();
+    rig.runFor(ofMillis(20));
+
+    assertThat(rig.count("commit.attempts")).as("no second attempt").isEqualTo(attempts);
+  }
+
+  /** Has each writer repeat the request until the goal is reached, and tells whether it was. */
+  private boolean keepSending(Op write, Duration atMost, BooleanSupplier goal) {
+    int[] xids = new int[writers.size()];
+    Duration end = rig.now().plus(atMost);
+    while (!goal.getAsBoolean() && rig.now().compareTo(end) < 0) {
+      for (int i = 0; i < xids.length; i++) {
+        if (xids[i] == 0 || writers.get(i).hasReply(xids[i])) {
+          xids[i] = writers.get(i).send(write);
+        }
+      }
+      rig.runFor(ofMillis(1));
+    }
+    return goal.getAsBoolean();
+  }
+}
