@@ -87,6 +87,10 @@ final class Ages {
 
   /** Takes in what another has published, in the commit that has the given stamp. */
   void learn(List<Age> published, long stamp) {
+    if (stamp > marks.getLast().version) {
+      // The clock stands at the last pulse, when they were not that old yet. More will come.
+      return;
+    }
     long publishedNanos = clockNanos - nanosSince(stamp);
     List<Mark> all = new ArrayList<>(marks);
     published.forEach(age -> all.add(new Mark(age.version(), publishedNanos - age.nanos())));

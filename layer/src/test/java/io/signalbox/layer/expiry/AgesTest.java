@@ -2,6 +2,7 @@ package io.signalbox.layer.expiry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.layer.data.Expiry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +43,17 @@ class AgesTest {
     ages.pulse(3, 60_000 * MILLI);
 
     assertThat(ages.nanosSince(1)).isEqualTo(100 * MILLI + Ages.MAX_STEP.toNanos());
+  }
+
+  @Example
+  void agesThatWerePublishedAfterTheLastPulseAreNotDatedBackToIt() {
+    Ages ages = new Ages(HORIZON);
+    ages.pulse(1, 0);
+    // Paused for 30 s between its pulse and its look at the board.
+    ages.learn(List.of(new Expiry.Age(5, 10_000 * MILLI)), 9);
+    ages.pulse(10, 30_000 * MILLI);
+
+    assertThat(ages.nanosSince(5)).isLessThanOrEqualTo(10_000 * MILLI);
   }
 
   @Example
