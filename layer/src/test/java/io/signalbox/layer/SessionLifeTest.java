@@ -238,6 +238,17 @@ class SessionLifeTest {
     rig.await(() -> observer.events().equals(List.of("DELETED /lock")));
   }
 
+  /** It takes no step, so nothing would ever trim its log or empty its queue of changes. */
+  @Test
+  void aClientThatPingsButNeverReadsExpiresToo() {
+    owner.must(create("/lock", EPHEMERAL), set("/lock", "v".repeat(500_000)));
+    observer.must(exists("/lock", true));
+    owner.stopReading();
+    IntStream.range(0, 100).forEach(_ -> owner.send(get("/lock", false)));
+
+    rig.await(() -> observer.events().equals(List.of("DELETED /lock")));
+  }
+
   @Test
   void aPipelineDeeperThanTheInboxOutlastsTheTimeout() {
     rig.store.setMaxDelay(ofMillis(20));

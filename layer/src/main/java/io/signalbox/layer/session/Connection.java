@@ -59,6 +59,7 @@ final class Connection implements Link.Receiver {
   private long waitingBytes;
   private boolean throttled;
   private long heardNanos;
+  private long writableNanos;
   private long pongsOwed;
   private long oldestPingNanos;
   private long newestPingNanos;
@@ -71,6 +72,7 @@ final class Connection implements Link.Receiver {
     this.greeter = greeter;
     this.openedNanos = loop.nowNanos();
     this.heardNanos = openedNanos;
+    this.writableNanos = openedNanos;
     this.watchdog = loop.schedule(MAX_GREETING, this::close);
   }
 
@@ -191,6 +193,9 @@ final class Connection implements Link.Receiver {
     if (state != State.SERVING) {
       return;
     }
+    if (link.isWritable()) {
+      writableNanos = loop.nowNanos();
+    }
     if (lease.allowsFrameAt(loop.nowNanos())) {
       sendCovered();
     }
@@ -223,11 +228,13 @@ final class Connection implements Link.Receiver {
     }
   }
 
-  /** Hangs up on a client that has been silent for so long that its session must be over. */
+  /** Hangs up on a client that has been silent, or deaf, for longer than its session can last. */
   private void watchForSilence() {
-    long limitNanos = Expiry.lifetimeNanos(lease.timeoutMillis());
+    long nowNanos = loop.nowNanos();
+    long deafNanos = link.isWritable() ? 0 : nowNanos - writableNanos;
     boolean waitsForUs = throttled && link.isWritable();
-    long leftNanos = waitsForUs ? limitNanos : heardNanos + limitNanos - loop.nowNanos();
+    long silentNanos = waitsForUs ? 0 : nowNanos - heardNanos;
+    long leftNanos = Expiry.lifetimeNanos(lease.timeoutMillis()) - Math.max(silentNanos, deafNanos);
     if (leftNanos > 0) {
       watchdog = loop.schedule(Duration.ofNanos(leftNanos), this::watchForSilence);
     } else {
