@@ -198,6 +198,21 @@ class WatchTest {
   }
 
   @Test
+  void aLateListDoesNotFireAWatchWithAChangeFromBeforeItWasArmedAgain() {
+    watcher.likeGo = true;
+    watcher.must(get("/a", true));
+    watcher.cut();
+    writer.must(set("/a", "v"));
+
+    watcher.connect(2);
+    Client.Op lateList = watcher.setWatches(List.of("/a"), NONE, NONE);
+    watcher.must(get("/a", true), lateList);
+    rig.runFor(ofSeconds(1));
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  @Test
   void kazooWhichForgetsItsWatchesIsSentNothing() {
     watcher.must(get("/a", true), get("/b", true));
     watcher.cut();
@@ -266,6 +281,17 @@ class WatchTest {
 
   private static String group(Key key) {
     return key.toString().split("\\\\x00")[0];
+  }
+
+  @Test
+  void unusedFollowsAreCollectedHoweverManyThereAre() {
+    for (int i = 0; i < 1000; i++) {
+      watcher.call(get("/" + "p".repeat(999) + i, true));
+    }
+    rig.runFor(ofSeconds(45));
+
+    String follows = "s%016x\\x00f".formatted(watcher.session);
+    assertThat(rig.keys(key -> key.startsWith(follows)).size()).isZero();
   }
 
   @Test

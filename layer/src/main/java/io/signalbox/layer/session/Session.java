@@ -288,20 +288,39 @@ final class Session implements SharedLog.Listener {
     if (relisting.isOpen()) {
       return false;
     }
-    var upkeep =
-        new Order.Upkeep(List.of(), watches.dropUnused(MAX_UPKEEP_PATH_CHARS), deliveredAtUpkeep);
+    List<Watch> unused = watches.dropUnused();
+    long trimThrough = deliveredAtUpkeep;
     upkeepNanos = access.loop().nowNanos();
     deliveredAtUpkeep = logHasGrown ? cursor : 0;
     logHasGrown = false;
     lease.noteReceived(sharedAtUpkeep);
     // An idle session's cursor stands still, though the shared log has had nothing for it.
     sharedAtUpkeep = watches.hasUndelivered() ? cursor : Math.max(cursor, sharedLog.tail());
-    if (upkeep.unfollow().isEmpty() && upkeep.trimThrough() == 0) {
+    if (unused.isEmpty() && trimThrough == 0) {
       return false;
     }
     access.meters().counter("signalbox.sessions.upkeeps").increment();
-    submit(List.of(), upkeep, done -> collect(List.of(), done));
+    drop(unused, trimThrough);
     return true;
+  }
+
+  /** Takes as many jobs as it needs: a busy session may leave more than one can drop. */
+  private void drop(List<Watch> unused, long trimThrough) {
+    int count = 0;
+    for (int chars = 0; count < unused.size() && chars < MAX_UPKEEP_PATH_CHARS; count++) {
+      chars += unused.get(count).path().length();
+    }
+    List<Watch> rest = unused.subList(count, unused.size());
+    submit(
+        List.of(),
+        new Order.Upkeep(List.of(), unused.subList(0, count), trimThrough),
+        done -> {
+          if (rest.isEmpty()) {
+            collect(List.of(), done);
+          } else if (connection.isOpen()) {
+            drop(rest, 0);
+          }
+        });
   }
 
   /** As in ZooKeeper, the reply waits until the ephemerals are gone. */

@@ -116,17 +116,15 @@ final class Watches {
   }
 
   /** Returns, and forgets, follows that have been of no use since the previous call. */
-  List<Watch> dropUnused(int maxPathChars) {
+  List<Watch> dropUnused() {
     List<Watch> dropped = new ArrayList<>();
-    int chars = 0;
     for (var each = follows.entrySet().iterator(); each.hasNext(); ) {
       var entry = each.next();
       Follow follow = entry.getValue();
-      if (follow.state != State.ARMED && !follow.usedLately && chars < maxPathChars) {
+      if (follow.state != State.ARMED && !follow.usedLately) {
         each.remove();
         sharedLog.stopListening(entry.getKey(), listener);
         dropped.add(entry.getKey());
-        chars += entry.getKey().path().length();
       }
       follow.usedLately = false;
     }
