@@ -16,6 +16,8 @@ public final class SimulatedDisk implements Disk {
   /** Small, so that even small writes are torn. */
   private static final int SECTOR_BYTES = 32;
 
+  private static final int MAX_PADDING_BYTES = 128;
+
   private final RandomGenerator random;
   private final TreeMap<String, Contents> files = new TreeMap<>();
   private long capacityBytes = Long.MAX_VALUE;
@@ -26,7 +28,10 @@ public final class SimulatedDisk implements Disk {
     this.random = random;
   }
 
-  /** Of the bytes that were never synced, keeps some, loses some and scrambles some. */
+  /**
+   * Of the bytes that were never synced, keeps some, loses some and scrambles some. A file that was
+   * being written may also gain padding.
+   */
   public void losePower() {
     files.values().removeIf(contents -> !contents.named && random.nextBoolean());
     files.values().forEach(Contents::losePower);
@@ -123,6 +128,7 @@ public final class SimulatedDisk implements Disk {
     private int size;
     private int syncedSize;
     private boolean named;
+    private boolean beingWritten;
 
     Contents() {}
 
@@ -142,6 +148,12 @@ public final class SimulatedDisk implements Disk {
           Arrays.fill(bytes, start, Math.min(size, start + SECTOR_BYTES), junk);
         }
       }
+      if (beingWritten && random.nextBoolean()) {
+        int paddedSize = size + random.nextInt(MAX_PADDING_BYTES);
+        bytes = Arrays.copyOf(Arrays.copyOf(bytes, size), paddedSize);
+        size = paddedSize;
+      }
+      beingWritten = false;
       syncedSize = size;
     }
 
@@ -161,6 +173,7 @@ public final class SimulatedDisk implements Disk {
     @Override
     public void append(ByteBuffer... parts) {
       change();
+      beingWritten = true;
       for (ByteBuffer part : parts) {
         int length = Math.clamp(capacityBytes - usedBytes(), 0, part.remaining());
         if (size + length > bytes.length) {
@@ -177,6 +190,7 @@ public final class SimulatedDisk implements Disk {
     @Override
     public void truncate(long newSize) {
       change();
+      beingWritten = false;
       size = (int) newSize;
       syncedSize = size;
     }
@@ -189,6 +203,8 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
-    public void close() {}
+    public void close() {
+      beingWritten = false;
+    }
   }
 }

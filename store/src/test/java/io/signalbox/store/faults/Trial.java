@@ -144,9 +144,13 @@ final class Trial {
     diskMayFail[node] = true;
   }
 
+  /** Real files keep appends in the process's memory, so even a kill may lose what is unsynced. */
   void kill(int node) {
     note("kill %s", SimulatedCluster.host(node));
     cluster.process(node).kill();
+    if (simulation.nowNanos() % 2 == 0) {
+      cluster.disks[node].losePower();
+    }
   }
 
   /** Cuts the power in the middle of one of the node's next writes, without waiting for that. */
