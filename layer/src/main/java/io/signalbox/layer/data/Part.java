@@ -9,13 +9,23 @@ import java.util.function.Function;
  * Something that can be read from the store: the first {@code limit} rows of a range, and what they
  * mean. The meaning of no rows must be harmless, since it stands in until the rows have come.
  */
-public record Part<T>(Range range, int limit, Function<List<Row>, T> meaning) {
+@SuppressWarnings("rawtypes") // A hash map uses the order only if it names the class itself.
+public record Part<T>(Range range, int limit, Function<List<Row>, T> meaning)
+    implements Comparable<Part> {
   static final int ALL = Integer.MAX_VALUE;
 
   /** Two parts that read the same rows are the same part. */
   @Override
   public boolean equals(Object other) {
     return other instanceof Part<?> part && limit == part.limit && range.equals(part.range);
+  }
+
+  /** Keeps a hash map quick even if a client picks paths whose hashes collide. */
+  @Override
+  public int compareTo(Part other) {
+    int order = range.begin().compareTo(other.range.begin());
+    order = order != 0 ? order : range.end().compareTo(other.range.end());
+    return order != 0 ? order : Integer.compare(limit, other.limit);
   }
 
   @Override

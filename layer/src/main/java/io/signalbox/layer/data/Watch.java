@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** What a session can wait for. As in ZooKeeper, exists and getData share one watch. */
-public record Watch(Kind kind, String path) {
+public record Watch(Kind kind, String path) implements Comparable<Watch> {
   public enum Kind {
     DATA,
     CHILDREN
@@ -18,6 +18,12 @@ public record Watch(Kind kind, String path) {
 
   public static Watch children(String path) {
     return new Watch(Kind.CHILDREN, path);
+  }
+
+  /** Keeps a hash map quick even if a client picks paths whose hashes collide. */
+  @Override
+  public int compareTo(Watch other) {
+    return kind != other.kind ? kind.compareTo(other.kind) : path.compareTo(other.path);
   }
 
   /** The watch that the request asks for. One on an impossible path could never fire. */
