@@ -75,6 +75,13 @@ class BusyNeighbourTest {
   }
 
   @Test
+  void aNewAclForItsParentDoesNotAbortTheCleanupOfALock() {
+    victim.cut();
+
+    assertSurvives(Rig.touching("/busy/lock"), Client.setAcl("/busy"));
+  }
+
+  @Test
   void anEntryInTheSharedLogDoesNotAbortItsTrimming() {
     writers.forEach(writer -> writer.must(get("/busy", true)));
     victim.must(set("/busy", "old"));

@@ -34,6 +34,7 @@ import org.apache.zookeeper.proto.GetDataRequest;
 import org.apache.zookeeper.proto.GetDataResponse;
 import org.apache.zookeeper.proto.MultiHeader;
 import org.apache.zookeeper.proto.RequestHeader;
+import org.apache.zookeeper.proto.SetACLRequest;
 import org.apache.zookeeper.proto.SetDataRequest;
 import org.apache.zookeeper.proto.SetWatches;
 import org.apache.zookeeper.proto.WatcherEvent;
@@ -128,6 +129,11 @@ final class Client {
 
   static Op set(String path, String text, int version) {
     return new Op(OpCode.SET_DATA, new SetDataRequest(path, text.getBytes(UTF_8), version));
+  }
+
+  static Op setAcl(String path) {
+    List<ACL> open = List.of(new ACL(31, new Id("world", "anyone")));
+    return new Op(OpCode.SET_ACL, new SetACLRequest(path, open, -1));
   }
 
   static Op check(String path, int version) {

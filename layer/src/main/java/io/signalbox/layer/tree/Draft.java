@@ -244,7 +244,9 @@ public final class Draft {
   /** Creates a node, or deletes it if given none, with all that this means for its parent. */
   void putChild(String path, Node node) {
     String parentPath = Paths.parent(path);
-    Node parent = node(parentPath, Aspect.IDENTITY);
+    // A create has looked at its parent. For a delete, the node itself shows that it is still
+    // there.
+    Node parent = entry(parentPath).node;
     Node.Children children = parent.children();
     put(path, node);
     put(
