@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
+import io.signalbox.wire.OpCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -210,6 +211,29 @@ class WatchTest {
     rig.runFor(ofSeconds(1));
 
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  @Test
+  void aPingThatWasHeldUpDoesNotAcknowledgeAnEvent() {
+    Client.Op ping = new Client.Op(OpCode.PING);
+    for (int deafAtSeconds = 1; deafAtSeconds <= 20; deafAtSeconds++) {
+      Client deaf = rig.connect(0);
+      deaf.call(exists("/x", true));
+      rig.runFor(ofSeconds(deafAtSeconds));
+      deaf.pinging = false;
+      deaf.stopReading();
+      writer.must(create("/x", PERSISTENT), delete("/x"));
+      rig.runFor(ofSeconds(1));
+      deaf.send(ping);
+      rig.runFor(ofSeconds(11));
+      deaf.send(ping);
+      rig.runFor(ofSeconds(1));
+      deaf.cut();
+
+      deaf.connect(2);
+      deaf.must(deaf.setWatches(NONE, List.of("/x"), NONE), Client.close());
+      assertThat(deaf.events()).containsExactly("CREATED /x");
+    }
   }
 
   @Test

@@ -59,6 +59,7 @@ final class Connection implements Link.Receiver {
   private long waitingBytes;
   private boolean throttled;
   private long heardNanos;
+  private long attendedNanos;
   private long writableNanos;
   private long pongsOwed;
   private long oldestPingNanos;
@@ -78,6 +79,9 @@ final class Connection implements Link.Receiver {
 
   @Override
   public void onFrame(ByteBuffer frame) {
+    if (state == State.SERVING) {
+      attendedNanos += Math.min(loop.nowNanos() - heardNanos, lease.timeoutNanos() / 2);
+    }
     heardNanos = loop.nowNanos();
     switch (state) {
       case NEW -> {
@@ -148,6 +152,14 @@ final class Connection implements Link.Receiver {
   /** When the client last gave a sign of life. */
   long heardNanos() {
     return heardNanos;
+  }
+
+  /**
+   * For how long the client has been heard from. A silence counts for half a timeout at most: every
+   * client speaks more often, so the frame that ends a longer one was held up, and may be old.
+   */
+  long attendedNanos() {
+    return attendedNanos;
   }
 
   boolean hasPinged() {

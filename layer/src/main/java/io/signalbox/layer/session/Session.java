@@ -68,7 +68,7 @@ final class Session implements SharedLog.Listener {
   private byte[] bellValue;
   private long rangAt;
 
-  /** When the last upkeep began, and how far the log had been delivered by then, if at all. */
+  /** How long the client had attended at the last upkeep, and how far its log was delivered. */
   private long upkeepNanos;
 
   private long deliveredAtUpkeep;
@@ -94,7 +94,7 @@ final class Session implements SharedLog.Listener {
             Math.min(access.settings().tuning().runCalls(), access.store().stamps().maxSlots()));
     this.relisting = new Relisting(access.loop(), watches, handshake, this::deliverBacklog);
     this.cursor = Math.max(0, handshake.lastZxidSeen());
-    this.upkeepNanos = access.loop().nowNanos();
+
     this.logHasGrown = handshake.sessionId() != 0;
   }
 
@@ -159,7 +159,7 @@ final class Session implements SharedLog.Listener {
       finishStep();
       return true;
     }
-    if (connection.heardNanos() - upkeepNanos >= lease.timeoutNanos() && beginUpkeep()) {
+    if (connection.attendedNanos() - upkeepNanos >= lease.timeoutNanos() * 3 / 2 && beginUpkeep()) {
       return true;
     }
     switch (request) {
@@ -186,8 +186,7 @@ final class Session implements SharedLog.Listener {
       case Request.SetWatches _, Request.Auth _ -> false;
       case null ->
           connection.hasPinged()
-              && (relisting.endsAtPing()
-                  || connection.heardNanos() - upkeepNanos >= lease.timeoutNanos());
+              && (relisting.endsAtPing() || connection.attendedNanos() >= lease.timeoutNanos());
       default -> true;
     };
   }
@@ -281,8 +280,9 @@ final class Session implements SharedLog.Listener {
   }
 
   /**
-   * Drops what the client no longer needs. It has been heard from a whole timeout after the last
-   * upkeep, so it has what was sent before that: without it, it would have hung up by now.
+   * Drops what the client no longer needs. Even if its latest frames were held up, it has been
+   * sending for a whole timeout since the last upkeep. So it has what was sent before that: without
+   * it, it would have hung up by now.
    */
   private boolean beginUpkeep() {
     if (relisting.isOpen()) {
@@ -290,7 +290,7 @@ final class Session implements SharedLog.Listener {
     }
     List<Watch> unused = watches.dropUnused();
     long trimThrough = deliveredAtUpkeep;
-    upkeepNanos = access.loop().nowNanos();
+    upkeepNanos = connection.attendedNanos();
     deliveredAtUpkeep = logHasGrown ? cursor : 0;
     logHasGrown = false;
     lease.noteReceived(sharedAtUpkeep);
