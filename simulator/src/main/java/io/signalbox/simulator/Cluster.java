@@ -48,6 +48,8 @@ final class Cluster {
     faults.addAll(new ProcessFaults(world, episodes, machines).all());
     faults.addAll(new NetworkFaults(world, episodes, hosts).all());
     faults.add(new Fault("held commits", () -> world.dice().among(servers).holdCommits(episodes)));
+    faults.add(
+        new Fault("repeated orders", () -> world.dice().among(servers).repeatOrders(episodes)));
     return faults;
   }
 

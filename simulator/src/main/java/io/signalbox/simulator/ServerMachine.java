@@ -4,8 +4,10 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.signalbox.contract.Store;
 import io.signalbox.layer.Server;
 import io.signalbox.runtime.Address;
+import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
 import io.signalbox.wire.Call;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -25,6 +27,7 @@ final class ServerMachine extends Machine {
   private final Backend backend;
   private final MeterRegistry meters;
   private int holdOdds;
+  private boolean repeating;
   private Instant clockOrigin = Instant.parse("2030-01-01T00:00:00Z");
 
   ServerMachine(World world, int number, Backend backend, MeterRegistry meters) {
@@ -43,7 +46,9 @@ final class ServerMachine extends Machine {
     for (int i = 0; i < world.shape().serverLoops(); i++) {
       serving.add(newSeat());
     }
-    var peering = new Server.Peering(network(), new Address(name, PEER_PORT), name);
+    var peering =
+        new Server.Peering(
+            new TappedNetwork(network(), this::repeat), new Address(name, PEER_PORT), name);
     Server server =
         Server.start(serving, newSeat(), peering, world.shape().layer(), this::now, meters);
     network().listen(address(), Call.MAX_FRAME_BYTES, server.clientAcceptors());
@@ -65,7 +70,7 @@ final class ServerMachine extends Machine {
    * opens wide the races that a missing conflict would lose.
    */
   void holdCommits(Episodes episodes) {
-    holdOdds = world.dice().scaled(2, 30);
+    holdOdds = world.dice().scaled(1, 20);
     Duration duration = world.dice().millis(1000, 12_000);
     episodes.begin(
         "held commits",
@@ -74,6 +79,20 @@ final class ServerMachine extends Machine {
         duration,
         Duration.ofMillis(MAX_HOLD_MILLIS),
         () -> holdOdds = 0);
+  }
+
+  /**
+   * An order may be sent to its owner any number of times. In life that takes two faults in a row.
+   */
+  void repeatOrders(Episodes episodes) {
+    repeating = true;
+    episodes.begin("repeated orders", name, 0, () -> repeating = false);
+  }
+
+  private void repeat(Link peer, ByteBuffer frame) {
+    if (repeating && world.dice().oneIn(3)) {
+      peer.send(frame);
+    }
   }
 
   private Duration nextHold() {

@@ -3,11 +3,18 @@ package io.signalbox.simulator;
 import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.store.StoreNode;
 import io.signalbox.store.StoreSettings;
+import io.signalbox.store.protocol.RecordCodec;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
 
 /** A node of the built-in store, and its disk. */
 final class StoreMachine extends Machine {
   private final StoreSettings settings;
   private final int index;
+
+  /** By a message's first byte, since decoding every one would double the cost of a run. */
+  private final Map<Byte, String> messageNames = new HashMap<>();
 
   SimulatedDisk disk;
 
@@ -27,7 +34,7 @@ final class StoreMachine extends Machine {
         settings,
         index,
         _ -> newLoop(),
-        new CountingNetwork(network(), world.counters()),
+        new TappedNetwork(network(), (_, frame) -> count(frame)),
         disk,
         world.dice().random());
   }
@@ -41,5 +48,17 @@ final class StoreMachine extends Machine {
   @Override
   void losePower() {
     disk.losePower();
+  }
+
+  /** What it tells its peers shows elections, trimming and copying. */
+  private void count(ByteBuffer message) {
+    world
+        .counters()
+        .count(
+            messageNames.computeIfAbsent(
+                message.get(message.position()),
+                _ ->
+                    "store message: "
+                        + RecordCodec.decode(message.duplicate()).getClass().getSimpleName()));
   }
 }

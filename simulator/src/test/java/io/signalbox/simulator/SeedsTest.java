@@ -31,6 +31,7 @@ class SeedsTest {
           "fault: partition",
           "fault: pause",
           "fault: power loss",
+          "fault: repeated orders",
           "fault: torn step",
           "fault: unknown and late",
           "fault: unknown but committed",

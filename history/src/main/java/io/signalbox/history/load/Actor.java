@@ -26,6 +26,11 @@ final class Actor implements Client.Owner {
   /** One session in ten has this many ephemerals, so that its cleanup takes several steps. */
   private static final int MANY_EPHEMERALS = 150;
 
+  private static final Duration LOCK_HOLD = Duration.ofMillis(20);
+
+  /** Longer than most sessions' timeouts, so that a holder who is cut off is still in office. */
+  private static final Duration TERM_OF_OFFICE = Duration.ofSeconds(10);
+
   private final int number;
   private final ClientKind kind;
   private final Client.Factory factory;
@@ -37,6 +42,7 @@ final class Actor implements Client.Owner {
   private final List<Watch> standing = new ArrayList<>();
   private Caller caller;
   private Locker locker;
+  private Locker candidate;
   private boolean isNewSession;
   private boolean onlyWatches;
   private boolean dozing;
@@ -65,6 +71,7 @@ final class Actor implements Client.Owner {
     }
     if (random.nextInt(12) == 0) {
       locker.tryTurn(paths.lock(), moves.tag());
+      candidate.tryTurn(paths.office(), moves.tag());
     } else {
       moves.makeOne(caller);
     }
@@ -116,6 +123,7 @@ final class Actor implements Client.Owner {
     if (isNewSession || kind == ClientKind.KAZOO) {
       standing.forEach(this::renew);
       locker.onWatchGone();
+      candidate.onWatchGone();
     } else if (!onlyWatches && random.nextBoolean()) {
       // At once, to race the events that it missed.
       renew(standing.get(random.nextInt(standing.size())));
@@ -129,6 +137,7 @@ final class Actor implements Client.Owner {
   @Override
   public void onEvent(Event event) {
     locker.onEvent(event);
+    candidate.onEvent(event);
     Caller session = caller;
     for (Watch watch : Watch.firedBy(event)) {
       int delayMillis = random.nextInt(4) == 0 ? 0 : random.nextInt(MAX_RENEWAL_DELAY_MILLIS);
@@ -165,7 +174,8 @@ final class Actor implements Client.Owner {
 
   private void openSession() {
     caller = new Caller(factory, tap, this);
-    locker = new Locker(loop, caller);
+    locker = new Locker(loop, caller, LOCK_HOLD);
+    candidate = new Locker(loop, caller, TERM_OF_OFFICE);
     isNewSession = true;
     onlyWatches = random.nextInt(8) == 0;
     standing.clear();

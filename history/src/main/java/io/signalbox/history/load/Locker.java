@@ -10,16 +10,18 @@ import java.util.List;
 
 /** One session's turns at the usual lock recipe, one at a time. */
 final class Locker {
-  private static final Duration HOLD = Duration.ofMillis(20);
+
   private static final String MARK = "-lock-";
 
   private final Loop loop;
   private final Caller caller;
+  private final Duration hold;
   private String lock;
   private String prefix;
   private String awaited;
 
-  Locker(Loop loop, Caller caller) {
+  Locker(Loop loop, Caller caller, Duration hold) {
+    this.hold = hold;
     this.loop = loop;
     this.caller = caller;
   }
@@ -63,7 +65,7 @@ final class Locker {
       lock = null;
     } else if (place == 0) {
       Step release = Step.delete(lock + "/" + line.getFirst(), Step.ANY_VERSION);
-      loop.schedule(HOLD, () -> caller.insist(release, _ -> lock = null));
+      loop.schedule(hold, () -> caller.insist(release, _ -> lock = null));
     } else {
       String ahead = lock + "/" + line.get(place - 1);
       caller.insist(

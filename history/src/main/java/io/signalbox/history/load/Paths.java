@@ -29,6 +29,7 @@ record Paths(String root, int clients, RandomGenerator random) {
     for (int i = 0; i < LOCKS; i++) {
       paths.add(root + "/locks/" + i);
     }
+    paths.add(office());
     for (int client = 0; client < clients; client++) {
       paths.add(members(client));
       paths.add(slots(client));
@@ -62,6 +63,11 @@ record Paths(String root, int clients, RandomGenerator random) {
 
   String lock() {
     return root + "/locks/" + random.nextInt(LOCKS);
+  }
+
+  /** A lock that is held for long, as a leader holds its own. */
+  String office() {
+    return root + "/locks/office";
   }
 
   /** Where a client keeps ephemerals for as long as its session lasts. */

@@ -170,6 +170,7 @@ public final class Workload {
     switch (random.nextInt(20)) {
       case 0 -> vanish(actor);
       case 1 -> actor.doze(timeout.plus(upTo(LONG_ABSENCE)));
+      case 13 -> actor.doze(timeout.plusSeconds(1).plus(upTo(Duration.ofSeconds(1))));
       case 2 -> actor.closeSession();
       case 3 -> {
         // Comes back around the moment of expiry, when a heartbeat races the cleaner.
