@@ -77,6 +77,18 @@ class ExactlyOnceTest {
   }
 
   @Test
+  void aDeleteThatIsOvertakenByACreateOrphansNoChild() {
+    client.must(create("/a", PERSISTENT));
+    ModelStore.Hold deletion = rig.store.holdNext(Rig.touching("/a"));
+    int xid = client.send(delete("/a"));
+    rig.await(deletion::hasCaught);
+    rig.connect(1).must(create("/a/child", PERSISTENT));
+    deletion.release();
+
+    assertThat(client.reply(xid).error()).isEqualTo(ErrorCode.NOT_EMPTY);
+  }
+
+  @Test
   void aRefusalIsNeverDecidedFromAnOldVersion() {
     Client other = rig.connect(1);
     for (int i = 0; i < 50; i++) {

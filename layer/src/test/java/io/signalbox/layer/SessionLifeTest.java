@@ -131,6 +131,36 @@ class SessionLifeTest {
   }
 
   @Test
+  void aHeartbeatAloneAbortsAnExpiryThatIsOnItsWay() {
+    owner.pinging = false;
+    owner.must(create("/lock", EPHEMERAL));
+    // Too soon to be written as a heartbeat, so the connection outlasts the session's due time.
+    rig.runFor(ofMillis(900));
+    owner.must(get("/lock", false));
+    ModelStore.Hold expiry = rig.store.holdNext(DELETES_LOCK);
+    rig.await(expiry::hasCaught);
+    owner.must(get("/lock", false));
+    expiry.release();
+    rig.runFor(ofSeconds(1));
+
+    observer.must(get("/lock", false));
+  }
+
+  @Test
+  void aCloseThatIsOvertakenByAReconnectEndsNothing() {
+    owner.must(create("/lock", EPHEMERAL));
+    ModelStore.Hold close = rig.store.holdNext(DELETES_LOCK);
+    owner.send(close());
+    rig.await(close::hasCaught);
+    owner.connect(1);
+    owner.must(create("/second", EPHEMERAL));
+    close.release();
+    rig.runFor(ofSeconds(1));
+
+    owner.must(get("/lock", false), get("/second", false));
+  }
+
+  @Test
   void aPausedCleanerSparesASuccessorsNodeOfTheSameName() {
     holdLockAndFallSilent();
     ModelStore.Hold expiry = rig.store.holdNext(DELETES_LOCK);
