@@ -50,6 +50,7 @@ final class Consensus {
   private final LaneLog log;
   private final RaftTime time;
   private final RaftMessages messages;
+  private final Acknowledgements acknowledgements;
   private final RaftNode raft;
 
   /** Starts from the log and the term as they are on disk. */
@@ -58,6 +59,7 @@ final class Consensus {
     this.log = replica.log();
     this.time = new RaftTime(replica.loop(), log, turns);
     this.messages = new RaftMessages(replica);
+    this.acknowledgements = new Acknowledgements(replica);
     Seams seams = new Seams();
     this.raft =
         RaftNode.newBuilder()
@@ -99,6 +101,7 @@ final class Consensus {
 
   void stop() {
     time.stop();
+    acknowledgements.drop();
   }
 
   private void call(Runnable intoRaft) {
@@ -172,7 +175,7 @@ final class Consensus {
     public void persistAndFlushTerm(RaftTermPersistentState state) {
       time.guarded(
           () -> {
-            // A new leader counts its whole log as synced.
+            // A vote vouches for the whole log, and a new leader counts all of it as synced.
             log.sync();
             replica.termFile().save(state.getTerm());
           });
@@ -196,7 +199,10 @@ final class Consensus {
 
     @Override
     public void flush() {
-      time.guarded(log::sync);
+      // A follower syncs before it acknowledges, which need not be now.
+      if (isLeader()) {
+        time.guarded(log::sync);
+      }
     }
 
     @Override
@@ -204,11 +210,12 @@ final class Consensus {
       time.guarded(
           () -> {
             Message.Raft ours = messages.fromRaft(message);
-            if (ours instanceof Message.Appended) {
-              // It may be acknowledging entries that it appended as leader, and has not synced.
-              log.sync();
+            int node = ((Endpoint) target).node();
+            if (ours instanceof Message.Appended appended) {
+              acknowledgements.sendOnceSynced(node, appended);
+            } else {
+              replica.post().send(node, ours);
             }
-            replica.post().send(((Endpoint) target).node(), ours);
           });
     }
 

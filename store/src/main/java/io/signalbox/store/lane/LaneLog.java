@@ -253,6 +253,10 @@ final class LaneLog {
     commitIndex = Math.max(commitIndex, index);
   }
 
+  long syncedIndex() {
+    return syncedIndex;
+  }
+
   boolean isSynced() {
     return syncedIndex == lastIndex();
   }
