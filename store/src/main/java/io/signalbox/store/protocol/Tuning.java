@@ -24,7 +24,7 @@ public record Tuning(
   private static final int MAX_CONFLICT_BUCKETS = 1 << 18;
 
   public static final Tuning DEFAULT =
-      new Tuning(1 << 17, 64L << 20, 256L << 20, 8L << 30, 64L << 20, 256 << 10, 100_000);
+      new Tuning(1 << 18, 64L << 20, 256L << 20, 8L << 30, 64L << 20, 256 << 10, 100_000);
 
   public Tuning {
     if (Integer.bitCount(conflictBuckets) != 1 || conflictBuckets > MAX_CONFLICT_BUCKETS) {
