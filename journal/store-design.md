@@ -32,7 +32,7 @@ after a restart by replaying the last two generations. That cannot work. A table
 transactions that *committed*; whether they did depends on the table before, false conflicts included,
 and so on back to the beginning. A restarted node would have reached different verdicts. Recording
 aborted writes too would cut the chain, but lets retries on a hot key abort each other for ever. So
-there is one 8 MB table that never rotates, and it is saved with the checkpoint.
+there is one 16 MB table that never rotates, and it is saved with the checkpoint.
 
 **Stamps are computed, not counted.** A stamp is (round, lane, position) packed into a long. No counter
 has to be recovered, and a version is just a round.
