@@ -22,7 +22,11 @@ final class ServerMachine extends Machine {
 
   private static final int MAX_CLOCK_JUMP_SECONDS = 86_400;
 
-  private static final int MAX_HOLD_MILLIS = 1000;
+  /** Long enough for a session to expire, and short enough for a transaction not to. */
+  private static final int MAX_HOLD_MILLIS = 4800;
+
+  /** The promise of a prompt cleanup leaves the cleaner no time for longer ones. */
+  private static final int MAX_CLEANER_HOLD_MILLIS = 1000;
 
   private final Backend backend;
   private final MeterRegistry meters;
@@ -44,19 +48,25 @@ final class ServerMachine extends Machine {
   void boot() {
     List<Server.Seat> serving = new ArrayList<>();
     for (int i = 0; i < world.shape().serverLoops(); i++) {
-      serving.add(newSeat());
+      serving.add(newSeat(MAX_HOLD_MILLIS));
     }
     var peering =
         new Server.Peering(
             new TappedNetwork(network(), this::repeat), new Address(name, PEER_PORT), name);
     Server server =
-        Server.start(serving, newSeat(), peering, world.shape().layer(), this::now, meters);
+        Server.start(
+            serving,
+            newSeat(MAX_CLEANER_HOLD_MILLIS),
+            peering,
+            world.shape().layer(),
+            this::now,
+            meters);
     network().listen(address(), Call.MAX_FRAME_BYTES, server.clientAcceptors());
   }
 
-  private Server.Seat newSeat() {
+  private Server.Seat newSeat(int maxHoldMillis) {
     Loop loop = newLoop();
-    return new Server.Seat(loop, store(loop), newRandom());
+    return new Server.Seat(loop, store(loop, maxHoldMillis), newRandom());
   }
 
   @Override
@@ -95,9 +105,9 @@ final class ServerMachine extends Machine {
     }
   }
 
-  private Duration nextHold() {
+  private Duration nextHold(int maxMillis) {
     return holdOdds > 0 && world.dice().oneIn(holdOdds)
-        ? world.dice().millis(20, MAX_HOLD_MILLIS)
+        ? world.dice().millis(maxMillis / 50, maxMillis)
         : Duration.ZERO;
   }
 
@@ -105,8 +115,9 @@ final class ServerMachine extends Machine {
     return clockOrigin.plusNanos(world.simulation().nowNanos());
   }
 
-  private Store store(Loop loop) {
-    return new TappedStore(backend.connect(name, loop), loop, this::nextHold, world.counters());
+  private Store store(Loop loop, int maxHoldMillis) {
+    return new TappedStore(
+        backend.connect(name, loop), loop, () -> nextHold(maxHoldMillis), world.counters());
   }
 
   private RandomGenerator newRandom() {
