@@ -88,11 +88,24 @@ owners, a run that keeps losing is halved, and a fold that keeps losing stops de
 | before | 197,000 | 508 | 10 |
 | after | 308,000 | 25 | 0 |
 
-Bugs that the simulator found with the same checker are in its own entry.
+The longest runs so far, on three store nodes and three servers with every kind of fault, tested every
+promise and broke none:
+
+| commit | minutes | node faults | requests answered | sessions | events carried over a reconnect |
+|---|---|---|---|---|---|
+| baebbb9 | 13 | 107 | 712,000 | 761 | 16,046 |
+| d717eab | 14 | 117 | 1,266,000 | 1,209 | 24,191 |
+
+They are no proof. Both commits had bugs that others found: the simulator, with this same checker, showed
+logs trimmed too soon under partitions, and a review showed that a session which was the only watcher of a
+very busy node could not be expired. This load is light, some 1,500 requests a second, and its busy nodes
+all have crowds. What takes a narrow window needs the simulator, and what takes speed needs the benchmarks.
 
 ## What we got wrong
 
 - The first checker scanned all of a path's doubts for every answer, which is quadratic in a long run.
+- It took an unanswered request's sending for the latest time of its effect, and so accused an honest
+  expiry in two simulated runs of thousands.
 - It counted a cleanup as a test of *prompt-cleanup* even if nobody had looked until long after.
 - Our clients sometimes cut a watch list at 100 characters, to reach that code more often. No stock client
   does, and the layer relied on that: in the simulator a Go client's read overtook the events of its second
