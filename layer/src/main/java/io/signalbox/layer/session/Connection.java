@@ -58,6 +58,7 @@ final class Connection implements Link.Receiver {
   private Loop.Timer watchdog;
   private long waitingBytes;
   private boolean throttled;
+  private boolean attendScheduled;
   private long heardNanos;
   private long attendedNanos;
   private long writableNanos;
@@ -103,6 +104,15 @@ final class Connection implements Link.Receiver {
       waitingBytes += call.sizeBytes();
       throttle();
     }
+    // Calls that came together are served together, so the session hears of them after the last.
+    if (!attendScheduled) {
+      attendScheduled = true;
+      loop.execute(this::attend);
+    }
+  }
+
+  private void attend() {
+    attendScheduled = false;
     if (state == State.SERVING) {
       // In this order, since the call's job may be the heartbeat.
       flush();
