@@ -12,6 +12,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 
 /**
  * Runs functions of a {@link Snapshot} for one loop. Those that are ready in the same turn share a
@@ -21,25 +22,46 @@ public final class Reader {
   /** In place of a version: one that includes everything that anyone has seen by now. */
   public static final long FRESH = -1;
 
-  /**
-   * Past this many readings under way, those that need a fresh version wait. They are what begins a
-   * step, while the others finish one or confirm a heartbeat.
-   */
+  /** Past this many readings under way, those that need a fresh version wait. */
   private static final int MAX_UNDER_WAY = 1024;
+
+  /** The same for readings that come in herds: few enough that others do not feel them. */
+  private static final int MAX_IN_HERD = 192;
 
   private final Loop loop;
   private final Store store;
   private final Tables tables;
   private final Versions versions;
-  private final Deque<Reading<?>> needFresh = new ArrayDeque<>();
+  private final Gate ordinary = new Gate(MAX_UNDER_WAY);
+  private final Gate herd = new Gate(MAX_IN_HERD);
+
   private LongConsumer onEachVersion = _ -> {};
 
   private List<Reading<?>> ready = new ArrayList<>();
   private long readyVersion;
-  private int underWay;
+
   private boolean startScheduled;
 
-  private record Reading<T>(BooleanSupplier wanted, Function<Snapshot, T> look, Consumer<T> done) {
+  /** Readings wait here for room. There are no more of them than sessions. */
+  private static final class Gate {
+    private final Deque<Reading<?>> waiting = new ArrayDeque<>();
+    private int room;
+
+    Gate(int room) {
+      this.room = room;
+    }
+
+    boolean canAdmit() {
+      return room > 0 && !waiting.isEmpty();
+    }
+  }
+
+  private record Reading<T>(
+      Gate gate,
+      long version,
+      BooleanSupplier wanted,
+      Function<Snapshot, T> look,
+      Consumer<T> done) {
     /** Tells whether this is over. */
     boolean attempt(Snapshot snapshot) {
       if (!wanted.getAsBoolean()) {
@@ -70,14 +92,22 @@ public final class Reader {
    */
   public <T> void read(
       long version, BooleanSupplier wanted, Function<Snapshot, T> look, Consumer<T> done) {
-    Reading<T> reading = new Reading<>(wanted, look, done);
+    Reading<T> reading = new Reading<>(ordinary, version, wanted, look, done);
     if (version == FRESH) {
-      needFresh.add(reading);
-      scheduleStart();
+      ordinary.waiting.add(reading);
     } else {
-      underWay++;
+      // It finishes a step or confirms a heartbeat, and so does not wait.
+      ordinary.room--;
       makeReady(version, List.of(reading));
     }
+    scheduleStart();
+  }
+
+  /** As {@link #read}, for what thousands of sessions may be made to want by one change. */
+  public <T> void readInHerd(
+      long version, BooleanSupplier wanted, Function<Snapshot, T> look, Consumer<T> done) {
+    herd.waiting.add(new Reading<>(herd, version, wanted, look, done));
+    scheduleStart();
   }
 
   /** Tells the one listener of each version that is about to be read at. */
@@ -88,26 +118,24 @@ public final class Reader {
   private void makeReady(long version, List<Reading<?>> readings) {
     ready.addAll(readings);
     readyVersion = Math.max(readyVersion, version);
-    scheduleStart();
   }
 
   private void scheduleStart() {
-    if (!startScheduled && !(ready.isEmpty() && needFresh.isEmpty())) {
+    if (!startScheduled && (!ready.isEmpty() || ordinary.canAdmit() || herd.canAdmit())) {
       startScheduled = true;
       loop.execute(this::start);
     }
   }
 
   private void start() {
+    List<Reading<?>> asking = new ArrayList<>();
+    admit(ordinary, asking);
+    admit(herd, asking);
+    askFresh(asking);
     if (!ready.isEmpty()) {
       onEachVersion.accept(readyVersion);
     }
     startScheduled = false;
-    List<Reading<?>> asking = new ArrayList<>();
-    for (; !needFresh.isEmpty() && underWay < MAX_UNDER_WAY; underWay++) {
-      asking.add(needFresh.remove());
-    }
-    askFresh(asking);
     if (!ready.isEmpty()) {
       List<Reading<?>> starting = ready;
       ready = new ArrayList<>();
@@ -115,37 +143,52 @@ public final class Reader {
     }
   }
 
+  private void admit(Gate gate, List<Reading<?>> asking) {
+    for (; gate.canAdmit(); gate.room--) {
+      Reading<?> reading = gate.waiting.remove();
+      if (reading.version == FRESH) {
+        asking.add(reading);
+      } else {
+        makeReady(reading.version, List.of(reading));
+      }
+    }
+  }
+
   private void askFresh(List<Reading<?>> readings) {
     if (!readings.isEmpty()) {
-      versions.fresh(fresh -> makeReady(fresh, readings), () -> retry(readings));
+      versions.fresh(
+          fresh -> {
+            makeReady(fresh, readings);
+            scheduleStart();
+          },
+          () -> retry(readings));
     }
   }
 
   private void attempt(Snapshot snapshot, List<Reading<?>> readings) {
-    List<Reading<?>> unfinished = new ArrayList<>();
-    for (Reading<?> reading : readings) {
-      if (!reading.attempt(snapshot)) {
-        unfinished.add(reading);
-      }
-    }
-    makeRoom(readings.size() - unfinished.size());
+    List<Reading<?>> unfinished = dropFinished(readings, reading -> reading.attempt(snapshot));
     if (!unfinished.isEmpty()) {
       snapshot.load(() -> attempt(snapshot, unfinished), () -> retry(unfinished));
     }
   }
 
   private void retry(List<Reading<?>> readings) {
-    int before = readings.size();
-    readings.removeIf(reading -> !reading.wanted.getAsBoolean());
-    makeRoom(before - readings.size());
-    needFresh.removeIf(reading -> !reading.wanted.getAsBoolean());
-    askFresh(readings);
+    Predicate<Reading<?>> unwanted = reading -> !reading.wanted.getAsBoolean();
+    ordinary.waiting.removeIf(unwanted);
+    herd.waiting.removeIf(unwanted);
+    askFresh(dropFinished(readings, unwanted));
   }
 
-  private void makeRoom(int readings) {
-    underWay -= readings;
-    if (readings > 0) {
-      scheduleStart();
+  private List<Reading<?>> dropFinished(List<Reading<?>> readings, Predicate<Reading<?>> finished) {
+    List<Reading<?>> unfinished = new ArrayList<>();
+    for (Reading<?> reading : readings) {
+      if (finished.test(reading)) {
+        reading.gate.room++;
+      } else {
+        unfinished.add(reading);
+      }
     }
+    scheduleStart();
+    return unfinished;
   }
 }

@@ -167,7 +167,7 @@ final class Session implements SharedLog.Listener {
         if (rangAt <= cursor) {
           return false;
         }
-        observe(rangAt, news(false), _ -> true, (_, _) -> {});
+        observeInHerd(rangAt, _ -> true, (_, _) -> {});
       }
       case Request.Read _, Request.Write _ -> serve();
       case Request.SetWatches piece -> relist(piece);
@@ -199,19 +199,23 @@ final class Session implements SharedLog.Listener {
     if (run.getFirst().request() instanceof Request.Write) {
       submit(run, upkeep, lease.entrustToJob(access.loop().nowNanos()), done -> collect(run, done));
     } else if (upkeep.follow().isEmpty()) {
-      read(run, Reader.FRESH);
+      read(run, Reader.FRESH, !asked.isEmpty());
     } else {
       // The follow depends on no node, so no writer can starve it. Its version is a fresh one.
-      submit(List.of(), upkeep, done -> read(run, done.version()));
+      submit(List.of(), upkeep, done -> read(run, done.version(), false));
     }
   }
 
-  private void read(List<Call> run, long version) {
-    observe(
-        version,
-        news(false),
-        snapshot -> Runs.read(run, id, snapshot),
-        (replies, _) -> replies.forEach(reply -> answer(cursor, reply)));
+  /** A read that only arms watches again is most likely the answer to an event. */
+  private void read(List<Call> run, long version, boolean rearms) {
+    Function<Snapshot, List<Reply>> look = snapshot -> Runs.read(run, id, snapshot);
+    BiConsumer<List<Reply>, Sessions.View> then =
+        (replies, _) -> replies.forEach(reply -> answer(cursor, reply));
+    if (rearms) {
+      observeInHerd(version, look, then);
+    } else {
+      observe(version, news(false), look, then);
+    }
   }
 
   /** Answers the calls of the job that has just happened, from its receipt. */
@@ -373,19 +377,29 @@ final class Session implements SharedLog.Listener {
       Function<Snapshot, T> look,
       BiConsumer<T, Sessions.View> then) {
 
+    access.reader().read(version, connection::isOpen, sight(news, look), concluding(then));
+  }
+
+  private <T> void observeInHerd(
+      long version, Function<Snapshot, T> look, BiConsumer<T, Sessions.View> then) {
     access
         .reader()
-        .read(
-            version,
-            connection::isOpen,
-            snapshot -> new Sight<>(snapshot.version(), snapshot.get(news), look.apply(snapshot)),
-            sight -> {
-              if (watches.isEmpty()) {
-                conclude(sight, then);
-              } else {
-                sharedLog.whenThrough(sight.version, () -> conclude(sight, then));
-              }
-            });
+        .readInHerd(version, connection::isOpen, sight(news(false), look), concluding(then));
+  }
+
+  private static <T> Function<Snapshot, Sight<T>> sight(
+      Part<Sessions.View> news, Function<Snapshot, T> look) {
+    return snapshot -> new Sight<>(snapshot.version(), snapshot.get(news), look.apply(snapshot));
+  }
+
+  private <T> Consumer<Sight<T>> concluding(BiConsumer<T, Sessions.View> then) {
+    return sight -> {
+      if (watches.isEmpty()) {
+        conclude(sight, then);
+      } else {
+        sharedLog.whenThrough(sight.version, () -> conclude(sight, then));
+      }
+    };
   }
 
   private <T> void conclude(Sight<T> sight, BiConsumer<T, Sessions.View> then) {
