@@ -10,19 +10,25 @@ import java.time.Duration;
  * @param foldBytes where a transaction stops taking on more work; big ones are slow for everyone
  * @param runCalls the most pipelined calls that a session is served in one step
  * @param endingItems the most ephemerals, and follows, that one step of an ending removes
+ * @param aheadWorks with this many waiting, a fold of creates is decided while another commits
  * @param markLifetime how long after its last use a contended node keeps its home
  */
 public record Tuning(
-    int crowd, int foldBytes, int runCalls, int endingItems, Duration markLifetime) {
+    int crowd,
+    int foldBytes,
+    int runCalls,
+    int endingItems,
+    int aheadWorks,
+    Duration markLifetime) {
   public static final Tuning DEFAULTS =
-      new Tuning(8, 1_000_000, 1024, 2000, Duration.ofSeconds(10));
+      new Tuning(8, 1_000_000, 1024, 2000, 64, Duration.ofSeconds(10));
 
   public Tuning withCrowd(int bound) {
-    return new Tuning(bound, foldBytes, runCalls, endingItems, markLifetime);
+    return new Tuning(bound, foldBytes, runCalls, endingItems, aheadWorks, markLifetime);
   }
 
   public Tuning {
-    if (crowd < 0 || foldBytes < 1 || runCalls < 1 || endingItems < 1) {
+    if (crowd < 0 || foldBytes < 1 || runCalls < 1 || endingItems < 1 || aheadWorks < 1) {
       throw new IllegalArgumentException("a bound of the layer leaves no room for any work");
     }
   }

@@ -89,6 +89,23 @@ class ContentionTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void foldsThatAreDecidedAheadNumberExactlyWhateverElseHappens(boolean rivalOwners) {
+    hammer(400, _ -> create("/q/", SEQUENTIAL));
+    run(ofMillis(400));
+    assertThat(rig.count("commit.ahead")).isGreaterThan(20);
+    if (rivalOwners) {
+      rig.network.cut(Rig.address(0).host(), Rig.address(1).host());
+      rig.network.cut(Rig.address(2).host(), Rig.address(3).host());
+    }
+    rig.store.setProbabilityOfEveryFault(0.02);
+    run(ofSeconds(2));
+    rig.store.setProbabilityOfEveryFault(0);
+
+    assertNumberedInCommitOrder();
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
   void aPausedOwnerCostsUnderASecondAndRepeatsNothingWhenItWakes(int victim) {
     hammer(12, _ -> create("/q/", SEQUENTIAL));

@@ -7,7 +7,6 @@ import io.signalbox.contract.Limits;
 import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Store;
 import io.signalbox.layer.Tuning;
-import io.signalbox.layer.data.Effects;
 import io.signalbox.layer.data.Snapshot;
 import io.signalbox.layer.data.Tables;
 import io.signalbox.layer.tree.Draft;
@@ -53,6 +52,7 @@ public final class Committer {
 
   private final Counter attempts;
   private final Counter folded;
+  private final Counter decidedAhead;
   private final DistributionSummary committedBytes;
 
   /** Tracks that wait for room, in order. */
@@ -80,6 +80,7 @@ public final class Committer {
     this.tuning = tuning;
     this.attempts = meters.counter("signalbox.commit.attempts");
     this.folded = meters.counter("signalbox.commit.folded");
+    this.decidedAhead = meters.counter("signalbox.commit.ahead");
     this.committedBytes = meters.summary("signalbox.commit.bytes");
   }
 
@@ -123,7 +124,14 @@ public final class Committer {
     /** Bounded by those who submit: a session, for one, has one piece of work at a time. */
     private final Deque<Work> waiting = new ArrayDeque<>(2);
 
-    private List<Work> fold = List.of();
+    private Fold current;
+
+    /** Being decided while the current fold commits, or null. */
+    private Fold ahead;
+
+    /** What the last fold committed, if it did. */
+    private Draft committed;
+
     private boolean active;
 
     /** Its share of what is under way. */
@@ -131,13 +139,8 @@ public final class Committer {
 
     private int conflicts;
 
-    /**
-     * Halved when a fold keeps failing, since all that waits meanwhile would only make it riskier.
-     */
+    /** Halved when folds keep failing, since all that waits meanwhile would make them riskier. */
     private int maxWorks = Integer.MAX_VALUE;
-
-    /** What the last fold committed, from which the next can guess what to read. */
-    private Draft committed;
 
     Track(String name) {
       this.name = name;
@@ -159,52 +162,61 @@ public final class Committer {
     }
 
     private void begin(long version) {
-      fold = new ArrayList<>();
+      current = newFold(version, committed);
+    }
 
+    private Fold newFold(long version, Draft previous) {
+      List<Work> works = new ArrayList<>();
       int slots = 0;
       long bytes = 0;
-      while (!waiting.isEmpty() && fold.size() < maxWorks) {
+      while (!waiting.isEmpty() && works.size() < maxWorks) {
         Work work = waiting.peek();
         slots += work.slots();
         bytes += work.weightBytes();
-        if (!fold.isEmpty() && (slots > store.stamps().maxSlots() || bytes > tuning.foldBytes())) {
+        if (!works.isEmpty() && (slots > store.stamps().maxSlots() || bytes > tuning.foldBytes())) {
           break;
         }
-        fold.add(waiting.remove());
+        works.add(waiting.remove());
         version = Math.max(version, work.minVersion());
       }
       Snapshot snapshot = new Snapshot(store, tables, version);
-      Draft draft = new Draft(snapshot, 0, tuning.crowd());
-      draft.expectToFollow(committed);
-      fold.forEach(work -> work.prefetch(draft));
-      snapshot.load(() -> decide(snapshot), this::retry);
+      boolean shareAll = conflicts >= MAX_CONFLICTS_IN_FULL;
+      Fold fold = new Fold(works, snapshot, previous, wallClock, tuning.crowd(), shareAll);
+      fold.decide(() -> onDecided(fold), () -> onReadFailed(fold));
+      return fold;
     }
 
-    private void decide(Snapshot snapshot) {
-      long misses = snapshot.misses();
-      Draft draft = new Draft(snapshot, wallClock.millis(), tuning.crowd());
-      fold.forEach(work -> work.apply(draft));
-      Effects effects = draft.finish(conflicts >= MAX_CONFLICTS_IN_FULL);
-      if (snapshot.misses() != misses) {
-        snapshot.load(() -> decide(snapshot), this::retry);
-      } else if (effects.changeNothing()) {
-        finish(snapshot.version());
-      } else if (effects.sizeBytes() > Limits.MAX_TRANSACTION_BYTES) {
-        split(snapshot.version());
+    private void onDecided(Fold fold) {
+      if (fold != current) {
+        return;
+      }
+      if (fold.effects().changeNothing()) {
+        finish(fold.version());
+      } else if (fold.effects().sizeBytes() > Limits.MAX_TRANSACTION_BYTES) {
+        split(fold);
       } else {
-        commit(draft, effects);
+        commit(fold);
       }
     }
 
-    private void commit(Draft draft, Effects effects) {
+    private void onReadFailed(Fold fold) {
+      if (fold == current) {
+        retry();
+      } else if (fold == ahead) {
+        putBack(ahead);
+        ahead = null;
+      }
+    }
+
+    private void commit(Fold fold) {
       attempts.increment();
       store.commit(
-          effects.toTransaction(draft.snapshot().version(), Math.max(1, draft.slots())),
+          fold.toTransaction(),
           outcome -> {
-            committed = outcome instanceof Outcome.Committed ? draft : null;
+            committed = outcome instanceof Outcome.Committed ? fold.draft() : null;
             if (outcome instanceof Outcome.Committed(long _, long version)) {
-              committedBytes.record(effects.sizeBytes());
-              folded.increment(fold.size() - 1);
+              committedBytes.record(fold.effects().sizeBytes());
+              folded.increment(fold.works().size() - 1);
               versions.learn(version);
               finish(version);
             } else if (outcome == Outcome.Aborted.CONFLICT) {
@@ -213,26 +225,36 @@ public final class Committer {
               retry();
             }
           });
+      if (waiting.size() >= tuning.aheadWorks() && queue.isEmpty() && fold.draft().isLed()) {
+        decidedAhead.increment();
+        ahead = newFold(Math.max(fold.version(), versions.newest()), fold.draft());
+      }
     }
 
     private void finish(long version) {
       conflicts = 0;
       maxWorks = (int) Math.min(Integer.MAX_VALUE, 2L * maxWorks);
-      List<Work> finished = fold;
-      fold = List.of();
+      List<Work> finished = current.works();
+      current = ahead;
+      ahead = null;
       finished.forEach(work -> work.done(version));
-      makeRoom();
+      if (current == null) {
+        makeRoom();
+      } else if (current.isDecided()) {
+        onDecided(current);
+      }
     }
 
     private void onConflict() {
-      if (name == null) {
-        // Companions part, so that only the one at fault is delayed again.
-        fold.stream().skip(1).forEach(work -> new Track(null).retryAlone(work));
-        share -= fold.size() - 1;
-        fold = fold.subList(0, 1);
+      int size = current.works().size();
+      unfold();
+      // Companions part, so that only the one at fault is delayed again.
+      while (name == null && waiting.size() > 1) {
+        share--;
+        new Track(null).retryAlone(waiting.removeLast());
       }
       if (++conflicts > MAX_CONFLICTS_IN_FULL) {
-        maxWorks = Math.max(1, fold.size() / 2);
+        maxWorks = Math.max(1, size / 2);
       }
       retry();
     }
@@ -245,13 +267,13 @@ public final class Committer {
       retry();
     }
 
-    private void split(long version) {
-      if (fold.size() == 1) {
-        fold.getFirst().shrink();
+    private void split(Fold fold) {
+      if (fold.works().size() == 1) {
+        fold.works().getFirst().shrink();
       }
-      maxWorks = Math.max(1, fold.size() / 2);
+      maxWorks = Math.max(1, fold.works().size() / 2);
       unfold();
-      begin(version);
+      begin(fold.version());
     }
 
     private void retry() {
@@ -267,8 +289,17 @@ public final class Committer {
     }
 
     private void unfold() {
-      fold.reversed().forEach(waiting::addFirst);
-      fold = List.of();
+      putBack(ahead);
+      putBack(current);
+      ahead = null;
+      current = null;
+    }
+
+    private void putBack(Fold fold) {
+      if (fold != null) {
+        fold.abandon();
+        fold.works().reversed().forEach(waiting::addFirst);
+      }
     }
 
     /** With more to do, it goes to the back of the queue. */

@@ -21,6 +21,10 @@ final class Versions {
     this.learnedNanos = loop.nowNanos() - RECENT.toNanos();
   }
 
+  long newest() {
+    return newest;
+  }
+
   /** Notes a version that the store has only just given out. */
   void learn(long version) {
     newest = Math.max(newest, version);

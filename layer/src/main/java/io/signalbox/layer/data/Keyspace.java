@@ -19,6 +19,7 @@ import java.util.HexFormat;
  *                 e                  pzxid
  *                 f                  its mark: stamp, tangled?, whole?
  *                 g                  its version: how often it was set
+ *                 h                  more children ever created: see Lead
  *                 x number           a chunk of data too big for b
  * c     path      a name             (a child)
  * t     stripe    a stamp ordinal    a node's path, and how often set      Tallies
@@ -53,6 +54,7 @@ final class Keyspace {
   static final char LAST_CHILD_CHANGE = 'e';
   static final char MARK = 'f';
   static final char VERSION = 'g';
+  static final char CHILDREN_LED = 'h';
   static final char CHUNK = 'x';
 
   static final char EPHEMERAL = 'e';

@@ -41,25 +41,31 @@ public record Node(Identity identity, Content content, Children children, Mark m
   }
 
   /**
-   * What a child's create or delete touches. Both counts only rise, so siblings add to them without
+   * What a child's create or delete touches. The counts only rise, so siblings add to them without
    * conflict, and deletes do not disturb the sequential suffix, which is {@code created}.
    *
    * @param builtIn children that have always been there
+   * @param common creates, less those that are {@code led}
+   * @param led creates by transactions that were decided ahead of time
    * @param pzxid zero until the first child
    */
-  public record Children(int builtIn, long created, long deleted, long pzxid) {
-    public static final Children NEVER_ANY = new Children(0, 0, 0, 0);
+  public record Children(int builtIn, long common, long led, long deleted, long pzxid) {
+    public static final Children NEVER_ANY = new Children(0, 0, 0, 0, 0);
 
-    public long count() {
-      return builtIn + created - deleted;
+    public long created() {
+      return common + led;
     }
 
-    public Children plusOne(long zxid) {
-      return new Children(builtIn, created + 1, deleted, zxid);
+    public long count() {
+      return builtIn + created() - deleted;
+    }
+
+    public Children plusOne(long zxid, boolean isLed) {
+      return new Children(builtIn, common + (isLed ? 0 : 1), led + (isLed ? 1 : 0), deleted, zxid);
     }
 
     public Children minusOne(long zxid) {
-      return new Children(builtIn, created, deleted + 1, zxid);
+      return new Children(builtIn, common, led, deleted + 1, zxid);
     }
   }
 
@@ -126,7 +132,7 @@ public record Node(Identity identity, Content content, Children children, Mark m
         identity.ctime,
         content.mtime,
         content.version,
-        (int) (2 * children.created - children.count()),
+        (int) (2 * children.created() - children.count()),
         identity.aversion,
         identity.owner,
         Math.max(0, content.length),

@@ -2,6 +2,7 @@ package io.signalbox.layer.data;
 
 import static io.signalbox.layer.data.Keyspace.CHILDREN_CREATED;
 import static io.signalbox.layer.data.Keyspace.CHILDREN_DELETED;
+import static io.signalbox.layer.data.Keyspace.CHILDREN_LED;
 import static io.signalbox.layer.data.Keyspace.CHUNK;
 import static io.signalbox.layer.data.Keyspace.CONTENT;
 import static io.signalbox.layer.data.Keyspace.EPHEMERAL;
@@ -51,6 +52,8 @@ public final class Nodes {
     CONTENT,
     /** How many children it has ever had. */
     SEQUENCE,
+    /** How many children it has ever had, less those that are led. */
+    COMMON_SEQUENCE,
     /** Which children it has. */
     CHILDREN,
     /** Anything at all, the list of its children included. */
@@ -74,7 +77,7 @@ public final class Nodes {
 
   public Part<Node> node(String path) {
     return new Part<>(
-        Keyspace.through(Keyspace.node(path, IDENTITY), VERSION),
+        Keyspace.through(Keyspace.node(path, IDENTITY), CHILDREN_LED),
         Part.ALL,
         rows -> decode(path, rows));
   }
@@ -110,7 +113,11 @@ public final class Nodes {
     switch (aspect) {
       case IDENTITY -> into.dependOn(Keyspace.node(path, IDENTITY));
       case CONTENT -> into.dependOn(Keyspace.node(path, CONTENT));
-      case SEQUENCE -> into.dependOn(Keyspace.node(path, CHILDREN_CREATED));
+      case COMMON_SEQUENCE -> into.dependOn(Keyspace.node(path, CHILDREN_CREATED));
+      case SEQUENCE -> {
+        into.dependOn(Keyspace.node(path, CHILDREN_CREATED));
+        into.dependOn(Keyspace.node(path, CHILDREN_LED));
+      }
       case CHILDREN -> into.dependOn(Keyspace.node(path, LAST_CHILD_CHANGE));
       case EVERYTHING -> into.dependOn(node(path).range());
     }
@@ -147,25 +154,26 @@ public final class Nodes {
       }
       writeContent(path, after.content(), into);
       int sets = after.content().version() - (before.exists() ? before.content().version() : 0);
-      if (sets != 0) {
-        into.add(new Mutation.Add(Keyspace.node(path, VERSION), sets));
-      }
+      add(path, VERSION, sets, into);
     }
     if (after.children() != before.children()) {
-      long created = after.children().created() - before.children().created();
-      long deleted = after.children().deleted() - before.children().deleted();
-      if (created > 0) {
-        into.add(new Mutation.Add(Keyspace.node(path, CHILDREN_CREATED), created));
-      }
-      if (deleted > 0) {
-        into.add(new Mutation.Add(Keyspace.node(path, CHILDREN_DELETED), deleted));
-      }
+      Children old = before.children();
+      add(path, CHILDREN_CREATED, after.children().common() - old.common(), into);
+      add(path, CHILDREN_LED, after.children().led() - old.led(), into);
+      add(path, CHILDREN_DELETED, after.children().deleted() - old.deleted(), into);
+
       into.add(stamps.set(Keyspace.node(path, LAST_CHILD_CHANGE), after.pzxid(), PRESENT));
     }
     if (after.mark() != before.mark()) {
       Mark mark = after.mark();
       byte[] flags = {(byte) (mark.tangled() ? 1 : 0), (byte) (mark.whole() ? 1 : 0)};
       into.add(stamps.set(Keyspace.node(path, MARK), mark.stamp(), flags));
+    }
+  }
+
+  private static void add(String path, char counter, long amount, Effects into) {
+    if (amount != 0) {
+      into.add(new Mutation.Add(Keyspace.node(path, counter), amount));
     }
   }
 
@@ -210,6 +218,7 @@ public final class Nodes {
     ByteBuffer content = null;
     int version = 0;
     long created = 0;
+    long led = 0;
     long deleted = 0;
     long pzxid = 0;
     Mark mark = null;
@@ -227,6 +236,7 @@ public final class Nodes {
         case CONTENT -> content = value;
         case VERSION -> version = value.order(LITTLE_ENDIAN).getInt();
         case CHILDREN_CREATED -> created = value.order(LITTLE_ENDIAN).getLong();
+        case CHILDREN_LED -> led = value.order(LITTLE_ENDIAN).getLong();
         case CHILDREN_DELETED -> deleted = value.order(LITTLE_ENDIAN).getLong();
         case LAST_CHILD_CHANGE -> pzxid = stamps.get(value);
         default -> mark = new Mark(stamps.get(value), value.get() == 1, value.get() == 1);
@@ -237,7 +247,7 @@ public final class Nodes {
         : new Node(
             identity,
             content == null ? blank.content() : decodeContent(content, version),
-            new Children(blank.children().builtIn(), created, deleted, pzxid),
+            new Children(blank.children().builtIn(), created, led, deleted, pzxid),
             mark);
   }
 
@@ -258,7 +268,7 @@ public final class Nodes {
     return new Node(
         identity,
         Content.of(0, 0, 0, PRESENT),
-        new Children(BUILT_IN.get(path).size(), 0, 0, 0),
+        new Children(BUILT_IN.get(path).size(), 0, 0, 0, 0),
         null);
   }
 

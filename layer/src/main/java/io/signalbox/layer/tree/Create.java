@@ -54,7 +54,7 @@ record Create(Request.Create request) implements Operation {
     }
     String path = request.path();
     if (request.isSequential()) {
-      path = numbered(draft.node(parentPath, Aspect.SEQUENCE).children().created());
+      path = numbered(draft.nextNumber(parentPath));
       if (path.length() > request.path().length() + SUFFIX_DIGITS) {
         return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
       }

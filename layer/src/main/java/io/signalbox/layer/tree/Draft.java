@@ -39,6 +39,8 @@ public final class Draft {
   private final Set<JobId> jobs = new HashSet<>();
   private final Effects others = new Effects();
   private final Map<String, Long> expectedChildren = new HashMap<>();
+  private final Set<String> numbered = new LinkedHashSet<>();
+  private final Map<String, Lead> leads = new HashMap<>();
   private int slots;
 
   /**
@@ -96,16 +98,24 @@ public final class Draft {
     }
   }
 
-  /** Notes what was committed just before, if anything, as a guide to what to prefetch. */
-  public void expectToFollow(Draft previous) {
-    if (previous != null) {
-      previous.entries.forEach(
-          (path, entry) -> {
-            if (entry.used.contains(Aspect.SEQUENCE)) {
-              expectedChildren.put(path, entry.node.children().created());
-            }
-          });
+  /** Builds on a draft, if there is one, that will have committed before this one is sent. */
+  public void comeAfter(Draft previous) {
+    if (previous == null) {
+      return;
     }
+    for (String path : previous.numbered) {
+      Entry entry = previous.entries.get(path);
+      if (entry.stored.isSameNodeAs(entry.node)
+          && (entry.isLed || entry.node.children().common() > entry.stored.children().common())) {
+        leads.put(path, Lead.leftAt(entry.node));
+        expectedChildren.put(path, entry.node.children().created());
+      }
+    }
+  }
+
+  /** Whether the next draft may be decided before this one has committed: see {@link Lead}. */
+  public boolean isLed() {
+    return !numbered.isEmpty() && numbered.stream().map(entries::get).allMatch(Entry::onlyNumbers);
   }
 
   /** Begins the next request. */
@@ -206,8 +216,27 @@ public final class Draft {
     return entry.node;
   }
 
+  /** How many children an existing node has ever had. */
+  long nextNumber(String parent) {
+    numbered.add(parent);
+    Aspect aspect = entry(parent).isLed ? Aspect.COMMON_SEQUENCE : Aspect.SEQUENCE;
+    return node(parent, aspect).children().created();
+  }
+
   private Entry entry(String path) {
-    return entries.computeIfAbsent(path, _ -> new Entry(snapshot.get(tables().nodes().node(path))));
+    return entries.computeIfAbsent(path, this::load);
+  }
+
+  private Entry load(String path) {
+    Node node = snapshot.get(tables().nodes().node(path));
+    Lead lead = leads.get(path);
+    if (lead == null || !lead.holds(node)) {
+      return new Entry(node, false);
+    }
+    Entry entry = new Entry(lead.bringUpToDate(node), true);
+    numbered.add(path);
+    entry.used.add(Aspect.COMMON_SEQUENCE);
+    return entry;
   }
 
   /** The data of a node that has been looked at. */
@@ -246,13 +275,15 @@ public final class Draft {
     String parentPath = Paths.parent(path);
     // A create has looked at its parent. For a delete, the node itself shows that it is still
     // there.
-    Node parent = entry(parentPath).node;
-    Node.Children children = parent.children();
+    Entry parent = entry(parentPath);
+    Node.Children children = parent.node.children();
     put(path, node);
     put(
         parentPath,
-        parent.with(node.exists() ? children.plusOne(zxid()) : children.minusOne(zxid())));
-    entries.get(parentPath).touch(path);
+        parent.node.with(
+            node.exists() ? children.plusOne(zxid(), parent.isLed) : children.minusOne(zxid())));
+    parent.touch(path);
+
     announce(node.exists() ? EventType.CREATED : EventType.DELETED, path);
     announce(EventType.CHILDREN_CHANGED, parentPath);
   }
@@ -281,14 +312,21 @@ public final class Draft {
 
   private static final class Entry {
     private final Node stored;
+    private final boolean isLed;
     private final Set<Aspect> used = EnumSet.noneOf(Aspect.class);
     private Set<String> touchedChildren = Set.of();
     private Node node;
     private boolean wasSet;
 
-    Entry(Node stored) {
+    Entry(Node stored, boolean isLed) {
+      this.isLed = isLed;
       this.stored = stored;
       this.node = stored;
+    }
+
+    /** Whether a draft like this one would not conflict with it. */
+    boolean onlyNumbers() {
+      return isLed && !used.contains(Aspect.CHILDREN) && !used.contains(Aspect.EVERYTHING);
     }
 
     /** If the node is deleted, whoever would have counted these conflicts. */
