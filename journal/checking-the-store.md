@@ -1,0 +1,93 @@
+# Checking the store
+
+The store's answers are what locks rest on, and its author is the worst judge of them. So its checks
+were written apart from it, from the contract and the promises, and the contract's suite and the
+history checker were finished before the store's code was read.
+
+## Method
+
+**A model, and one suite.** `ModelStore` is the contract at its most awkward: 12-byte stamps with
+gaps, shared versions, short pages, calls that overtake each other. `StoreSuite` (42 tests, one of
+them a property against a plain sorted map) runs on it, and on the built-in store as one node and as
+a cluster, both simulated and on real sockets and files.
+
+**Histories.** Several clients make random calls of every kind on a few hundred keys, and every call
+and answer is recorded. The usual checkers search for a serial order, which is exponential (Knossos,
+Porcupine) or needs a workload of list appends (Elle), with no room for ranges, adds or stamps. None
+was tried, because our store states its order: the stamps. So the checker replays the commits in
+stamp order into a map, holds every read and every conflict to that map, and holds the order to real
+time. That is one pass, and a pass is a proof.
+
+What it needs is the fate of each unknown outcome. So every recorded transaction also writes a
+*receipt*, a key made of its number and its stamp. At the end every client reads them all, each from
+its own replicas. No receipt means lost, two mean applied twice, and one means committed just there.
+
+**Faults.** `FaultsTest` strikes a simulated cluster three times with one fault, under that load, on
+3, 5 or 9 nodes with 1 to 3 lanes (and a few cases on 1 and 24). Files are tiny, so checkpoints and
+trimming never stop. Threads stall at random and syncs lag, since otherwise nothing is ever unsynced
+when the power fails. After each strike the cluster must become whole by itself.
+
+| promised | fault | shown to have bitten by | demanded, besides a right history |
+|---|---|---|---|
+| kill, pause | `KILL`, `MACHINE_VANISHES`, `PAUSE` | status misses the node | a commit in every second |
+| a deposed leader wakes | `DEPOSED_LEADER_WAKES` | it is asked directly, and answers | no stale version |
+| cuts, one-way too | `CUT`, `CUT_ONE_WAY`, `CUT_ONE_PAIR`, `BROKEN_LINKS` | status shows it behind (`CUT`) | a commit in every 4 s |
+| no quorum | `NO_QUORUM` | status says "not serving" | no commit, then recovery |
+| power loss everywhere | `POWER_LOSS_EVERYWHERE`, in mid-write and mid-recovery | no commit | recovery |
+| a torn write | `TORN_WRITE` | repeated until bytes are lost | a commit in every second |
+| a flipped bit | `FLIPPED_BIT_IN_LOG`, `_AT_LOG_END`, `_IN_CHECKPOINT` | the node restarts on that file | the damaged file goes |
+| a full disk | `FULL_DISK` | the node stops | a commit in every second |
+| an empty or old disk | `EMPTY_DISK`, `OLD_DISK`, `ONLY_CHECKPOINT_LOST` | it and a node that missed commits are the only majority | no commit, and status says not caught up |
+| wrong clocks | `WRONG_CLOCKS`: half to double speed, jumps both ways | | a commit in every 4 s |
+| a foreign node | `FOREIGN_NODE` | the node stops | a commit in every second |
+| (not promised) | `STALLED_THREAD`, `STORM`, `STORM_AT_BIRTH` | | recovery |
+
+`NodeFaultsTest` and `DiskFaultsTest` do most of these to real processes, with production's file
+sizes. `bench store --check-history` records the same history while faults come from outside. Bounds
+on memory and disk, slow disks and `force-rejoin` are left to the store's own tests.
+
+## Can the checks fail?
+
+Twenty-four defects are planted in wrappers around the model, a split brain among them, most of
+them striking one call in a hundred. `RecordedRunTest` demands that each is caught by its own rule.
+
+Twenty-three more were planted by hand in the store itself, one at a time, against the fixed seeds:
+no sync (four ways), no checksum (two), rejoining without peers or without their logs (three), a
+fresh version given too soon (three), a commit resent (two), a read too early or too late, a replay
+applied twice, a resolver that forgets, watches dropped, a foreign disk taken in, and three of the four below.
+Nineteen were caught, and four got past:
+
+- *No checksum on a log record.* A random flip nearly always hit log that no restart replays. That
+  added `FLIPPED_BIT_AT_LOG_END`, which catches it.
+- *Trimming after one checkpoint instead of two.* The logs never outgrew their bound. That added
+  `ONLY_CHECKPOINT_LOST`, which catches it.
+- *Matching a proposal by round without its term*, and *voting again after a restart*. **These are
+  still not caught**, by 320 more storms each. Both guard a window that another rule nearly closes.
+
+## What they found
+
+No wrong answer, ever. Four bugs, of which the first five seeds would have shown only the last:
+
+| bug | found by | fix |
+|---|---|---|
+| The leader died while a follower was copying its log. The follower withheld its vote for 1 s, then took the dead leader's old message for a heartbeat. | `PAUSE` 16 and 30, `TORN_WRITE` 27 | A call for votes ends the copy. |
+| A node waited 2 s for a checkpoint from a dead peer, and all commits waited for that node. | `FULL_DISK` 143, `PAUSE` 178 | The copy ends when its donor leaves the view. |
+| Nothing read the last bytes of the term's file, so a flip there stayed. | `FLIPPED_BIT_IN_LOG` 60 and 61 | The whole file is checked. |
+| A leader kept its lane while the thread that answers commits hung. | `STALLED_THREAD` 2, 11, 17 | It hands over after 0.5 s without a view. |
+
+The first looked like split votes, since Raft's jitter is small. The trace showed no vote at all.
+Those seeds stay in `FaultsTest`, though any change to the store's timing sends a seed elsewhere: what
+protects against a return is the sweep (`-Dseeds=0-200`, about 1.5 s a case).
+
+One bug got past these checks and was found by the simulation of the whole system: a client that
+could hear a node but not reach it kept sending it reads. Here progress means that *some* client
+commits, and the faults that last are between nodes.
+
+## What is not shown
+
+- A real power cut. A killed process loses only its own buffers, so that the real files sync is
+  taken from reading `DirectFile`; that the store asks for each sync is what the simulation shows.
+- Data lost on two replicas at once, which the store does not promise to survive.
+- Real-time order between machines: each machine's history is checked by itself.
+- Simulated load is light, about 1,000 calls a second. With five real processes at 30,000
+  transactions a second, 13 faults in 150 s gave a right history and no wrong answer in 3 million.
