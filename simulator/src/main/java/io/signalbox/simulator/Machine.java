@@ -4,7 +4,7 @@ import io.signalbox.fakes.Simulation;
 import io.signalbox.fakes.Simulation.SimulatedLoop;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
-import java.time.Duration;
+import java.time.Duration; import java.util.function.Consumer;
 
 /**
  * A host that runs one node, through any number of restarts. Its loops overtake each other at
@@ -19,8 +19,11 @@ abstract class Machine {
   /** Whether a fault has hold of its process, which the next fault must then leave alone. */
   boolean claimed;
 
+  /** How long each step holds up its loop. It is zero unless the machine is overloaded. */
+  Duration stepTime = Duration.ZERO;
+
   private Simulation.Process process;
-  private Runnable trap;
+  private Consumer<SimulatedLoop> trap;
   private int stepsToTrap;
 
   Machine(World world, String name) {
@@ -55,20 +58,20 @@ abstract class Machine {
     return world.network().host(name);
   }
 
-  /** Runs the action straight after so many more of the node's steps. */
-  final void afterSteps(int steps, Runnable action) {
+  /** Runs the action straight after so many more of the node's steps, and tells it whose was last. */
+  final void afterSteps(int steps, Consumer<SimulatedLoop> action) {
     stepsToTrap = steps;
     trap = action;
   }
 
-  private void onStep(SimulatedLoop loop) {
+  private void onStep(SimulatedLoop loop) { loop.stall(stepTime);
     if (world.dice().oneIn(world.shape().stallOdds())) {
       loop.stall(Duration.ofNanos(1000L * world.dice().scaled(10, MAX_STALL_MICROS)));
     }
     if (trap != null && --stepsToTrap <= 0) {
-      Runnable sprung = trap;
+      Consumer<SimulatedLoop> sprung = trap;
       trap = null;
-      sprung.run();
+      sprung.accept(loop);
     }
   }
 }

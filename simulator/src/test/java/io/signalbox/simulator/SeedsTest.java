@@ -26,7 +26,7 @@ class SeedsTest {
           "fault: delay",
           "fault: empty disk",
           "fault: held commits",
-          "fault: old disk",
+          "fault: hung loop","fault: old disk","fault: overload",
           "fault: one-way partition",
           "fault: partition",
           "fault: pause",
