@@ -4,7 +4,8 @@ import io.signalbox.fakes.Simulation;
 import io.signalbox.fakes.Simulation.SimulatedLoop;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
-import java.time.Duration; import java.util.function.Consumer;
+import java.time.Duration;
+import java.util.function.Consumer;
 
 /**
  * A host that runs one node, through any number of restarts. Its loops overtake each other at
@@ -58,13 +59,16 @@ abstract class Machine {
     return world.network().host(name);
   }
 
-  /** Runs the action straight after so many more of the node's steps, and tells it whose was last. */
+  /**
+   * Runs the action straight after so many more of the node's steps, and tells it whose was last.
+   */
   final void afterSteps(int steps, Consumer<SimulatedLoop> action) {
     stepsToTrap = steps;
     trap = action;
   }
 
-  private void onStep(SimulatedLoop loop) { loop.stall(stepTime);
+  private void onStep(SimulatedLoop loop) {
+    loop.stall(stepTime);
     if (world.dice().oneIn(world.shape().stallOdds())) {
       loop.stall(Duration.ofNanos(1000L * world.dice().scaled(10, MAX_STALL_MICROS)));
     }

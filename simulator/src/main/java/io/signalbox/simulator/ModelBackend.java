@@ -26,7 +26,9 @@ final class ModelBackend implements Backend {
     this.world = world;
     this.store = new ModelStore(world.simulation());
     store.setMaxDelay(world.shape().maxNetworkDelay());
- if (world.dice().oneIn(3)) { store.conflictByGroup(); }
+    if (world.dice().oneIn(3)) {
+      store.conflictByGroup();
+    }
   }
 
   @Override

@@ -13,7 +13,9 @@ record ProcessFaults(World world, Episodes episodes, List<? extends Machine> mac
         new Fault("crash", () -> strikeOne(this::crash)),
         new Fault("power loss", () -> strikeOne(this::losePower)),
         new Fault("pause", () -> strikeOne(this::pause)),
-        new Fault("hung loop", this::hangLoop), new Fault("overload", this::overload), new Fault("blackout", this::blackout),
+        new Fault("hung loop", this::hangLoop),
+        new Fault("overload", this::overload),
+        new Fault("blackout", this::blackout),
         new Fault("clock jump", this::jumpClock));
   }
 
@@ -82,20 +84,36 @@ record ProcessFaults(World world, Episodes episodes, List<? extends Machine> mac
   /** One thread stops while the rest of its process goes on. */
   private void hangLoop() {
     Machine machine = world.dice().among(machines);
-    if (machine.claimed) { return; }
+    if (machine.claimed) {
+      return;
+    }
     machine.claimed = true;
     Duration duration = world.dice().millis(20, 1000);
-    machine.afterSteps(world.dice().scaled(1, MAX_STEPS_TO_FAULT), loop -> {
-      loop.stall(duration);
-      episodes.begin("hung loop", machine.name, Episodes.HOLDS_HEARTBEATS, duration, Duration.ZERO, () -> machine.claimed = false);
-    });
+    machine.afterSteps(
+        world.dice().scaled(1, MAX_STEPS_TO_FAULT),
+        loop -> {
+          loop.stall(duration);
+          episodes.begin(
+              "hung loop",
+              machine.name,
+              Episodes.HOLDS_HEARTBEATS,
+              duration,
+              Duration.ZERO,
+              () -> machine.claimed = false);
+        });
   }
 
   /** Steps take time, so that queues and batches grow, and loops drift far apart. */
   private void overload() {
     Machine machine = world.dice().among(machines);
     machine.stepTime = Duration.ofNanos(1000L * world.dice().scaled(100, 5000));
-    episodes.begin("overload", machine.name, Episodes.HOLDS_HEARTBEATS, world.dice().millis(500, 8000), Duration.ZERO, () -> machine.stepTime = Duration.ZERO);
+    episodes.begin(
+        "overload",
+        machine.name,
+        Episodes.HOLDS_HEARTBEATS,
+        world.dice().millis(500, 8000),
+        Duration.ZERO,
+        () -> machine.stepTime = Duration.ZERO);
   }
 
   /** All machines lose power at one instant, so only what had been synced by then survives. */

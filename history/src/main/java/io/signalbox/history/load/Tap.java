@@ -36,6 +36,7 @@ final class Tap implements Network {
   private Line line;
   private Plan planForNextLine;
   private int absences;
+  private int flaps;
   private boolean relented;
 
   Tap(Network network, Recorder recorder, int client, ClientKind kind) {
@@ -61,6 +62,12 @@ final class Tap implements Network {
   /** Cuts the next connection that gets so many frames, while it is catching up. */
   void cutNextAfter(int frames) {
     planForNextLine = new Plan(Harm.CUT, Duration.ZERO, frames);
+  }
+
+  /** For a while, cuts every new connection as soon as it has been welcomed. */
+  void flap(Loop loop, Duration duration) {
+    flaps++;
+    loop.schedule(duration, () -> flaps--);
   }
 
   /** Refuses new connections for a while. */
@@ -133,6 +140,9 @@ final class Tap implements Network {
       if (framesReceived == 0 && !closedForClient && planForNextLine != null) {
         plan = planForNextLine;
         planForNextLine = null;
+      }
+      if (flaps > 0 && !relented && harm == null) {
+        plan = new Plan(Harm.CUT, Duration.ZERO, 1);
       }
       if (plan != null && framesReceived >= plan.atFrame()) {
         begin(plan.harm(), plan.duration());

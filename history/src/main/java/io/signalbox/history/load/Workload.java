@@ -177,6 +177,8 @@ public final class Workload {
         tap.harmNow(Harm.CUT, Duration.ZERO);
         tap.keepAway(loop, timeout.minus(timeout.dividedBy(4)).plus(upTo(Duration.ofSeconds(3))));
       }
+      case 14 -> // Its session lives on, for several timeouts, without ever catching up.
+          tap.flap(loop, upTo(timeout.multipliedBy(3).plus(LONG_ABSENCE)));
       case 4, 5 -> tap.harm(Harm.DEAFEN, frames, upTo(timeout));
       case 6 -> tap.harm(Harm.BLACK_HOLE, frames, upTo(timeout));
       case 7, 8 -> tap.harm(Harm.DELAY, frames, upTo(timeout.multipliedBy(3).dividedBy(2)));
