@@ -6,14 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HexFormat;
+import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 
-/** What bin/fuzz starts from and what it has found, replayed without Jazzer. */
+/** What bin/fuzz starts from and a sample of what it came to, replayed without Jazzer. */
 class BadInputTest {
   static final List<String> PORTS = List.of("client", "store", "peer");
 
@@ -47,17 +46,16 @@ class BadInputTest {
 
   @ParameterizedTest
   @FieldSource("PORTS")
-  void noInputThatOnceDidHarmStillDoes(String name) throws IOException {
-    try (Stream<Path> files = Files.walk(Path.of("src/test/resources"))) {
-      for (Path file : files.filter(it -> it.getParent().endsWith("harmful/" + name)).toList()) {
-        assertHarmless(Port.named(name), Files.readAllBytes(file));
-      }
-    }
+  void theCorpusDoesNoHarm(String name) throws IOException {
+    Port port = Port.named(name);
+    assertThat(Files.readAllLines(Path.of("src/test/resources/corpus", name + ".base64")))
+        .isNotEmpty()
+        .allSatisfy(line -> assertHarmless(port, Base64.getDecoder().decode(line)));
   }
 
   private static void assertHarmless(Port port, byte[] input) {
     assertThatCode(() -> Siege.lay(port, input))
-        .as(HexFormat.of().formatHex(input))
+        .as(Base64.getEncoder().encodeToString(input))
         .doesNotThrowAnyException();
   }
 }
