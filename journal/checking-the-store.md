@@ -2,7 +2,7 @@
 
 The store's answers are what locks rest on, and its author is the worst judge of them. So its checks
 were written apart from it, from the contract and the promises, and the contract's suite and the
-history checker were finished before the store's code was read.
+history checker were written before the store's code was read.
 
 ## Method
 
