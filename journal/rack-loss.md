@@ -1,0 +1,19 @@
+# Losing a rack
+
+**The problem.** 3,000 sessions of 20 ephemerals each fall due in the same instant. The
+[baseline](baseline.md) met the deadline (timeout + 2.6 s), but bystanders' p99 was 259 to 598 ms. One session
+with 100,000 ephemerals took until timeout + 3.3 to 3.7 s.
+
+Safety was there from the start: see [time and expiry](time-and-expiry.md). Each step is at most 2,000 nodes and
+about 1 MB, and decides afresh, so a paused cleaner does no harm (`SessionLifeTest`).
+
+**Bystanders.** Each cleaner had 256 endings under way, so four of them put 20,000 deletes into the store's
+queues at once, and everyone's writes waited behind those. I had chosen 256 to hide round trips. But the deadline
+is more than a second away, and 24 at a time is enough to meet it. That alone would break the promise of 5 s if
+a whole fleet died and one server was left, so a session that is a second overdue may use 512. With that, and with
+the watchers' events [logged once](herd.md) for each transaction, bystanders saw 96 ms (cd277fa, one run).
+
+**The huge session.** Each step was decided twice, once blindly to find out what to read. It now only asks. Steps
+still follow one another; running several at once would be safe, and is the next thing to try.
+
+[docs/performance.md](../docs/performance.md) has the final figures.

@@ -1,0 +1,36 @@
+# The sequential storm
+
+**The problem.** A suffix is the count of the parent's earlier creates, and it is part of the new node's
+keys. So unlike a [version](hot-keys.md) it must be known before the commit, and every sequential create
+depends on the one before. The [baseline](baseline.md) folded within each loop, and its sixteen loops fought:
+10,600 creates a second, p99 1.9 s. ZooKeeper makes 40,000.
+
+**Owners.** A create that is aborted by another marks the parent. All who see the mark, plain creates
+included, send their orders to the one loop that owns it, by rendezvous hashing over the servers that have
+pulsed lately. Deletes have a counter of their own and stay where they are, which halves the owner's load.
+A dead or paused owner is given up after four silent pulses, and its orders are sent again: a
+[receipt](exactly-once.md) makes that safe. Pulses come only while the store commits, so a stalled store does
+not make every server suspect every other.
+
+That gave 31,000 to 34,000 a second on a quiet machine (bed338f, four runs), at 1.00 attempts a commit. The
+owner's thread was 70% busy. A fold took about 45 ms, half of it waiting for the store.
+
+| considered | |
+|---|---|
+| Blocks of numbers for each server. | A smaller number could appear after a larger one, which breaks locks. |
+| Guess the next names, and read them with the parent. | Built. It saves a round trip and a second decision. No gain that I could tell from noise. |
+| Send the next fold before the last has committed. | They could commit out of order, or the first not at all. |
+| Let folds alternate between two conflict keys. | I had proved it right, and then found that two owners' first folds break the proof. |
+| **Decide the next fold while the last one commits.** | Built: `Lead`. |
+
+**The lead.** The next fold cannot read the counter, which is about to change, and must not conflict on it.
+So a parent has two counters, and the suffix is their sum. Everyone adds to the common one. An owner that finds
+the common one exactly as its own last fold left it adds to the other, and depends only on the common one. Any
+other create, or another owner's first fold, changes that and stops it. It checks by value, so no argument
+about timing is needed. A fold is still sent only after the one before it has committed.
+
+It is used only when 64 orders are waiting, because it adds a commit's wait to a lock that is merely busy.
+[docs/performance.md](../docs/performance.md) has what it gained.
+
+**The ceiling** is the owner's one thread, at about 13 microseconds a create: three scans and six mutations.
+Its profile is flat.
