@@ -46,7 +46,14 @@ final class Cluster {
     machines.forEach(machine -> hosts.add(machine.name));
     List<Fault> faults = new ArrayList<>(backend.faults(episodes));
     faults.addAll(new ProcessFaults(world, episodes, machines).all());
-    faults.addAll(new NetworkFaults(world, episodes, hosts).all());
+    NetworkFaults network = new NetworkFaults(world, episodes, hosts);
+    faults.addAll(network.all());
+    if (backend.machines().size() > 1) {
+      Dice dice = world.dice();
+      faults.add(
+          new Fault(
+              "island", () -> network.maroon(dice.among(backend.machines()), dice.among(servers))));
+    }
     faults.add(new Fault("held commits", () -> world.dice().among(servers).holdCommits(episodes)));
     faults.add(
         new Fault("repeated orders", () -> world.dice().among(servers).repeatOrders(episodes)));

@@ -2,11 +2,16 @@ package io.signalbox.simulator;
 
 import static io.signalbox.simulator.Episodes.HOLDS_HEARTBEATS;
 
+import io.signalbox.fakes.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** What can happen between hosts. The workload harms single client connections by itself. */
+/**
+ * What can happen between hosts. The workload harms single client connections by itself.
+ *
+ * @param hosts that of the clients, and then those of the nodes
+ */
 record NetworkFaults(World world, Episodes episodes, List<String> hosts) {
   List<Fault> all() {
     return List.of(
@@ -22,6 +27,28 @@ record NetworkFaults(World world, Episodes episodes, List<String> hosts) {
   private void isolate() {
     String victim = world.dice().among(hosts.subList(1, hosts.size()));
     cut("isolation", List.of(victim), hosts.subList(1, hosts.size()), false);
+  }
+
+  /**
+   * Cuts a store node and a server off from all other nodes. The store node's clock runs slow, so
+   * if it leads a lane it goes on believing so long after the others have replaced it.
+   */
+  void maroon(StoreMachine node, ServerMachine server) {
+    List<String> island = List.of(node.name, server.name);
+    List<String> mainland = hosts.stream().skip(1).filter(host -> !island.contains(host)).toList();
+    Simulation.Process process = node.process();
+    process.setClock(Duration.ZERO, 1.0 / world.dice().scaled(1, 10));
+    island.forEach(one -> mainland.forEach(other -> world.network().cut(one, other)));
+    episodes.begin(
+        "island",
+        island.toString(),
+        HOLDS_HEARTBEATS,
+        world.dice().millis(500, 4000),
+        Duration.ofMillis(500),
+        () -> {
+          process.setClock(Duration.ZERO, 1);
+          island.forEach(one -> mainland.forEach(other -> world.network().heal(one, other)));
+        });
   }
 
   /** A host may be on neither side, and then talks to both. */

@@ -27,6 +27,7 @@ class SeedsTest {
           "fault: empty disk",
           "fault: held commits",
           "fault: hung loop",
+          "fault: island",
           "fault: old disk",
           "fault: overload",
           "fault: one-way partition",
