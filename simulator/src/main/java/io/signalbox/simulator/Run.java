@@ -116,6 +116,7 @@ public final class Run {
     List<Fault> faults = new ArrayList<>(cluster.faults(episodes));
     Fault kept = world.dice().among(faults);
     faults.add(new Fault("lost rack", this::loseRack));
+    faults.add(new Fault("rush", this::rush));
     int keptOdds = world.dice().from(1, 4);
     faults.removeIf(fault -> fault != kept && !world.dice().oneIn(keptOdds));
     return faults;
@@ -124,6 +125,11 @@ public final class Run {
   private void loseRack() {
     world.counters().count("fault: lost rack");
     workload.loseRack();
+  }
+
+  private void rush() {
+    world.counters().count("fault: rush");
+    workload.rush();
   }
 
   private void strikeLater(List<Fault> faults) {

@@ -38,6 +38,7 @@ class SeedsTest {
           "fault: torn step",
           "fault: unknown and late",
           "fault: unknown but committed",
+          "layer: signalbox.commit.ahead",
           "layer: signalbox.commit.folded",
           "layer: signalbox.marks.moved",
           "layer: signalbox.orders.abandoned",

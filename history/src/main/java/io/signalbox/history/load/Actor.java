@@ -83,6 +83,12 @@ final class Actor implements Client.Owner {
     }
   }
 
+  void rush(int creates) {
+    if (!onlyWatches && !dozing && caller.isConnected()) {
+      moves.rush(caller, creates, new ArrayList<>());
+    }
+  }
+
   /** Falls silent with its connection open, then carries on as if nothing had happened. */
   void doze(Duration duration) {
     if (!dozing && caller.client() instanceof WireClient client) {

@@ -76,6 +76,22 @@ final class Moves {
             : Step.setData(path, data, Step.ANY_VERSION));
   }
 
+  /** One at a time, and the deletes last, so that the folds hold nothing but creates. */
+  void rush(Caller caller, int creates, List<String> made) {
+    caller.send(
+        create(paths.queue() + "/item-", Step.SEQUENTIAL),
+        reply -> {
+          if (reply.isOk()) {
+            made.add(reply.first().path());
+          }
+          if (reply.isOk() && made.size() < creates) {
+            rush(caller, creates, made);
+          } else {
+            made.forEach(path -> caller.send(Step.delete(path, 0)));
+          }
+        });
+  }
+
   Step anyRead(boolean watch) {
     return switch (random.nextInt(5)) {
       case 0 -> Step.read(OpCode.EXISTS, paths.anyNode(), watch);

@@ -25,6 +25,7 @@ public final class Workload {
   private static final Duration LONG_ABSENCE = Duration.ofSeconds(7);
 
   private static final int MAX_FRAMES_BEFORE_HARM = 12;
+  private static final int MAX_RUSH_CREATES = 30;
   private static final Duration TICK = Duration.ofMillis(2);
 
   /** They are kept rare because the history holds every byte. */
@@ -90,6 +91,12 @@ public final class Workload {
       vanish(actors.get((first + i) % actors.size()));
     }
     return load.sessionTimeout().plus(LONG_ABSENCE);
+  }
+
+  /** Has every client create sequential nodes under one parent, as fast as it is answered. */
+  public void rush() {
+    int creates = 1 + random.nextInt(MAX_RUSH_CREATES);
+    actors.forEach(actor -> actor.rush(creates));
   }
 
   /**
