@@ -42,15 +42,13 @@ final class ClientLink implements Caller {
   private final Loop loop;
   private final Link link;
   private final Parts parts;
-  private final int salt;
   private long unsettledCost;
   private long unreadBytes;
 
-  ClientLink(Loop loop, Link link, Parts parts, int salt) {
+  ClientLink(Loop loop, Link link, Parts parts) {
     this.loop = loop;
     this.link = link;
     this.parts = parts;
-    this.salt = salt;
   }
 
   /** Throws as {@link Codec} does, if the frame is malformed. */
@@ -78,7 +76,7 @@ final class ClientLink implements Caller {
 
   void sendNews(long round, List<Integer> leaderTerms) {
     var layout = parts.layout();
-    var news = new Message.News(layout.clusterId(), layout.nodes(), salt, round, leaderTerms);
+    var news = new Message.News(layout.clusterId(), layout.nodes(), round, leaderTerms);
     send(RecordCodec.put(new Writer(64).putByte(Calls.NEWS), news).finish());
   }
 

@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +30,6 @@ final class Front {
   private final StoreNode node;
   private final Hello own;
   private final int nodes;
-  private final RandomGenerator random;
   private final Set<ClientLink> clients = new LinkedHashSet<>();
 
   /** Clients that came before the node was ready for them. */
@@ -42,12 +40,11 @@ final class Front {
   private List<Integer> leaderTerms;
   private long nextWarningNanos;
 
-  Front(Loop loop, StoreNode node, Hello own, int nodes, RandomGenerator random) {
+  Front(Loop loop, StoreNode node, Hello own, int nodes) {
     this.loop = loop;
     this.node = node;
     this.own = own;
     this.nodes = nodes;
-    this.random = random;
     this.nextWarningNanos = loop.nowNanos();
   }
 
@@ -152,7 +149,7 @@ final class Front {
     }
 
     private void welcome() {
-      client = new ClientLink(loop, link, parts, random.nextInt());
+      client = new ClientLink(loop, link, parts);
       clients.add(client);
       client.sendNews(round, leaderTerms);
     }

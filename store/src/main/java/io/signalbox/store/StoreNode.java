@@ -94,8 +94,7 @@ public final class StoreNode {
     this.gossipMailbox = newMailbox(loop);
     for (int i = 0; i < settings.frontLoops(); i++) {
       Loop frontLoop = newLoop.apply("store-front-" + i);
-      fronts.add(
-          new Front(frontLoop, this, identity.hello(), settings.nodes().size(), random.split()));
+      fronts.add(new Front(frontLoop, this, identity.hello(), settings.nodes().size()));
     }
     this.listener =
         network.listen(

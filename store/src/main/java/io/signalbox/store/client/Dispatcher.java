@@ -181,6 +181,9 @@ public final class Dispatcher {
     ready = new ArrayList<>();
     long nowNanos = loop.nowNanos();
     chooseLane();
+    if (calls.stream().anyMatch(PartitionCall.class::isInstance)) {
+      nodes.rotate();
+    }
     for (Call call : calls) {
       if (call instanceof WatchCall watch) {
         if (!watch.cancelled) {

@@ -39,7 +39,7 @@ final class Nodes {
   private Layout layout;
   private int[][] laneReplicas;
   private int[][] partitionReplicas;
-  private int salt;
+  private int rotation;
   private boolean warned;
 
   Nodes(int count, IntFunction<Connection> connect) {
@@ -64,7 +64,6 @@ final class Nodes {
       layout = new Layout(news.clusterId(), news.nodes(), lanes);
       laneReplicas = table(lanes, layout::laneReplicas);
       partitionReplicas = table(layout.partitions(), layout::partitionReplicas);
-      salt = news.salt() >>> 2;
     }
     if (fits && news.clusterId() == layout.clusterId() && lanes == layout.lanes()) {
       return true;
@@ -122,13 +121,20 @@ final class Nodes {
   }
 
   /**
-   * A usable replica, or null. Each client has its own favourite, which spreads a hot partition.
+   * Every third node of the ring together hold all partitions. A turn's lookups go to one such set,
+   * so that they make few frames, and the three sets take turns.
    */
+  void rotate() {
+    rotation = (rotation + 1) % 3;
+  }
+
+  /** A usable replica, or null. */
   Connection replicaOf(int partition) {
     int[] replicas = partitionReplicas[partition];
+    int first = Math.floorMod(rotation - replicas[0], replicas.length);
     Connection best = null;
     for (int i = 0; i < replicas.length; i++) {
-      Connection connection = connections[replicas[(salt + i) % replicas.length]];
+      Connection connection = connections[replicas[(first + i) % replicas.length]];
       if (isUsable(connection) && (best == null || connection.shunnedTicks < best.shunnedTicks)) {
         best = connection;
       }

@@ -4,6 +4,7 @@ import io.signalbox.store.protocol.Calls;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.Ticket;
 import io.signalbox.store.replica.Sequencer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,9 @@ final class Freshness {
   /** A few questions overlap, so that a call need not wait for the answer to an earlier one. */
   private static final int MAX_OPEN_QUESTIONS = 3;
 
+  /** On a faster network than this, waiting for the open question costs less than a new one. */
+  private static final Duration MIN_OVERLAP = Duration.ofNanos(500_000);
+
   private final Replica replica;
   private final int term;
   private final Sequencer sequencer;
@@ -31,6 +35,7 @@ final class Freshness {
 
   private List<Ticket> waiting = new ArrayList<>();
   private long lastQuestion;
+  private long lastQuestionNanos;
 
   Freshness(Replica replica, int term, Sequencer sequencer) {
     this.replica = replica;
@@ -50,6 +55,11 @@ final class Freshness {
         || log.position(log.commitIndex()).term() != term) {
       return;
     }
+    long nowNanos = replica.loop().nowNanos();
+    if (!asked.isEmpty() && nowNanos - lastQuestionNanos < MIN_OVERLAP.toNanos()) {
+      return;
+    }
+    lastQuestionNanos = nowNanos;
     asked.add(waiting);
     waiting = new ArrayList<>();
     lastQuestion++;

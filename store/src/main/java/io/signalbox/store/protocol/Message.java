@@ -39,11 +39,10 @@ public sealed interface Message {
   /**
    * What a node tells its clients many times a second.
    *
-   * @param salt a random number for this link, with which clients spread themselves over replicas
    * @param round the newest round that can be read here
    * @param leaderTerms for each lane, the term in which this node leads it, or zero
    */
-  record News(long clusterId, int nodes, int salt, long round, List<Integer> leaderTerms)
+  record News(long clusterId, int nodes, long round, List<Integer> leaderTerms)
       implements Message {}
 
   /**
