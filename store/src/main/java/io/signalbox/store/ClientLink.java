@@ -19,6 +19,10 @@ import io.signalbox.store.replica.Lookup;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /**
@@ -82,10 +86,16 @@ final class ClientLink implements Caller {
 
   @Override
   public void answer(ByteBuffer answers, int settledCost) {
+    answer(List.of(answers), settledCost);
+  }
+
+  private void answer(Iterable<ByteBuffer> frames, int settledCost) {
     loop.execute(
         () -> {
-          if (answers.remaining() > 1) {
-            send(answers);
+          for (ByteBuffer frame : frames) {
+            if (frame.remaining() > 1) {
+              send(frame);
+            }
           }
           unsettledCost -= settledCost;
           updateReading();
@@ -115,18 +125,29 @@ final class ClientLink implements Caller {
     for (int shard = 0; shard < shards; shard++) {
       byShard.add(new ArrayList<>());
     }
-    int[] bytes = new int[shards];
+    int cost = charge(frame.remaining());
     while (frame.hasRemaining()) {
-      int start = frame.position();
       Lookup lookup = lookup(frame);
       Integer shard = parts.shardOf().get(lookup.partition());
       Codec.require(shard != null, "a partition of this node");
       byShard.get(shard).add(lookup);
-      bytes[shard] += frame.position() - start;
     }
+    // The last shard to finish brings the answers of all. Each by itself would cost a wake-up here,
+    // a system call at both ends, and a turn of the client's loop that sends a frame of its own.
+    Queue<ByteBuffer> answers = new ConcurrentLinkedQueue<>();
+    AtomicInteger unanswered =
+        new AtomicInteger((int) byShard.stream().filter(each -> !each.isEmpty()).count());
+    Codec.require(unanswered.get() > 0, "a lookup");
+    Consumer<ByteBuffer> gather =
+        part -> {
+          answers.add(part);
+          if (unanswered.decrementAndGet() == 0) {
+            answer(answers, cost);
+          }
+        };
     for (int shard = 0; shard < shards; shard++) {
-      if (bytes[shard] > 0) {
-        parts.shards().get(shard).serve(this, byShard.get(shard), charge(bytes[shard]));
+      if (!byShard.get(shard).isEmpty()) {
+        parts.shards().get(shard).serve(this, byShard.get(shard), gather);
       }
     }
   }

@@ -13,6 +13,7 @@ import io.signalbox.store.protocol.Codec;
 import io.signalbox.store.protocol.Layout;
 import io.signalbox.store.protocol.Rounds;
 import io.signalbox.store.protocol.Writer;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,7 +50,13 @@ public final class Shard {
   private boolean timerIsSet;
   private long appliedRound;
 
-  private record Waiting(Caller caller, List<Lookup> lookups, int cost, long sinceNanos) {}
+  /** The lookups of one frame that have yet to be answered, and the answers to the others. */
+  private record Waiting(
+      Caller caller,
+      List<Lookup> lookups,
+      Writer answers,
+      Consumer<ByteBuffer> done,
+      long sinceNanos) {}
 
   /** Mutations of one group, from a transaction that committed. */
   private record Run(Partition partition, List<Mutation> mutations, long firstStamp) {
@@ -77,8 +84,13 @@ public final class Shard {
     return numbers;
   }
 
-  public void serve(Caller caller, List<Lookup> lookups, int cost) {
-    loop.execute(() -> serve(new Waiting(caller, lookups, cost, loop.nowNanos())));
+  /** Calls back once, on the shard's loop. Watches that fire later go straight to the caller. */
+  public void serve(Caller caller, List<Lookup> lookups, Consumer<ByteBuffer> done) {
+    loop.execute(
+        () ->
+            serve(
+                new Waiting(
+                    caller, lookups, Calls.answers(64 * lookups.size()), done, loop.nowNanos())));
   }
 
   /** The caller's link has closed. */
@@ -171,7 +183,7 @@ public final class Shard {
 
   private void serve(Waiting calls) {
     boolean mayWait = loop.nowNanos() - calls.sinceNanos < MAX_WAIT.toNanos();
-    Writer out = Calls.answers(64 * calls.lookups.size());
+    Writer out = calls.answers;
     List<Lookup> early = new ArrayList<>();
     prefetch.forEach(
         calls.lookups,
@@ -191,11 +203,10 @@ public final class Shard {
             }
           }
         });
-    if (early.isEmpty() || out.size() > 1) {
-      calls.caller.answer(out.finish(), early.isEmpty() ? calls.cost : 0);
-    }
-    if (!early.isEmpty()) {
-      waiting.add(new Waiting(calls.caller, early, calls.cost, calls.sinceNanos));
+    if (early.isEmpty()) {
+      calls.done.accept(out.finish());
+    } else {
+      waiting.add(new Waiting(calls.caller, early, out, calls.done, calls.sinceNanos));
       setTimer();
     }
   }
