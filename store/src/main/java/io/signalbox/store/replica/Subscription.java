@@ -15,6 +15,9 @@ final class Subscription {
   /** An idle lane sends a batch every other tick, so a source this quiet is worth replacing. */
   private static final int MAX_SILENT_TICKS = 4;
 
+  /** Most silences are the whole lane's, so after a while the best source gets another try. */
+  private static final int MAX_DETOUR_TICKS = 100;
+
   /** The source hears of progress at least this often, which is well within its window. */
   private static final int RENEWAL_BYTES = 512 << 10;
 
@@ -32,6 +35,7 @@ final class Subscription {
   private int preferred = -1;
   private int silentTicks;
   private int detours;
+  private int ticksOnSource;
   private long bytesSinceRenewal;
 
   Subscription(int lane, Context context, long afterRound) {
@@ -79,11 +83,13 @@ final class Subscription {
   void onView(View view, boolean isTick) {
     boolean silent = isTick && appliedRound == receivedRound && ++silentTicks > MAX_SILENT_TICKS;
     int best = bestSource(view);
+    boolean detourEnds =
+        isTick && source != best && (++ticksOnSource > MAX_DETOUR_TICKS || !view.reports().containsKey(source));
     if (silent) {
       // Asking afresh mends a lost message. Asking another mends whatever the view cannot see.
       subscribe(replicas.get((replicas.indexOf(best) + detours++) % replicas.size()));
-    } else if (best != preferred) {
-      detours = 0;
+    } else if (best != preferred || detourEnds) {
+      detours = best != preferred ? 0 : detours;
       subscribe(best);
     } else if (isTick) {
       renew();
@@ -116,6 +122,7 @@ final class Subscription {
 
   private void subscribe(int node) {
     source = node;
+    ticksOnSource = 0;
     id = context.random().nextLong();
     silentTicks = 0;
     renew();
