@@ -12,7 +12,7 @@ We use it for exactly those two things (`lane/Consensus`). Reading its source de
 |---|---|---|
 | Sends a snapshot to a follower that is behind its in-memory log | The snapshot would have to carry gigabytes of untrimmed entries, through the heap | Snapshots are empty and never travel. The follower stops Raft, copies the log, and starts it again. |
 | Keeps every entry since its last snapshot in the heap | At 100 MB/s | Its entries are hollow. Bodies are in our log. |
-| Syncs on the Raft thread | The leader's slow sync delays a commit that two followers could make | Its flush task is held back until another loop has synced. |
+| Syncs on the Raft thread | The leader's slow sync delays a commit that two followers could make, and reads wait for any sync | Another loop syncs. The leader's flush task, or the follower's acknowledgement, is held back until it has. |
 | Searches back one entry a round trip | 1.9 s for 3,000 entries, measured before the project began | A follower that does not match answers with its commit index. |
 | Confirms reads with appends, one in flight | Reads would wait for syncs, and writes for reads | Our own question to the followers (`lane/Freshness`). |
 | Catches what our code throws, and goes on | A full disk would be one line in a log | We catch it first, go silent, and throw it again outside. |

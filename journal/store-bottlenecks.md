@@ -47,6 +47,17 @@ group is named once for a run of mutations.
 **Cache misses.** Finding a group is then half of a shard's time. Fetching sixteen groups together took
 the shards from 2.1 and 2.3 cores to 1.9 and 1.8, at 120,000 a second. I had hoped for a third.
 
+**Small frames.** Under `fleet` the frames are tiny, and the front loops spend over half their time in
+system calls: sending, receiving, and waking other loops. Three changes cut the number of those. A
+turn's lookups go to one node in three, not to all. A frame's answers come back in one piece, not one
+from each shard. A leader asks for overlapping confirmations only on a slow network. The first and last
+together took about 8% off the nodes' CPU at 8,000 writes a second; the second was lost in the noise.
+CPU is a poor gauge here, since the system batches less whenever it has time to spare.
+
+**Followers that sync on their lane's loop** could not confirm a fresh version or feed a batch meanwhile.
+They now hold back only the acknowledgement. At 30,000 a second the median fresh version went from 1.6
+and 1.3 ms to 1.2 and 0.8.
+
 ## Failover
 
 At 100,000 a second with 3 million groups, the leader was killed, frozen, and killed and wiped. The

@@ -53,6 +53,13 @@ a second. The layer is short of latency before it is short of commits.
 resolver's, and skips the rounds that it already has. So files are replaced one at a time, and a node
 can put a checkpoint together from several peers.
 
+## The traps
+
+`TrapsTest` has a test for each way that the design was expected to go wrong. To see that they can fail,
+we planted four defects, one at a time: a catch-up that skips committed entries, a checkpoint report
+that outlives its process, a resolver that starts empty, and a fresh version without a peer's word. Each
+failed its own test. An acknowledgement before the sync failed four of the fault simulations.
+
 ## What it costs to read
 
 We aimed at 5,000 lines. It is about 5,800 without comments, imports and blank lines, and 8,300 with.

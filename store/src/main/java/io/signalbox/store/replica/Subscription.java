@@ -84,7 +84,9 @@ final class Subscription {
     boolean silent = isTick && appliedRound == receivedRound && ++silentTicks > MAX_SILENT_TICKS;
     int best = bestSource(view);
     boolean detourEnds =
-        isTick && source != best && (++ticksOnSource > MAX_DETOUR_TICKS || !view.reports().containsKey(source));
+        isTick
+            && source != best
+            && (++ticksOnSource > MAX_DETOUR_TICKS || !view.reports().containsKey(source));
     if (silent) {
       // Asking afresh mends a lost message. Asking another mends whatever the view cannot see.
       subscribe(replicas.get((replicas.indexOf(best) + detours++) % replicas.size()));
