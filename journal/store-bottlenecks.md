@@ -12,7 +12,8 @@ busy with other work throughout**, at load averages of 30 to 80, and these are s
 | batches of up to 4 MB | 268,000 | |
 | direct I/O, a terse log, pages for large groups | 349,000 | 0.25 |
 
-False conflicts were 15 or 16 in a million, with 16,000 transactions in flight.
+False conflicts were 15 or 16 in a million, with 16,000 transactions in flight. The last run of the
+day gave 357,000 a second and 9 in a million.
 
 **Objects.** A key was a cell, a key array and a value array, and each write added an object that lived
 for five seconds: just long enough to be copied and promoted. On the leader the collector was nearly
