@@ -13,10 +13,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
+import io.signalbox.fakes.ModelStore;
 import io.signalbox.wire.OpCode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.zookeeper.proto.AuthPacket;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -234,6 +237,31 @@ class WatchTest {
       deaf.must(deaf.setWatches(NONE, List.of("/x"), NONE), Client.close());
       assertThat(deaf.events()).containsExactly("CREATED /x");
     }
+  }
+
+  @Test
+  void goKeepsItsWatchesWhileItsListWaitsBehindSlowRequests() {
+    watcher.likeGo = true;
+    watcher.call(exists("/x", true));
+    watcher.cut();
+    watcher.connect(2);
+    Client.Op lateList = watcher.setWatches(NONE, List.of("/x"), NONE);
+    ModelStore.Hold slow = rig.store.holdNext(Rig.touching("/a"));
+    for (int i = 0; i < 30; i++) {
+      watcher.send(set("/a", "v"));
+      watcher.send(new Client.Op(OpCode.AUTH, new AuthPacket(0, "ip", new byte[0])));
+    }
+    int list = watcher.send(lateList);
+    for (int i = 0; i < 25; i++) {
+      rig.await(slow::hasCaught);
+      rig.runFor(Duration.ofMillis(1800));
+      slow.release();
+      slow = rig.store.holdNext(Rig.touching("/a"));
+    }
+    writer.must(create("/x", PERSISTENT), delete("/x"));
+    watcher.reply(list);
+
+    assertThat(watcher.events()).containsExactly("CREATED /x");
   }
 
   @Test

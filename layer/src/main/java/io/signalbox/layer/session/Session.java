@@ -259,6 +259,7 @@ final class Session implements SharedLog.Listener {
 
   private void relist(Request.SetWatches piece) {
     relisting.keepWaiting(connection.nextCall().xid());
+    postponeUpkeep();
     List<Watch> unknown = watches.follow(Relisting.watchesOf(piece), MAX_UPKEEP_PATH_CHARS);
     if (!unknown.isEmpty()) {
       submit(
@@ -292,6 +293,12 @@ final class Session implements SharedLog.Listener {
     if (relisting.isOpen()) {
       return false;
     }
+    for (Connection.Waiting waiting : connection.waiting()) {
+      if (waiting.call().request() instanceof Request.SetWatches) {
+        postponeUpkeep();
+        return false;
+      }
+    }
     List<Watch> unused = watches.dropUnused();
     long trimThrough = deliveredAtUpkeep;
     upkeepNanos = connection.attendedNanos();
@@ -306,6 +313,11 @@ final class Session implements SharedLog.Listener {
     access.meters().counter("signalbox.sessions.upkeeps").increment();
     drop(unused, trimThrough);
     return true;
+  }
+
+  /** Go's list may wait long behind its requests, and until it ends no follow is known unused. */
+  private void postponeUpkeep() {
+    upkeepNanos = connection.attendedNanos();
   }
 
   /** Takes as many jobs as it needs: a busy session may leave more than one can drop. */
