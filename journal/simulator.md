@@ -32,7 +32,7 @@ the scripted test beside each fix that keeps the bug from coming back.
 ## Bugs found
 
 The first 2,500 seeds all passed. The first failures came with the shared log, once its limits and the
-longest timeout were shrunk. Four of the five bugs lost a watch event, and none touched the tree.
+longest timeout were shrunk. Four of the five bugs lost or delayed a watch event, and none touched the tree.
 
 | seeds | bug | fix and test |
 |---|---|---|
@@ -46,7 +46,7 @@ Seeds 6932 and 8034 were **the checker's** mistake. It took the sending of an un
 latest time at which that could have had its effect, and so accused an honest close. Both pass on their
 own commits with only the checker corrected, and a twin test shows that the lie is still caught.
 
-Three of these showed about once in 5,000 to 30,000 seeds, so 10,000 clean seeds are evidence, not proof.
+The last two showed about once in 7,000 and in 30,000 seeds, so 10,000 clean seeds are evidence, not proof.
 
 ## Can it fail?
 
