@@ -24,12 +24,14 @@ import java.util.function.Consumer;
 final class LaneLog {
   static final ByteBuffer EMPTY = ByteBuffer.allocate(0);
 
-  /**
-   * One stall, however long, moves the mean sync by less than the margin that marks a slow disk.
-   */
-  private static final int SYNCS_IN_MEAN = 128;
+  /** About how far back the mean sync looks. */
+  private static final double MEAN_SPAN_MICROS = 2_000_000;
 
-  private static final int MAX_COUNTED_SYNC_MICROS = 100_000;
+  /**
+   * Caps a sync's length and its weight, so that one stall, however long, moves the mean by less
+   * than the margin that marks a slow disk.
+   */
+  private static final int MAX_COUNTED_MICROS = 40_000;
 
   private final Disk disk;
   private final Loop loop;
@@ -50,6 +52,7 @@ final class LaneLog {
 
   private long firstCachedIndex;
   private double syncMicros = 100;
+  private long lastSyncNanos;
 
   private static final class Entry {
     final int term;
@@ -78,6 +81,7 @@ final class LaneLog {
     this.syncLoop = syncLoop;
     this.tuning = tuning;
     this.prefix = "lane-" + lane + ".log.";
+    this.lastSyncNanos = loop.nowNanos();
   }
 
   /**
@@ -348,10 +352,17 @@ final class LaneLog {
     return (loop.nowNanos() - startNanos) / 1000;
   }
 
-  /** A mean, not a median: a disk that is held to a rate is quick most times, and then stalls. */
+  /**
+   * The mean is over time, not over syncs, because that is how transactions meet the disk. One that
+   * is held to a rate is quick for most syncs, and yet spends much of each second in a few stalls.
+   */
   private void onSynced(long index, long micros) {
     syncedIndex = Math.max(syncedIndex, index);
-    syncMicros += (Math.min(micros, MAX_COUNTED_SYNC_MICROS) - syncMicros) / SYNCS_IN_MEAN;
+    long nowNanos = loop.nowNanos();
+    double weight =
+        Math.min((nowNanos - lastSyncNanos) / 1000.0, MAX_COUNTED_MICROS) / MEAN_SPAN_MICROS;
+    syncMicros += weight * (Math.min(micros, MAX_COUNTED_MICROS) - syncMicros);
+    lastSyncNanos = nowNanos;
   }
 
   private Entry entry(long index) {

@@ -77,7 +77,7 @@ public sealed interface Message {
    * One replica of one lane.
    *
    * @param obstacle why it neither votes nor acknowledges, or else empty
-   * @param syncMicros the mean time of its latest syncs
+   * @param syncMicros how long its syncs have lately taken, as a mean over time
    */
   record LaneReport(
       int lane,
