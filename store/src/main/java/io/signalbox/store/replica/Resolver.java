@@ -23,6 +23,12 @@ final class Resolver {
   /** Changes only the tag, so that a group's sweeps lie in the same cache line as its writes. */
   private static final long SWEEP_MARK = 1;
 
+  /** Enough to keep a core's memory requests busy, and few enough to stay in its nearest cache. */
+  private static final int PREFETCHED_TRANSACTIONS = 16;
+
+  private static final int MAX_PREFETCHED_BUCKETS = 256;
+
+  private final int[] prefetched = new int[MAX_PREFETCHED_BUCKETS];
   private final long[] state;
   private final int bucketMask;
 
@@ -30,6 +36,9 @@ final class Resolver {
   private final int lastWrite;
 
   private final int lastWideClear;
+
+  /** Keeps the compiler from dropping loads whose results nobody wants. */
+  long sink;
 
   /** Takes over a state that came from {@link #emptyState} or {@link #copyState}. */
   Resolver(long[] state) {
@@ -50,7 +59,11 @@ final class Resolver {
   /** Gives each transaction's verdict as an answer of {@link Calls}. */
   byte[] judge(Batch batch) {
     ByteArrayOutputStream verdicts = new ByteArrayOutputStream();
+    var ahead = new BatchFormat.Cursor(batch);
     for (var transaction = new BatchFormat.Cursor(batch); transaction.nextTransaction(); ) {
+      if (transaction.index() % PREFETCHED_TRANSACTIONS == 0) {
+        prefetch(ahead);
+      }
       byte verdict = judge(transaction, batch.round());
       if (verdict == Calls.COMMITTED) {
         remember(transaction, batch.round());
@@ -58,6 +71,22 @@ final class Resolver {
       verdicts.write(verdict);
     }
     return verdicts.toByteArray();
+  }
+
+  /** Touches the next transactions' buckets in a tight loop, so that the cache misses overlap. */
+  private void prefetch(BatchFormat.Cursor ahead) {
+    int count = 0;
+    for (int i = 0; i < PREFETCHED_TRANSACTIONS && ahead.nextTransaction(); i++) {
+      for (int j = 0; j < ahead.footprintCount() && count < prefetched.length; j++) {
+        prefetched[count++] = bucketOf(ahead.footprint(j) >>> BatchFormat.USE_BITS);
+      }
+    }
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      // The array need not begin at a cache line, so a bucket may lie in two.
+      sum += state[prefetched[i]] + state[prefetched[i] + BUCKET_LONGS - 1];
+    }
+    sink = sum;
   }
 
   private byte judge(BatchFormat.Cursor transaction, long round) {
