@@ -17,7 +17,7 @@ These were rejected on paper, not built.
 
 | option | why not |
 |---|---|
-| One Raft group for everything | The ceiling that we are here to remove. It is still what three nodes do by default. |
+| One Raft group for everything | The ceiling that we are here to remove. It is still what three nodes on one machine do. |
 | A Raft group for each shard, with two-phase commit | Nearly every write touches a session and a node, so nearly all would cross shards. And one commit order needs a timestamp service besides. |
 | FoundationDB's shape: sequencer, proxies, resolvers, logs | It resolves first and so logs no aborted transaction, but needs a recovery protocol, which took 4 to 19 s when measured before the project began. |
 | Leases for fresh versions | They trust clocks. We ask a peer each time. |

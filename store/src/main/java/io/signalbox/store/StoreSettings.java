@@ -31,8 +31,9 @@ public record StoreSettings(
     requireUpTo(64, frontLoops, "front loops");
   }
 
+  /** Every node leads a lane, as far as there are lanes, so that all carry the same load. */
   public static StoreSettings of(String cluster, List<Address> nodes) {
-    int lanes = Math.clamp(nodes.size() / 3, 1, Rounds.MAX_LANES);
+    int lanes = Math.clamp(nodes.size(), 1, Rounds.MAX_LANES);
     return new StoreSettings(cluster, nodes, lanes, 2, 4, Tuning.DEFAULT);
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.signalbox.runtime.DiskException;
 import io.signalbox.store.StoreStatus.Health;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,6 +65,26 @@ class OperatorTest {
       assertThat(story.leader()).isNotZero();
     }
     assertThat(story.status().render()).contains("follower, slow disk");
+    story.assertNothingLost();
+  }
+
+  @Test
+  void aDiskThatIsQuickOnAverageButOftenStallsIsSlow() {
+    Story story = new Story(3, 1, Story.NO_CHECKPOINTS);
+    int node = story.leader();
+    AtomicInteger syncs = new AtomicInteger();
+    story.cluster.disks[node].onSync(
+        () -> {
+          if (syncs.incrementAndGet() % 100 == 0) {
+            story.cluster.process(node).setClock(Duration.ofMillis(50), 1);
+          }
+        });
+    story.write(150);
+    story.letPass(300);
+    assertThat(story.leader()).as("one stall is forgiven").isEqualTo(node);
+
+    story.write(1000);
+    assertThat(story.leader()).isNotEqualTo(node);
     story.assertNothingLost();
   }
 

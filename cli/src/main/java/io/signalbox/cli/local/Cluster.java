@@ -72,6 +72,8 @@ final class Cluster {
         given
             .withDefault(Settings.CLUSTER_NAME, name)
             .withDefault(Settings.SERVER_LOOPS, Math.clamp(coresEach, 1, 8))
+            // These nodes share their cores and disk, so a lane for each would add only delay.
+            .withDefault(Settings.STORE_LANES, Math.clamp(plan.stores() / 3, 1, 8))
             .with(Settings.STORE_NODES, join(plan.storeAddresses())));
     cluster.nodes.forEach(node -> node.cutFile().set(Cut.NONE));
     return cluster;
