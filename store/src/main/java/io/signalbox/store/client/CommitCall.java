@@ -1,7 +1,10 @@
 package io.signalbox.store.client;
 
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Transaction;
+import io.signalbox.store.protocol.BatchFormat;
 import io.signalbox.store.protocol.Calls;
 import io.signalbox.store.protocol.Codec;
 import io.signalbox.store.protocol.Rounds;
@@ -22,6 +25,17 @@ public final class CommitCall extends Call {
         Transaction.sizeBytes(
             transaction.readKeys(), transaction.readRanges(), transaction.mutations());
     this.costBytes = super.costBytes() + (int) bytes;
+  }
+
+  /** A key of its largest mutation, or null if it has none. */
+  Key heaviestKey() {
+    Mutation heaviest = null;
+    for (Mutation mutation : transaction.mutations()) {
+      if (heaviest == null || mutation.sizeBytes() > heaviest.sizeBytes()) {
+        heaviest = mutation;
+      }
+    }
+    return heaviest == null ? null : BatchFormat.keyOf(heaviest);
   }
 
   @Override

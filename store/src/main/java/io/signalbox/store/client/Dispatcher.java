@@ -1,5 +1,6 @@
 package io.signalbox.store.client;
 
+import io.signalbox.contract.Key;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
@@ -21,6 +22,9 @@ public final class Dispatcher {
   /** With this much under way further calls are refused, watches excepted. */
   private static final int MAX_COST_BYTES = 128 << 20;
 
+  /** With fewer than this waiting in some lane, one frame a turn is cheaper than one a lane. */
+  private static final int MIN_COMMITS_TO_SORT = 64;
+
   private final Loop loop;
   private final Nodes nodes;
 
@@ -35,6 +39,10 @@ public final class Dispatcher {
 
   private long costBytes;
   private int nextLane;
+
+  /** How many commits waited in that lane when it was chosen. */
+  private int fewestCommits;
+
   private boolean started;
   private boolean flushScheduled;
   private boolean closed;
@@ -237,22 +245,41 @@ public final class Dispatcher {
   private void chooseLane() {
     int lanes = nodes.layout() == null ? 0 : nodes.layout().lanes();
     int first = nextLane + 1;
-    int fewest = Integer.MAX_VALUE;
+    fewestCommits = Integer.MAX_VALUE;
     for (int i = 0; i < lanes; i++) {
       int lane = (first + i) % lanes;
       Connection leader = nodes.leaderOf(lane);
-      if (leader != null && leader.commitsUnderWay < fewest) {
-        fewest = leader.commitsUnderWay;
+      if (leader != null && leader.commitsUnderWay < fewestCommits) {
+        fewestCommits = leader.commitsUnderWay;
         nextLane = lane;
       }
     }
   }
 
+  /**
+   * Under load a commit goes to the lane whose nodes hold its largest mutation, which then need not
+   * be fed to them. But no lane gets more than twice the share of the least busy.
+   */
+  private int laneFor(CommitCall commit) {
+    Layout layout = nodes.layout();
+    if (fewestCommits >= MIN_COMMITS_TO_SORT
+        && layout.nodes() > layout.copies()
+        && commit.heaviestKey() instanceof Key key) {
+      int lane = layout.laneNear(layout.partitionOf(layout.hashOfGroup(key)));
+      Connection leader = nodes.leaderOf(lane);
+      if (leader != null && leader.commitsUnderWay / 2 < fewestCommits) {
+        return lane;
+      }
+    }
+    return nextLane;
+  }
+
   /** Any lane will do, if the chosen one cannot take the call. */
   private boolean sendToLeader(Call call) {
     int lanes = nodes.layout().lanes();
+    int first = call instanceof CommitCall commit ? laneFor(commit) : nextLane;
     for (int i = 0; i < lanes; i++) {
-      int lane = Math.floorMod(nextLane + i, lanes);
+      int lane = Math.floorMod(first + i, lanes);
       Connection leader = nodes.leaderOf(lane);
       if (leader != null && leader.isWritable()) {
         if (call instanceof CommitCall commit) {

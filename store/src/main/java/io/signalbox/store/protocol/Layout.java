@@ -64,6 +64,11 @@ public final class Layout {
     return ring(partition);
   }
 
+  /** The lane that begins at the partition's first node, or else nearest before it. */
+  public int laneNear(int partition) {
+    return ((partition % nodes + 1) * lanes - 1) / nodes;
+  }
+
   public boolean holdsPartition(int node, int partition) {
     return Math.floorMod(node - partition, nodes) < copies();
   }
