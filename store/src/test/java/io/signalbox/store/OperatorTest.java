@@ -3,6 +3,7 @@ package io.signalbox.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.runtime.DiskException;
 import io.signalbox.store.StoreStatus.Health;
 import java.time.Duration;
@@ -31,6 +32,32 @@ class OperatorTest {
 
     story.forceRejoin();
     story.assertNothingLost();
+  }
+
+  @Test
+  void aNodeThatComesBackWithWritesThatWereGivenUpByForceStops() {
+    Story story = new Story(3, 1, SimulatedCluster.TINY);
+    story.write(20);
+    int missing = story.leader();
+    int forgetful = (missing + 1) % 3;
+    int laggard = (missing + 2) % 3;
+    SimulatedDisk oldDisk = story.cluster.disks[forgetful].copy();
+    story.cluster.losePower(laggard);
+    story.write(400);
+    story.cluster.losePower(missing);
+    story.cluster.losePower(forgetful);
+    story.cluster.disks[forgetful] = oldDisk;
+    story.cluster.start(forgetful);
+    story.cluster.start(laggard);
+    story.letPass(1000);
+    story.forceRejoin();
+    story.letPass(3000);
+
+    // Otherwise it would answer reads from a checkpoint that has those writes.
+    story.cluster.start(missing);
+    assertThatThrownBy(() -> story.letPass(1000))
+        .isInstanceOf(DiskException.class)
+        .hasMessageContaining("wipe");
   }
 
   @Test

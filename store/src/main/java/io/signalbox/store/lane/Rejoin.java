@@ -1,5 +1,6 @@
 package io.signalbox.store.lane;
 
+import io.signalbox.runtime.DiskException;
 import io.signalbox.store.protocol.Batch;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.Message.LogPiece;
@@ -191,6 +192,12 @@ final class Rejoin {
       return;
     }
     if (!log.contains(piece.previous())) {
+      if (mayHaveForgotten && !forced && piece.previous().index() <= log.commitIndex()) {
+        // The most complete of all logs has every committed entry, unless some were given up.
+        throw new DiskException(
+            "this disk has writes to lane %d that its peers have lost, as after force-rejoin: wipe it"
+                .formatted(replica.lane()));
+      }
       if (piece.previous().index() <= askedIndex) {
         // The donor has replaced entries that it sent earlier.
         giveUpDonor();
