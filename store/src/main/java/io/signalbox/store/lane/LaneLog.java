@@ -91,6 +91,10 @@ final class LaneLog {
    * @param expected whether there must be a log
    */
   void recover(boolean expected, Consumer<Damage> onDamage) {
+    if (!segments.isEmpty()) {
+      // Its old handle is closed later, and must by then have nothing to write or to cut off.
+      finishLastSegment();
+    }
     segments.forEach(this::closeLater);
     segments.clear();
     entries.clear();
@@ -238,7 +242,7 @@ final class LaneLog {
     Invariant.check(batch.round() > lastRound(), "rounds rise within a lane");
     if (weight(segments.getLast().baseIndex, lastIndex()) >= tuning.segmentBytes()) {
       // Only the last segment may end in junk.
-      segments.getLast().file.truncate(segments.getLast().file.size());
+      finishLastSegment();
       syncedIndex = lastIndex();
       startSegment(last(), lastRound());
     }
@@ -328,6 +332,12 @@ final class LaneLog {
     startSegment(base, round);
     entries.clear();
     entries.add(new Entry(new Batch(base.term(), round, EMPTY), segments.getFirst(), 0, 0));
+  }
+
+  /** Syncs it, and cuts off whatever the disk keeps after its last record. */
+  private void finishLastSegment() {
+    Disk.File file = segments.getLast().file;
+    file.truncate(file.size());
   }
 
   private void startSegment(Position base, long round) {

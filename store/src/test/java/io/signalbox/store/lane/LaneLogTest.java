@@ -4,20 +4,48 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.fakes.Simulation;
+import io.signalbox.host.FileDisk;
 import io.signalbox.runtime.DiskException;
 import io.signalbox.runtime.Loop;
 import io.signalbox.store.SimulatedCluster;
 import io.signalbox.store.disk.Damage;
 import io.signalbox.store.protocol.Batch;
+import io.signalbox.store.protocol.Tuning;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class LaneLogTest {
+  @Test
+  void aFileThatIsClosedLateTakesNothingFromTheLogThatWasRecoveredMeanwhile(@TempDir Path path) {
+    Simulation simulation = new Simulation(1);
+    Loop loop = simulation.newProcess().newLoop();
+    Batch first = new Batch(1, 1, ByteBuffer.allocate(10));
+    Batch second = new Batch(1, 2, ByteBuffer.allocate(20));
+    try (FileDisk disk = FileDisk.open(path)) {
+      LaneLog log = new LaneLog(0, disk, loop, loop, loop, Tuning.DEFAULT);
+      log.recover(false, Assertions::fail);
+      log.append(first);
+      log.sync();
+      log.recover(true, Assertions::fail);
+      log.append(second);
+      log.sync();
+      simulation.runFor(Duration.ofSeconds(1));
+
+      LaneLog restarted = new LaneLog(0, disk, loop, loop, loop, Tuning.DEFAULT);
+      restarted.recover(true, Assertions::fail);
+      assertThat(restarted.lastRound()).isEqualTo(second.round());
+    }
+  }
+
   @Property(tries = 300, seed = "1")
   void powerLossAtAnyStepKeepsAllThatWasSyncedAndIsNeverTakenForDamage(@ForAll long seed) {
     Rig rig = new Rig(seed);
