@@ -31,6 +31,11 @@ never being wrong. `force-rejoin` is the way out, and says what it risks.
 A replica that knows it has lost something (no term file) does not count as a witness. With two such,
 the lane waits for the operator. Two *old* disks at once cannot be detected.
 
+If forcing did lose writes, a node that still has them disagrees with its peers for good. Brought back
+unwiped, one showed 396 keys where the others showed 20, at the same version. It now stops when the
+most complete log lacks an entry that it knows to be committed. That catches the usual case only:
+a node that has applied the lost writes without holding their lane cannot tell.
+
 ## Torn or damaged?
 
 A bad record at the end of the log is normally a torn write, and is cut off. But power loss can also

@@ -18,6 +18,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The ways in which a store of this design was expected to go wrong, one test for each. */
 class TrapsTest {
@@ -54,8 +56,10 @@ class TrapsTest {
     story.assertNothingLost();
   }
 
-  @Test
-  void aCheckpointReportDiesWithTheProcessThatMadeIt() {
+  /** A process that comes back replaces its report, which would hide one that never died. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCheckpointReportDiesWithTheProcessThatMadeIt(boolean comesBack) {
     // With no room for the log, it is trimmed whenever a majority's checkpoints allow.
     Story story = new Story(3, 1, new Tuning(1 << 10, 1 << 10, 8 << 10, 0, 2 << 10, 512, 40));
     int leader = story.leader();
@@ -72,13 +76,15 @@ class TrapsTest {
     List<String> logBefore = logFiles(story.cluster.disks[leader]);
 
     story.cluster.losePower(reporter);
-    story.cluster.disks[reporter] = oldDisk;
-    story.cluster.start(reporter);
-    // It must not earn a true report before the leader's own checkpoint completes a majority.
-    Map<String, SimulatedLoop> loops = story.cluster.loops(reporter);
-    story.cluster.simulation.runUntil(
-        () -> loops.containsKey("store-checkpoints"), Duration.ofSeconds(1));
-    loops.get("store-checkpoints").stall(Duration.ofMinutes(1));
+    if (comesBack) {
+      story.cluster.disks[reporter] = oldDisk;
+      story.cluster.start(reporter);
+      // It must not earn a true report before the leader's own checkpoint completes a majority.
+      Map<String, SimulatedLoop> loops = story.cluster.loops(reporter);
+      story.cluster.simulation.runUntil(
+          () -> loops.containsKey("store-checkpoints"), Duration.ofSeconds(1));
+      loops.get("store-checkpoints").stall(Duration.ofMinutes(1));
+    }
     story.letPass(6000);
 
     var reports = story.status().view().reports();
