@@ -3,8 +3,7 @@ package io.signalbox.layer;
 import java.time.Duration;
 
 /** What an operator may choose about the layer. */
-public record LayerSettings(
-    Duration minSessionTimeout, Duration maxSessionTimeout, Tuning tuning, Trial trial) {
+public record LayerSettings(Duration minSessionTimeout, Duration maxSessionTimeout, Tuning tuning) {
   /** The timeouts are ZooKeeper's. */
   public static final LayerSettings DEFAULTS =
       new LayerSettings(Duration.ofSeconds(4), Duration.ofSeconds(40), Tuning.DEFAULTS);
@@ -16,10 +15,6 @@ public record LayerSettings(
       throw new IllegalArgumentException(
           "session timeouts cannot range from " + minSessionTimeout + " to " + maxSessionTimeout);
     }
-  }
-
-  public LayerSettings(Duration minSessionTimeout, Duration maxSessionTimeout, Tuning tuning) {
-    this(minSessionTimeout, maxSessionTimeout, tuning, Trial.DEFAULTS);
   }
 
   /** The timeout that a client gets when it asks for the given one. */

@@ -23,10 +23,6 @@ public record Tuning(
   public static final Tuning DEFAULTS =
       new Tuning(8, 1_000_000, 1024, 2000, 64, Duration.ofSeconds(10));
 
-  public Tuning withCrowd(int bound) {
-    return new Tuning(bound, foldBytes, runCalls, endingItems, aheadWorks, markLifetime);
-  }
-
   public Tuning {
     if (crowd < 0 || foldBytes < 1 || runCalls < 1 || endingItems < 1 || aheadWorks < 1) {
       throw new IllegalArgumentException("a bound of the layer leaves no room for any work");

@@ -103,34 +103,6 @@ public final class Settings {
           "info",
           "How much a node logs: error, warn, info or debug.");
 
-  public static final Setting<String> TRIAL_FORWARDING =
-      new Setting<>(
-          "trial.forwarding",
-          Values.oneOf("marked", "all", "pooled"),
-          "marked",
-          "Temporary: which writes go to an owner.");
-
-  public static final Setting<Integer> TRIAL_CROWD =
-      new Setting<>(
-          "trial.crowd",
-          Values.between(0, 1000),
-          "8",
-          "Temporary: a watch with more followers than this is crowded.");
-
-  public static final Setting<String> TRIAL_BUSY =
-      new Setting<>(
-          "trial.busy",
-          Values.oneOf("plain", "crowded"),
-          "plain",
-          "Temporary: what a marked node with any follower counts as.");
-
-  public static final Setting<String> TRIAL_BEATS =
-      new Setting<>(
-          "trial.beats",
-          Values.oneOf("session", "job", "roster"),
-          "session",
-          "Temporary: what keeps a busy session alive.");
-
   private Settings() {}
 
   /** The settings above, by key. */

@@ -12,7 +12,6 @@ import io.signalbox.host.FileDisk;
 import io.signalbox.host.Host;
 import io.signalbox.layer.LayerSettings;
 import io.signalbox.layer.Server;
-import io.signalbox.layer.Trial;
 import io.signalbox.layer.Tuning;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
@@ -29,7 +28,6 @@ import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -151,12 +149,7 @@ final class NodeProcess {
     return new LayerSettings(
         configuration.get(Settings.SESSION_MIN_TIMEOUT),
         configuration.get(Settings.SESSION_MAX_TIMEOUT),
-        Tuning.DEFAULTS.withCrowd(configuration.get(Settings.TRIAL_CROWD)),
-        new Trial(
-            Trial.Forwarding.valueOf(
-                configuration.get(Settings.TRIAL_FORWARDING).toUpperCase(Locale.ROOT)),
-            configuration.get(Settings.TRIAL_BUSY).equals("crowded"),
-            Trial.Beats.valueOf(configuration.get(Settings.TRIAL_BEATS).toUpperCase(Locale.ROOT))));
+        Tuning.DEFAULTS);
   }
 
   private StoreClient newStoreClient(Loop loop, List<Address> storeNodes) {

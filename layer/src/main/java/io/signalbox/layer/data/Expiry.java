@@ -14,9 +14,7 @@ import io.signalbox.runtime.Address;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /** The expiry index, which is every session's last heartbeat, and what servers share about time. */
 public final class Expiry {
@@ -45,22 +43,7 @@ public final class Expiry {
    *
    * @param received the client is known to have every event through this zxid
    */
-  public record Heartbeat(
-      long session, long stamp, int timeoutMillis, long received, long roster, Key key) {
-    /** Both at once: the later stamp, and the more urgent hint. */
-    public Heartbeat and(long otherStamp, int otherTimeoutMillis) {
-      return new Heartbeat(
-          session,
-          Math.max(stamp, otherStamp),
-          Math.min(timeoutMillis, otherTimeoutMillis),
-          received,
-          roster,
-          key);
-    }
-  }
-
-  /** One connection's place on a roster. */
-  public record Place(long session, long epoch, int timeoutMillis) {}
+  public record Heartbeat(long session, long stamp, int timeoutMillis, long received) {}
 
   /** Everything up to the version was at least this old. */
   public record Age(long version, long nanos) {}
@@ -84,62 +67,6 @@ public final class Expiry {
 
   public void forget(long session, Effects into) {
     into.add(new Mutation.Clear(heartbeatKey(session)));
-  }
-
-  public void forget(Heartbeat row, Effects into) {
-    if (!row.key.equals(heartbeatKey(row.session))) {
-      into.add(new Mutation.Clear(row.key));
-    }
-  }
-
-  /** It writes the session's own key too, and so conflicts with its expiry. */
-  public void join(long roster, Place place, Effects into) {
-    byte[] value =
-        ByteBuffer.allocate(20).putInt(place.timeoutMillis).putLong(0).putLong(roster).array();
-    into.add(new Mutation.SetStampedValue(placeKey(place), 0, value));
-    forget(place.session, into);
-  }
-
-  public void leave(Place place, Effects into) {
-    into.add(new Mutation.Clear(placeKey(place)));
-    beat(place.session, place.timeoutMillis, 0, into);
-  }
-
-  /** Leaves an old stamp, in a row of its own so that it overwrites no newer one. */
-  public void leaveAsOf(long stamp, Place place, Effects into) {
-    byte[] timeout = ByteBuffer.allocate(12).putInt(place.timeoutMillis).array();
-    into.add(stamps.set(placeKey(place), stamp, timeout));
-  }
-
-  public void beatRoster(long roster, Effects into) {
-    into.add(new Mutation.SetStampedValue(rosterKey(roster), 0, PRESENT));
-  }
-
-  public void dependOnRoster(long roster, Effects into) {
-    into.dependOn(rosterKey(roster));
-  }
-
-  /** The stamp of a roster's last heartbeat, or zero. */
-  public Part<Long> rosterStamp(long roster) {
-    return new Part<>(
-        Range.startingWith(rosterKey(roster)),
-        1,
-        rows -> rows.isEmpty() ? 0 : stamps.get(ByteBuffer.wrap(rows.getFirst().value())));
-  }
-
-  /** One heartbeat for each session of the rows: the latest of its own and its rosters'. */
-  public List<Heartbeat> latest(List<Heartbeat> rows, Snapshot snapshot) {
-    Map<Long, Long> rosters = new HashMap<>();
-    List<Heartbeat> latest = new ArrayList<>(rows.size());
-    for (Heartbeat row : rows) {
-      if (row.roster != 0) {
-        long stamp = rosters.computeIfAbsent(row.roster, id -> snapshot.get(rosterStamp(id)));
-        row = row.and(stamp, row.timeoutMillis);
-      }
-      boolean again = !latest.isEmpty() && latest.getLast().session == row.session;
-      latest.add(again ? latest.removeLast().and(row.stamp, row.timeoutMillis) : row);
-    }
-    return latest;
   }
 
   public void dependOnHeartbeat(long session, Effects into) {
@@ -213,20 +140,8 @@ public final class Expiry {
   private Heartbeat decodeHeartbeat(Row row) {
 
     ByteBuffer value = ByteBuffer.wrap(row.value());
-    long session = ByteBuffer.wrap(row.key().bytes()).getLong(row.key().groupLength() + 2);
-    long stamp = stamps.get(value);
-    int timeoutMillis = value.getInt();
-    long received = value.getLong();
-    long roster = value.hasRemaining() ? value.getLong() : 0;
-    return new Heartbeat(session, stamp, timeoutMillis, received, roster, row.key());
-  }
-
-  private static Key placeKey(Place place) {
-    return Keyspace.withId(heartbeatKey(place.session), place.epoch);
-  }
-
-  private static Key rosterKey(long roster) {
-    return Keyspace.withId(Keyspace.rosters(), roster);
+    return new Heartbeat(
+        Keyspace.lastId(row.key()), stamps.get(value), value.getInt(), value.getLong());
   }
 
   private static Key heartbeatKey(long session) {

@@ -36,8 +36,6 @@ import java.util.HexFormat;
  *                 r number           a chunk of its last job's receipt
  * T     session                      (never there: only conflicted on)
  * x     slice     a session          last heartbeat, timeout, received     Expiry
- *                 a session epoch    the same, and the roster that it is on
- * w               a roster           its last heartbeat's stamp
  * y               a                  published ages of stamps
  *                 c slice            the stamp of the last claim on it
  *                 p server           its last pulse's stamp, its address
@@ -116,10 +114,6 @@ final class Keyspace {
 
   static Key heartbeats(int slice) {
     return key('x', Integer.toString(slice), MEMBER);
-  }
-
-  static Key rosters() {
-    return key('w', "", MEMBER);
   }
 
   static Key board(char item) {

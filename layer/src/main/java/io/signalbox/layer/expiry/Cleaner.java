@@ -185,7 +185,7 @@ final class Cleaner {
     }
 
     private List<Heartbeat> scan(Snapshot snapshot) {
-      return expiry.latest(snapshot.get(expiry.slice(number)), snapshot);
+      return snapshot.get(expiry.slice(number));
     }
 
     private void remember(List<Heartbeat> heartbeats) {

@@ -97,11 +97,7 @@ public final class Ending implements Work {
         (state, draft) -> {
           Expiry expiry = draft.tables().expiry();
           expiry.dependOnHeartbeat(session, draft.effects());
-          List<Heartbeat> rows = draft.snapshot().get(expiry.heartbeat(session));
-          rows.stream()
-              .filter(row -> row.roster() != 0)
-              .forEach(row -> expiry.dependOnRoster(row.roster(), draft.effects()));
-          List<Heartbeat> last = expiry.latest(rows, draft.snapshot());
+          List<Heartbeat> last = draft.snapshot().get(expiry.heartbeat(session));
           return !last.isEmpty()
               && ageNanos.applyAsLong(last.getFirst().stamp())
                   >= Expiry.lifetimeNanos(state.timeoutMillis());
@@ -138,9 +134,6 @@ public final class Ending implements Work {
     if (removeEphemerals(draft) && removeFollows(draft)) {
       tables.sessions().forget(session, draft.effects());
       tables.expiry().forget(session, draft.effects());
-      for (Heartbeat row : draft.snapshot().get(tables.expiry().heartbeat(session))) {
-        tables.expiry().forget(row, draft.effects());
-      }
       progress = Progress.FINISHED;
       return;
     }

@@ -138,17 +138,6 @@ final class Job implements Work {
     draft.add(id);
     sessions.takeTurn(id.session(), draft.effects());
     keepUp(draft);
-    if (order.beats()) {
-      int timeoutMillis = standing.state().timeoutMillis();
-      draft.tables().expiry().beat(id.session(), timeoutMillis, 0, draft.effects());
-    }
-    if (access.settings().trial().busyIsCrowded()) {
-      for (Touch touch : touches) {
-        if (draft.stored(touch.path()).liveMark(bulletin) != null) {
-          draft.countAsCrowded(touch.path());
-        }
-      }
-    }
     int firstSlot = draft.slots();
     List<Reply> replies = execute(draft);
     placement.renewals().forEach(draft::mark);

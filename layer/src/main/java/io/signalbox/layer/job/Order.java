@@ -13,9 +13,8 @@ import java.util.List;
  *
  * @param minVersion shows the session's previous job
  * @param calls consecutive reads and writes, or none
- * @param beats whether the job is also a heartbeat
  */
-public record Order(JobId id, long minVersion, List<Call> calls, Upkeep upkeep, boolean beats) {
+public record Order(JobId id, long minVersion, List<Call> calls, Upkeep upkeep) {
   /** Changes to the session's follows and its log. A zero trims nothing. */
   public record Upkeep(List<Watch> follow, List<Watch> unfollow, long trimThrough) {
     public static Upkeep following(List<Watch> watches) {
@@ -43,13 +42,13 @@ public record Order(JobId id, long minVersion, List<Call> calls, Upkeep upkeep, 
   }
 
   Order from(long version) {
-    return new Order(id, Math.max(minVersion, version), calls, upkeep, beats);
+    return new Order(id, Math.max(minVersion, version), calls, upkeep);
   }
 
   /** The same job with less to do. Its receipt will tell how much it did. */
   Order halved() {
     return calls.size() < 2
         ? this
-        : new Order(id, minVersion, calls.subList(0, calls.size() / 2), upkeep, beats);
+        : new Order(id, minVersion, calls.subList(0, calls.size() / 2), upkeep);
   }
 }

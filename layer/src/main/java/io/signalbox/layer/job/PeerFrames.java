@@ -42,7 +42,7 @@ public final class PeerFrames {
   static ByteBuffer order(Forwarded forwarded) {
     Order order = forwarded.order;
     byte[] home = forwarded.home.getBytes(UTF_8);
-    int bytes = 49 + home.length;
+    int bytes = 48 + home.length;
     for (Watch watch : order.upkeep().follow()) {
       bytes += 5 + 3 * watch.path().length();
     }
@@ -52,7 +52,7 @@ public final class PeerFrames {
     ByteBuffer frame = ByteBuffer.allocate(bytes).putLong(forwarded.ticket);
     frame.putLong(order.id().session()).putLong(order.id().epoch()).putLong(order.id().sequence());
     frame.putLong(order.minVersion()).putInt(home.length).put(home);
-    frame.put((byte) (order.beats() ? 1 : 0)).putInt(order.upkeep().follow().size());
+    frame.putInt(order.upkeep().follow().size());
     for (Watch watch : order.upkeep().follow()) {
       byte[] path = watch.path().getBytes(UTF_8);
       frame.put((byte) watch.kind().ordinal()).putInt(path.length).put(path);
@@ -67,7 +67,6 @@ public final class PeerFrames {
       JobId id = new JobId(frame.getLong(), frame.getLong(), frame.getLong());
       long minVersion = frame.getLong();
       String home = text(frame);
-      boolean beats = frame.get() == 1;
       List<Watch> follow = new ArrayList<>(0);
       for (int left = frame.getInt(); left > 0; left--) {
         follow.add(new Watch(Watch.Kind.values()[frame.get()], text(frame)));
@@ -76,7 +75,7 @@ public final class PeerFrames {
       while (frame.hasRemaining()) {
         calls.add(Call.decode(slice(frame)).orElseThrow(BufferUnderflowException::new));
       }
-      Order order = new Order(id, minVersion, calls, Order.Upkeep.following(follow), beats);
+      Order order = new Order(id, minVersion, calls, Order.Upkeep.following(follow));
       return makesSense(order) ? Optional.of(new Forwarded(ticket, order, home)) : Optional.empty();
     } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
       return Optional.empty();

@@ -22,9 +22,6 @@ public final class Router {
   /** Homes that are remembered. A forgotten one costs a look at its mark. */
   private static final int MAX_KNOWN_HOMES = 16_384;
 
-  /** Several for each loop of a small cluster, so that a conflict aborts few bystanders. */
-  private static final int POOLS = 128;
-
   private final Access access;
   private final Workshop workshop;
   private final Network network;
@@ -90,15 +87,7 @@ public final class Router {
         home = home == null || home.equals(known) ? known : Placement.KNOT;
       }
     }
-    return home != null || touches.isEmpty() ? home : homeOfUnmarked(touches.getFirst().path());
-  }
-
-  private String homeOfUnmarked(String path) {
-    return switch (access.settings().trial().forwarding()) {
-      case MARKED -> null;
-      case ALL -> path;
-      case POOLED -> "pool " + Math.floorMod(Hashes.mix(path.hashCode()), POOLS);
-    };
+    return home;
   }
 
   /** Null stands for this server. */

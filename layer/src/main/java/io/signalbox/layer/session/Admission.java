@@ -20,7 +20,7 @@ public final class Admission {
   public Admission(Access access, Router router, RandomGenerator random) {
     this.router = router;
     this.access = access;
-    this.heartbeats = new Heartbeats(access, random);
+    this.heartbeats = new Heartbeats(access);
     this.sharedLog = new SharedLog(access);
     this.random = random;
   }

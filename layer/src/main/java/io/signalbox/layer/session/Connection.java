@@ -114,9 +114,8 @@ final class Connection implements Link.Receiver {
   private void attend() {
     attendScheduled = false;
     if (state == State.SERVING) {
-      // In this order, since the call's job may be the heartbeat.
-      flush();
       lease.renewIfDue();
+      flush();
     }
   }
 

@@ -1,7 +1,6 @@
 package io.signalbox.layer.session;
 
 import io.signalbox.contract.Outcome;
-import io.signalbox.layer.Trial;
 import io.signalbox.layer.access.Access;
 import io.signalbox.layer.data.Effects;
 import io.signalbox.layer.data.SessionState;
@@ -9,7 +8,6 @@ import io.signalbox.layer.data.Snapshot;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.random.RandomGenerator;
 
 /**
  * Renews one loop's leases, in batches.
@@ -26,23 +24,10 @@ final class Heartbeats {
   private static final int MAX_BATCH = 2000;
 
   private final Access access;
-  private final Roster roster;
   private List<Lease> gathering = new ArrayList<>();
 
-  Heartbeats(Access access, RandomGenerator random) {
+  Heartbeats(Access access) {
     this.access = access;
-    boolean rostered = access.settings().trial().beats() == Trial.Beats.ROSTER;
-    this.roster = rostered ? new Roster(access, random.nextLong(1, Long.MAX_VALUE)) : null;
-  }
-
-  boolean goWithJobs() {
-    return access.settings().trial().beats() == Trial.Beats.JOB;
-  }
-
-  void noteBusy(Lease lease) {
-    if (roster != null) {
-      roster.enrol(lease);
-    }
   }
 
   /** Keeps trying until the lease is renewed, lost or no longer wanted. */
@@ -69,7 +54,6 @@ final class Heartbeats {
           .expiry()
           .beat(lease.session(), lease.timeoutMillis(), lease.received(), beats);
     }
-    access.meters().counter("signalbox.heartbeats.batched").increment(batch.size());
     long sentNanos = access.loop().nowNanos();
     access
         .store()

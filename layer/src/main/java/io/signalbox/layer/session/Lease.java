@@ -14,9 +14,6 @@ final class Lease {
   /** A heartbeat this old is renewed ahead of need, so that a busy client seldom waits for one. */
   private static final Duration RENEW_AFTER = Duration.ofSeconds(1);
 
-  /** A client that is heard from again this soon after a heartbeat may be spared the next. */
-  private static final Duration SPARE_AFTER = Duration.ofMillis(500);
-
   private final Heartbeats heartbeats;
   private final Connection connection;
   private final long session;
@@ -28,11 +25,6 @@ final class Lease {
 
   private long received;
   private boolean renewing;
-
-  /** Whether the job under way is a heartbeat too, and since when. */
-  private boolean entrusted;
-
-  private long entrustedNanos;
 
   Lease(
       Heartbeats heartbeats,
@@ -92,48 +84,15 @@ final class Lease {
 
   /** Only a sign of life from the client renews a lease, or a dead one would keep its locks. */
   void renewIfDue() {
-    if (renewing || (entrusted && heardNanos() - entrustedNanos <= 0)) {
-      return;
-    }
-    if (heardNanos() - beatNanos > RENEW_AFTER.toNanos()) {
+    if (!renewing && connection.heardNanos() - beatNanos > RENEW_AFTER.toNanos()) {
       renewing = true;
       heartbeats.send(this);
-    } else if (heardNanos() - beatNanos > SPARE_AFTER.toNanos()) {
-      heartbeats.noteBusy(this);
     }
-  }
-
-  /** Tells whether the job that begins now is to be a heartbeat too. */
-  boolean entrustToJob(long nowNanos) {
-    entrusted =
-        heartbeats.goWithJobs() && !renewing && heardNanos() - beatNanos > SPARE_AFTER.toNanos();
-    entrustedNanos = nowNanos;
-    return entrusted;
-  }
-
-  void jobHappened() {
-    if (entrusted) {
-      entrusted = false;
-      extend(entrustedNanos);
-    }
-  }
-
-  /** A heartbeat that was sent then has counted. */
-  void extend(long sentNanos) {
-    beatNanos += Math.max(0, sentNanos - beatNanos);
-  }
-
-  long heardNanos() {
-    return connection.heardNanos();
-  }
-
-  Expiry.Place place() {
-    return new Expiry.Place(session, epoch, timeoutMillis);
   }
 
   void renewed(long sentNanos) {
     renewing = false;
-    extend(sentNanos);
+    beatNanos = sentNanos;
     renewIfDue();
     connection.flush();
   }

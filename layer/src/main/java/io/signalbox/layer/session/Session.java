@@ -197,7 +197,7 @@ final class Session implements SharedLog.Listener {
     run.forEach(call -> Watch.askedFor(call.request()).ifPresent(asked::add));
     var upkeep = Order.Upkeep.following(watches.follow(asked, Integer.MAX_VALUE));
     if (run.getFirst().request() instanceof Request.Write) {
-      submit(run, upkeep, lease.entrustToJob(access.loop().nowNanos()), done -> collect(run, done));
+      submit(run, upkeep, done -> collect(run, done));
     } else if (upkeep.follow().isEmpty()) {
       read(run, Reader.FRESH, !asked.isEmpty());
     } else {
@@ -239,7 +239,6 @@ final class Session implements SharedLog.Listener {
             connection.close();
             return;
           }
-          lease.jobHappened();
           runs.noteWritten(run.size(), replies.get().size());
           long zxid = view.receipt().firstZxid();
           for (Reply reply : replies.get()) {
@@ -366,12 +365,8 @@ final class Session implements SharedLog.Listener {
   }
 
   private void submit(List<Call> calls, Order.Upkeep upkeep, Consumer<Answer> done) {
-    submit(calls, upkeep, false, done);
-  }
-
-  private void submit(List<Call> calls, Order.Upkeep upkeep, boolean beats, Consumer<Answer> done) {
     jobs++;
-    router.submit(new Order(lastJob(), cursor, calls, upkeep, beats), connection::isOpen, done);
+    router.submit(new Order(lastJob(), cursor, calls, upkeep), connection::isOpen, done);
   }
 
   private JobId lastJob() {

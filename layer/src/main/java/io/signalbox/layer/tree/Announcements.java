@@ -26,7 +26,6 @@ final class Announcements {
   private final List<Announcement> announcements = new ArrayList<>();
   private final Set<Watch> spent = new HashSet<>();
   private final Map<Watch, List<Long>> newFollowers = new HashMap<>();
-  private final Set<String> busy = new HashSet<>();
   private final int crowd;
   private int kept;
 
@@ -52,10 +51,6 @@ final class Announcements {
         announcements.add(new Announcement(change, watch));
       }
     }
-  }
-
-  void countAsCrowded(String path) {
-    busy.add(path);
   }
 
   void arm(Watch watch) {
@@ -87,7 +82,7 @@ final class Announcements {
       Watch watch = announcement.watch();
       List<Long> followers = new ArrayList<>(snapshot.get(logs.followers(watch, crowd + 1)));
       followers.addAll(newFollowers.getOrDefault(watch, List.of()));
-      if (shareAll || followers.size() > (busy.contains(watch.path()) ? 0 : crowd)) {
+      if (shareAll || followers.size() > crowd) {
         logs.appendShared(watch, announcement.change(), into);
         shared = true;
       } else {

@@ -135,11 +135,6 @@ public final class Draft {
     announcements.addFollower(watch, session);
   }
 
-  /** Sends changes at the path to the shared log, if it has any follower. */
-  public void countAsCrowded(String path) {
-    announcements.countAsCrowded(path);
-  }
-
   /** Notes that somebody arms the watch at this point, and must hear of the next change. */
   public void arm(Watch watch) {
     announcements.arm(watch);

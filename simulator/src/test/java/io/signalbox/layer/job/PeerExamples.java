@@ -21,6 +21,6 @@ public final class PeerExamples {
         Stream.of(requests).map(ByteBuffer::wrap).map(it -> Call.decode(it).orElseThrow()).toList();
     var upkeep = Order.Upkeep.following(List.of(Watch.data(home)));
     return PeerFrames.order(
-        new PeerFrames.Forwarded(1, new Order(id, minVersion, calls, upkeep, false), home));
+        new PeerFrames.Forwarded(1, new Order(id, minVersion, calls, upkeep), home));
   }
 }
