@@ -66,7 +66,8 @@ Nineteen were caught, and four got past:
 
 ## What they found
 
-No wrong answer, ever. Four bugs, of which the first five seeds would have shown only the last:
+No wrong answer in about 18,500 simulated cases, spread over the store's successive versions. Four
+bugs, of which the first five seeds would have shown only the last:
 
 | bug | found by | fix |
 |---|---|---|
@@ -82,6 +83,12 @@ protects against a return is the sweep (`-Dseeds=0-200`, about 1.5 s a case).
 One bug got past these checks and was found by the simulation of the whole system: a client that
 could hear a node but not reach it kept sending it reads. Here progress means that *some* client
 commits, and the faults that last are between nodes.
+
+One failure is the test's own, and is still open. `NO_QUORUM` allows 0.5 s for answers on their way.
+On 6 nodes with 6 lanes, seed 15, one commit was acknowledged at 0.51 s. Its round was already in all
+three logs of the lane that had lost its quorum, and was waiting for the *other* lanes to elect
+leaders. That is a right answer. The exact rule is "no version past the lost lane's last round".
+That shape is not among the fixed cases, and the test has been left as it is.
 
 ## What is not shown
 
