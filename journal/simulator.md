@@ -24,7 +24,8 @@ under the chaos run were [missed](checking-the-promises.md) for that reason.
 - **Determinism is tested across two JVMs**, with different identity hashes and the seeds in opposite
   orders. Two runs in one JVM would agree even if a `Set.of` decided the order of something.
 
-A seed costs about 0.5 s of a core, for 30 virtual seconds, 3,000 requests and 25 faults.
+Seeds 1 to 10,000 passed on commit e041339, in 5 minutes on 16 threads. That was 89 virtual hours, 33
+million requests and 239,000 faults, for 0.36 s of a core a seed.
 
 A seed names a run only together with a commit. `SeedsTest` keeps every seed that ever failed, but it is
 the scripted test beside each fix that keeps the bug from coming back.
