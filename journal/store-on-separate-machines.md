@@ -1,15 +1,16 @@
 # The store on separate machines
 
-All figures here were measured with `bench store`, on one afternoon.
+All figures here were measured with `bench store`, on one afternoon, in two rounds. This table is where
+the second round ended (578e80a). Its runs are in [the last section](#second-round), and the sections
+before that are the first round's.
 
 | target | result | met |
 |---|---|---|
-| 3 to 6 nodes: 1.7 times the rate | 1.35 to 1.6 | **no** |
-| 6 to 12 nodes: 1.7 times | 1.79 over three runs, 1.64 in a later single one | borderline |
-| 24 nodes serve | 316,000 a second, two nodes to a machine | yes |
-| commits resume within 1 s | 0.66 s at worst, in 16 kills and freezes | yes |
-| a leader's disk ten times slower: p99 up by under half | no rise, after the first 2 s | yes |
-| a follower's | no rise in four trials, 4.6 times in one | **not always** |
+| 3 to 6 nodes: 1.7 times the rate | 284,000 to 480,000: 1.69, or 1.60 without each store's third run | **no**, narrowly |
+| 6 to 12 nodes: 1.7 times | 480,000 to 731,000: 1.52. It was 1.64 to 1.79 while 6 nodes were slower | **no** |
+| 24 nodes serve | 316,000 a second, two nodes to a machine (first round) | yes |
+| commits resume within 1 s | 0.50 s at worst, in 10 kills and freezes; 0.66 s in the first round's 16 | yes |
+| a disk ten times slower: p99 up by under half | in the median second, in 9 trials of 9 with the default lanes, and 7 of 9 with fewer. Not in the first 2 s, and not in every later second | **mostly** |
 | no wrong answer under faults | none | yes |
 
 **The machines** were virtual: twelve with 4 cores for the store (heaps of 4 GB, or 2 GB for faults),
@@ -140,3 +141,96 @@ recorded commits with unknown outcomes, 50 had been applied and 95 had not.
 | a leader's machine destroyed, and replaced by an empty one, which led again 15 s after it started | 444 |
 
 Not tried here: these faults on three nodes or at saturation, and an old copy of a disk.
+
+## Second round
+
+Another twelve machines of the same kind, and four for the load. A sync of 32 kB took 0.7 to 1.0 ms, and
+their processors differed by up to 1.4 times. Small stores ran side by side, on machines of their own.
+
+### Scaling out again
+
+Saturated for 7 s, with 16,000 in flight for every three nodes. Thousands a second; commas part different
+sets of machines, and strokes part runs on one store. Each row has the changes above it that were kept.
+
+| change | 3 nodes | 6 nodes | 12 nodes | kept |
+|---|---|---|---|---|
+| a lane for three nodes, as before | 257, 199 | 357 | | |
+| 3 lanes; 4 lanes | | 403; 427 | | |
+| a lane for each node, up to 8 | 294, 251 | 433 | 631 | yes |
+| 12 lanes | | | 634 | no |
+| the same, with 128,000 in flight | | | 730, but 1.3% false conflicts | no |
+| the resolver prefetches its buckets | 282 (one lane: 184) | 451 | 783 | yes |
+| a lane runs at most two batches ahead of the resolver | | | 668 | no |
+| rounds of 2 MB; of 8 MB | | 426; 414 | | no |
+| fewer frames for lookups (35a7c03, cc3f8ec) | | 502, 438 | 734 | yes |
+| a commit goes to the lane that holds its data | 318, 296, 337, 289 | 537, 468 | 777 | yes |
+| 6 lanes; 12 lanes | | | 737; 659 | no |
+| a busy lane gathers for 6 to 13 ms | | 517, 447 | 726 (12 lanes) | no |
+| **578e80a**, heaps of 4 GB instead of 3 | 310 / 319 / 287, 321 / 323 / 245, 282 / 269 / 253, 290 / 281 / 233 | 498 / 522 / 478, 444 / 449 / 487 | 692 / 751 / 750 | |
+
+In the last row p99 was 99 to 281 ms on 3 nodes, 139 to 191 on 6 and 174 to 208 on 12, with at most 12, 24
+and 399 false conflicts a million. Three nodes sagged in every third run, probably because earlier runs'
+data filled their heaps. That flatters the 1.69.
+
+- **A lane for each node** uses every pair of machines, and spreads the leaders' work. Had three nodes kept
+  one lane, the first doubling would read about 2, but they too are faster with three.
+- **The price is delay.** At 10,000 a second p99 went from 8 or 9 ms to 12 or 14 on three nodes, and from
+  13 to 16 on six. At 60,000 it went from 22 to 25 on three; on six it was 157 and then 80, in runs of 5 s
+  on new stores, and 18 to 30 in most seconds of longer runs. And losing any node now loses a leader.
+- **On one machine lanes do not pay:** three nodes on 8 cores did 269,000 with one lane (274,000 before this
+  round) and 251,000 with three. So `local up` keeps one for three nodes.
+- **Every node judges every transaction,** and at 12 nodes that was a quarter of a node's profile, nearly
+  all cache misses. Prefetching took the resolver's thread from 0.75 to 0.45 microseconds a transaction.
+- **A commit in its data's lane** needs no feed for its largest value. Six nodes moved 15% fewer bytes for
+  each transaction, and gained 7%. A client does this only under load, since it costs a frame for each lane.
+
+**Why both doublings miss.** Nodes are now 75 to 85% busy, and a third or more of that is the virtual
+network. Some work does not shrink as nodes are added: each hears every batch of every lane, and judges it.
+A node handled about 5,000 packets a second in a store of three, 8,000 in one of six, and 14,000 in one of
+twelve. Reaching 1.7 probably takes a resolver that is divided among the nodes, which is another design.
+
+**Wrong guesses.** That 12 nodes lacked only lanes. That fewer, larger batches would save enough packets to
+pay for the waiting.
+
+### Failover again
+
+At 60,000 a second, with a lane for each node and the history checked: no wrong answer. The longest gaps:
+
+| ms | killed | frozen |
+|---|---|---|
+| 3 nodes | 485, 440, 475 | 489, 436, 503 |
+| 6 nodes | 469, 438 | 450, 395 |
+
+One three-node store also had gaps of 225 and 426 ms some 12 s after a node's restart, which we cannot explain.
+
+### A slow disk again
+
+A disk's mean sync is now taken **over time, not over syncs.** One that is quick thirty times and then stalls
+for 60 ms has a mean of 2.5 ms by the count, but a transaction that arrives at a random moment finds it
+stalled three times in four. By the arithmetic, a disk now counts as slow once it is stalled about a twentieth
+of the time, and one stall alone is forgiven.
+
+Each disk was held to a rate for 11 s, at 60,000 transactions a second. "Slower" is measured, by a separate
+process that wrote and synced 32 kB at random moments. The other figures are each second's p99 in ms: the
+median of the 6 s before, and the median and the worst from the third second on.
+
+| store | whose disk | times slower | before | during | worst second |
+|---|---|---|---|---|---|
+| 6 nodes, 6 lanes | leader and follower at once | 38, 25, 38 | 20, 22, 19 | 23, 20, 20 | 65, 25, **failed** |
+| | | 42, 40, 41 | 20, 21, 24 | 22, 25, 27 | 26, 28, **failed** |
+| 3 nodes, 3 lanes | leader and follower at once | 62, 52, 27 | 21, 15, 19 | 26, 17, 14 | 43, 39, 146 |
+| 6 nodes, 2 lanes | a leader's | 24, 28, 26 | 52, 17, 34 | 33, **34**, 24 | 101, 106, 151 |
+| | a follower's | 24, 26, 24 | 23, 72, 38 | 22, 49, 48 | 41, 111, 129 |
+| 3 nodes, 1 lane | the leader's | 10 | 12 | **19** | 116 |
+| | a follower's | 36, 12 | 15, 15 | 15, 16 | 28, 29 |
+
+- The first two seconds reached 40 to 240 ms, so a p99 over the whole 11 s would miss the target.
+- The store with two lanes had seconds of 50 to 370 ms with no disk slowed, so its rows say little.
+- **In two seconds over 1% of transactions failed:** commits stopped for up to 0.46 s, and 24,000 ended as
+  unknown. Both times it was the same slow node, and once a neighbour lost its lane. While one replica is
+  slow a lane needs both others, so a pause of that neighbour would explain it, but we did not find the
+  cause. The same disk held slow for 66 s did not repeat it: p99 was about 17 in the median second, 103 in
+  the worst after the first two, and 27 over the whole run.
+- In 16 earlier trials the measuring process had stopped, so we know only their rates: 750 to 3,500 operations
+  a second. The median second rose by under half in 15, and from 28 to 43 in one. Two were at the 1,300 that
+  had tripled p99 in the first round: 25 to 22, and 29 to 31. Every slowed leader gave up its lane.
