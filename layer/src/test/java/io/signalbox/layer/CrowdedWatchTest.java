@@ -33,6 +33,11 @@ class CrowdedWatchTest extends WatchTest {
     }
   }
 
+  @Override
+  int bellsOfOthers() {
+    return 3 + crowd.size();
+  }
+
   @Test
   void aChangeWritesAsManyKeysForAThousandWatchersAsForTen() {
     assertThat(keysWrittenBy(set("/a", "few"))).isEqualTo(8);

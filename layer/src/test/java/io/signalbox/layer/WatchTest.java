@@ -36,6 +36,11 @@ class WatchTest {
     writer.must(create("/a", PERSISTENT), create("/b", PERSISTENT), create("/c", PERSISTENT));
   }
 
+  /** Each server that has had a client watches the bell of the shared log. */
+  int bellsOfOthers() {
+    return 2;
+  }
+
   @Test
   void anEventComesBeforeTheReadThatShowsTheChange() {
     for (int i = 0; i < 100; i++) {
@@ -359,12 +364,12 @@ class WatchTest {
 
   @Test
   void aClosedConnectionLeavesNoWatchOnItsBell() {
-    rig.runFor(ofSeconds(1));
-    int before = rig.store.watchCount();
+    watcher.must(get("/a", true), set("/a", "v"), get("/b", true));
+
     watcher.cut();
     writer.cut();
     rig.runFor(ofSeconds(1));
 
-    assertThat(rig.store.watchCount()).isEqualTo(before - 2);
+    assertThat(rig.store.watchCount()).isEqualTo(bellsOfOthers());
   }
 }
