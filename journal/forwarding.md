@@ -28,7 +28,7 @@ high, and only large differences count. No run gave a wrong answer.
 
 One trial run before them did: the kept variants on `cd277fa`, with 60,000 sessions and 300,000
 nodes, overloaded at 40,000 writes a second. The script threw its text away. It is **unexplained**, and
-has not recurred in 6 runs of that size on that commit.
+has not recurred in 9 runs of that size on that commit.
 
 ## Figures
 
