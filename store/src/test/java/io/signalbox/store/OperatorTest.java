@@ -79,6 +79,24 @@ class OperatorTest {
   }
 
   @Test
+  void threeEmptyDisksOfALargerStoreAreNotTakenForANewLane() {
+    Story story = new Story(9, 3, Story.NO_CHECKPOINTS);
+    story.write(90);
+    int[] lane = {3, 4, 5};
+    for (int node : lane) {
+      story.cluster.losePower(node);
+      story.cluster.wipe(node);
+    }
+    for (int node : lane) {
+      story.cluster.start(node);
+    }
+    story.letPass(8000);
+
+    assertThat(story.tryFreshVersion()).isEmpty();
+    assertThat(story.status().render()).contains("most replicas have lost their logs");
+  }
+
+  @Test
   void leadershipLeavesASlowDiskAndStaysAway() {
     Story story = new Story(3, 3, SimulatedCluster.TINY);
     story.letPass(6000);

@@ -220,7 +220,7 @@ public final class Lane {
     clock.hear(log.lastRound());
     feeds.tick();
     if (rejoin != null) {
-      rejoin.tick();
+      rejoin.tick(view);
     }
     if (leader != null) {
       leader.tick();

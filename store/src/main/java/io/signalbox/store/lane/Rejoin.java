@@ -5,6 +5,7 @@ import io.signalbox.store.protocol.Batch;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.Message.LogPiece;
 import io.signalbox.store.protocol.Message.Position;
+import io.signalbox.store.protocol.View;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -40,6 +41,7 @@ final class Rejoin {
   private Position goal;
   private long askedIndex;
   private int silentTicks;
+  private boolean storeIsNew;
   private boolean forced;
   private boolean done;
   private boolean gaveUp;
@@ -117,7 +119,12 @@ final class Rejoin {
     }
   }
 
-  void tick() {
+  void tick(View view) {
+    storeIsNew = view != null && view.showsNewStore();
+    tick();
+  }
+
+  private void tick() {
     if (donor == NOBODY) {
       replica.sendToPeers(new Message.AskLogState(replica.lane(), question));
     } else if (++silentTicks > PATIENCE_TICKS) {
@@ -151,7 +158,9 @@ final class Rejoin {
   private void decide() {
     long whole = states.values().stream().filter(LogPiece::whole).count();
     whole += replica.termFile().isWhole() ? 1 : 0;
-    boolean laneIsNew = term == 0;
+    // Three emptied disks look like a new lane too, but not beside nodes that have applied its
+    // rounds.
+    boolean laneIsNew = term == 0 && storeIsNew;
     boolean safe =
         states.size() == replica.peers().size()
             && (whole >= replica.layout().majority() || laneIsNew || replica.peers().isEmpty());

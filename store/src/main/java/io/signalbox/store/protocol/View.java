@@ -53,6 +53,13 @@ public record View(Layout layout, Map<Integer, Report> reports, long requiredRou
         .isPresent();
   }
 
+  /** Whether every node is heard, and none has ever applied a round. */
+  public boolean showsNewStore() {
+    return reports.size() == layout.nodes()
+        && reports.values().stream()
+            .allMatch(report -> report.appliedRound() == 0 && report.checkpointRound() == 0);
+  }
+
   /** The highest round that anyone is known to have used. */
   public long highestRound() {
     long highest = 0;
