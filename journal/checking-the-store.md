@@ -88,7 +88,8 @@ One failure is the test's own, and is still open. `NO_QUORUM` allows 0.5 s for a
 On 6 nodes with 6 lanes, seed 15, one commit was acknowledged at 0.51 s. Its round was already in all
 three logs of the lane that had lost its quorum, and was waiting for the *other* lanes to elect
 leaders. That is a right answer. The exact rule is "no version past the lost lane's last round".
-That shape is not among the fixed cases, and the test has been left as it is.
+Seed 768 (5 nodes, 2 lanes) looks the same: one answer at 0.51 s, for the round before the lost
+lane's last. Neither is among the fixed cases, and the test has been left as it is.
 
 ## What is not shown
 
