@@ -84,12 +84,13 @@ One bug got past these checks and was found by the simulation of the whole syste
 could hear a node but not reach it kept sending it reads. Here progress means that *some* client
 commits, and the faults that last are between nodes.
 
-One failure is the test's own, and is still open. `NO_QUORUM` allows 0.5 s for answers on their way.
+One failure was the test's own. `NO_QUORUM` allowed only 0.5 s for answers on their way.
 On 6 nodes with 6 lanes, seed 15, one commit was acknowledged at 0.51 s. Its round was already in all
 three logs of the lane that had lost its quorum, and was waiting for the *other* lanes to elect
 leaders. That is a right answer. The exact rule is "no version past the lost lane's last round".
 Seed 768 (5 nodes, 2 lanes) looks the same: one answer at 0.51 s, for the round before the lost
-lane's last. Neither is among the fixed cases, and the test has been left as it is.
+lane's last. The check now accepts a late answer only for a round that two of the lost lane's logs
+held, which it reads from their disks. Both seeds are among the fixed cases.
 
 ## What is not shown
 

@@ -42,7 +42,12 @@ class FaultsTest {
           // A leader went on leading while the thread that answers its commits hung.
           new Case(Fault.STALLED_THREAD, 2),
           new Case(Fault.STALLED_THREAD, 11),
-          new Case(Fault.STALLED_THREAD, 17));
+          new Case(Fault.STALLED_THREAD, 17),
+          // After a stall a node kept to a dead feeder.
+          new Case(Fault.NO_QUORUM, 3),
+          // The test's own fault: a round that had its quorum was answered after 0.51 s.
+          new Case(Fault.NO_QUORUM, 768),
+          new Case(Fault.NO_QUORUM, 15, 6, 6));
 
   /** A node without peers cannot hide a fault, but must lose nothing. And 24 nodes must work. */
   private static final List<Case> OTHER_SIZES =

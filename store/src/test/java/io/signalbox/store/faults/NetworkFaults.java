@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.runtime.Link;
 import io.signalbox.store.StoreStatus;
+import io.signalbox.store.lane.LogsOnDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,9 +64,15 @@ final class NetworkFaults {
 
   /** Two replicas of one lane are killed, or cut off each by itself. */
   static void loseQuorum(Trial trial) {
-    List<Integer> lost =
-        new ArrayList<>(trial.layout.laneReplicas(trial.random.nextInt(trial.layout.lanes())));
-    lost.remove(trial.random.nextInt(lost.size()));
+    int lane = trial.random.nextInt(trial.layout.lanes());
+    List<Integer> lost = new ArrayList<>(trial.layout.laneReplicas(lane));
+    int survivor = lost.remove(trial.random.nextInt(lost.size()));
+    List<Long> lostRounds =
+        lost.stream()
+            .map(node -> LogsOnDisk.lastRound(trial.cluster.disks[node], lane))
+            .sorted()
+            .toList();
+
     for (int node : lost) {
       if (trial.random.nextBoolean()) {
         trial.kill(node);
@@ -74,7 +81,14 @@ final class NetworkFaults {
         trial.cluster.cut(node);
       }
     }
-    trial.expectNoCommitsFor(trial.between(1500, 12_000));
+    // Two of the three logs must have a round, and the lost ones have taken none since.
+    trial.expectNoCommitsFor(
+        trial.between(1500, 12_000),
+        () ->
+            Math.clamp(
+                LogsOnDisk.lastRound(trial.cluster.disks[survivor], lane),
+                lostRounds.getFirst(),
+                lostRounds.getLast()));
     assertThat(trial.status().health()).isEqualTo(StoreStatus.Health.UNAVAILABLE);
     trial.network.healAll();
     lost.stream().filter(trial::isDown).forEach(trial::start);

@@ -12,6 +12,7 @@ import io.signalbox.runtime.Loop;
 import io.signalbox.store.SimulatedCluster;
 import io.signalbox.store.StoreStatus;
 import io.signalbox.store.protocol.Layout;
+import io.signalbox.store.protocol.Rounds;
 import io.signalbox.store.protocol.Tuning;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -196,10 +198,22 @@ final class Trial {
 
   /** Answers that were on their way get a moment to arrive. After that there must be none. */
   void expectNoCommitsFor(Duration duration) {
+    expectNoCommitsFor(duration, () -> -1);
+  }
+
+  /**
+   * The same, except for rounds that did have their quorum: their answers may wait for longer, on
+   * the elections of other lanes.
+   */
+  void expectNoCommitsFor(Duration duration, LongSupplier lastRoundWithQuorum) {
     letPass(Duration.ofMillis(500));
     long count = acknowledgedCount();
     letPass(duration);
-    assertThat(acknowledgedCount()).as("commits acknowledged without a quorum").isEqualTo(count);
+    if (acknowledgedCount() != count) {
+      assertThat(Rounds.ofVersion(highestVersion()))
+          .as("the round of commits acknowledged without a quorum")
+          .isLessThanOrEqualTo(lastRoundWithQuorum.getAsLong());
+    }
   }
 
   /** With no help from anyone, every node must catch up and every lane must have a leader. */
