@@ -25,7 +25,8 @@ With that the last event took 70 to 73 ms and the last listing 131 to 146 (bed33
 still saw 74 to 85 ms. The herd's cost is no longer the write. It is 20,000 sessions each reading their own log
 and being sent a frame, twice, and bystanders queued behind all of it. So reads that an event causes, and reads
 that only re-arm, now wait at a gate of their own, 192 at a time for each loop.
-[docs/performance.md](../docs/performance.md) has the result.
+On 578e80a, in three runs, the last event took 72 to 73 ms (ZooKeeper 91 to 97), the last listing 113 to 125 (219 to
+237), and bystanders saw 50.4 to 67 ms (135 to 155). **That still misses the goal of 50.** No other size of gate was tried.
 
 **What failed.** The shared log was first trimmed by age alone. The simulator found a session that stayed alive
 for longer than that without ever catching up. Trimming now waits for the slowest session, for five minutes at

@@ -49,7 +49,8 @@ passed is wrong whatever is written next. So its refusal depends on no data.
 | with a turn's unrelated writes in one transaction, quiet machine, bed338f | 148,000 |
 | G1, or Shenandoah, with huge pages, in place of ZGC | 146,000 and 148,000 |
 
-Those are single runs. [docs/performance.md](../docs/performance.md) has the final ones. Owners remain for
+Those are single runs. With [calls that come together served together](deep-pipelines.md), and a cheaper
+store, 578e80a made **245,000 to 261,000** in three runs, to ZooKeeper's 89,000 to 92,000. Owners remain for
 what truly depends on the last writer: see [the storm](sequential-storm.md).
 
 ## Two collapses that this uncovered

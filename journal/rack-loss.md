@@ -11,9 +11,17 @@ about 1 MB, and decides afresh, so a paused cleaner does no harm (`SessionLifeTe
 queues at once, and everyone's writes waited behind those. I had chosen 256 to hide round trips. But the deadline
 is more than a second away, and 24 at a time is enough to meet it. That alone would break the promise of 5 s if
 a whole fleet died and one server was left, so a session that is a second overdue may use 512. With that, and with
-the watchers' events [logged once](herd.md) for each transaction, bystanders saw 96 ms (cd277fa, one run).
+the watchers' events [logged once](herd.md) for each transaction, bystanders saw 96 ms in one run (cd277fa), and
+90 to 137 in three (658ed9a).
 
 **The huge session.** Each step was decided twice, once blindly to find out what to read. It now only asks. Steps
 still follow one another; running several at once would be safe, and is the next thing to try.
 
-[docs/performance.md](../docs/performance.md) has the final figures.
+**Where it stands** (578e80a, three runs). **Three goals are missed.** Bystanders saw 136 to 230 ms, against 100
+(ZooKeeper 762 to 1,188). The last node's event came at timeout + 2,966 to 3,015 ms, against 3,000. The huge session
+took until + 3,277 to 3,686 ms, so deciding once gained nothing that can be told from noise. With a server killed as
+the rack fell due, all was gone by + 3.3 s, within the promised 5.
+
+The first two are *worse* than before [the herd's gate](herd.md), when the last event came at + 2.6 to 2.7 s. The gate
+is the likely cause, since it holds back the events and the watchers' next reads. That has
+not been shown. It is the first thing to look at.

@@ -30,7 +30,10 @@ other create, or another owner's first fold, changes that and stops it. It check
 about timing is needed. A fold is still sent only after the one before it has committed.
 
 It is used only when 64 orders are waiting, because it adds a commit's wait to a lock that is merely busy.
-[docs/performance.md](../docs/performance.md) has what it gained.
+With it, 578e80a made **43,900 to 46,700** in three runs, to ZooKeeper's 39,700 to 41,600. That is 1.1 times,
+and **misses the goal of 1.5**. I had expected 55,000. Pausing the owner cost 433 to 497 ms, and killing it 242 to 268.
 
 **The ceiling** is the owner's one thread, at about 13 microseconds a create: three scans and six mutations.
-Its profile is flat.
+Its profile is flat. That is an estimate from a busy machine: whether the thread is now full has not been
+measured. Next to try: keep a path's followers in its node's group, which saves one scan of the three; build each
+key once, not for every look; and send a fold's commit before reading for the next.

@@ -1,0 +1,36 @@
+# The journal
+
+One file for each design decision: the problem, the options with their numbers, the choice, and what went
+wrong. "Measured before the project began" marks a figure that we did not measure ourselves.
+
+**The job**
+- [The main job, the number and the target](main-job-and-target.md)
+- [The baseline](baseline.md), beside ZooKeeper
+
+**The store**
+- [The contract](store-contract.md)
+- [Log first, decide after](store-design.md), and [the Raft library](raft-library.md)
+- [Coming back with an old or empty disk](rejoin.md)
+- Its speed [on one machine](store-bottlenecks.md) and [on several](store-on-separate-machines.md)
+
+**The layer**
+- [The key layout](key-layout.md)
+- [Exactly once, by receipts](exactly-once.md)
+- [Watches](watches.md)
+- [Time and expiry](time-and-expiry.md)
+
+**What bites at scale**
+- [Losing a rack](rack-loss.md), [the herd](herd.md), [the sequential storm](sequential-storm.md),
+  [hot keys](hot-keys.md) and [deep pipelines](deep-pipelines.md)
+- Built both ways: [forwarding](forwarding.md), [the bound of a crowd](crowd-bound.md) and
+  [heartbeats](heartbeats.md)
+
+**Evidence**, with the bugs that each tool found
+- [Comparing with a real ZooKeeper](comparing-with-zookeeper.md)
+- [Checking the store](checking-the-store.md)
+- [Checking the promises from outside](checking-the-promises.md)
+- [The simulator, planted defects and fuzzing](simulator.md)
+
+**Running it**
+- [What `bin/signalbox` builds, and when](launcher.md)
+- [Knowing that a node is alive](knowing-a-node-is-alive.md), and [cutting one off](cutting-a-node-off.md)
