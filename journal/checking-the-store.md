@@ -92,6 +92,19 @@ Seed 768 (5 nodes, 2 lanes) looks the same: one answer at 0.51 s, for the round 
 lane's last. The check now accepts a late answer only for a round that two of the lost lane's logs
 held, which it reads from their disks. Both seeds are among the fixed cases.
 
+That alone proved weaker than the old rule. We planted a leader that forges a follower's acknowledgement,
+and a late forgery got past it in one seed, where a follower happened to hold the round. So the lane's logs
+must now also stand still after the half second, and the rule about rounds covers early answers too.
+
+| seeds of 30 that fail | the old rule | rounds, if an answer is late | rounds always, and still logs |
+|---|---|---|---|
+| forges all from 0.2 s on | 19 | 19 | 30 |
+| forges one, after 0.7 s | 21 | 20 | 30 |
+| forges one, after 0.2 s | 1 | 1 | 19 |
+
+We first tried keeping the old rule wherever no other lane can hold an election. Seed 194 (9 nodes, 3
+separate lanes) showed that a right answer can be late there too. It is a fixed case now.
+
 ## What is not shown
 
 - A real power cut. A killed process loses only its own buffers, so that the real files sync is

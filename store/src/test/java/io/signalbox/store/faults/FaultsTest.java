@@ -45,7 +45,8 @@ class FaultsTest {
           new Case(Fault.STALLED_THREAD, 17),
           // After a stall a node kept to a dead feeder.
           new Case(Fault.NO_QUORUM, 3),
-          // The test's own fault: a round that had its quorum was answered after 0.51 s.
+          // The test's own fault: a round that had its quorum was answered after over 0.5 s.
+          new Case(Fault.NO_QUORUM, 194),
           new Case(Fault.NO_QUORUM, 768),
           new Case(Fault.NO_QUORUM, 15, 6, 6));
 

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.signalbox.runtime.Link;
 import io.signalbox.store.StoreStatus;
 import io.signalbox.store.lane.LogsOnDisk;
+import io.signalbox.store.protocol.Rounds;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** Faults between nodes. Clients can still reach a node that is cut off, unless it says so. */
 final class NetworkFaults {
@@ -67,12 +69,6 @@ final class NetworkFaults {
     int lane = trial.random.nextInt(trial.layout.lanes());
     List<Integer> lost = new ArrayList<>(trial.layout.laneReplicas(lane));
     int survivor = lost.remove(trial.random.nextInt(lost.size()));
-    List<Long> lostRounds =
-        lost.stream()
-            .map(node -> LogsOnDisk.lastRound(trial.cluster.disks[node], lane))
-            .sorted()
-            .toList();
-
     for (int node : lost) {
       if (trial.random.nextBoolean()) {
         trial.kill(node);
@@ -81,17 +77,34 @@ final class NetworkFaults {
         trial.cluster.cut(node);
       }
     }
-    // Two of the three logs must have a round, and the lost ones have taken none since.
-    trial.expectNoCommitsFor(
-        trial.between(1500, 12_000),
-        () ->
-            Math.clamp(
-                LogsOnDisk.lastRound(trial.cluster.disks[survivor], lane),
-                lostRounds.getFirst(),
-                lostRounds.getLast()));
+    expectNothingNewFor(trial, trial.between(1500, 12_000), lane, lost, survivor);
     assertThat(trial.status().health()).isEqualTo(StoreStatus.Health.UNAVAILABLE);
     trial.network.healAll();
     lost.stream().filter(trial::isDown).forEach(trial::start);
+  }
+
+  /**
+   * A round that did have its quorum may be answered late, when other lanes or nodes must fail over
+   * first. So this goes by the lane's logs, not by when the answers come.
+   */
+  private static void expectNothingNewFor(
+      Trial trial, Duration outage, int lane, List<Integer> lost, int survivor) {
+    Function<Integer, Long> lastRound =
+        node -> LogsOnDisk.lastRound(trial.cluster.disks[node], lane);
+    List<Integer> replicas = trial.layout.laneReplicas(lane);
+    List<Long> lostRounds = lost.stream().map(lastRound).sorted().toList();
+    trial.letPass(Trial.ANSWER_TIME);
+    List<Long> settledRounds = replicas.stream().map(lastRound).toList();
+    trial.letPass(outage);
+    // A leader appends only once its last batch has committed.
+    assertThat(replicas.stream().map(lastRound))
+        .as("the logs of a lane without a quorum")
+        .isEqualTo(settledRounds);
+    // Two of the three logs must have a round, and the lost ones have taken none since.
+    assertThat(Rounds.ofVersion(trial.highestVersion()))
+        .as("the last round given out without a quorum")
+        .isLessThanOrEqualTo(
+            Math.clamp(lastRound.apply(survivor), lostRounds.getFirst(), lostRounds.getLast()));
   }
 
   static void breakALink(Trial trial) {

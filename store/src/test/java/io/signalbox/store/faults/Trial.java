@@ -12,7 +12,6 @@ import io.signalbox.runtime.Loop;
 import io.signalbox.store.SimulatedCluster;
 import io.signalbox.store.StoreStatus;
 import io.signalbox.store.protocol.Layout;
-import io.signalbox.store.protocol.Rounds;
 import io.signalbox.store.protocol.Tuning;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -33,6 +31,9 @@ import java.util.stream.Stream;
  */
 final class Trial {
   static final int CLIENTS = 4;
+
+  /** What an answer that is on its way gets to arrive. */
+  static final Duration ANSWER_TIME = Duration.ofMillis(500);
 
   /** How long a cluster that has all its nodes back may take until all have caught up. */
   private static final Duration MAX_RECOVERY = Duration.ofSeconds(30);
@@ -198,22 +199,10 @@ final class Trial {
 
   /** Answers that were on their way get a moment to arrive. After that there must be none. */
   void expectNoCommitsFor(Duration duration) {
-    expectNoCommitsFor(duration, () -> -1);
-  }
-
-  /**
-   * The same, except for rounds that did have their quorum: their answers may wait for longer, on
-   * the elections of other lanes.
-   */
-  void expectNoCommitsFor(Duration duration, LongSupplier lastRoundWithQuorum) {
-    letPass(Duration.ofMillis(500));
+    letPass(ANSWER_TIME);
     long count = acknowledgedCount();
     letPass(duration);
-    if (acknowledgedCount() != count) {
-      assertThat(Rounds.ofVersion(highestVersion()))
-          .as("the round of commits acknowledged without a quorum")
-          .isLessThanOrEqualTo(lastRoundWithQuorum.getAsLong());
-    }
+    assertThat(acknowledgedCount()).as("commits acknowledged without a quorum").isEqualTo(count);
   }
 
   /** With no help from anyone, every node must catch up and every lane must have a leader. */
