@@ -1,5 +1,6 @@
 package io.signalbox.simulator;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -7,6 +8,9 @@ import java.util.List;
 
 /** What bin/fuzz gives to Jazzer. */
 public final class Fuzzer {
+  /** The {@code -max_len} of bin/fuzz. */
+  private static final int LONG_EXAMPLE_BYTES = 2048;
+
   /** Jazzer calls static methods, and one JVM fuzzes one port. */
   private static Port port;
 
@@ -18,6 +22,12 @@ public final class Fuzzer {
     for (int i = 0; i < examples.size(); i++) {
       Files.write(Path.of(arguments[1], "example-" + i), examples.get(i));
     }
+    // Jazzer overrides -len_control, and so hardly goes past the length of the longest that it has.
+    ByteArrayOutputStream chain = new ByteArrayOutputStream();
+    for (int i = 0; chain.size() < LONG_EXAMPLE_BYTES; i++) {
+      chain.writeBytes(examples.get(i % examples.size()));
+    }
+    Files.write(Path.of(arguments[1], "example-long"), chain.toByteArray());
   }
 
   public static void fuzzerInitialize(String[] arguments) {
