@@ -92,6 +92,8 @@ only under the name that the patch gives. The seeds are those of commit 3c2eb3e.
 | lock-exclusion | pings-answered-without-a-lease | 232 |  |
 | recovery | forwarded-order-dies-with-its-owner | 25 |  |
 
+All 35 were caught again on cf7c9d8. There `reconnect-revives-a-session` took until seed 1,695.
+
 Six were missed at first, or caught too seldom. Each showed a hole in the simulator:
 
 | missed | why | what was added |
@@ -114,6 +116,10 @@ guess: a session, a version, a server's id. The target is the whole node, not it
 In 35 minutes on each port, 460,000 inputs to the client port, 570,000 to the store's and 1,100,000 to the
 peer port **found nothing**. To see that it could, we removed a bounds check behind each port, and each
 was found within 40 s. Those inputs and a sample of the corpus are replayed by `BadInputTest`.
+
+Those runs kept to short inputs, since Jazzer overrides `-len_control`: a later one never got past 374
+of the 2,048 bytes allowed. Each port now also starts from one input of full length. Five more
+minutes on each (23,000, 136,000 and 62,000 inputs) found nothing either.
 
 Its limits: it starts behind the length prefix, which `FrameReaderTest` covers. It does not pose as a
 member of the store's cluster, since Raft trusts its members. And at 200 to 600 inputs a second it is

@@ -1,0 +1,38 @@
+# The bugs, and what found each
+
+Those that could lose data, give a wrong answer, break a promise or stop progress. Slowness is in the
+entries on speed.
+
+| found by | bug | more |
+|---|---|---|
+| the simulator | The shared log was trimmed under a session that lived without catching up. | [simulator](simulator.md#bugs-found) |
+| | A client kept sending reads to a store node that could speak but not hear. | |
+| | The first piece of a Go client's watch list was taken for the whole. | |
+| | Pings that a partition had held up counted as receipts for events. | |
+| | A Go client's watches were dropped while a piece of its list waited. | |
+| the chaos run | A session's backlog starved in one big transaction, with its events behind it. | [promises](checking-the-promises.md#what-it-found-in-signalbox) |
+| the store's simulated faults | A follower that was copying from a dead leader withheld its vote. | [store](checking-the-store.md#what-they-found) |
+| | Commits waited for a node that waited for a dead peer's checkpoint. | |
+| | A flipped bit at the end of the term's file was never noticed. | |
+| | A leader kept its lane while the thread that answers commits hung. | |
+| | Two candidates split the vote seven times running. | 841ad0a |
+| | After a stall a node kept to a far feeder, even a dead one. | 466d38f |
+| tests with stock clients and bad input | Curator's close was lost; a long multi took a round trip a step; a null path and bad ACLs were accepted. | [comparison](comparing-with-zookeeper.md#what-it-found) |
+| the `fleet` benchmark | After an overload the rate stayed collapsed. | [hot keys](hot-keys.md#two-collapses-that-this-uncovered) |
+| `fleet`, and a review | A session that watched a busy node could not write or **be expired**. | 06470aa |
+| reading the layer | Under load the shared log was never trimmed. | 06470aa, d2fe7fa |
+| | A stream of big sets, or of `setACL`, kept a dead session's nodes alive. | d2fe7fa, e964900 |
+| | Heartbeats could seem up to 400 ms too old. | 2750230 |
+| | A client that pinged but never read grew its log without end. | 559e7b0 |
+| | A busy session's unused follows were never all dropped. | d660bfb |
+| | A multi of 16,000 paths with one hash held a loop for 10 s. | 60f0454 |
+| reading the store | A late close could **cut synced entries** off a log that was being repaired. | 6e4556f |
+| | A node that came back unwiped after a lossy `force-rejoin` **served diverged reads**. | 68c33f6 |
+| | A lane whose three disks were wiped passed for new, and was **served without its writes**. | a238f54 |
+| the fuzzer | Nothing. | [simulator](simulator.md#fuzzing) |
+
+The last three bugs survived 10,000 seeds. One needs real files, and the simulator never forces a rejoin
+or loses more than one disk at a time.
+
+**One is open.** An overloaded `fleet` run on cd277fa reported a wrong answer. Its text was lost, and it
+has [not recurred](forwarding.md). We do not know whether the system or the benchmark was wrong.
