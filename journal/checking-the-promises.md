@@ -1,6 +1,6 @@
 # Checking the promises from outside
 
-Every figure here was measured for this entry, on one busy 32-core machine.
+Every figure here was measured for this entry, on one busy 32-core machine unless it says otherwise.
 
 ## The problem
 
@@ -88,7 +88,7 @@ owners, a run that keeps losing is halved, and a fold that keeps losing stops de
 | before | 197,000 | 508 | 10 |
 | after | 308,000 | 25 | 0 |
 
-The longest runs so far, on three store nodes and three servers with every kind of fault, tested every
+The longest early runs, on three store nodes and three servers with every kind of fault, tested every
 promise and broke none:
 
 | commit | minutes | node faults | requests answered | sessions | events carried over a reconnect |
@@ -100,6 +100,37 @@ They are no proof. Both commits had bugs that others found: the simulator, with 
 logs trimmed too soon under partitions, and a review showed that a session which was the only watcher of a
 very busy node could not be expired. This load is light, some 1,500 requests a second, and its busy nodes
 all have crowds. What takes a narrow window needs the simulator, and what takes speed needs the benchmarks.
+
+## After the last fixes
+
+Somebody who wrote none of the code ran it again, once for each row, with `--rate 1000`, three store nodes
+and three servers. The second commit differs from the first only in when a lane is taken for new.
+
+| commit | where | minutes | node faults | requests answered | sessions | result |
+|---|---|---|---|---|---|---|
+| 0284df3 | one machine, one lane | 30 | 264 | 2,014,000 | 1,773 | every promise held |
+| a238f54 | seven machines, three lanes | 15 | 111 | 1,199,000 | 1,076 | every promise held |
+
+On separate machines (4 cores a node, a sync under 1 ms) the faults came from outside: 13 power losses
+(5 of the whole store, 1 of all servers), 18 partitions (7 one way), 40 pauses, 32 kills, 4 empty disks and
+4 old ones. None lasted over 9 s, and we gave `--longest-freeze-seconds 15` to allow for TCP's retries.
+Faults of servers overlapped those of the store. No node stopped by itself. The store was whole again 2 to
+12 s after a restart, the later the longer its logs. Of that run's unanswered writes, the checker found
+6,444 committed and 3,701 lost, and left 24,118 in doubt.
+
+What is promised, and these runs do not check:
+
+- **Cleanup on time, on separate machines.** The allowance for freezes is longer than the 13 s for which
+  clients vanish, so there only the last loss of clients could have broken the deadline. Nor was an
+  idle session's wait for its events timed while the faults went on.
+- **That an outage does not count against a session.** The checker asks only for T of real time.
+- **Scale.** Fifty sessions and under 2,000 requests a second, a hundredth of the user's load, on three
+  store nodes. Logs grow so slowly that the first checkpoint came after some ten minutes.
+- **The store's own promises:** commits within a second of a failure, slow, full, corrupt or foreign disks,
+  and `force-rejoin`. Its own tests and benchmark cover those.
+- **The edges:** the 2T/3 rule for frames, the shared log's five minutes, a multi of 10 MB, suffixes past
+  2^31, jumps of a clock, `sync`, ACLs and null data.
+- **The real Go client and kazoo.** Ours only behave as those do on the wire.
 
 ## What we got wrong
 
