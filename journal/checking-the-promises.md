@@ -103,13 +103,15 @@ all have crowds. What takes a narrow window needs the simulator, and what takes 
 
 ## After the last fixes
 
-Somebody who wrote none of the code ran it again, once for each row, with `--rate 1000`, three store nodes
+Somebody who wrote none of the code ran the first two rows, once each, with `--rate 1000`, three store nodes
 and three servers. The second commit differs from the first only in when a lane is taken for new.
+The third row is the same command as the first, which the author of that change ran after it.
 
 | commit | where | minutes | node faults | requests answered | sessions | result |
 |---|---|---|---|---|---|---|
 | 0284df3 | one machine, one lane | 30 | 264 | 2,014,000 | 1,773 | every promise held |
 | a238f54 | seven machines, three lanes | 15 | 111 | 1,199,000 | 1,076 | every promise held |
+| a238f54 | one machine, one lane | 30 | 264 | 2,033,000 | 1,770 | every promise held |
 
 On separate machines (4 cores a node, a sync under 1 ms) the faults came from outside: 13 power losses
 (5 of the whole store, 1 of all servers), 18 partitions (7 one way), 40 pauses, 32 kills, 4 empty disks and
