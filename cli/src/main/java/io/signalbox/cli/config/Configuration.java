@@ -53,7 +53,7 @@ public final class Configuration {
     try {
       return setting.parser().apply(text(setting));
     } catch (IllegalArgumentException invalid) {
-      throw new CommandFailure(setting.key() + "=" + text(setting) + ": " + invalid.getMessage());
+      throw new CommandFailure(setting.key() + "=" + shown(setting) + ": " + invalid.getMessage());
     }
   }
 
@@ -88,6 +88,11 @@ public final class Configuration {
                         setting.key(),
                         text(setting).replace("\\", "\\\\")))
         .collect(Collectors.joining("\n"));
+  }
+
+  /** The value as anyone may see it. */
+  public String shown(Setting<?> setting) {
+    return setting.secret() && isGiven(setting) ? "(hidden)" : text(setting);
   }
 
   private String text(Setting<?> setting) {

@@ -15,6 +15,14 @@ public final class Settings {
           "signalbox",
           "Nodes refuse those of a cluster with another name.");
 
+  public static final Setting<Boolean> CLUSTER_ALLOW_PLAINTEXT =
+      new Setting<>(
+          "cluster.allow-plaintext",
+          Values::flag,
+          "false",
+          "Lets nodes listen for each other beyond loopback without TLS. Whoever reaches those"
+              + " ports can then read and change everything.");
+
   public static final Setting<List<Address>> STORE_NODES =
       new Setting<>(
           "store.nodes",

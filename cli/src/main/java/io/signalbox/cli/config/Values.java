@@ -21,6 +21,10 @@ final class Values {
     return text;
   }
 
+  static boolean flag(String text) {
+    return oneOf("true", "false").apply(text).equals("true");
+  }
+
   static int port(String text) {
     return between(0, 0xffff).apply(text);
   }
