@@ -51,5 +51,4 @@ wrong password costs the real session its connection. And a client that never re
 ## Known differences
 
 A path is limited to about 8 kB and an ACL list to 64 kB. ACLs are not enforced yet, so the runs use
-only lists that allow anyone anything. Curator needs `dontUseContainerParents()` until there are
-container nodes.
+only lists that allow anyone anything.

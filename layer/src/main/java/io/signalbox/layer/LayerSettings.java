@@ -2,11 +2,20 @@ package io.signalbox.layer;
 
 import java.time.Duration;
 
-/** What an operator may choose about the layer. */
-public record LayerSettings(Duration minSessionTimeout, Duration maxSessionTimeout, Tuning tuning) {
+/**
+ * What an operator may choose about the layer.
+ *
+ * @param containerGrace how long a container stays after its last child has gone
+ */
+public record LayerSettings(
+    Duration minSessionTimeout,
+    Duration maxSessionTimeout,
+    Duration containerGrace,
+    Tuning tuning) {
   /** The timeouts are ZooKeeper's. */
   public static final LayerSettings DEFAULTS =
-      new LayerSettings(Duration.ofSeconds(4), Duration.ofSeconds(40), Tuning.DEFAULTS);
+      new LayerSettings(
+          Duration.ofSeconds(4), Duration.ofSeconds(40), Duration.ofSeconds(3), Tuning.DEFAULTS);
 
   public LayerSettings {
     if (minSessionTimeout.toMillis() < 1

@@ -44,7 +44,7 @@ public final class Server {
    * Starts a server, which runs for as long as its loops do. The caller listens for clients, with
    * the {@link #clientAcceptors}.
    *
-   * @param wallClock fills in Stats, and decides nothing
+   * @param wallClock fills in Stats, and decides only when a long time to live is over
    */
   public static Server start(
       List<Seat> serving,
@@ -78,6 +78,7 @@ public final class Server {
             Access.of(timekeeping.loop, timekeeping.store, settings, wallClock, meters),
             new Member(id, new Address(peering.advertisedHost, bound.port())),
             timekeeping.random,
+            wallClock,
             server::announce);
     timekeeping.loop.execute(timekeeper::start);
     return server;

@@ -25,6 +25,7 @@ import org.apache.zookeeper.proto.CheckVersionRequest;
 import org.apache.zookeeper.proto.ConnectRequest;
 import org.apache.zookeeper.proto.CreateRequest;
 import org.apache.zookeeper.proto.CreateResponse;
+import org.apache.zookeeper.proto.CreateTTLRequest;
 import org.apache.zookeeper.proto.DeleteRequest;
 import org.apache.zookeeper.proto.ExistsRequest;
 import org.apache.zookeeper.proto.ExistsResponse;
@@ -117,6 +118,16 @@ final class Client {
   static Op create(String path, byte[] data, int mode) {
     List<ACL> open = List.of(new ACL(31, new Id("world", "anyone")));
     return new Op(OpCode.CREATE, new CreateRequest(path, data, open, mode));
+  }
+
+  static Op container(String path) {
+    return new Op(OpCode.CREATE_CONTAINER, create(path, 4).body);
+  }
+
+  static Op withTtl(String path, Duration ttl) {
+    List<ACL> open = List.of(new ACL(31, new Id("world", "anyone")));
+    return new Op(
+        OpCode.CREATE_TTL, new CreateTTLRequest(path, new byte[0], open, 5, ttl.toMillis()));
   }
 
   static Op delete(String path) {

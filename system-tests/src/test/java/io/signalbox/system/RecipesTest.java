@@ -115,8 +115,6 @@ class RecipesTest {
         CuratorFrameworkFactory.builder()
             .connectString(cluster.server(server))
             .retryPolicy(new RetryNTimes(0, 0))
-            // Signalbox has no container nodes yet.
-            .dontUseContainerParents()
             .build();
     client.start();
     client.blockUntilConnected();

@@ -1,5 +1,6 @@
 package io.signalbox.wire;
 
+import io.signalbox.wire.Request.Create.Form;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import org.apache.jute.InputArchive;
 import org.apache.zookeeper.proto.AuthPacket;
 import org.apache.zookeeper.proto.CheckVersionRequest;
 import org.apache.zookeeper.proto.CreateRequest;
+import org.apache.zookeeper.proto.CreateTTLRequest;
 import org.apache.zookeeper.proto.DeleteRequest;
 import org.apache.zookeeper.proto.ExistsRequest;
 import org.apache.zookeeper.proto.GetACLRequest;
@@ -53,7 +55,13 @@ public record Call(int xid, Request request, ByteBuffer frame) {
 
   private static Request request(int opCode, InputArchive in) throws IOException {
     return switch (opCode) {
-      case OpCode.CREATE, OpCode.CREATE2, OpCode.DELETE, OpCode.CHECK -> step(opCode, in);
+      case OpCode.CREATE,
+          OpCode.CREATE2,
+          OpCode.CREATE_CONTAINER,
+          OpCode.CREATE_TTL,
+          OpCode.DELETE,
+          OpCode.CHECK ->
+          step(opCode, in);
       case OpCode.SET_DATA -> {
         var set = Jute.read(in, new SetDataRequest());
         yield new Request.SetData(text(set.getPath()), set.getData(), set.getVersion());
@@ -107,14 +115,18 @@ public record Call(int xid, Request request, ByteBuffer frame) {
 
   private static Request.Step step(int opCode, InputArchive in) throws IOException {
     return switch (opCode) {
-      case OpCode.CREATE, OpCode.CREATE2 -> {
-        var create = Jute.read(in, new CreateRequest());
+      case OpCode.CREATE -> create(Form.PLAIN, in);
+      case OpCode.CREATE2 -> create(Form.WITH_STAT, in);
+      case OpCode.CREATE_CONTAINER -> create(Form.CONTAINER, in);
+      case OpCode.CREATE_TTL -> {
+        var create = Jute.read(in, new CreateTTLRequest());
         yield new Request.Create(
             path(create.getPath()),
             create.getData(),
             list(create.getAcl()),
             create.getFlags(),
-            opCode == OpCode.CREATE2);
+            Form.TTL,
+            create.getTtl());
       }
       case OpCode.DELETE -> {
         var delete = Jute.read(in, new DeleteRequest());
@@ -130,6 +142,17 @@ public record Call(int xid, Request request, ByteBuffer frame) {
       }
       default -> throw new IOException("opcode " + opCode + " cannot be a step of a multi");
     };
+  }
+
+  private static Request.Create create(Form form, InputArchive in) throws IOException {
+    var create = Jute.read(in, new CreateRequest());
+    return new Request.Create(
+        path(create.getPath()),
+        create.getData(),
+        list(create.getAcl()),
+        create.getFlags(),
+        form,
+        0);
   }
 
   /** A null path is malformed. Only a lone setData or setACL calls it a bad argument instead. */

@@ -16,6 +16,8 @@ public final class OpCode {
   public static final int CHECK = 13;
   public static final int MULTI = 14;
   public static final int CREATE2 = 15;
+  public static final int CREATE_CONTAINER = 19;
+  public static final int CREATE_TTL = 21;
   public static final int AUTH = 100;
   public static final int SET_WATCHES = 101;
   public static final int CLOSE_SESSION = -11;

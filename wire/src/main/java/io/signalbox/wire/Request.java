@@ -18,6 +18,7 @@ public sealed interface Request {
   sealed interface Step extends Write {
     String path();
 
+    /** The type of its result in a multi's reply. */
     int opCode();
   }
 
@@ -26,16 +27,32 @@ public sealed interface Request {
     String path();
   }
 
-  record Create(String path, byte[] data, List<ACL> acl, int flags, boolean withStat)
+  record Create(String path, byte[] data, List<ACL> acl, int flags, Form form, long ttlMillis)
       implements Step {
+    /** Which opcode it came with. That, and not the flags, makes a container. */
+    public enum Form {
+      PLAIN,
+      WITH_STAT,
+      CONTAINER,
+      TTL
+    }
+
+    public boolean withStat() {
+      return form != Form.PLAIN;
+    }
+
     @Override
     public int opCode() {
-      return withStat ? OpCode.CREATE2 : OpCode.CREATE;
+      return withStat() ? OpCode.CREATE2 : OpCode.CREATE;
     }
 
     /** The flags are an enumeration, not bits. */
     public boolean isEphemeral() {
-      return flags == 1 || flags == 3;
+      return (flags == 1 || flags == 3) && form != Form.CONTAINER;
+    }
+
+    public boolean hasTtlFlag() {
+      return flags == 5 || flags == 6;
     }
 
     public boolean isSequential() {

@@ -104,6 +104,13 @@ public final class Settings {
           "40s",
           "A client that asks for a longer session timeout gets this one.");
 
+  public static final Setting<Duration> CONTAINER_GRACE =
+      new Setting<>(
+          "container.grace",
+          Values::duration,
+          "3s",
+          "How long a container node stays after its last child has gone.");
+
   public static final Setting<String> LOG_LEVEL =
       new Setting<>(
           "log.level",

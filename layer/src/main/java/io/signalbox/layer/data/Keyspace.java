@@ -13,7 +13,7 @@ import java.util.HexFormat;
  *
  * <pre>
  * space group     item + tail        value                                 table
- * n     path      a                  czxid, ctime, owner, aversion, ACL    Nodes
+ * n     path      a                  czxid, ctime, owner, lifespan, ACL    Nodes
  *                 b                  mzxid, mtime, length, data
  *                 c, d               children ever created, ever deleted
  *                 e                  pzxid
@@ -22,6 +22,7 @@ import java.util.HexFormat;
  *                 h                  more children ever created: see Lead
  *                 x number           a chunk of data too big for b
  * c     path      a name             (a child)
+ * r     slice     a date path        stamp, delay: a node to look at       Reminders
  * t     stripe    a stamp ordinal    a node's path, and how often set      Tallies
  * D, C  path      a session          (follows the path's data, children)   Logs
  * H, J  path      a stamp ordinal    type: its data's, children's history
@@ -82,6 +83,10 @@ final class Keyspace {
 
   static Key children(String path) {
     return key('c', path, MEMBER);
+  }
+
+  static Key reminders(int slice) {
+    return key('r', Integer.toString(slice), MEMBER);
   }
 
   static Key tallies(int stripe) {

@@ -17,7 +17,8 @@ public record Node(Identity identity, Content content, Children children, Mark m
    * @param owner the session of an ephemeral node, or zero
    * @param acl as {@link Acls} encodes it
    */
-  public record Identity(long czxid, long ctime, long owner, int aversion, byte[] acl) {}
+  public record Identity(
+      long czxid, long ctime, long owner, Lifespan lifespan, int aversion, byte[] acl) {}
 
   /**
    * What setData touches.

@@ -61,9 +61,11 @@ public final class Nodes {
   }
 
   private final Stamps stamps;
+  private final Reminders reminders;
 
-  Nodes(Stamps stamps) {
+  Nodes(Stamps stamps, Reminders reminders) {
     this.stamps = stamps;
+    this.reminders = reminders;
   }
 
   public static boolean isBuiltIn(String path) {
@@ -135,15 +137,16 @@ public final class Nodes {
         listings(path, after).forEach(key -> into.add(new Mutation.Set(key, PRESENT)));
       }
       update(path, sameNode ? before : Node.NONE, after, into);
+      reminders.noteChange(path, sameNode ? before : Node.NONE, after, into);
     }
   }
 
   private void update(String path, Node before, Node after, Effects into) {
     if (after.identity() != before.identity()) {
       Identity identity = after.identity();
-      ByteBuffer value = ByteBuffer.allocate(20 + identity.acl().length);
-      value.putLong(identity.ctime()).putLong(identity.owner()).putInt(identity.aversion());
-      value.put(identity.acl());
+      ByteBuffer value = ByteBuffer.allocate(28 + identity.acl().length);
+      value.putLong(identity.ctime()).putLong(identity.owner()).putLong(identity.lifespan().code());
+      value.putInt(identity.aversion()).put(identity.acl());
       into.add(stamps.set(Keyspace.node(path, IDENTITY), identity.czxid(), value.array()));
     }
     if (after.content() != before.content()) {
@@ -231,6 +234,7 @@ public final class Nodes {
                     stamps.get(value),
                     value.getLong(),
                     value.getLong(),
+                    Lifespan.ofCode(value.getLong()),
                     value.getInt(),
                     rest(value));
         case CONTENT -> content = value;
@@ -263,8 +267,14 @@ public final class Nodes {
   private static Node builtIn(String path) {
     Identity identity =
         path.equals(CONFIG)
-            ? new Identity(0, 0, 0, -1, Acls.encode(Acls.anyone(READ_PERMISSION)).orElseThrow())
-            : new Identity(0, 0, 0, 0, Acls.OPEN);
+            ? new Identity(
+                0,
+                0,
+                0,
+                Lifespan.UNLIMITED,
+                -1,
+                Acls.encode(Acls.anyone(READ_PERMISSION)).orElseThrow())
+            : new Identity(0, 0, 0, Lifespan.UNLIMITED, 0, Acls.OPEN);
     return new Node(
         identity,
         Content.of(0, 0, 0, PRESENT),

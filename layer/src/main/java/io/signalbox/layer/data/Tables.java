@@ -3,14 +3,22 @@ package io.signalbox.layer.data;
 import io.signalbox.contract.StampFormat;
 
 /** All the layer's tables, for one store's way of spelling stamps. */
-public record Tables(Nodes nodes, Tallies tallies, Sessions sessions, Logs logs, Expiry expiry) {
+public record Tables(
+    Nodes nodes,
+    Tallies tallies,
+    Sessions sessions,
+    Logs logs,
+    Expiry expiry,
+    Reminders reminders) {
   public static Tables of(StampFormat format) {
     Stamps stamps = new Stamps(format);
+    Reminders reminders = new Reminders(stamps);
     return new Tables(
-        new Nodes(stamps),
+        new Nodes(stamps, reminders),
         new Tallies(stamps),
         new Sessions(stamps),
         new Logs(stamps),
-        new Expiry(stamps));
+        new Expiry(stamps),
+        reminders);
   }
 }

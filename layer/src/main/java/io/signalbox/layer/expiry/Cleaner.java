@@ -59,6 +59,7 @@ final class Cleaner {
   private final Expiry expiry;
   private final RandomGenerator random;
   private final Ages ages;
+  private final Reaper reaper;
 
   /**
    * The shared log is kept this long anyway: a client may be deaf for a timeout, and then away for
@@ -73,7 +74,8 @@ final class Cleaner {
   private int endings;
   private boolean trimming;
 
-  Cleaner(Access access, Ages ages, RandomGenerator random) {
+  Cleaner(Access access, Ages ages, Reaper reaper, RandomGenerator random) {
+    this.reaper = reaper;
     this.access = access;
     this.expiry = access.tables().expiry();
     this.random = random;
@@ -178,6 +180,7 @@ final class Cleaner {
                     trim(version);
                   }
                   access.reader().read(version, () -> true, this::scan, this::remember);
+                  reaper.sweep(number, version);
                 } else {
                   claiming = false;
                 }

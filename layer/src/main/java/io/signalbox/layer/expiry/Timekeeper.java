@@ -9,6 +9,7 @@ import io.signalbox.layer.data.Expiry.Board;
 import io.signalbox.layer.data.Expiry.Pulse;
 import io.signalbox.layer.data.Member;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -36,13 +37,17 @@ public final class Timekeeper {
   private long learnedAgesStamp;
 
   public Timekeeper(
-      Access access, Member self, RandomGenerator random, Consumer<Bulletin> bulletins) {
+      Access access,
+      Member self,
+      RandomGenerator random,
+      InstantSource wallClock,
+      Consumer<Bulletin> bulletins) {
     this.access = access;
     this.expiry = access.tables().expiry();
     this.self = self;
     this.bulletins = bulletins;
     this.ages = new Ages(access.settings().tuning().markLifetime());
-    this.cleaner = new Cleaner(access, ages, random);
+    this.cleaner = new Cleaner(access, ages, new Reaper(access, ages, wallClock), random);
   }
 
   /** Pulses, for as long as the loop runs. Call it on that loop. */

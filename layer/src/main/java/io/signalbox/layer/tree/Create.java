@@ -1,6 +1,7 @@
 package io.signalbox.layer.tree;
 
 import io.signalbox.layer.data.Acls;
+import io.signalbox.layer.data.Lifespan;
 import io.signalbox.layer.data.Node;
 import io.signalbox.layer.data.Nodes.Aspect;
 import io.signalbox.layer.data.Paths;
@@ -16,7 +17,6 @@ import org.apache.zookeeper.proto.CreateResponse;
 /** Creates a node. Like every operation, it makes its checks in ZooKeeper's order. */
 record Create(Request.Create request) implements Operation {
 
-  private static final int CONTAINER = 4;
   private static final int LAST_MODE = 6;
 
   /** Clients rely on the width of a suffix, so a parent that has used up ten digits is full. */
@@ -36,11 +36,8 @@ record Create(Request.Create request) implements Operation {
 
   @Override
   public Reply apply(Draft draft, long session) {
-    int mode = request.flags();
-    if (mode >= CONTAINER && mode <= LAST_MODE) {
-      return Reply.refusal(ErrorCode.UNIMPLEMENTED);
-    }
-    if (mode < 0 || mode > LAST_MODE || !Paths.hasParent(request.path())) {
+    Optional<Lifespan> lifespan = lifespan();
+    if (lifespan.isEmpty() || !Paths.hasParent(request.path())) {
       return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
     }
     Optional<byte[]> acl = Acls.encode(request.acl());
@@ -72,7 +69,7 @@ record Create(Request.Create request) implements Operation {
     long owner = request.isEphemeral() ? session : 0;
     Node node =
         new Node(
-            new Node.Identity(draft.zxid(), draft.nowMillis(), owner, 0, acl.get()),
+            new Node.Identity(draft.zxid(), draft.nowMillis(), owner, lifespan.get(), 0, acl.get()),
             Node.Content.of(draft.zxid(), draft.nowMillis(), 0, request.data()),
             Node.Children.NEVER_ANY,
             null);
@@ -80,6 +77,20 @@ record Create(Request.Create request) implements Operation {
     return request.withStat()
         ? Reply.withStat(new Create2Response(path, node.stat()))
         : Reply.of(new CreateResponse(path));
+  }
+
+  /** The result is empty if the flags are unknown, or disagree about a time to live. */
+  private Optional<Lifespan> lifespan() {
+    if (request.flags() < 0
+        || request.flags() > LAST_MODE
+        || request.hasTtlFlag() != (request.form() == Request.Create.Form.TTL)) {
+      return Optional.empty();
+    }
+    return switch (request.form()) {
+      case PLAIN, WITH_STAT -> Optional.of(Lifespan.UNLIMITED);
+      case CONTAINER -> Optional.of(Lifespan.CONTAINER);
+      case TTL -> Lifespan.ofTtl(request.ttlMillis());
+    };
   }
 
   private String numbered(long number) {

@@ -37,7 +37,12 @@ record SetAcl(Request.SetAcl request) implements Operation {
     Node changed =
         node.with(
             new Node.Identity(
-                old.czxid(), old.ctime(), old.owner(), old.aversion() + 1, acl.get()));
+                old.czxid(),
+                old.ctime(),
+                old.owner(),
+                old.lifespan(),
+                old.aversion() + 1,
+                acl.get()));
     draft.put(request.path(), changed);
     return Reply.withStat(new SetACLResponse(changed.stat()));
   }
