@@ -38,7 +38,8 @@ record Shape(
         storeNodes == 0 ? 0 : dice.from(1, 3),
         drawStoreTuning(dice),
         // The longest timeout decides how much of the shared log is kept.
-        new LayerSettings(Duration.ofSeconds(1), sessionTimeout, Duration.ofMillis(300), drawLayerTuning(dice)),
+        new LayerSettings(
+            Duration.ofSeconds(1), sessionTimeout, Duration.ofMillis(300), drawLayerTuning(dice)),
         dice.among(List.of(1, 2, 2, 3, 3)),
         dice.from(1, 2),
         dice.scaled(4, 24),

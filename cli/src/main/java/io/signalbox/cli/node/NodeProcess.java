@@ -148,7 +148,8 @@ final class NodeProcess {
   private LayerSettings layerSettings() {
     return new LayerSettings(
         configuration.get(Settings.SESSION_MIN_TIMEOUT),
-        configuration.get(Settings.SESSION_MAX_TIMEOUT), configuration.get(Settings.CONTAINER_GRACE),
+        configuration.get(Settings.SESSION_MAX_TIMEOUT),
+        configuration.get(Settings.CONTAINER_GRACE),
         Tuning.DEFAULTS);
   }
 
