@@ -298,6 +298,19 @@ public final class ModelStore {
     }
 
     @Override
+    public void skipPast(long stamp, Consumer<OptionalLong> done) {
+      Invariant.check(stamp <= Limits.MAX_SKIPPED_STAMP, "a jump leaves half of the line");
+      simulation.after(
+          trip(),
+          () -> {
+            if (!isUnreachable() && newestVersion <= stamp) {
+              advanceTo(stamp + 1 + gap());
+            }
+          });
+      freshVersion(done);
+    }
+
+    @Override
     public void read(long version, List<Query> queries, Consumer<ReadResult> done) {
       ask(
           ReadResult.Failed.UNAVAILABLE,

@@ -30,6 +30,11 @@ record TappedStore(Store store, Loop loop, Supplier<Duration> holds, Counters co
   }
 
   @Override
+  public void skipPast(long stamp, Consumer<OptionalLong> done) {
+    store.skipPast(stamp, done);
+  }
+
+  @Override
   public void read(long version, List<Query> queries, Consumer<ReadResult> done) {
     store.read(
         version,

@@ -35,6 +35,11 @@ final class RecordingStore implements Store {
   }
 
   @Override
+  public void skipPast(long stamp, Consumer<OptionalLong> done) {
+    record(new Call.Fresh(), done, noted -> store.skipPast(stamp, noted));
+  }
+
+  @Override
   public void read(long version, List<Query> queries, Consumer<ReadResult> done) {
     record(new Call.Read(version, queries), done, noted -> store.read(version, queries, noted));
   }

@@ -32,6 +32,11 @@ class ForwardingStore implements Store {
   }
 
   @Override
+  public void skipPast(long stamp, Consumer<OptionalLong> done) {
+    sound.skipPast(stamp, done);
+  }
+
+  @Override
   public void read(long version, List<Query> queries, Consumer<ReadResult> done) {
     sound.read(version, queries, done);
   }

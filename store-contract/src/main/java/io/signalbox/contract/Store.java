@@ -29,6 +29,15 @@ public interface Store {
    */
   void freshVersion(Consumer<OptionalLong> done);
 
+  /**
+   * Asks the number line to jump past a stamp, for data that bring the stamps of another line with
+   * them. It then answers as {@link #freshVersion} does, perhaps before the jump: ask until the
+   * version is high enough. A jump may make every earlier version too old at once.
+   *
+   * @param stamp at most {@link Limits#MAX_SKIPPED_STAMP}
+   */
+  void skipPast(long stamp, Consumer<OptionalLong> done);
+
   /** Answers all the queries at one version. */
   void read(long version, List<Query> queries, Consumer<ReadResult> done);
 

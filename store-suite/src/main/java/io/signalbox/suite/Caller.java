@@ -86,6 +86,16 @@ public final class Caller {
     return retry(this::tryFreshVersion, OptionalLong::isPresent).orElseThrow();
   }
 
+  long skipPast(long stamp) {
+    return retry(
+            () ->
+                await(
+                    start(
+                        (Store store, Consumer<OptionalLong> done) -> store.skipPast(stamp, done))),
+            version -> version.orElse(0) > stamp)
+        .orElseThrow();
+  }
+
   ReadResult tryRead(long version, List<Query> queries) {
     return await(start((store, done) -> store.read(version, queries, done)));
   }

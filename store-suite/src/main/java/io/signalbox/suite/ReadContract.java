@@ -44,6 +44,18 @@ public interface ReadContract extends Fixture {
   }
 
   @Test
+  default void theNumberLineSkipsPastAStampAndKeepsTheData() {
+    long stamp = alice().write(set("a:1", "kept")).version() + (1L << 55);
+
+    long version = alice().skipPast(stamp);
+
+    assertThat(bob().freshVersion()).isGreaterThanOrEqualTo(version);
+    assertThat(bob().write(set("a:2", "new")).firstStamp()).isGreaterThan(stamp);
+    assertThat(bob().get(key("a:1"))).isEqualTo(bytes("kept"));
+    assertThat(alice().skipPast(1)).as("the line never goes back").isGreaterThan(version);
+  }
+
+  @Test
   default void aReadSeesExactlyTheCommitsUpToItsVersionOnAnyHandle() {
     long empty = alice().freshVersion();
     long first = alice().write(set("a:1", "old"), set("a:2", "two")).version();

@@ -64,6 +64,7 @@ final class ClientLink implements Caller {
           parts
               .lane(frame.get())
               .freshVersion(new Ticket(this, new long[] {frame.getLong()}, charge(0)));
+      case Calls.SKIP -> onSkip(parts.lane(frame.get()), frame.getLong());
       default -> Codec.require(false, "a known kind of frame");
     }
     updateReading();
@@ -166,6 +167,11 @@ final class ClientLink implements Caller {
       }
       default -> throw new IllegalArgumentException("malformed input: no such lookup");
     };
+  }
+
+  private static void onSkip(Lane lane, long stamp) {
+    Codec.require(stamp <= Limits.MAX_SKIPPED_STAMP, "a lower stamp");
+    lane.skipTo(Rounds.ofVersion(stamp) + 1);
   }
 
   private void onCommits(Lane lane, ByteBuffer frame) {

@@ -47,6 +47,14 @@ public final class StoreClient implements Store, AutoCloseable {
   }
 
   @Override
+  public void skipPast(long stamp, Consumer<OptionalLong> done) {
+    if (stamp > Limits.MAX_SKIPPED_STAMP) {
+      throw new IllegalArgumentException("the stamp " + stamp + " is too high to skip past");
+    }
+    dispatcher.submit(new FreshCall(stamp, done));
+  }
+
+  @Override
   public void read(long version, List<Query> queries, Consumer<ReadResult> done) {
     if (queries.isEmpty()) {
       loop.execute(() -> done.accept(new ReadResult.Found(List.of())));

@@ -92,6 +92,9 @@ final class Connection implements Link.Receiver {
   }
 
   void send(FreshCall call, int lane) {
+    if (call.skipPast > 0) {
+      link.send(new Writer(16).putByte(Calls.SKIP).putByte(lane).putLong(call.skipPast).finish());
+    }
     link.send(new Writer(16).putByte(Calls.FRESH).putByte(lane).putLong(register(call)).finish());
   }
 

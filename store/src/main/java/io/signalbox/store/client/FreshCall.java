@@ -16,7 +16,15 @@ public final class FreshCall extends Call {
   /** Set once the turn in which it was made has ended. */
   boolean closed;
 
+  /** The stamp that the lane is to skip past first, or zero. */
+  final long skipPast;
+
   public FreshCall(Consumer<OptionalLong> done) {
+    this(0, done);
+  }
+
+  public FreshCall(long skipPast, Consumer<OptionalLong> done) {
+    this.skipPast = skipPast;
     callers.add(done);
   }
 

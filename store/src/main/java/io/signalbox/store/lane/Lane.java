@@ -86,6 +86,11 @@ public final class Lane {
     lead(ticket, leading -> leading.freshness.offer(ticket));
   }
 
+  /** Acts as if another lane had used the round. The others hear of it as they do of any. */
+  public void skipTo(long round) {
+    loop.execute(() -> turn(() -> clock.hear(round)));
+  }
+
   public void receive(int node, Message.ToLane message) {
     loop.execute(() -> turn(() -> dispatch(node, message)));
   }

@@ -10,6 +10,7 @@ package io.signalbox.store.protocol;
  *         | id, partition, CANCEL)*
  * COMMITS  lane, (id, transaction)*
  * FRESH    lane, id
+ * SKIP     lane, a stamp to skip past (it has no id, and gets no answer)
  *
  * NEWS     {@link Message.News}
  * ANSWERS  (id, VALUE, value or none
@@ -28,6 +29,7 @@ public final class Calls {
   public static final byte FRESH = 3;
   public static final byte NEWS = 4;
   public static final byte ANSWERS = 5;
+  public static final byte SKIP = 6;
 
   public static final byte READ = 1;
   public static final byte WATCH = 2;
