@@ -39,6 +39,7 @@ final class Fold {
   void decide(Runnable decided, Runnable failed) {
     Draft guess = newDraft();
     works.forEach(work -> work.prefetch(guess));
+    snapshot.want(snapshot.tables().trail().backup());
     snapshot.load(() -> attempt(decided, failed), failed);
   }
 

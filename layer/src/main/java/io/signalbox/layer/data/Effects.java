@@ -12,6 +12,7 @@ public final class Effects {
   private final List<Key> keys = new ArrayList<>();
   private final List<Range> ranges = new ArrayList<>();
   private final List<Mutation> mutations = new ArrayList<>();
+  private final List<Subject> changed = new ArrayList<>();
   private long sizeBytes = -1;
 
   void dependOn(Key key) {
@@ -32,11 +33,21 @@ public final class Effects {
     mutations.add(mutation);
   }
 
+  /** Whatever changes what a backup holds says so here, for the {@link Trail}. */
+  void change(Subject subject) {
+    changed.add(subject);
+  }
+
+  List<Subject> changed() {
+    return changed;
+  }
+
   /** Adds the other's effects after these. */
   public void addAll(Effects other) {
     keys.addAll(other.keys);
     ranges.addAll(other.ranges);
     mutations.addAll(other.mutations);
+    changed.addAll(other.changed);
   }
 
   public boolean changeNothing() {

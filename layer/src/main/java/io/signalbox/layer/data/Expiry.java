@@ -73,6 +73,10 @@ public final class Expiry {
     into.dependOn(heartbeatKey(session));
   }
 
+  public void dependOnSlice(int slice, Effects into) {
+    into.dependOn(Range.startingWith(Keyspace.heartbeats(slice)));
+  }
+
   /** The session's heartbeat, or none. */
   public Part<List<Heartbeat>> heartbeat(long session) {
     return heartbeats(Range.startingWith(heartbeatKey(session)));

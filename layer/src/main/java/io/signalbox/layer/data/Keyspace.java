@@ -40,6 +40,11 @@ import java.util.HexFormat;
  * y               a                  published ages of stamps
  *                 c slice            the stamp of the last claim on it
  *                 p server           its last pulse's stamp, its address
+ * g               a                  the loader at work, the zxid loaded   Gate
+ * G     stream    a                  how many batches it has loaded
+ * b               a                  the backup that is running            Trail
+ * B     stripe    a stamp number     nodes and sessions that changed
+ * l               a                  the stamp of its last sign of life
  * </pre>
  *
  * <p>Values that change for different reasons have different keys, so that a transaction conflicts
@@ -123,6 +128,31 @@ final class Keyspace {
 
   static Key board(char item) {
     return key('y', "", item);
+  }
+
+  static Key gate() {
+    return key('g', "", MEMBER);
+  }
+
+  static Key loaded(int stream) {
+    return key('G', Integer.toString(stream), MEMBER);
+  }
+
+  static Key backup() {
+    return key('b', "", MEMBER);
+  }
+
+  static Key backupLease() {
+    return key('l', "", MEMBER);
+  }
+
+  static Key trail(int stripe) {
+    return key('B', Integer.toString(stripe), MEMBER);
+  }
+
+  /** Every space before the board and the shared log, which running servers hold on to. */
+  static Range contents() {
+    return new Range(new Key(new byte[0]), new Key(new byte[] {'y'}));
   }
 
   /** From an item of a group through a later one, tails included. */

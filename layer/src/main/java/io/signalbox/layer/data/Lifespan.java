@@ -22,7 +22,7 @@ public record Lifespan(long code) {
         : Optional.empty();
   }
 
-  static Lifespan ofCode(long code) {
+  public static Lifespan ofCode(long code) {
     return code == 0 ? UNLIMITED : new Lifespan(code);
   }
 

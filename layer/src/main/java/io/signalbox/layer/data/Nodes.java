@@ -72,6 +72,15 @@ public final class Nodes {
     return BUILT_IN.containsKey(path);
   }
 
+  public static List<String> builtInPaths() {
+    return BUILT_IN.keySet().stream().sorted().toList();
+  }
+
+  /** What an empty store has at the path. */
+  public static Node blank(String path) {
+    return isBuiltIn(path) ? builtIn(path) : Node.NONE;
+  }
+
   /** Whether data of this length lie in chunks. */
   public static boolean isBig(int length) {
     return length > MAX_INLINE_BYTES;
@@ -90,12 +99,21 @@ public final class Nodes {
   }
 
   public Part<List<String>> childNames(String path) {
+    return childNames(path, "", Part.ALL, BUILT_IN.getOrDefault(path, List.of()));
+  }
+
+  /** The first children after the given name, which may be empty, less those that are built in. */
+  public Part<List<String>> createdChildNames(String path, String after, int limit) {
+    return childNames(path, after, limit, List.of());
+  }
+
+  private Part<List<String>> childNames(String path, String after, int limit, List<String> more) {
     Key prefix = Keyspace.children(path);
     return new Part<>(
-        Range.startingWith(prefix),
-        Part.ALL,
+        Range.startingWith(prefix).after(prefix.append(after.getBytes(UTF_8))),
+        limit,
         rows -> {
-          List<String> names = new ArrayList<>(BUILT_IN.getOrDefault(path, List.of()));
+          List<String> names = new ArrayList<>(more);
           rows.forEach(row -> names.add(Keyspace.textAfter(prefix.length(), row.key())));
           return names;
         });
@@ -127,6 +145,7 @@ public final class Nodes {
 
   /** Adds to {@code into} the mutations that turn one state of a path into another. */
   public void write(String path, Node before, Node after, Effects into) {
+    into.change(new Subject.Path(path));
     boolean sameNode = before.isSameNodeAs(after);
     if (before.exists() && !sameNode) {
       into.add(new Mutation.ClearRange(Keyspace.through(Keyspace.node(path, IDENTITY), CHUNK)));
@@ -216,7 +235,7 @@ public final class Nodes {
   }
 
   private Node decode(String path, List<Row> rows) {
-    Node blank = isBuiltIn(path) ? builtIn(path) : Node.NONE;
+    Node blank = blank(path);
     Identity identity = blank.identity();
     ByteBuffer content = null;
     int version = 0;

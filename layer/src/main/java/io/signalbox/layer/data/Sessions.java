@@ -52,6 +52,7 @@ public final class Sessions {
   }
 
   public void write(long session, SessionState state, Effects into) {
+    into.change(new Subject.Session(session));
     ByteBuffer value = ByteBuffer.allocate(13 + Handshake.PASSWORD_BYTES);
     value.put((byte) (state.live() ? 1 : 0)).putLong(state.epoch()).putInt(state.timeoutMillis());
     value.put(state.password());
@@ -92,6 +93,7 @@ public final class Sessions {
 
   /** Removes all the session's own keys. */
   public void forget(long session, Effects into) {
+    into.change(new Subject.Session(session));
     into.add(
         new Mutation.ClearRange(Keyspace.through(Keyspace.session(session, EPHEMERAL), RECEIPT)));
   }

@@ -9,7 +9,9 @@ public record Tables(
     Sessions sessions,
     Logs logs,
     Expiry expiry,
-    Reminders reminders) {
+    Reminders reminders,
+    Gate gate,
+    Trail trail) {
   public static Tables of(StampFormat format) {
     Stamps stamps = new Stamps(format);
     Reminders reminders = new Reminders(stamps);
@@ -19,6 +21,8 @@ public record Tables(
         new Sessions(stamps),
         new Logs(stamps),
         new Expiry(stamps),
-        reminders);
+        reminders,
+        new Gate(),
+        new Trail(stamps));
   }
 }

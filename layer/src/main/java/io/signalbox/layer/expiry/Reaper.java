@@ -159,13 +159,16 @@ final class Reaper {
     @Override
     public void prefetch(Draft draft) {
       draft.snapshot().want(reminders.inPlaceOf(reminder));
+      draft.snapshot().want(draft.tables().gate().state());
       reap.prefetch(draft);
     }
 
     @Override
     public void apply(Draft draft) {
       reaps = false;
-      if (!draft.snapshot().get(reminders.inPlaceOf(reminder)).contains(reminder)) {
+      // A tree that is being loaded must stay as it is until it has been verified.
+      if (draft.snapshot().get(draft.tables().gate().state()).isShut()
+          || !draft.snapshot().get(reminders.inPlaceOf(reminder)).contains(reminder)) {
         return;
       }
       reminders.dependOn(reminder, draft.effects());

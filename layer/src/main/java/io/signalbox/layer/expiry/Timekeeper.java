@@ -33,6 +33,7 @@ public final class Timekeeper {
   private final Consumer<Bulletin> bulletins;
   private final Ages ages;
   private final Cleaner cleaner;
+  private final Porter porter;
   private List<Member> departed = List.of();
   private long learnedAgesStamp;
 
@@ -47,6 +48,7 @@ public final class Timekeeper {
     this.self = self;
     this.bulletins = bulletins;
     this.ages = new Ages(access.settings().tuning().markLifetime());
+    this.porter = new Porter(access, ages);
     this.cleaner = new Cleaner(access, ages, new Reaper(access, ages, wallClock), random);
   }
 
@@ -65,6 +67,7 @@ public final class Timekeeper {
               if (outcome instanceof Outcome.Committed(long _, long version)) {
                 ages.pulse(version, access.loop().nowNanos());
                 cleaner.expireDue();
+                porter.onPulse(version);
                 readBoard(version);
               } else {
                 access.loop().schedule(PULSE, this::start);

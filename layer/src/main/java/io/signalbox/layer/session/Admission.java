@@ -66,6 +66,11 @@ public final class Admission {
           }
 
           @Override
+          public void shutOut() {
+            connection.close();
+          }
+
+          @Override
           public void refused() {
             if (isNew) {
               connection.close();

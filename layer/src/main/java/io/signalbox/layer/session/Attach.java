@@ -2,6 +2,7 @@ package io.signalbox.layer.session;
 
 import io.signalbox.layer.access.Work;
 import io.signalbox.layer.data.Expiry.Heartbeat;
+import io.signalbox.layer.data.Gate;
 import io.signalbox.layer.data.SessionState;
 import io.signalbox.layer.data.Tables;
 import io.signalbox.layer.tree.Draft;
@@ -23,6 +24,9 @@ final class Attach implements Work {
 
     /** The session has ended, or never was, or has another password. This is never a guess. */
     void refused();
+
+    /** The store is being loaded, so the session may be yet to come. */
+    void shutOut();
   }
 
   private final Loop loop;
@@ -30,6 +34,7 @@ final class Attach implements Work {
   private final long freshVersion;
   private final BooleanSupplier wanted;
   private final Listener listener;
+  private boolean shut;
   private boolean granted;
   private long epoch;
   private long beatNanos;
@@ -58,15 +63,21 @@ final class Attach implements Work {
   public void prefetch(Draft draft) {
     draft.snapshot().want(draft.tables().sessions().state(claim.session));
     draft.snapshot().want(draft.tables().expiry().heartbeat(claim.session));
+    draft.snapshot().want(draft.tables().gate().state());
   }
 
   @Override
   public void apply(Draft draft) {
     Tables tables = draft.tables();
     SessionState state = draft.snapshot().get(tables.sessions().state(claim.session)).state();
-    boolean resumes = state.live() && MessageDigest.isEqual(state.password(), claim.password);
+    Gate.State gate = draft.snapshot().get(tables.gate().state());
+    shut = gate.isShut();
+    boolean resumes =
+        state.live()
+            && MessageDigest.isEqual(state.password(), claim.password)
+            && !gate.hasLostWhatWasSeen(state, claim.lastZxidSeen);
     // A client that has hung up may be on another server by now, and must not be taken from it.
-    granted = isWanted() && (resumes || (claim.isNew && state == SessionState.NONE));
+    granted = !shut && isWanted() && (resumes || (claim.isNew && state == SessionState.NONE));
     if (granted) {
       epoch = state.epoch() + 1;
       beatNanos = loop.nowNanos();
@@ -75,6 +86,7 @@ final class Attach implements Work {
         received = Math.max(received, last.received());
       }
       var attached = new SessionState(true, epoch, claim.timeoutMillis, claim.password);
+      tables.gate().dependOn(draft.effects());
       tables.sessions().takeTurn(claim.session, draft.effects());
       tables.sessions().write(claim.session, attached, draft.effects());
       tables.expiry().beat(claim.session, claim.timeoutMillis, received, draft.effects());
@@ -94,6 +106,8 @@ final class Attach implements Work {
     }
     if (granted) {
       listener.attached(epoch, beatNanos, received, version);
+    } else if (shut) {
+      listener.shutOut();
     } else {
       listener.refused();
     }

@@ -168,6 +168,7 @@ public final class Draft {
     announcements.deliver(shareAll, effects);
     // Last, so that the removal of a session also removes what was just appended to its log.
     effects.addAll(others);
+    tables().trail().note(snapshot, effects);
     return effects;
   }
 

@@ -1,0 +1,84 @@
+package io.signalbox.layer.data;
+
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Range;
+import io.signalbox.contract.Row;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * Keeps clients out while an import or a restore fills the store. Only the loader that shut it
+ * opens it, and only when all is there, so what an interrupted one leaves is never served.
+ */
+public final class Gate {
+  Gate() {}
+
+  /**
+   * @param loader the id of whoever may load, or zero if the gate is open
+   * @param loadedZxid the moment, on their old number line, that the loaded data show
+   */
+  public record State(long loader, long loadedZxid) {
+    /** The epoch of a loaded session until its client first comes. */
+    public static final long LOADED_EPOCH = 0;
+
+    public boolean isShut() {
+      return loader != 0;
+    }
+
+    /**
+     * Whether a loaded session's client has seen more than was loaded. It may believe in a lock
+     * that is not here, so it must not resume.
+     */
+    public boolean hasLostWhatWasSeen(SessionState session, long lastZxidSeen) {
+      return session.epoch() == LOADED_EPOCH && lastZxidSeen > loadedZxid;
+    }
+  }
+
+  public Part<State> state() {
+    return new Part<>(Range.startingWith(Keyspace.gate()), 1, Gate::decode);
+  }
+
+  public void dependOn(Effects into) {
+    into.dependOn(Keyspace.gate());
+  }
+
+  /** Removes every node and session, and shuts the gate. It may take a full store some seconds. */
+  public void emptyAndShut(long loader, long loadedZxid, Effects into) {
+    into.add(new Mutation.ClearRange(Keyspace.contents()));
+    write(new State(loader, loadedZxid), into);
+  }
+
+  public void open(long loadedZxid, Effects into) {
+    write(new State(0, loadedZxid), into);
+  }
+
+  /** How many batches one of the loader's streams has committed. */
+  public Part<Long> batches(int stream) {
+    return new Part<>(
+        Range.startingWith(Keyspace.loaded(stream)),
+        1,
+        rows -> rows.isEmpty() ? 0 : ByteBuffer.wrap(rows.getFirst().value()).getLong());
+  }
+
+  /** Counts a batch, and conflicts with any other attempt to. */
+  public void writeBatches(int stream, long batches, Effects into) {
+    Key key = Keyspace.loaded(stream);
+    into.dependOn(key);
+    into.add(new Mutation.Set(key, ByteBuffer.allocate(Long.BYTES).putLong(batches).array()));
+  }
+
+  private static void write(State state, Effects into) {
+    ByteBuffer value = ByteBuffer.allocate(2 * Long.BYTES);
+    value.putLong(state.loader).putLong(state.loadedZxid);
+    into.add(new Mutation.Set(Keyspace.gate(), value.array()));
+  }
+
+  private static State decode(List<Row> rows) {
+    if (rows.isEmpty()) {
+      return new State(0, 0);
+    }
+    ByteBuffer value = ByteBuffer.wrap(rows.getFirst().value());
+    return new State(value.getLong(), value.getLong());
+  }
+}

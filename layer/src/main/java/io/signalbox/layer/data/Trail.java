@@ -1,0 +1,161 @@
+package io.signalbox.layer.data;
+
+import static io.signalbox.layer.data.Keyspace.PRESENT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Range;
+import io.signalbox.contract.Row;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The names of the nodes and sessions that have changed since a backup began. With no backup it
+ * costs a transaction one read and one conflict, on a key that is not there.
+ */
+public final class Trail {
+  /** So that no one group of the store takes a write from every transaction. */
+  public static final int STRIPES = 16;
+
+  /** A backup that is silent for this long has died, and servers stop the trail. */
+  public static final Duration MAX_SILENCE = Duration.ofSeconds(15);
+
+  /** Leaves room under the store's limit on a value for one more path. */
+  private static final int FULL_ENTRY_BYTES = 80_000;
+
+  /** A path is its length and its bytes. A session is this length and its id. */
+  private static final short SESSION = 0;
+
+  private final Stamps stamps;
+  private final Key backupKey = Keyspace.backup();
+  private final Part<Long> backup =
+      new Part<>(
+          Range.startingWith(backupKey),
+          1,
+          rows -> rows.isEmpty() ? 0 : ByteBuffer.wrap(rows.getFirst().value()).getLong());
+
+  Trail(Stamps stamps) {
+    this.stamps = stamps;
+  }
+
+  /** What one transaction changed, or a numbered piece of that. */
+  public record Entry(long stamp, int number, List<Subject> subjects) {
+    /** Comes after all that the version includes, and before all else. */
+    public static Entry lastOf(long version) {
+      return new Entry(version, Integer.MAX_VALUE, List.of());
+    }
+  }
+
+  /** The id of the backup that is running, or zero. */
+  public Part<Long> backup() {
+    return backup;
+  }
+
+  /** The stamp of the running backup's last sign of life, or zero. */
+  public Part<Long> lease() {
+    return new Part<>(
+        Range.startingWith(Keyspace.backupLease()),
+        1,
+        rows -> rows.isEmpty() ? 0 : stamps.get(ByteBuffer.wrap(rows.getFirst().value())));
+  }
+
+  /** Completes a transaction that was decided from the snapshot. It may miss. */
+  public void note(Snapshot snapshot, Effects effects) {
+    List<Subject> changed = effects.changed();
+    if (changed.isEmpty()) {
+      return;
+    }
+    effects.dependOn(backupKey);
+    if (snapshot.get(backup) != 0) {
+      Key stripe = Keyspace.trail(Math.floorMod(changed.getFirst().hashCode(), STRIPES));
+      int number = 0;
+      for (byte[] piece : encode(changed)) {
+        effects.add(new Mutation.SetStampedKey(stripe, 0, suffix(number++), piece));
+      }
+    }
+  }
+
+  /** Starts a new trail, in place of any other. That aborts each write under way, once. */
+  public void start(long id, Effects into) {
+    stop(into);
+    into.add(new Mutation.Set(backupKey, ByteBuffer.allocate(Long.BYTES).putLong(id).array()));
+    into.add(new Mutation.SetStampedValue(Keyspace.backupLease(), 0, PRESENT));
+  }
+
+  /** Shows that the backup is alive, and drops the entries that it has read. */
+  public void renew(long readThrough, Effects into) {
+    into.dependOn(backupKey);
+    into.add(new Mutation.SetStampedValue(Keyspace.backupLease(), 0, PRESENT));
+    for (int stripe = 0; stripe < STRIPES; stripe++) {
+      Key prefix = Keyspace.trail(stripe);
+      into.add(new Mutation.ClearRange(new Range(prefix, stamps.after(prefix, readThrough))));
+    }
+  }
+
+  /** It conflicts with any start or renewal. */
+  public void stop(Effects into) {
+    into.takeTurn(Keyspace.backupLease());
+    into.add(new Mutation.Clear(backupKey));
+    for (int stripe = 0; stripe < STRIPES; stripe++) {
+      into.add(new Mutation.ClearRange(Range.startingWith(Keyspace.trail(stripe))));
+    }
+  }
+
+  /** A stripe's first entries after the given one, of those that the version includes. */
+  public Part<List<Entry>> entries(int stripe, Entry after, long version, int limit) {
+    Key prefix = Keyspace.trail(stripe);
+    Key begin = stamps.at(prefix, after.stamp).append(suffix(after.number)).successor();
+    return new Part<>(
+        new Range(begin, stamps.after(prefix, version)),
+        limit,
+        rows -> rows.stream().map(this::decode).toList());
+  }
+
+  private static byte[] suffix(int number) {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(number).array();
+  }
+
+  private static List<byte[]> encode(List<Subject> subjects) {
+    List<byte[]> pieces = new ArrayList<>(1);
+    var piece = new ByteArrayOutputStream();
+    for (Subject subject : subjects) {
+      if (piece.size() >= FULL_ENTRY_BYTES) {
+        pieces.add(piece.toByteArray());
+        piece.reset();
+      }
+      piece.writeBytes(encode(subject));
+    }
+    pieces.add(piece.toByteArray());
+    return pieces;
+  }
+
+  private static byte[] encode(Subject subject) {
+    return switch (subject) {
+      case Subject.Session(long id) ->
+          ByteBuffer.allocate(Short.BYTES + Long.BYTES).putShort(SESSION).putLong(id).array();
+      case Subject.Path(String path) -> {
+        byte[] bytes = path.getBytes(UTF_8);
+        ByteBuffer encoded = ByteBuffer.allocate(Short.BYTES + bytes.length);
+        yield encoded.putShort((short) bytes.length).put(bytes).array();
+      }
+    };
+  }
+
+  private Entry decode(Row row) {
+    List<Subject> subjects = new ArrayList<>();
+    for (ByteBuffer value = ByteBuffer.wrap(row.value()); value.hasRemaining(); ) {
+      short length = value.getShort();
+      subjects.add(
+          length == SESSION
+              ? new Subject.Session(value.getLong())
+              : new Subject.Path(new String(row.value(), value.position(), length, UTF_8)));
+      value.position(value.position() + length);
+    }
+    ByteBuffer key = ByteBuffer.wrap(row.key().bytes()).position(row.key().groupLength() + 2);
+    return new Entry(stamps.get(key), key.getInt(), subjects);
+  }
+}
