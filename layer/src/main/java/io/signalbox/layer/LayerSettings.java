@@ -1,5 +1,6 @@
 package io.signalbox.layer;
 
+import io.signalbox.layer.auth.Secrets;
 import java.time.Duration;
 
 /**
@@ -11,11 +12,16 @@ public record LayerSettings(
     Duration minSessionTimeout,
     Duration maxSessionTimeout,
     Duration containerGrace,
+    Secrets secrets,
     Tuning tuning) {
   /** The timeouts are ZooKeeper's. */
   public static final LayerSettings DEFAULTS =
       new LayerSettings(
-          Duration.ofSeconds(4), Duration.ofSeconds(40), Duration.ofSeconds(3), Tuning.DEFAULTS);
+          Duration.ofSeconds(4),
+          Duration.ofSeconds(40),
+          Duration.ofSeconds(3),
+          Secrets.NONE,
+          Tuning.DEFAULTS);
 
   public LayerSettings {
     if (minSessionTimeout.toMillis() < 1

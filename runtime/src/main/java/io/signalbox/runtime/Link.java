@@ -1,6 +1,7 @@
 package io.signalbox.runtime;
 
 import java.nio.ByteBuffer;
+import java.util.Optional;
 
 /**
  * One end of a connection that carries frames in order: on TCP, each is a big-endian int32 length
@@ -31,6 +32,11 @@ public interface Link {
 
   /** The other end. */
   Address peer();
+
+  /** The subject of the certificate that the other end has proved its own. Ask after a frame. */
+  default Optional<String> certifiedName() {
+    return Optional.empty();
+  }
 
   /** What happens on a link. */
   interface Receiver {

@@ -2,6 +2,7 @@ package io.signalbox.simulator;
 
 import io.signalbox.layer.LayerSettings;
 import io.signalbox.layer.Tuning;
+import io.signalbox.layer.auth.Secrets;
 import java.time.Duration;
 import java.util.List;
 
@@ -39,7 +40,11 @@ record Shape(
         drawStoreTuning(dice),
         // The longest timeout decides how much of the shared log is kept.
         new LayerSettings(
-            Duration.ofSeconds(1), sessionTimeout, Duration.ofMillis(300), drawLayerTuning(dice)),
+            Duration.ofSeconds(1),
+            sessionTimeout,
+            Duration.ofMillis(300),
+            Secrets.NONE,
+            drawLayerTuning(dice)),
         dice.among(List.of(1, 2, 2, 3, 3)),
         dice.from(1, 2),
         dice.scaled(4, 24),

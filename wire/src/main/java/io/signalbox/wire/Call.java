@@ -17,6 +17,7 @@ import org.apache.zookeeper.proto.ExistsRequest;
 import org.apache.zookeeper.proto.GetACLRequest;
 import org.apache.zookeeper.proto.GetChildrenRequest;
 import org.apache.zookeeper.proto.GetDataRequest;
+import org.apache.zookeeper.proto.GetSASLRequest;
 import org.apache.zookeeper.proto.MultiHeader;
 import org.apache.zookeeper.proto.RequestHeader;
 import org.apache.zookeeper.proto.SetACLRequest;
@@ -98,6 +99,11 @@ public record Call(int xid, Request request, ByteBuffer frame) {
         var auth = Jute.read(in, new AuthPacket());
         yield new Request.Auth(text(auth.getScheme()), auth.getAuth());
       }
+      case OpCode.SASL -> {
+        byte[] token = Jute.read(in, new GetSASLRequest()).getToken();
+        yield new Request.Sasl(Objects.requireNonNullElse(token, new byte[0]));
+      }
+      case OpCode.WHO_AM_I -> new Request.WhoAmI();
       case OpCode.PING -> new Request.Ping();
       case OpCode.CLOSE_SESSION -> new Request.Close();
       default -> OpCode.isUnserved(opCode) ? new Request.Unserved() : new Request.Unknown(opCode);

@@ -20,6 +20,8 @@ public final class OpCode {
   public static final int CREATE_TTL = 21;
   public static final int AUTH = 100;
   public static final int SET_WATCHES = 101;
+  public static final int SASL = 102;
+  public static final int WHO_AM_I = 107;
   public static final int CLOSE_SESSION = -11;
 
   /** The type of each result of a failed multi, and of the header that ends any multi. */

@@ -99,7 +99,15 @@ public sealed interface Request {
   record SetWatches(long relativeZxid, List<String> data, List<String> exist, List<String> child)
       implements Request {}
 
-  record Auth(String scheme, byte[] secret) implements Request {}
+  /** A client's claim to an id, for the rest of its connection. */
+  sealed interface Proof extends Request {}
+
+  record Auth(String scheme, byte[] secret) implements Proof {}
+
+  /** One step of a SASL exchange. */
+  record Sasl(byte[] token) implements Proof {}
+
+  record WhoAmI() implements Request {}
 
   record Ping() implements Request {}
 

@@ -14,6 +14,6 @@ public final class ConfigCommand implements Runnable {
 
   @Override
   public void run() {
-    System.out.print(options.load().render());
+    System.out.print(options.load().describe());
   }
 }

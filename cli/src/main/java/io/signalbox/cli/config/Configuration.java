@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.commons.text.similarity.LevenshteinDistance;
 
@@ -78,6 +79,15 @@ public final class Configuration {
 
   /** A file that {@link #read} accepts: every key with its help, the defaults commented out. */
   public String render() {
+    return render(this::text);
+  }
+
+  /** The same for people to read, and so without the secrets. */
+  public String describe() {
+    return render(this::shown);
+  }
+
+  private String render(Function<Setting<?>, String> value) {
     return Settings.all().stream()
         .map(
             setting ->
@@ -86,7 +96,7 @@ public final class Configuration {
                         setting.help(),
                         isGiven(setting) ? "" : "#",
                         setting.key(),
-                        text(setting).replace("\\", "\\\\")))
+                        value.apply(setting).replace("\\", "\\\\")))
         .collect(Collectors.joining("\n"));
   }
 

@@ -5,9 +5,25 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /** Every key of the configuration. To add one, declare it here. */
 public final class Settings {
+  public static final Setting<Optional<String>> AUTH_SUPER_DIGEST =
+      new Setting<>(
+          "auth.super-digest",
+          Values.optional(Values::digest),
+          "",
+          "super:BASE64, as ZooKeeper's superDigest. Whoever knows its password passes every ACL.",
+          true);
+
+  public static final Setting<Optional<String>> AUTH_JAAS_FILE =
+      new Setting<>(
+          "auth.jaas-file",
+          Values.optional(Values::text),
+          "",
+          "A JAAS file, as ZooKeeper's, whose section Server has the users of SASL DIGEST-MD5.");
+
   public static final Setting<String> CLUSTER_NAME =
       new Setting<>(
           "cluster.name",

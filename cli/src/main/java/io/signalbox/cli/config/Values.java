@@ -5,6 +5,7 @@ import io.signalbox.store.StoreSettings;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -18,6 +19,18 @@ final class Values {
 
   static String text(String text) {
     expect(!text.isEmpty(), "a value");
+    return text;
+  }
+
+  /** An empty value means none. */
+  static <T> Function<String, Optional<T>> optional(Function<String, T> parser) {
+    return text -> text.isEmpty() ? Optional.empty() : Optional.of(parser.apply(text));
+  }
+
+  static String digest(String text) {
+    expect(
+        text.matches("[^:]*:[A-Za-z0-9+/]{27}="),
+        "super:BASE64, where BASE64 is the SHA-1 of super:PASSWORD");
     return text;
   }
 

@@ -150,6 +150,7 @@ final class NodeProcess {
         configuration.get(Settings.SESSION_MIN_TIMEOUT),
         configuration.get(Settings.SESSION_MAX_TIMEOUT),
         configuration.get(Settings.CONTAINER_GRACE),
+        SecretFiles.load(configuration),
         Tuning.DEFAULTS);
   }
 

@@ -1,52 +1,73 @@
 package io.signalbox.layer.data;
 
+import io.signalbox.layer.auth.Credentials;
+import io.signalbox.layer.auth.Permission;
+import io.signalbox.layer.auth.Schemes;
 import io.signalbox.wire.Jute;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
 import org.apache.zookeeper.proto.SetACLRequest;
 
-/** Access control lists as a node holds them. They are kept, but not yet enforced. */
+/** Access control lists as a node holds them, and what they allow. */
 public final class Acls {
-  /** Lets a list share a value with the rest of a node's identity. */
+  /** The list that allows anyone anything. Nearly every node has it, so it takes no space. */
+  public static final byte[] OPEN = {};
+
+  /** Lets a list share a value with the rest of a node's identity, or with a path in a log. */
   private static final int MAX_BYTES = 64 * 1024;
 
-  private static final int ALL_PERMISSIONS = 31;
+  /** An entry takes at least 16 bytes, so a longer list is refused before it costs any work. */
+  private static final int MAX_ENTRIES = MAX_BYTES / 16;
 
-  private static final String OCTET = "(25[0-5]|2[0-4]\\d|[01]?\\d?\\d)";
-  private static final String IPV4 = OCTET + "(\\." + OCTET + "){3}(/(3[0-2]|[12]?\\d))?";
-  private static final String IPV6 =
-      "\\p{XDigit}{0,4}(:\\p{XDigit}{0,4}){2,7}(/(12[0-8]|1[01]\\d|\\d?\\d))?";
+  /** Bounds what the scheme "auth" makes of a few bytes, in each step of a multi. */
+  private static final int MAX_EXPANDED_CHARS = 2 * Credentials.MAX_CHARS;
 
-  /** An address, and perhaps the length of a prefix: 10.0.0.0/8. */
-  private static final Pattern NETWORK = Pattern.compile(IPV4 + "|" + IPV6);
-
-  /** The list that allows anyone anything. Nearly every node has it, so it takes no space. */
-  static final byte[] OPEN = {};
+  private static final List<ACL> OPEN_ENTRIES = anyone(31);
 
   private Acls() {}
 
   /** The result is empty if the list is not valid. */
   public static Optional<byte[]> encode(List<ACL> acl) {
-    if (acl.isEmpty() || !acl.stream().map(ACL::getId).allMatch(Acls::isValid)) {
-      return Optional.empty();
-    }
-    List<ACL> distinct = acl.size() == 1 ? acl : acl.stream().distinct().toList();
-    if (distinct.equals(anyone(ALL_PERMISSIONS))) {
+    return encode(acl, Credentials.NONE);
+  }
+
+  /** As a client sets it, for whose proven ids the scheme "auth" stands. */
+  public static Optional<byte[]> encode(List<ACL> acl, Credentials author) {
+    if (acl.size() == 1 && isOpen(acl.getFirst())) {
       return Optional.of(OPEN);
     }
-    byte[] bytes = Jute.bytes(new SetACLRequest(null, distinct, 0));
+    if (acl.isEmpty() || acl.size() > MAX_ENTRIES) {
+      return Optional.empty();
+    }
+    List<ACL> entries = new ArrayList<>();
+    int expandedChars = 0;
+    for (ACL entry : acl.stream().map(Acls::withoutNulls).distinct().toList()) {
+      if (entry.getId().getScheme().equals(Schemes.AUTH)) {
+        expandedChars += author.chars();
+        if (author.proven().isEmpty() || expandedChars > MAX_EXPANDED_CHARS) {
+          return Optional.empty();
+        }
+        author.proven().forEach(id -> entries.add(new ACL(entry.getPerms(), id)));
+      } else if (Schemes.isValid(entry.getId())) {
+        entries.add(entry);
+      } else {
+        return Optional.empty();
+      }
+    }
+    byte[] bytes =
+        entries.equals(OPEN_ENTRIES) ? OPEN : Jute.bytes(new SetACLRequest(null, entries, 0));
     return bytes.length > MAX_BYTES ? Optional.empty() : Optional.of(bytes);
   }
 
   public static List<ACL> decode(byte[] bytes) {
     if (bytes.length == 0) {
-      return anyone(ALL_PERMISSIONS);
+      return OPEN_ENTRIES;
     }
     try {
       return Jute.read(Jute.reader(ByteBuffer.wrap(bytes)), new SetACLRequest()).getAcl();
@@ -55,20 +76,45 @@ public final class Acls {
     }
   }
 
-  static List<ACL> anyone(int permissions) {
-    return List.of(new ACL(permissions, new Id("world", "anyone")));
+  public static boolean allow(byte[] acl, Permission permission, Credentials asker) {
+    if (acl.length == 0 || asker.isSuper()) {
+      return true;
+    }
+    for (ACL entry : decode(acl)) {
+      if (permission.isIn(entry.getPerms()) && asker.areNamedBy(entry.getId())) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  private static boolean isValid(Id id) {
-    if (id.getScheme() == null || id.getId() == null) {
-      return false;
-    }
-    return switch (id.getScheme()) {
-      case "world" -> id.getId().equals("anyone");
-      case "digest" -> id.getId().split(":").length == 2;
-      case "ip" -> NETWORK.matcher(id.getId()).matches();
-      case "x509", "sasl" -> true;
-      default -> false;
-    };
+  /** The list as the asker may see it: only the node's administrators get the digests. */
+  public static List<ACL> shownTo(Credentials asker, byte[] acl) {
+    return allow(acl, Permission.ADMIN, asker)
+        ? decode(acl)
+        : decode(acl).stream().map(Acls::withoutDigest).toList();
+  }
+
+  static List<ACL> anyone(int permissions) {
+    return List.of(new ACL(permissions, new Id(Schemes.WORLD, "anyone")));
+  }
+
+  private static boolean isOpen(ACL entry) {
+    return OPEN_ENTRIES.getFirst().equals(entry);
+  }
+
+  /** Some clients send an empty string as null, which these records cannot hash. */
+  private static ACL withoutNulls(ACL entry) {
+    Id id = entry.getId();
+    return new ACL(
+        entry.getPerms(),
+        new Id(id.getScheme() == null ? "" : id.getScheme(), id.getId() == null ? "" : id.getId()));
+  }
+
+  private static ACL withoutDigest(ACL entry) {
+    Id id = entry.getId();
+    return id.getScheme().equals(Schemes.DIGEST)
+        ? new ACL(entry.getPerms(), new Id(Schemes.DIGEST, Schemes.userOf(id) + ":x"))
+        : entry;
   }
 }

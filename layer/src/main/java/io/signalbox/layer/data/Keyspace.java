@@ -31,7 +31,7 @@ import java.util.HexFormat;
  *                 o                  the zxid through which it is trimmed
  * s     session   e path             (an ephemeral that it owns)           Nodes
  *                 f kind path        (a watch that it follows)             Logs
- *                 l stamp ordinal    an entry of its log: type, path
+ *                 l stamp ordinal    an entry of its log: type, path, ACL
  *                 m                  its bell: the last stamp to ring it
  *                 o                  live?, epoch, timeout, password       Sessions
  *                 r number           a chunk of its last job's receipt

@@ -14,6 +14,7 @@ import io.signalbox.contract.Row;
 import io.signalbox.wire.EventType;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -99,12 +100,7 @@ public final class Logs {
 
   public void appendShared(Watch watch, Change change, Effects into) {
     into.add(entry(Keyspace.shared(LOG), change, ordinal(watch, change), value(change)));
-    into.add(
-        entry(
-            Keyspace.history(watch),
-            change,
-            ordinal(change),
-            new byte[] {(byte) change.type().code()}));
+    into.add(entry(Keyspace.history(watch), change, ordinal(change), value(change, PRESENT)));
   }
 
   public void ringShared(Effects into) {
@@ -191,17 +187,36 @@ public final class Logs {
   }
 
   private static byte[] value(Change change) {
-    byte[] path = change.path().getBytes(UTF_8);
-    return ByteBuffer.allocate(1 + path.length).put((byte) change.type().code()).put(path).array();
+    return value(change, change.path().getBytes(UTF_8));
+  }
+
+  /** The type and the path. Any ACL but the open one follows, after a zero byte. */
+  private static byte[] value(Change change, byte[] path) {
+    byte[] acl = change.acl();
+    ByteBuffer value =
+        ByteBuffer.allocate(1 + path.length + (acl.length == 0 ? 0 : 1 + acl.length));
+    value.put((byte) change.type().code()).put(path);
+    return (acl.length == 0 ? value : value.put((byte) 0).put(acl)).array();
   }
 
   static Change decode(Row entry, Stamps stamps) {
-    return decode(entry, new String(entry.value(), 1, entry.value().length - 1, UTF_8), stamps);
+    return decode(entry, new String(entry.value(), 1, pathEnd(entry.value()) - 1, UTF_8), stamps);
   }
 
   private static Change decode(Row entry, String path, Stamps stamps) {
     ByteBuffer key = ByteBuffer.wrap(entry.key().bytes()).position(entry.key().groupLength() + 2);
-    return new Change(stamps.get(key), key.getInt(), EventType.ofCode(entry.value()[0]), path);
+    byte[] value = entry.value();
+    int end = pathEnd(value);
+    byte[] acl = end == value.length ? Acls.OPEN : Arrays.copyOfRange(value, end + 1, value.length);
+    return new Change(stamps.get(key), key.getInt(), EventType.ofCode(value[0]), path, acl);
+  }
+
+  private static int pathEnd(byte[] value) {
+    int end = 1;
+    while (end < value.length && value[end] != 0) {
+      end++;
+    }
+    return end;
   }
 
   /** A follow is listed under the watch, for writers, and under the session, for cleaners. */

@@ -1,5 +1,7 @@
 package io.signalbox.layer.data;
 
+import io.signalbox.layer.auth.Caller;
+import io.signalbox.layer.auth.Permission;
 import org.apache.zookeeper.data.Stat;
 
 /**
@@ -99,6 +101,11 @@ public record Node(Identity identity, Content content, Children children, Mark m
   /** Whether both are states of one node, which was not deleted between them. */
   public boolean isSameNodeAs(Node other) {
     return exists() && other.exists() && identity.czxid == other.identity.czxid;
+  }
+
+  /** For a node that exists. The answer rests on its identity. */
+  public boolean allows(Permission permission, Caller caller) {
+    return Acls.allow(identity.acl, permission, caller.credentials());
   }
 
   public long pzxid() {

@@ -185,7 +185,7 @@ final class Job implements Work {
       Reply reply =
           tooBig
               ? Reply.refusal(ErrorCode.BAD_ARGUMENTS)
-              : Operation.of(request).apply(draft, order.id().session());
+              : Operation.of(request).apply(draft, order.caller());
       replies.add(reply);
       replyBytes += reply.body().length;
       boolean sizeUnknown = request instanceof Request.Read && draft.snapshot().misses() != misses;

@@ -1,5 +1,7 @@
 package io.signalbox.layer.job;
 
+import io.signalbox.layer.auth.Caller;
+import io.signalbox.layer.auth.Credentials;
 import io.signalbox.layer.data.JobId;
 import io.signalbox.layer.data.Watch;
 import io.signalbox.layer.tree.Draft;
@@ -14,7 +16,8 @@ import java.util.List;
  * @param minVersion shows the session's previous job
  * @param calls consecutive reads and writes, or none
  */
-public record Order(JobId id, long minVersion, List<Call> calls, Upkeep upkeep) {
+public record Order(
+    JobId id, Credentials credentials, long minVersion, List<Call> calls, Upkeep upkeep) {
   /** Changes to the session's follows and its log. A zero trims nothing. */
   public record Upkeep(List<Watch> follow, List<Watch> unfollow, long trimThrough) {
     public static Upkeep following(List<Watch> watches) {
@@ -33,6 +36,10 @@ public record Order(JobId id, long minVersion, List<Call> calls, Upkeep upkeep) 
         };
   }
 
+  Caller caller() {
+    return new Caller(id.session(), credentials);
+  }
+
   int weightBytes() {
     int bytes = 0;
     for (Call call : calls) {
@@ -42,13 +49,13 @@ public record Order(JobId id, long minVersion, List<Call> calls, Upkeep upkeep) 
   }
 
   Order from(long version) {
-    return new Order(id, Math.max(minVersion, version), calls, upkeep);
+    return new Order(id, credentials, Math.max(minVersion, version), calls, upkeep);
   }
 
   /** The same job with less to do. Its receipt will tell how much it did. */
   Order halved() {
     return calls.size() < 2
         ? this
-        : new Order(id, minVersion, calls.subList(0, calls.size() / 2), upkeep);
+        : new Order(id, credentials, minVersion, calls.subList(0, calls.size() / 2), upkeep);
   }
 }

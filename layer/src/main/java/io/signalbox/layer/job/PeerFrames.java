@@ -2,6 +2,7 @@ package io.signalbox.layer.job;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.signalbox.layer.auth.Credentials;
 import io.signalbox.layer.data.JobId;
 import io.signalbox.layer.data.Paths;
 import io.signalbox.layer.data.Watch;
@@ -12,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.apache.zookeeper.data.Id;
 
 /**
  * What servers say to each other: a greeting each way, then orders and their answers. An order's
@@ -22,7 +24,7 @@ public final class PeerFrames {
   public static final int MAX_BYTES = 2 * Call.MAX_FRAME_BYTES;
 
   /** "SBP" and the version of this protocol. */
-  private static final int MAGIC = 0x53425001;
+  private static final int MAGIC = 0x53425002;
 
   record Forwarded(long ticket, Order order, String home) {}
 
@@ -42,7 +44,8 @@ public final class PeerFrames {
   static ByteBuffer order(Forwarded forwarded) {
     Order order = forwarded.order;
     byte[] home = forwarded.home.getBytes(UTF_8);
-    int bytes = 48 + home.length;
+    List<Id> ids = order.credentials().ids();
+    int bytes = 52 + home.length + 8 * ids.size() + 3 * order.credentials().chars();
     for (Watch watch : order.upkeep().follow()) {
       bytes += 5 + 3 * watch.path().length();
     }
@@ -57,6 +60,8 @@ public final class PeerFrames {
       byte[] path = watch.path().getBytes(UTF_8);
       frame.put((byte) watch.kind().ordinal()).putInt(path.length).put(path);
     }
+    frame.putInt(ids.size());
+    ids.forEach(id -> putText(putText(frame, id.getScheme()), id.getId()));
     order.calls().forEach(call -> frame.putInt(call.sizeBytes()).put(call.frame().duplicate()));
     return frame.flip();
   }
@@ -71,11 +76,16 @@ public final class PeerFrames {
       for (int left = frame.getInt(); left > 0; left--) {
         follow.add(new Watch(Watch.Kind.values()[frame.get()], text(frame)));
       }
+      List<Id> ids = new ArrayList<>(1);
+      for (int left = frame.getInt(); left > 0; left--) {
+        ids.add(new Id(text(frame), text(frame)));
+      }
       List<Call> calls = new ArrayList<>(1);
       while (frame.hasRemaining()) {
         calls.add(Call.decode(slice(frame)).orElseThrow(BufferUnderflowException::new));
       }
-      Order order = new Order(id, minVersion, calls, Order.Upkeep.following(follow));
+      Order order =
+          new Order(id, new Credentials(ids), minVersion, calls, Order.Upkeep.following(follow));
       return makesSense(order) ? Optional.of(new Forwarded(ticket, order, home)) : Optional.empty();
     } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
       return Optional.empty();
@@ -114,6 +124,11 @@ public final class PeerFrames {
     } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
       return Optional.empty();
     }
+  }
+
+  private static ByteBuffer putText(ByteBuffer frame, String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    return frame.putInt(bytes.length).put(bytes);
   }
 
   private static String text(ByteBuffer frame) {

@@ -26,7 +26,7 @@ public final class Admission {
   }
 
   public Link.Receiver accept(Link link) {
-    return new Connection(access.loop(), link, this::greet);
+    return new Connection(access.loop(), link, access.settings().secrets(), this::greet);
   }
 
   private void greet(Connection connection, Handshake handshake) {

@@ -1,5 +1,7 @@
 package io.signalbox.layer.session;
 
+import io.signalbox.layer.auth.Login;
+import io.signalbox.layer.auth.Secrets;
 import io.signalbox.layer.data.Change;
 import io.signalbox.layer.data.Expiry;
 import io.signalbox.runtime.Link;
@@ -48,11 +50,13 @@ final class Connection implements Link.Receiver {
 
   private final Loop loop;
   private final Link link;
+  private final Secrets secrets;
   private final BiConsumer<Connection, Handshake> greeter;
   private final Deque<Waiting> inbox = new ArrayDeque<>(2);
   private final Deque<Unsent> outbox = new ArrayDeque<>(2);
   private final long openedNanos;
   private State state = State.NEW;
+  private Login login;
   private Lease lease;
   private Runnable onChange = () -> {};
   private Loop.Timer watchdog;
@@ -68,9 +72,10 @@ final class Connection implements Link.Receiver {
   private boolean hasPinged;
   private long sentZxid;
 
-  Connection(Loop loop, Link link, BiConsumer<Connection, Handshake> greeter) {
+  Connection(Loop loop, Link link, Secrets secrets, BiConsumer<Connection, Handshake> greeter) {
     this.loop = loop;
     this.link = link;
+    this.secrets = secrets;
     this.greeter = greeter;
     this.openedNanos = loop.nowNanos();
     this.heardNanos = openedNanos;
@@ -87,6 +92,7 @@ final class Connection implements Link.Receiver {
     switch (state) {
       case NEW -> {
         state = State.GREETED;
+        login = new Login(secrets, link);
         Handshake.decode(frame).ifPresentOrElse(hello -> greeter.accept(this, hello), this::close);
       }
       case GREETED, SERVING -> Call.decode(frame).ifPresentOrElse(this::receive, this::close);
@@ -171,6 +177,10 @@ final class Connection implements Link.Receiver {
     return attendedNanos;
   }
 
+  Login login() {
+    return login;
+  }
+
   boolean hasPinged() {
     return hasPinged;
   }
@@ -198,10 +208,14 @@ final class Connection implements Link.Receiver {
         new Unsent(Frames.reply(answered.call.xid(), zxid, reply), answered.arrivedNanos, zxid));
   }
 
-  /** Queues an event. */
+  /**
+   * Queues an event, if the client may read its node. As in ZooKeeper, it spends a watch anyway.
+   */
   void tell(Change change) {
-    outbox.add(
-        new Unsent(Frames.event(change.zxid(), change.type(), change.path()), openedNanos, 0));
+    if (change.isVisibleTo(login.credentials())) {
+      outbox.add(
+          new Unsent(Frames.event(change.zxid(), change.type(), change.path()), openedNanos, 0));
+    }
   }
 
   /** Closes once all that is queued has gone out. */

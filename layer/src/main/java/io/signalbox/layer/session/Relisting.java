@@ -1,5 +1,6 @@
 package io.signalbox.layer.session;
 
+import io.signalbox.layer.data.Acls;
 import io.signalbox.layer.data.Change;
 import io.signalbox.layer.data.Node;
 import io.signalbox.layer.data.Paths;
@@ -136,15 +137,17 @@ final class Relisting {
           new Listed(
               Watch.data(path),
               node.exists()
-                  ? after(since, node.content().mzxid(), EventType.DATA_CHANGED, path)
-                  : evident(snapshot.version(), EventType.DELETED, path)));
+                  ? after(since, node.content().mzxid(), EventType.DATA_CHANGED, path, node)
+                  : evident(snapshot.version(), EventType.DELETED, path, node)));
     }
     for (String path : valid(piece.exist()).toList()) {
       Node node = snapshot.get(nodes.node(path));
       listed.add(
           new Listed(
               Watch.data(path),
-              node.exists() ? evident(node.identity().czxid(), EventType.CREATED, path) : null));
+              node.exists()
+                  ? evident(node.identity().czxid(), EventType.CREATED, path, node)
+                  : null));
     }
     for (String path : valid(piece.child()).toList()) {
       Node node = snapshot.get(nodes.node(path));
@@ -152,8 +155,8 @@ final class Relisting {
           new Listed(
               Watch.children(path),
               node.exists()
-                  ? after(since, node.pzxid(), EventType.CHILDREN_CHANGED, path)
-                  : evident(snapshot.version(), EventType.DELETED, path)));
+                  ? after(since, node.pzxid(), EventType.CHILDREN_CHANGED, path, node)
+                  : evident(snapshot.version(), EventType.DELETED, path, node)));
     }
     List<Change> log = histories(watchesOf(piece), since, snapshot);
     log.addAll(snapshot.get(snapshot.tables().sessions().news(session, since, false)).log());
@@ -169,12 +172,14 @@ final class Relisting {
     return changes;
   }
 
-  private static Change after(long since, long zxid, EventType type, String path) {
-    return zxid > since ? evident(zxid, type, path) : null;
+  private static Change after(long since, long zxid, EventType type, String path, Node node) {
+    return zxid > since ? evident(zxid, type, path, node) : null;
   }
 
-  private static Change evident(long zxid, EventType type, String path) {
-    return new Change(zxid, Integer.MAX_VALUE, type, path);
+  /** That a node is not there is no secret: any read would say so. */
+  private static Change evident(long zxid, EventType type, String path, Node node) {
+    byte[] acl = node.exists() ? node.identity().acl() : Acls.OPEN;
+    return new Change(zxid, Integer.MAX_VALUE, type, path, acl);
   }
 
   private static Stream<String> valid(List<String> paths) {

@@ -1,5 +1,6 @@
 package io.signalbox.layer.session;
 
+import io.signalbox.layer.auth.Caller;
 import io.signalbox.layer.data.Snapshot;
 import io.signalbox.layer.job.Order;
 import io.signalbox.layer.tree.Draft;
@@ -73,7 +74,7 @@ final class Runs {
   }
 
   /** The replies to the first reads of a run. */
-  static List<Reply> read(List<Call> reads, long session, Snapshot snapshot) {
+  static List<Reply> read(List<Call> reads, Caller caller, Snapshot snapshot) {
     long misses = snapshot.misses();
     Draft draft = Draft.toRead(snapshot);
     reads.forEach(call -> Operation.of(call.request()).prefetch(draft));
@@ -83,8 +84,12 @@ final class Runs {
         && bytes < MAX_REPLY_BYTES
         && snapshot.misses() == misses) {
       Request read = reads.get(replies.size()).request();
+      Operation operation = Operation.of(read);
       // A herd asks one question, so it is answered once.
-      replies.add(snapshot.remember(read, () -> Operation.of(read).apply(draft, session)));
+      replies.add(
+          operation.hasCommonAnswer(draft, caller)
+              ? snapshot.remember(read, () -> operation.apply(draft, caller))
+              : operation.apply(draft, caller));
       bytes += replies.getLast().body().length;
     }
     return replies;

@@ -3,6 +3,8 @@ package io.signalbox.layer.session;
 import io.signalbox.contract.Store;
 import io.signalbox.layer.access.Access;
 import io.signalbox.layer.access.Reader;
+import io.signalbox.layer.auth.Caller;
+import io.signalbox.layer.auth.Credentials;
 import io.signalbox.layer.data.Change;
 import io.signalbox.layer.data.JobId;
 import io.signalbox.layer.data.Logs;
@@ -26,7 +28,6 @@ import io.signalbox.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -43,8 +44,6 @@ import java.util.function.Function;
 final class Session implements SharedLog.Listener {
   /** Bounds the follows that one job adds or drops. Even short paths then stay under 1 MB. */
   private static final int MAX_UPKEEP_PATH_CHARS = 64 * 1024;
-
-  private static final Set<String> AUTH_SCHEMES = Set.of("digest", "ip");
 
   private record Sight<T>(long version, Sessions.View view, T seen) {}
 
@@ -172,8 +171,13 @@ final class Session implements SharedLog.Listener {
       case Request.Read _, Request.Write _ -> serve();
       case Request.SetWatches piece -> relist(piece);
       case Request.Close _ -> close(call);
-      case Request.Auth auth when AUTH_SCHEMES.contains(auth.scheme()) -> dismiss(ErrorCode.OK);
-      case Request.Auth _ -> dismissAndHangUp(ErrorCode.AUTH_FAILED);
+      case Request.Proof proof -> prove(proof);
+      case Request.WhoAmI _ ->
+          observe(
+              Reader.FRESH,
+              news(false),
+              _ -> connection.login().whoAmI(),
+              (ids, _) -> answer(cursor, ids));
       case Request.Malformed _ -> dismiss(ErrorCode.MARSHALLING_ERROR);
       case Request.Unserved _ -> dismiss(ErrorCode.UNIMPLEMENTED);
       case Request.Unknown _, Request.Ping _ -> dismissAndHangUp(ErrorCode.UNIMPLEMENTED);
@@ -183,7 +187,7 @@ final class Session implements SharedLog.Listener {
 
   private boolean endsList(Request next) {
     return switch (next) {
-      case Request.SetWatches _, Request.Auth _ -> false;
+      case Request.SetWatches _, Request.Proof _ -> false;
       case null ->
           connection.hasPinged()
               && (relisting.endsAtPing() || connection.attendedNanos() >= lease.timeoutNanos());
@@ -208,7 +212,8 @@ final class Session implements SharedLog.Listener {
 
   /** A read that only arms watches again is most likely the answer to an event. */
   private void read(List<Call> run, long version, boolean rearms) {
-    Function<Snapshot, List<Reply>> look = snapshot -> Runs.read(run, id, snapshot);
+    Function<Snapshot, List<Reply>> look =
+        snapshot -> Runs.read(run, new Caller(id, credentials()), snapshot);
     BiConsumer<List<Reply>, Sessions.View> then =
         (replies, _) -> replies.forEach(reply -> answer(cursor, reply));
     if (rearms) {
@@ -353,6 +358,21 @@ final class Session implements SharedLog.Listener {
                 connection::close));
   }
 
+  private void prove(Request.Proof proof) {
+    Reply reply = connection.login().answer(proof);
+    if (reply.isOk()) {
+      connection.answer(0, reply);
+      access.loop().execute(this::finishQuietly);
+    } else {
+      access.meters().counter("signalbox.auth.failed").increment();
+      dismissAndHangUp(reply.error());
+    }
+  }
+
+  private Credentials credentials() {
+    return connection.login().credentials();
+  }
+
   /** Answers a call that needs nothing of the store. */
   private void dismiss(ErrorCode error) {
     connection.answer(0, Reply.refusal(error));
@@ -366,7 +386,8 @@ final class Session implements SharedLog.Listener {
 
   private void submit(List<Call> calls, Order.Upkeep upkeep, Consumer<Answer> done) {
     jobs++;
-    router.submit(new Order(lastJob(), cursor, calls, upkeep), connection::isOpen, done);
+    router.submit(
+        new Order(lastJob(), credentials(), cursor, calls, upkeep), connection::isOpen, done);
   }
 
   private JobId lastJob() {

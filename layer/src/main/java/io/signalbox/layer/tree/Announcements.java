@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * The changes that one transaction makes, and their way into the logs of those who follow them.
@@ -74,14 +75,18 @@ final class Announcements {
 
   /**
    * With {@code shareAll} the transaction depends on nobody's follows, so they cannot starve it.
+   * Otherwise {@code heard} gets the path of each change that somebody follows.
    */
-  void deliver(boolean shareAll, Effects into) {
+  void deliver(boolean shareAll, Consumer<String> heard, Effects into) {
     Set<Long> told = new LinkedHashSet<>();
     boolean shared = false;
     for (Announcement announcement : announcements) {
       Watch watch = announcement.watch();
       List<Long> followers = new ArrayList<>(snapshot.get(logs.followers(watch, crowd + 1)));
       followers.addAll(newFollowers.getOrDefault(watch, List.of()));
+      if (!shareAll && !followers.isEmpty()) {
+        heard.accept(announcement.change().path());
+      }
       if (shareAll || followers.size() > crowd) {
         logs.appendShared(watch, announcement.change(), into);
         shared = true;

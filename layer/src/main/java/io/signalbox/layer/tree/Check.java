@@ -1,5 +1,8 @@
 package io.signalbox.layer.tree;
 
+import io.signalbox.layer.auth.Caller;
+import io.signalbox.layer.auth.Permission;
+import io.signalbox.layer.data.Node;
 import io.signalbox.layer.data.Nodes.Aspect;
 import io.signalbox.layer.data.Paths;
 import io.signalbox.wire.ErrorCode;
@@ -14,16 +17,22 @@ record Check(Request.Check request) implements Operation {
   }
 
   @Override
-  public Reply apply(Draft draft, long session) {
-    if (!Paths.isValid(request.path())) {
+  public Reply apply(Draft draft, Caller caller) {
+    return examine(draft, request.path(), request.version(), Permission.READ, caller);
+  }
+
+  static Reply examine(Draft draft, String path, int version, Permission needed, Caller caller) {
+    if (!Paths.isValid(path)) {
       return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
     }
-    if (!draft.node(request.path(), Aspect.IDENTITY).exists()) {
+    Node node = draft.node(path, Aspect.IDENTITY);
+    if (!node.exists()) {
       return Reply.refusal(ErrorCode.NO_NODE);
     }
-    return hasVersion(draft, request.path(), request.version())
-        ? Reply.EMPTY
-        : Reply.refusal(ErrorCode.BAD_VERSION);
+    if (!node.allows(needed, caller)) {
+      return Reply.refusal(ErrorCode.NO_AUTH);
+    }
+    return hasVersion(draft, path, version) ? Reply.EMPTY : Reply.refusal(ErrorCode.BAD_VERSION);
   }
 
   /** For a node that exists. A version that has passed is wrong whatever others write meanwhile. */

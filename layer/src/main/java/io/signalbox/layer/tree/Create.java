@@ -1,5 +1,7 @@
 package io.signalbox.layer.tree;
 
+import io.signalbox.layer.auth.Caller;
+import io.signalbox.layer.auth.Permission;
 import io.signalbox.layer.data.Acls;
 import io.signalbox.layer.data.Lifespan;
 import io.signalbox.layer.data.Node;
@@ -35,12 +37,12 @@ record Create(Request.Create request) implements Operation {
   }
 
   @Override
-  public Reply apply(Draft draft, long session) {
+  public Reply apply(Draft draft, Caller caller) {
     Optional<Lifespan> lifespan = lifespan();
     if (lifespan.isEmpty() || !Paths.hasParent(request.path())) {
       return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
     }
-    Optional<byte[]> acl = Acls.encode(request.acl());
+    Optional<byte[]> acl = Acls.encode(request.acl(), caller.credentials());
     if (acl.isEmpty()) {
       return Reply.refusal(ErrorCode.INVALID_ACL);
     }
@@ -48,6 +50,9 @@ record Create(Request.Create request) implements Operation {
     Node parent = draft.node(parentPath, Aspect.IDENTITY);
     if (!parent.exists()) {
       return Reply.refusal(ErrorCode.NO_NODE);
+    }
+    if (!parent.allows(Permission.CREATE, caller)) {
+      return Reply.refusal(ErrorCode.NO_AUTH);
     }
     String path = request.path();
     if (request.isSequential()) {
@@ -66,7 +71,7 @@ record Create(Request.Create request) implements Operation {
     if (parent.identity().owner() != 0) {
       return Reply.refusal(ErrorCode.NO_CHILDREN_FOR_EPHEMERALS);
     }
-    long owner = request.isEphemeral() ? session : 0;
+    long owner = request.isEphemeral() ? caller.session() : 0;
     Node node =
         new Node(
             new Node.Identity(draft.zxid(), draft.nowMillis(), owner, lifespan.get(), 0, acl.get()),

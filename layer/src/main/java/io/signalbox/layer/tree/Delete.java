@@ -1,5 +1,7 @@
 package io.signalbox.layer.tree;
 
+import io.signalbox.layer.auth.Caller;
+import io.signalbox.layer.auth.Permission;
 import io.signalbox.layer.data.Node;
 import io.signalbox.layer.data.Nodes;
 import io.signalbox.layer.data.Nodes.Aspect;
@@ -18,10 +20,17 @@ record Delete(Request.Delete request) implements Operation {
   }
 
   @Override
-  public Reply apply(Draft draft, long session) {
+  public Reply apply(Draft draft, Caller caller) {
     String path = request.path();
     if (!Paths.hasParent(path) || Nodes.isBuiltIn(path)) {
       return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
+    }
+    Node parent = draft.node(Paths.parent(path), Aspect.IDENTITY);
+    if (!parent.exists()) {
+      return Reply.refusal(ErrorCode.NO_NODE);
+    }
+    if (!parent.allows(Permission.DELETE, caller)) {
+      return Reply.refusal(ErrorCode.NO_AUTH);
     }
     Node node = draft.node(path, Aspect.IDENTITY);
     if (!node.exists()) {

@@ -1,5 +1,6 @@
 package io.signalbox.layer.tree;
 
+import io.signalbox.layer.data.Acls;
 import io.signalbox.layer.data.Change;
 import io.signalbox.layer.data.Effects;
 import io.signalbox.layer.data.JobId;
@@ -165,11 +166,18 @@ public final class Draft {
       }
     }
 
-    announcements.deliver(shareAll, effects);
+    announcements.deliver(shareAll, path -> dependOnAcl(path, effects), effects);
     // Last, so that the removal of a session also removes what was just appended to its log.
     effects.addAll(others);
     tables().trail().note(snapshot, effects);
     return effects;
+  }
+
+  /** An ACL says who hears of a change. Any change that a client makes depends on it already. */
+  private void dependOnAcl(String path, Effects into) {
+    if (entries.get(path).used.add(Aspect.IDENTITY)) {
+      tables().nodes().dependOn(path, Aspect.IDENTITY, into);
+    }
   }
 
   /** The current request's zxid, which is pending. */
@@ -273,6 +281,7 @@ public final class Draft {
     // there.
     Entry parent = entry(parentPath);
     Node.Children children = parent.node.children();
+    Node child = node.exists() ? node : entries.get(path).node;
     put(path, node);
     put(
         parentPath,
@@ -280,19 +289,22 @@ public final class Draft {
             node.exists() ? children.plusOne(zxid(), parent.isLed) : children.minusOne(zxid())));
     parent.touch(path);
 
-    announce(node.exists() ? EventType.CREATED : EventType.DELETED, path);
-    announce(EventType.CHILDREN_CHANGED, parentPath);
+    announce(node.exists() ? EventType.CREATED : EventType.DELETED, path, child);
+    announce(EventType.CHILDREN_CHANGED, parentPath, parent.node);
   }
 
   /** Replaces a node that has been looked at by one with new data. */
   void putData(String path, Node node) {
     put(path, node);
     entries.get(path).wasSet = true;
-    announce(EventType.DATA_CHANGED, path);
+    announce(EventType.DATA_CHANGED, path, node);
   }
 
-  private void announce(EventType type, String path) {
-    announcements.add(new Change(zxid(), announcements.size(), type, path));
+  /** Only those who may read the node, as it is given, will hear of it. */
+  private void announce(EventType type, String path, Node node) {
+    // A parent is missing only until it has been read, and such a draft is thrown away.
+    byte[] acl = node.exists() ? node.identity().acl() : Acls.OPEN;
+    announcements.add(new Change(zxid(), announcements.size(), type, path, acl));
   }
 
   /** Takes back all that the current request changed. What it looked at still counts. */

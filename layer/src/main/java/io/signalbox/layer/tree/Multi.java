@@ -1,5 +1,6 @@
 package io.signalbox.layer.tree;
 
+import io.signalbox.layer.auth.Caller;
 import io.signalbox.wire.Reply;
 import io.signalbox.wire.Request;
 import java.util.ArrayList;
@@ -13,11 +14,11 @@ record Multi(Request.Multi request) implements Operation {
   }
 
   @Override
-  public Reply apply(Draft draft, long session) {
+  public Reply apply(Draft draft, Caller caller) {
     List<Request.Step> steps = request.steps();
     List<Reply> results = new ArrayList<>(steps.size());
     for (Request.Step step : steps) {
-      Reply result = Operation.of(step).apply(draft, session);
+      Reply result = Operation.of(step).apply(draft, caller);
       if (!result.isOk()) {
         draft.rollBack();
         return Reply.ofFailedMulti(steps.size(), results.size(), result.error());

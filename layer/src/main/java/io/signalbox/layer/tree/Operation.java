@@ -1,5 +1,6 @@
 package io.signalbox.layer.tree;
 
+import io.signalbox.layer.auth.Caller;
 import io.signalbox.wire.Reply;
 import io.signalbox.wire.Request;
 
@@ -9,7 +10,12 @@ public interface Operation {
   void prefetch(Draft draft);
 
   /** Decides the reply, and makes the changes. An operation that refuses changes nothing. */
-  Reply apply(Draft draft, long session);
+  Reply apply(Draft draft, Caller caller);
+
+  /** Whether all callers for whom this is true get one reply. Ask once the prefetch has come. */
+  default boolean hasCommonAnswer(Draft draft, Caller caller) {
+    return false;
+  }
 
   /** The operation of a read or a write. */
   static Operation of(Request request) {

@@ -1,5 +1,7 @@
 package io.signalbox.layer.tree;
 
+import io.signalbox.layer.auth.Caller;
+import io.signalbox.layer.auth.Permission;
 import io.signalbox.layer.data.Acls;
 import io.signalbox.layer.data.Node;
 import io.signalbox.layer.data.Nodes.Aspect;
@@ -27,7 +29,7 @@ record Read(Request.Read request) implements Operation {
   }
 
   @Override
-  public Reply apply(Draft draft, long session) {
+  public Reply apply(Draft draft, Caller caller) {
     if (request instanceof Request.Sync) {
       return Reply.of(new SyncResponse(request.path()));
     }
@@ -39,14 +41,31 @@ record Read(Request.Read request) implements Operation {
     if (!node.exists()) {
       return Reply.refusal(ErrorCode.NO_NODE);
     }
+    if (!node.allows(Permission.READ, caller)
+        && !(request instanceof Request.GetAcl && node.allows(Permission.ADMIN, caller))) {
+      return Reply.refusal(ErrorCode.NO_AUTH);
+    }
     return switch (request) {
       case Request.GetData _ -> Reply.withStat(new GetDataResponse(draft.data(path), node.stat()));
       case Request.GetChildren get when get.withStat() ->
           Reply.withStat(new GetChildren2Response(draft.childNames(path), node.stat()));
       case Request.GetChildren _ -> Reply.of(new GetChildrenResponse(draft.childNames(path)));
       case Request.GetAcl _ ->
-          Reply.withStat(new GetACLResponse(Acls.decode(node.identity().acl()), node.stat()));
+          Reply.withStat(
+              new GetACLResponse(
+                  Acls.shownTo(caller.credentials(), node.identity().acl()), node.stat()));
       case Request.Exists _, Request.Sync _ -> Reply.withStat(new ExistsResponse(node.stat()));
+    };
+  }
+
+  @Override
+  public boolean hasCommonAnswer(Draft draft, Caller caller) {
+    return switch (request) {
+      case Request.Exists _, Request.GetData _, Request.GetChildren _ -> {
+        Node node = draft.node(path(), Aspect.IDENTITY);
+        yield !node.exists() || node.allows(Permission.READ, caller);
+      }
+      default -> false;
     };
   }
 

@@ -1,5 +1,7 @@
 package io.signalbox.layer.tree;
 
+import io.signalbox.layer.auth.Caller;
+import io.signalbox.layer.auth.Permission;
 import io.signalbox.layer.data.Acls;
 import io.signalbox.layer.data.Node;
 import io.signalbox.layer.data.Nodes.Aspect;
@@ -18,17 +20,20 @@ record SetAcl(Request.SetAcl request) implements Operation {
   }
 
   @Override
-  public Reply apply(Draft draft, long session) {
+  public Reply apply(Draft draft, Caller caller) {
     if (!Paths.isValid(request.path())) {
       return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
     }
-    Optional<byte[]> acl = Acls.encode(request.acl());
+    Optional<byte[]> acl = Acls.encode(request.acl(), caller.credentials());
     if (acl.isEmpty()) {
       return Reply.refusal(ErrorCode.INVALID_ACL);
     }
     Node node = draft.node(request.path(), Aspect.EVERYTHING);
     if (!node.exists()) {
       return Reply.refusal(ErrorCode.NO_NODE);
+    }
+    if (!node.allows(Permission.ADMIN, caller)) {
+      return Reply.refusal(ErrorCode.NO_AUTH);
     }
     Node.Identity old = node.identity();
     if (request.version() != Request.ANY_VERSION && request.version() != old.aversion()) {

@@ -1,5 +1,7 @@
 package io.signalbox.layer.tree;
 
+import io.signalbox.layer.auth.Caller;
+import io.signalbox.layer.auth.Permission;
 import io.signalbox.layer.data.Node;
 import io.signalbox.layer.data.Nodes.Aspect;
 import io.signalbox.wire.EventType;
@@ -18,9 +20,9 @@ record SetData(Request.SetData request) implements Operation {
   }
 
   @Override
-  public Reply apply(Draft draft, long session) {
+  public Reply apply(Draft draft, Caller caller) {
     String path = request.path();
-    Reply checked = new Check(new Request.Check(path, request.version())).apply(draft, session);
+    Reply checked = Check.examine(draft, path, request.version(), Permission.WRITE, caller);
     if (!checked.isOk()) {
       return checked;
     }

@@ -1,11 +1,13 @@
 package io.signalbox.layer.job;
 
+import io.signalbox.layer.auth.Credentials;
 import io.signalbox.layer.data.JobId;
 import io.signalbox.layer.data.Watch;
 import io.signalbox.wire.Call;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.zookeeper.data.Id;
 
 /** Lends the fuzzer the servers' own encoder, so that its examples cannot go out of date. */
 public final class PeerExamples {
@@ -21,6 +23,10 @@ public final class PeerExamples {
         Stream.of(requests).map(ByteBuffer::wrap).map(it -> Call.decode(it).orElseThrow()).toList();
     var upkeep = Order.Upkeep.following(List.of(Watch.data(home)));
     return PeerFrames.order(
-        new PeerFrames.Forwarded(1, new Order(id, minVersion, calls, upkeep), home));
+        new PeerFrames.Forwarded(
+            1,
+            new Order(
+                id, new Credentials(List.of(new Id("ip", "10.0.0.1"))), minVersion, calls, upkeep),
+            home));
   }
 }

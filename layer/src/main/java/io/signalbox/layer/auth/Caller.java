@@ -1,0 +1,4 @@
+package io.signalbox.layer.auth;
+
+/** On whose behalf an operation runs. */
+public record Caller(long session, Credentials credentials) {}

@@ -1,0 +1,56 @@
+package io.signalbox.layer.auth;
+
+import java.util.Map;
+import java.util.Optional;
+import javax.security.auth.callback.Callback;
+import javax.security.auth.callback.NameCallback;
+import javax.security.auth.callback.PasswordCallback;
+import javax.security.sasl.AuthorizeCallback;
+import javax.security.sasl.RealmCallback;
+import javax.security.sasl.Sasl;
+import javax.security.sasl.SaslException;
+import javax.security.sasl.SaslServer;
+
+/** One SASL exchange, by the JDK's DIGEST-MD5, under the names that ZooKeeper's clients expect. */
+final class DigestMd5 {
+  private final Map<String, String> passwords;
+  private final SaslServer server;
+
+  DigestMd5(Map<String, String> passwords) throws SaslException {
+    this.passwords = passwords;
+    this.server = Sasl.createSaslServer("DIGEST-MD5", "zookeeper", "zk-sasl-md5", null, this::fill);
+  }
+
+  /** The answer to the client's next token. It may be null. */
+  byte[] answer(byte[] token) throws SaslException {
+    try {
+      return server.evaluateResponse(token);
+    } catch (RuntimeException e) {
+      // The JDK's parser trusts its input in places, and a client must not stop the server.
+      throw new SaslException("the token is malformed", e);
+    }
+  }
+
+  /** Who the client is, once it has proved it. */
+  Optional<String> user() {
+    return server.isComplete() ? Optional.of(server.getAuthorizationID()) : Optional.empty();
+  }
+
+  private void fill(Callback[] questions) {
+    String password = null;
+    for (Callback question : questions) {
+      switch (question) {
+        case NameCallback name -> password = passwords.get(name.getDefaultName());
+        case PasswordCallback asked ->
+            asked.setPassword(password == null ? null : password.toCharArray());
+        case RealmCallback realm -> realm.setText(realm.getDefaultText());
+        case AuthorizeCallback authorize -> {
+          // It may ask to act as another, but gets only the name whose password it knew.
+          authorize.setAuthorized(true);
+          authorize.setAuthorizedID(authorize.getAuthenticationID());
+        }
+        default -> {}
+      }
+    }
+  }
+}
