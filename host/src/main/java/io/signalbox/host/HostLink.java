@@ -22,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,7 +54,7 @@ final class HostLink implements Link {
   private final Address peer;
   private final FrameReader reader;
   private final ArrayDeque<ByteBuffer> held = new ArrayDeque<>(0);
-  private Map<String, Supplier<String>> words;
+  private Map<String, Supplier<CompletionStage<String>>> words;
   private Receiver receiver;
   private SocketChannel socket;
   private List<ByteBuffer> queued = new ArrayList<>();
@@ -61,9 +62,14 @@ final class HostLink implements Link {
   private long readAheadBytes;
   private boolean writable = true;
   private boolean reading = true;
+  private boolean answering;
   private boolean closed;
 
-  HostLink(HostLoop loop, Address peer, int maxFrameBytes, Map<String, Supplier<String>> words) {
+  HostLink(
+      HostLoop loop,
+      Address peer,
+      int maxFrameBytes,
+      Map<String, Supplier<CompletionStage<String>>> words) {
     this.loop = loop;
     this.peer = peer;
     this.reader = new FrameReader(maxFrameBytes);
@@ -218,9 +224,18 @@ final class HostLink implements Link {
   private void drain() {
     flush();
     socket.config().setAutoRead(true);
-    socket.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> socket.shutdownOutput());
+    socket.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> endOutput());
     Loop.Timer giveUp = loop.schedule(MAX_LINGER, socket::close);
     socket.closeFuture().addListener(_ -> giveUp.cancel());
+  }
+
+  private void endOutput() {
+    if (socket.isInputShutdown()) {
+      socket.close();
+    } else {
+      socket.config().setAllowHalfClosure(false);
+      socket.shutdownOutput();
+    }
   }
 
   private void abort(Throwable cause) {
@@ -230,7 +245,7 @@ final class HostLink implements Link {
   }
 
   private void read(ByteBuf input) {
-    while (!closed && input.isReadable()) {
+    while (!closed && !answering && input.isReadable()) {
       int before = input.readableBytes();
       ByteBuffer frame = reader.next(input);
       boolean holding = !reading || !held.isEmpty();
@@ -265,13 +280,24 @@ final class HostLink implements Link {
 
   private void refuse(int length) {
     byte[] letters = ByteBuffer.allocate(Integer.BYTES).putInt(length).array();
-    Supplier<String> answer = words.get(new String(letters, ISO_8859_1));
+    Supplier<CompletionStage<String>> answer = words.get(new String(letters, ISO_8859_1));
     if (answer == null) {
       LOG.debug("Closing the link to {}, which declared a frame of {} bytes", peer, length);
+      onEndOfInput();
     } else {
-      socket.writeAndFlush(Unpooled.copiedBuffer(answer.get(), UTF_8));
+      // Tools such as nc close their half at once, and still expect the answer.
+      socket.config().setAllowHalfClosure(true);
+      answering = true;
+      answer.get().whenCompleteAsync((text, _) -> sayAndClose(text), loop);
     }
-    onEndOfInput();
+  }
+
+  /** The text is null if it could not be had. */
+  private void sayAndClose(String text) {
+    if (text != null && !closed) {
+      socket.writeAndFlush(Unpooled.copiedBuffer(text, UTF_8));
+    }
+    close();
   }
 
   /** What was read ahead arrives now, even on a paused link: the close must not wait for it. */

@@ -17,6 +17,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,13 +58,14 @@ public final class HostNetwork implements Network {
 
   /**
    * Listens, and also answers words of four letters that come in place of a link's first length:
-   * the answer is sent bare, and the link is closed. Answers are made on the link's loop.
+   * the answer is sent bare, and the link is closed. An answer is asked for on the link's loop, and
+   * may come from any thread.
    */
   public Listener listen(
       Address address,
       int maxFrameBytes,
       List<Acceptor> acceptors,
-      Map<String, Supplier<String>> words) {
+      Map<String, Supplier<CompletionStage<String>>> words) {
     InetSocketAddress local = new InetSocketAddress(address.host(), address.port());
     if (local.isUnresolved()) {
       throw cannotListen(address, new IOException("unknown host"));
@@ -127,10 +129,13 @@ public final class HostNetwork implements Network {
   private final class Dealer extends ChannelInboundHandlerAdapter {
     private final int maxFrameBytes;
     private final List<Acceptor> acceptors;
-    private final Map<String, Supplier<String>> words;
+    private final Map<String, Supplier<CompletionStage<String>>> words;
     private int next;
 
-    Dealer(int maxFrameBytes, List<Acceptor> acceptors, Map<String, Supplier<String>> words) {
+    Dealer(
+        int maxFrameBytes,
+        List<Acceptor> acceptors,
+        Map<String, Supplier<CompletionStage<String>>> words) {
       this.maxFrameBytes = maxFrameBytes;
       this.acceptors = acceptors;
       this.words = words;

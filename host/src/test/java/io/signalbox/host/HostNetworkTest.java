@@ -61,7 +61,7 @@ class HostNetworkTest {
                 new Address("127.0.0.1", 0),
                 MAX_FRAME_BYTES,
                 List.of(acceptor),
-                Map.of("ruok", () -> "imok"));
+                Map.of("ruok", () -> CompletableFuture.completedFuture("imok")));
   }
 
   static Stream<Transport> transports() {

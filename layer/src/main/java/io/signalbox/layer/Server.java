@@ -9,7 +9,9 @@ import io.signalbox.layer.expiry.Timekeeper;
 import io.signalbox.layer.job.PeerFrames;
 import io.signalbox.layer.job.Router;
 import io.signalbox.layer.job.Workshop;
+import io.signalbox.layer.report.Survey;
 import io.signalbox.layer.session.Admission;
+import io.signalbox.layer.session.Clientele;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
@@ -37,6 +39,7 @@ public final class Server {
   private final List<Acceptor> clientAcceptors = new ArrayList<>();
   private final List<Acceptor> peerAcceptors = new ArrayList<>();
   private final List<Router> routers = new ArrayList<>();
+  private Oversight oversight;
 
   private Server() {}
 
@@ -60,10 +63,12 @@ public final class Server {
             .map(seat -> Access.of(seat.loop, seat.store, settings, wallClock, meters))
             .toList();
     Workshop workshop = new Workshop(accesses);
+    List<Clientele> clienteles = new ArrayList<>();
     for (int i = 0; i < serving.size(); i++) {
       Access access = accesses.get(i);
       Router router = new Router(access, workshop, peering.network, id);
       Admission admission = new Admission(access, router, serving.get(i).random);
+      clienteles.add(admission.clientele());
       server.routers.add(router);
       server.peerAcceptors.add(new Acceptor(access.loop(), router::accept));
       server.clientAcceptors.add(new Acceptor(access.loop(), admission::accept));
@@ -73,13 +78,15 @@ public final class Server {
             .network
             .listen(peering.listen, PeerFrames.MAX_BYTES, server.peerAcceptors)
             .address();
+    Access keeping = Access.of(timekeeping.loop, timekeeping.store, settings, wallClock, meters);
     Timekeeper timekeeper =
         new Timekeeper(
-            Access.of(timekeeping.loop, timekeeping.store, settings, wallClock, meters),
+            keeping,
             new Member(id, new Address(peering.advertisedHost, bound.port())),
             timekeeping.random,
             wallClock,
             server::announce);
+    server.oversight = new Oversight(keeping.loop(), timekeeper, new Survey(keeping), clienteles);
     timekeeping.loop.execute(timekeeper::start);
     return server;
   }
@@ -89,6 +96,10 @@ public final class Server {
    */
   public List<Acceptor> clientAcceptors() {
     return List.copyOf(clientAcceptors);
+  }
+
+  public Oversight oversight() {
+    return oversight;
   }
 
   private void announce(Bulletin bulletin) {

@@ -19,7 +19,9 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -33,7 +35,11 @@ final class Rig {
   private final List<Node> servers = new ArrayList<>();
 
   /** A server's process. Its cleaner is a process apart, so that a test can stop either. */
-  record Node(Simulation.Process process, Simulation.Process cleaner, ModelStore.Handle store) {
+  record Node(
+      Simulation.Process process,
+      Simulation.Process cleaner,
+      ModelStore.Handle store,
+      Oversight oversight) {
     void kill() {
       process.kill();
       cleaner.kill();
@@ -89,7 +95,7 @@ final class Rig {
             clock,
             meters);
     host.listen(address(number), Call.MAX_FRAME_BYTES, server.clientAcceptors());
-    servers.add(new Node(process, cleaning, handles.getFirst()));
+    servers.add(new Node(process, cleaning, handles.getFirst(), server.oversight()));
 
     return number;
   }
@@ -117,6 +123,14 @@ final class Rig {
     assertThat(simulation.runUntil(condition, Duration.ofSeconds(60)))
         .as("the awaited condition holds within a virtual minute")
         .isTrue();
+  }
+
+  /** The answer to a question that takes a callback. */
+  <T> T ask(Consumer<Consumer<T>> question) {
+    CompletableFuture<T> answer = new CompletableFuture<>();
+    question.accept(answer::complete);
+    await(answer::isDone);
+    return answer.join();
   }
 
   double count(String counter) {

@@ -14,6 +14,7 @@ import io.signalbox.store.protocol.View;
 import io.signalbox.store.replica.Checkpoints;
 import io.signalbox.store.replica.Sequencer;
 import io.signalbox.store.replica.Shard;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +39,12 @@ import java.util.stream.IntStream;
  * recovery.
  */
 public final class StoreNode {
+  /** A handover takes milliseconds, unless a successor is busy catching up. */
+  private static final Duration MAX_HANDOVER = Duration.ofSeconds(3);
+
+  /** After its last lane has gone, a node stays to answer the commits that it had taken. */
+  private static final Duration LINGER = Duration.ofMillis(250);
+
   private final StoreSettings settings;
   private final int self;
   private final Function<String, Loop> newLoop;
@@ -55,6 +62,7 @@ public final class StoreNode {
   private Parts parts;
   private String obstacle = "waiting for most nodes to agree on the cluster's identity";
   private long checkpointRound;
+  private boolean stopping;
 
   /**
    * Starts a node, which listens at once and serves when it has recovered. A disk that is full,
@@ -110,6 +118,46 @@ public final class StoreNode {
     return listener.address();
   }
 
+  /** The cluster as this node hears it. Any thread may ask, and is answered on a loop. */
+  public void status(Consumer<StoreStatus> done) {
+    loop.execute(() -> done.accept(currentStatus()));
+  }
+
+  /**
+   * Prepares to be stopped: the node calls itself unfit, so its lanes pass to other leaders and do
+   * not come back. Nothing depends on this. It only spares the store an election.
+   *
+   * @param done is told, on a loop, whether the node has come to lead no lane
+   */
+  public void handOver(Consumer<Boolean> done) {
+    loop.execute(
+        () -> {
+          stopping = true;
+          sendReport();
+          publish(false);
+          awaitSuccessors(loop.nowNanos() + MAX_HANDOVER.toNanos(), done);
+        });
+  }
+
+  private void awaitSuccessors(long endNanos, Consumer<Boolean> done) {
+    View view = currentStatus().view();
+    // Its vote may be needed until a successor has been elected.
+    boolean handedOver =
+        laneReports.keySet().stream().allMatch(lane -> view.leader(lane).orElse(self) != self);
+    boolean hopeless = view.reports().keySet().stream().noneMatch(view::isKeepingUp);
+    if (handedOver || hopeless || loop.nowNanos() - endNanos >= 0) {
+      loop.schedule(LINGER, () -> done.accept(handedOver));
+    } else {
+      loop.schedule(Context.TICK, () -> awaitSuccessors(endNanos, done));
+    }
+  }
+
+  private StoreStatus currentStatus() {
+    Layout layout =
+        parts == null ? new Layout(0, settings.nodes().size(), settings.lanes()) : parts.layout();
+    return new StoreStatus(settings.nodes(), gossip.view(layout, self, report()).reports());
+  }
+
   /** From any loop. */
   void onReport(int node, Object link, Report report) {
     loop.execute(
@@ -147,7 +195,7 @@ public final class StoreNode {
     return new Report(
         identity.clusterId(),
         settings.lanes(),
-        obstacle,
+        stopping ? StoreStatus.STOPPING : obstacle,
         parts == null ? 0 : parts.sequencer().appliedRound(),
         checkpointRound,
         List.copyOf(laneReports.values()));

@@ -26,6 +26,9 @@ import java.util.stream.IntStream;
 
 /** How a cluster stands, from one report of each node that answers. */
 public final class StoreStatus {
+  /** The obstacle of a node that has been asked to stop. */
+  static final String STOPPING = "stopping";
+
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_REPORT_BYTES = 64 << 10;
 
@@ -42,7 +45,7 @@ public final class StoreStatus {
     UNAVAILABLE
   }
 
-  private StoreStatus(List<Address> addresses, Map<Integer, Report> reports) {
+  StoreStatus(List<Address> addresses, Map<Integer, Report> reports) {
     this.addresses = addresses;
     this.reports = reports;
     Map<Long, List<Report>> clusters =
@@ -221,10 +224,29 @@ public final class StoreStatus {
         : "~" + Rounds.PERIOD.multipliedBy(periods).toSeconds() + " s";
   }
 
+  /** In a few words, how a node stands, with the first of its lanes that it takes no part in. */
+  public String describe(int node) {
+    return state(node)
+        + lanes()
+            .filter(lane -> !takesPart(node, lane))
+            .boxed()
+            .flatMap(lane -> view.replica(node, lane).stream())
+            .map(replica -> "; in lane " + replica.lane() + ", " + state(node, replica))
+            .findFirst()
+            .orElse("");
+  }
+
+  /** How far a round is behind the newest. It is told in whole periods, so less reads as zero. */
+  public Duration lagOf(long round) {
+    return Rounds.PERIOD.multipliedBy(Math.max(0, periodsBehind(round) - 1));
+  }
+
   private String state(int node) {
     Report report = reports.get(node);
     if (report == null) {
       return "no answer";
+    } else if (report.obstacle().equals(STOPPING)) {
+      return STOPPING;
     } else if (!report.obstacle().isEmpty()) {
       return "catching up: " + report.obstacle();
     } else if (!view.reports().containsKey(node)) {

@@ -27,6 +27,7 @@ public final class SimulatedCluster implements StoreUnderTest {
   public final SimulatedDisk[] disks;
   private final Simulation.Process[] processes;
   private final Map<Integer, Map<String, Simulation.SimulatedLoop>> loops = new TreeMap<>();
+  private final Map<Integer, StoreNode> nodes = new TreeMap<>();
   private int clients;
 
   public SimulatedCluster(long seed, int nodes, int lanes, Tuning tuning) {
@@ -53,13 +54,19 @@ public final class SimulatedCluster implements StoreUnderTest {
     processes[node] = process;
     Map<String, Simulation.SimulatedLoop> named = new TreeMap<>();
     loops.put(node, named);
-    StoreNode.start(
-        settings,
+    nodes.put(
         node,
-        name -> named.computeIfAbsent(name, _ -> process.newLoop()),
-        network.host(host(node)),
-        disks[node],
-        simulation.random());
+        StoreNode.start(
+            settings,
+            node,
+            name -> named.computeIfAbsent(name, _ -> process.newLoop()),
+            network.host(host(node)),
+            disks[node],
+            simulation.random()));
+  }
+
+  StoreNode node(int node) {
+    return nodes.get(node);
   }
 
   /** The node's process, to pause, resume or kill. */

@@ -84,6 +84,10 @@ public final class LocalCluster implements AutoCloseable {
     local("down").orThrow();
   }
 
+  public void stop(String node) {
+    local("stop", node).orThrow();
+  }
+
   public void kill(String node) {
     local("kill", node).orThrow();
   }

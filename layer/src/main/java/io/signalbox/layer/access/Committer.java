@@ -51,6 +51,7 @@ public final class Committer {
   private final Map<String, Track> tracks = new HashMap<>();
 
   private final Counter attempts;
+  private final Counter conflicted;
   private final Counter folded;
   private final Counter decidedAhead;
   private final DistributionSummary committedBytes;
@@ -79,6 +80,7 @@ public final class Committer {
     this.wallClock = wallClock;
     this.tuning = tuning;
     this.attempts = meters.counter("signalbox.commit.attempts");
+    this.conflicted = meters.counter("signalbox.commit.conflicts");
     this.folded = meters.counter("signalbox.commit.folded");
     this.decidedAhead = meters.counter("signalbox.commit.ahead");
     this.committedBytes = meters.summary("signalbox.commit.bytes");
@@ -246,6 +248,7 @@ public final class Committer {
     }
 
     private void onConflict() {
+      conflicted.increment();
       int size = current.works().size();
       unfold();
       // Companions part, so that only the one at fault is delayed again.

@@ -8,6 +8,7 @@ import io.signalbox.layer.data.Expiry;
 import io.signalbox.layer.data.Expiry.Board;
 import io.signalbox.layer.data.Expiry.Pulse;
 import io.signalbox.layer.data.Member;
+import io.signalbox.layer.report.Standing;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -35,7 +36,11 @@ public final class Timekeeper {
   private final Cleaner cleaner;
   private final Porter porter;
   private List<Member> departed = List.of();
+  private List<Member> alive = List.of();
   private long learnedAgesStamp;
+  private long pulsedVersion;
+  private long pulsedNanos;
+  private boolean resigned;
 
   public Timekeeper(
       Access access,
@@ -50,12 +55,31 @@ public final class Timekeeper {
     this.ages = new Ages(access.settings().tuning().markLifetime());
     this.porter = new Porter(access, ages);
     this.cleaner = new Cleaner(access, ages, new Reaper(access, ages, wallClock), random);
+    this.pulsedNanos = access.loop().nowNanos();
+  }
+
+  /** From the next pulse on, this server is no member, and claims no more cleaning. */
+  public void resign() {
+    resigned = true;
+  }
+
+  public Standing standing() {
+    return new Standing(
+        pulsedVersion,
+        Duration.ofNanos(access.loop().nowNanos() - pulsedNanos),
+        alive.size(),
+        alive.stream().allMatch(member -> member.id() >= self.id()),
+        resigned);
   }
 
   /** Pulses, for as long as the loop runs. Call it on that loop. */
   public void start() {
     Effects pulse = new Effects();
-    expiry.pulse(self, pulse);
+    if (resigned) {
+      expiry.forget(self, pulse);
+    } else {
+      expiry.pulse(self, pulse);
+    }
     // One that was only slow puts itself back with its next pulse.
     departed.forEach(member -> expiry.forget(member, pulse));
     departed = List.of();
@@ -88,14 +112,18 @@ public final class Timekeeper {
                 learnedAgesStamp = seen.board.agesStamp();
                 ages.learn(seen.board.ages(), learnedAgesStamp);
               }
-              cleaner.consult(seen.board, seen.version);
+              if (!resigned) {
+                cleaner.consult(seen.board, seen.version);
+              }
+              pulsedVersion = seen.version;
+              pulsedNanos = access.loop().nowNanos();
               announce(seen.board);
               access.loop().schedule(PULSE, this::start);
             });
   }
 
   private void announce(Board board) {
-    List<Member> alive = new ArrayList<>();
+    alive = new ArrayList<>();
     departed = new ArrayList<>();
     for (Pulse pulse : board.pulses()) {
       boolean silent = ages.nanosSince(pulse.stamp()) >= MAX_SILENCE.toNanos();

@@ -32,6 +32,9 @@ public final class Router {
   private final Counter redirected;
   private Bulletin bulletin = Bulletin.NONE;
 
+  /** A server that drains is none, and owns only what no other server answers for. */
+  private boolean isMember;
+
   /** {@code self} is this server's id among the members. */
   public Router(Access access, Workshop workshop, Network network, long self) {
     this.access = access;
@@ -65,6 +68,7 @@ public final class Router {
   /** Bulletins come only while the store commits, so they are also the clock for peers' silence. */
   public void onBulletin(Bulletin latest) {
     bulletin = latest;
+    isMember = latest.members().stream().anyMatch(member -> member.id() == self);
     for (Member member : latest.members()) {
       if (member.id() != self) {
         peers.computeIfAbsent(member, _ -> new Peer(access.loop(), network, member));
@@ -93,7 +97,7 @@ public final class Router {
   /** Null stands for this server. */
   private Peer ownerOf(String home) {
     Peer owner = null;
-    long best = Hashes.mix(self ^ home.hashCode());
+    long best = isMember ? Hashes.mix(self ^ home.hashCode()) : Long.MIN_VALUE;
     for (Peer peer : peers.values()) {
       long rank = Hashes.mix(peer.member().id() ^ home.hashCode());
       if (rank > best && peer.isAnswering()) {

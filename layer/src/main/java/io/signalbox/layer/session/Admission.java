@@ -11,6 +11,7 @@ import java.util.random.RandomGenerator;
 /** Turns one loop's new links into sessions. */
 public final class Admission {
   private final Access access;
+  private final Clientele clientele;
   private final Heartbeats heartbeats;
   private final SharedLog sharedLog;
   private final Router router;
@@ -20,13 +21,18 @@ public final class Admission {
   public Admission(Access access, Router router, RandomGenerator random) {
     this.router = router;
     this.access = access;
+    this.clientele = new Clientele(access.loop());
     this.heartbeats = new Heartbeats(access);
     this.sharedLog = new SharedLog(access);
     this.random = random;
   }
 
+  public Clientele clientele() {
+    return clientele;
+  }
+
   public Link.Receiver accept(Link link) {
-    return new Connection(access.loop(), link, access.settings().secrets(), this::greet);
+    return new Connection(clientele, link, access.settings().secrets(), this::greet);
   }
 
   private void greet(Connection connection, Handshake handshake) {

@@ -2,6 +2,8 @@ package io.signalbox.layer.session;
 
 import io.signalbox.layer.auth.Login;
 import io.signalbox.layer.auth.Secrets;
+import io.signalbox.layer.report.Census;
+import java.util.function.IntSupplier;
 import io.signalbox.layer.data.Change;
 import io.signalbox.layer.data.Expiry;
 import io.signalbox.runtime.Link;
@@ -49,6 +51,7 @@ final class Connection implements Link.Receiver {
   private record Unsent(ByteBuffer frame, long answersNanos, long zxid) {}
 
   private final Loop loop;
+  private final Clientele clientele;
   private final Link link;
   private final Secrets secrets;
   private final BiConsumer<Connection, Handshake> greeter;
@@ -71,9 +74,14 @@ final class Connection implements Link.Receiver {
   private long newestPingNanos;
   private boolean hasPinged;
   private long sentZxid;
+  private boolean retiring;
+  private long receivedFrames;
+  private long sentFrames;
+  private IntSupplier watchCount = () -> 0;
 
-  Connection(Loop loop, Link link, Secrets secrets, BiConsumer<Connection, Handshake> greeter) {
-    this.loop = loop;
+  Connection(Clientele clientele, Link link, Secrets secrets, BiConsumer<Connection, Handshake> greeter) {
+    this.loop = clientele.loop();
+    this.clientele = clientele;
     this.link = link;
     this.secrets = secrets;
     this.greeter = greeter;
@@ -81,10 +89,15 @@ final class Connection implements Link.Receiver {
     this.heardNanos = openedNanos;
     this.writableNanos = openedNanos;
     this.watchdog = loop.schedule(MAX_GREETING, this::close);
+    clientele.add(this);
   }
 
   @Override
   public void onFrame(ByteBuffer frame) {
+    if (retiring) {
+      return;
+    }
+    receivedFrames++;
     if (state == State.SERVING) {
       attendedNanos += Math.min(loop.nowNanos() - heardNanos, lease.timeoutNanos() / 2);
     }
@@ -199,6 +212,7 @@ final class Connection implements Link.Receiver {
   void answer(long zxid, Reply reply) {
     Waiting answered = inbox.remove();
     waitingBytes -= answered.call.sizeBytes();
+    clientele.noteAnswered(answered.call.request(), answered.arrivedNanos);
     if (throttled) {
       // Its pings may be stuck behind calls that we have chosen not to read.
       heardNanos = loop.nowNanos();
@@ -234,6 +248,9 @@ final class Connection implements Link.Receiver {
     if (lease.allowsFrameAt(loop.nowNanos())) {
       sendCovered();
     }
+    if (retiring && inbox.isEmpty() && outbox.isEmpty()) {
+      close();
+    }
     throttle();
     onChange.run();
   }
@@ -246,10 +263,12 @@ final class Connection implements Link.Receiver {
         return;
       }
       link.send(unsent.frame);
+      sentFrames++;
       sentZxid = Math.max(sentZxid, unsent.zxid);
     }
     while (pongsOwed > 0 && link.isWritable() && lease.coversRequestAt(oldestPingNanos)) {
       link.send(Frames.pong(sentZxid));
+      sentFrames++;
       pongsOwed--;
       oldestPingNanos = newestPingNanos;
     }
@@ -277,6 +296,33 @@ final class Connection implements Link.Receiver {
     }
   }
 
+  /**
+   * Hears nothing more, answers what it has heard, and closes. So a request that loses its
+   * connection this way has had no effect.
+   */
+  void retire() {
+    retiring = true;
+    if (state == State.NEW) {
+      close();
+    }
+    flush();
+  }
+
+  void countWatchesWith(IntSupplier count) {
+    watchCount = count;
+  }
+
+  Census.Client describe() {
+    return new Census.Client(
+        link.peer(),
+        lease == null ? 0 : lease.session(),
+        !throttled,
+        inbox.size(),
+        receivedFrames,
+        sentFrames,
+        watchCount.getAsInt());
+  }
+
   /** Stops listening and renewing, and waits for {@link #closeWith}. */
   void part() {
     state = State.PARTING;
@@ -292,6 +338,7 @@ final class Connection implements Link.Receiver {
     if (state != State.CLOSED) {
       state = State.CLOSED;
       watchdog.cancel();
+      clientele.remove(this);
       link.close();
       onChange.run();
     }

@@ -86,6 +86,7 @@ final class Session implements SharedLog.Listener {
     this.watches = new Watches(sharedLog, this);
     this.access = access;
     this.connection = connection;
+    connection.countWatchesWith(watches::held);
     this.lease = lease;
     this.id = lease.session();
     this.runs =

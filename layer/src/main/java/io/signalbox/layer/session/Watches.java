@@ -57,6 +57,11 @@ final class Watches {
     return follows.isEmpty();
   }
 
+  /** How many the client holds. */
+  int held() {
+    return (int) follows.values().stream().filter(follow -> follow.state != State.IDLE).count();
+  }
+
   /** Stops listening, for good. */
   void close() {
     follows.keySet().forEach(watch -> sharedLog.stopListening(watch, listener));

@@ -15,11 +15,15 @@ final class Clients {
   private Clients() {}
 
   static ZooKeeper connect(String servers) throws IOException {
+    return connect(servers, SESSION_TIMEOUT_MILLIS);
+  }
+
+  static ZooKeeper connect(String servers, int timeoutMillis) throws IOException {
     CompletableFuture<Void> connected = new CompletableFuture<>();
     ZooKeeper client =
         new ZooKeeper(
             servers,
-            SESSION_TIMEOUT_MILLIS,
+            timeoutMillis,
             event -> {
               if (event.getState() == KeeperState.SyncConnected) {
                 connected.complete(null);

@@ -1,0 +1,192 @@
+package io.signalbox.cli.monitor;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.micrometer.core.instrument.Measurement;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.signalbox.cli.config.Configuration;
+import io.signalbox.cli.config.Settings;
+import io.signalbox.layer.Oversight;
+import io.signalbox.layer.report.Census;
+import io.signalbox.layer.report.Latencies;
+import java.io.File;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * What a server says to the words that an operator may send in place of a handshake. Tools parse
+ * these by the letter, so every label, and the order of the lines, is ZooKeeper's.
+ */
+public final class FourLetterWords {
+  /** Clients choose their features by this number. Its form is the one that every parser takes. */
+  private static final String VERSION = "3.9.0-signalbox, built on " + builtOn();
+
+  private static final String NOT_SERVING =
+      "This ZooKeeper instance is not currently serving requests\n";
+
+  private static final List<String> PROPERTIES =
+      List.of("java.version", "java.vendor", "os.name", "os.arch", "os.version");
+
+  private final Oversight server;
+  private final Configuration configuration;
+  private final MeterRegistry meters;
+  private final CompletableFuture<Integer> clientPort;
+
+  /** The port is known only once something listens, with these answers. */
+  public FourLetterWords(
+      Oversight server,
+      Configuration configuration,
+      MeterRegistry meters,
+      CompletableFuture<Integer> clientPort) {
+    this.server = server;
+    this.configuration = configuration;
+    this.meters = meters;
+    this.clientPort = clientPort;
+  }
+
+  public Map<String, Supplier<CompletionStage<String>>> answers() {
+    Map<String, Supplier<CompletionStage<String>>> answers = new HashMap<>();
+    answers.put("ruok", () -> completedFuture("imok"));
+    answers.put("isro", () -> Role.ask(server::standing).thenApply(it -> it.isReady() ? "rw" : "null"));
+    answers.put("envi", () -> completedFuture(environment()));
+    answers.put("conf", () -> clientPort.thenApply(this::configured));
+    answers.put("srvr", () -> ifServing(figures -> summary(figures, "")));
+    answers.put("stat", () -> ifServing(figures -> summary(figures, clients(figures.census()))));
+    answers.put("mntr", () -> ifServing(this::monitor));
+    List<String> allowed = configuration.get(Settings.SERVER_WORDS);
+    answers.replaceAll(
+        (word, answer) ->
+            allowed.contains(word)
+                ? answer
+                : () ->
+                    completedFuture(
+                        word + " is not executed because it is not in the whitelist.\n"));
+    return Map.copyOf(answers);
+  }
+
+  private CompletionStage<String> ifServing(Function<ServerFigures, String> render) {
+    return ServerFigures.gather(server)
+        .thenApplyAsync(it -> it.standing().isReady() ? render.apply(it) : NOT_SERVING);
+  }
+
+  /** The mean is a whole number, as it was until 3.6: older parsers take no other. */
+  private static String summary(ServerFigures figures, String clients) {
+    Census census = figures.census();
+    Latencies latency = census.requests();
+    return """
+    Zookeeper version: %s
+    %sLatency min/avg/max: %s/%s/%s
+    Received: %s
+    Sent: %s
+    Connections: %s
+    Outstanding: %s
+    Zxid: 0x%x
+    Mode: %s
+    Node count: %s
+    """
+        .formatted(
+            VERSION,
+            clients,
+            latency.minNanos() / 1_000_000,
+            latency.meanNanos() / 1_000_000,
+            latency.maxNanos() / 1_000_000,
+            census.received(),
+            census.sent(),
+            census.clients().size(),
+            census.outstanding(),
+            figures.standing().version(),
+            figures.mode(),
+            figures.tree().nodes());
+  }
+
+  private static String clients(Census census) {
+    StringBuilder text = new StringBuilder("Clients:\n");
+    for (Census.Client client : census.clients()) {
+      text.append(
+          " /%s[%s](queued=%s,recved=%s,sent=%s)\n"
+              .formatted(
+                  client.peer(),
+                  client.reading() ? 1 : 0,
+                  client.waiting(),
+                  client.received(),
+                  client.sent()));
+    }
+    return text + "\n";
+  }
+
+  private String monitor(ServerFigures figures) {
+    List<String> lines = new ArrayList<>();
+    lines.add("zk_version\t" + VERSION);
+    lines.add("zk_server_state\t" + figures.mode());
+    for (ServerFigures.Figure figure : figures.asInZooKeeper()) {
+      String value = BigDecimal.valueOf(figure.value()).stripTrailingZeros().toPlainString();
+      lines.add("zk_" + figure.name() + "\t" + value);
+    }
+    if (figures.mode().equals("leader")) {
+      for (String name : List.of("zk_learners", "zk_followers", "zk_synced_followers")) {
+        lines.add(name + "\t" + (figures.standing().servers() - 1));
+      }
+    }
+    lines.addAll(ownMeters());
+    return String.join("\n", lines) + "\n";
+  }
+
+  private List<String> ownMeters() {
+    List<String> lines = new ArrayList<>();
+    for (Meter meter : meters.getMeters()) {
+      for (Measurement measurement : meter.measure()) {
+        String name =
+            meter.getId().getName() + "_" + measurement.getStatistic().getTagValueRepresentation();
+        lines.add(name.replace('.', '_') + "\t" + Math.round(measurement.getValue()));
+      }
+    }
+    return lines.stream().filter(line -> line.startsWith("signalbox_")).sorted().toList();
+  }
+
+  /** Only what ZooKeeper has a name for, so that no setting, and no secret, gets here by chance. */
+  private String configured(int port) {
+    long minTimeoutMillis = configuration.get(Settings.SESSION_MIN_TIMEOUT).toMillis();
+    return """
+    clientPort=%s
+    clientPortAddress=%s
+    tickTime=%s
+    minSessionTimeout=%s
+    maxSessionTimeout=%s
+    serverId=0
+    """
+        .formatted(
+            port,
+            configuration.get(Settings.SERVER_HOST),
+            minTimeoutMillis / 2,
+            minTimeoutMillis,
+            configuration.get(Settings.SESSION_MAX_TIMEOUT).toMillis());
+  }
+
+  private static String environment() {
+    StringBuilder text = new StringBuilder("Environment:\nzookeeper.version=" + VERSION + "\n");
+    PROPERTIES.forEach(key -> text.append(key + "=" + System.getProperty(key) + "\n"));
+    Runtime runtime = Runtime.getRuntime();
+    return text
+        + "os.memory.free=%sMB\nos.memory.max=%sMB\nos.memory.total=%sMB\n"
+            .formatted(
+                runtime.freeMemory() >> 20, runtime.maxMemory() >> 20, runtime.totalMemory() >> 20);
+  }
+
+  private static String builtOn() {
+    String jar = FourLetterWords.class.getProtectionDomain().getCodeSource().getLocation().getPath();
+    return DateTimeFormatter.ofPattern("MM/dd/yyyy HH:mm 'UTC'")
+        .format(Instant.ofEpochMilli(new File(jar).lastModified()).atOffset(ZoneOffset.UTC));
+  }
+}

@@ -1,0 +1,119 @@
+package io.signalbox.cli.monitor;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.signalbox.cli.CommandFailure;
+import io.signalbox.runtime.Address;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Liveness, readiness and metrics, over HTTP. It has threads of its own, and changes nothing. */
+public final class HttpPort {
+  /** A loop that has no turn for this long is stuck, not busy. */
+  private static final Duration MAX_WAIT = Duration.ofSeconds(5);
+
+  /** Probes and scrapers need a few. Others must not use up the descriptors that clients need. */
+  private static final int MAX_CONNECTIONS = 128;
+
+  private static final int MAX_EXCHANGE_SECONDS = 15;
+
+  private static final String TEXT = "text/plain; version=0.0.4; charset=utf-8";
+
+  private record Response(int status, String text) {}
+
+  private final List<Role> roles;
+  private final PrometheusMeterRegistry meters;
+
+  private HttpPort(List<Role> roles, PrometheusMeterRegistry meters) {
+    this.roles = roles;
+    this.meters = meters;
+  }
+
+  /** Listens for as long as the process lives, and tells where. */
+  public static Address open(Address address, List<Role> roles, PrometheusMeterRegistry meters) {
+    HttpPort port = new HttpPort(List.copyOf(roles), meters);
+    new JvmMemoryMetrics().bindTo(meters);
+    new JvmGcMetrics().bindTo(meters);
+    new ProcessorMetrics().bindTo(meters);
+    meters.getPrometheusRegistry().register(port::collect);
+    // The JDK's server takes its limits in no other way.
+    System.setProperty("jdk.httpserver.maxConnections", Integer.toString(MAX_CONNECTIONS));
+    System.setProperty("sun.net.httpserver.maxReqTime", Integer.toString(MAX_EXCHANGE_SECONDS));
+    System.setProperty("sun.net.httpserver.maxRspTime", Integer.toString(MAX_EXCHANGE_SECONDS));
+    try {
+      HttpServer server =
+          HttpServer.create(new InetSocketAddress(address.host(), address.port()), 0);
+      server.createContext("/", port::serve);
+      server.setExecutor(Executors.newCachedThreadPool(Thread.ofPlatform().name("http").factory()));
+      server.start();
+      return new Address(address.host(), server.getAddress().getPort());
+    } catch (IOException failure) {
+      throw new CommandFailure("cannot listen on " + address + ": " + failure.getMessage());
+    }
+  }
+
+  private void serve(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      Response response = respondTo(exchange.getRequestURI().getPath());
+      byte[] body = response.text.getBytes(UTF_8);
+      boolean isHead = exchange.getRequestMethod().equals("HEAD");
+      exchange.getResponseHeaders().set("Content-Type", TEXT);
+      exchange.sendResponseHeaders(response.status, isHead ? -1 : body.length);
+      if (!isHead) {
+        exchange.getResponseBody().write(body);
+      }
+    }
+  }
+
+  private Response respondTo(String path) {
+    try {
+      return switch (path) {
+        case "/live" -> readiness(false);
+        case "/ready" -> readiness(true);
+        case "/metrics" -> new Response(200, meters.scrape());
+        default -> new Response(404, "There are /live, /ready and /metrics\n");
+      };
+    } catch (CompletionException failure) {
+      return failure.getCause() instanceof TimeoutException
+          ? new Response(503, "Some of this node's threads are stuck: restart it\n")
+          : new Response(500, failure.getCause() + "\n");
+    }
+  }
+
+  /** A node is alive if it can say whether it is ready. */
+  private Response readiness(boolean mustBeReady) {
+    List<Role.Readiness> all = askAll(Role::readiness);
+    return new Response(
+        mustBeReady && !all.stream().allMatch(Role.Readiness::isReady) ? 503 : 200,
+        all.stream().map(each -> each.text() + "\n").collect(Collectors.joining()));
+  }
+
+  private MetricSnapshots collect() {
+    List<MetricSnapshot> all = askAll(Role::metrics).stream().flatMap(List::stream).toList();
+    return new MetricSnapshots(all);
+  }
+
+  private <T> List<T> askAll(Function<Role, CompletableFuture<T>> question) {
+    return roles.stream()
+        .map(question)
+        .map(answer -> answer.orTimeout(MAX_WAIT.toMillis(), TimeUnit.MILLISECONDS).join())
+        .toList();
+  }
+}

@@ -1,0 +1,94 @@
+package io.signalbox.cli.monitor;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.signalbox.layer.Oversight;
+import io.signalbox.layer.report.Census;
+import io.signalbox.layer.report.HotPaths;
+import io.signalbox.layer.report.Latencies;
+import io.signalbox.layer.report.Standing;
+import io.signalbox.layer.report.Survey;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** All that a server says of itself at one moment. */
+record ServerFigures(Standing standing, Survey.Size tree, Census census) {
+  /** Each is a series of its own in Prometheus. */
+  private static final int MAX_HOT_PATHS = 10;
+
+  /** A number that ZooKeeper reports too, by ZooKeeper's name for it. */
+  record Figure(String name, String help, double value) {}
+
+  /** Completes on none of the server's loops, so that they spend no time on text. */
+  static CompletableFuture<ServerFigures> gather(Oversight server) {
+    CompletableFuture<Survey.Size> tree = Role.ask(server::treeSize);
+    CompletableFuture<Standing> standing = tree.thenCompose(_ -> Role.ask(server::standing));
+    return standing
+        .thenCompose(_ -> Role.ask(server::census))
+        .thenApplyAsync(census -> new ServerFigures(standing.join(), tree.join(), census));
+  }
+
+  /** Servers are all alike, but tools raise an alarm unless an ensemble has exactly one leader. */
+  String mode() {
+    return standing.servers() <= 1 ? "standalone" : standing.isFirst() ? "leader" : "follower";
+  }
+
+  List<Figure> asInZooKeeper() {
+    Latencies latency = census.requests();
+    List<Figure> figures = new ArrayList<>();
+    figures.addAll(
+        List.of(
+            new Figure("avg_latency", "Milliseconds.", latency.meanNanos() / 1000 / 1000.0),
+            new Figure("max_latency", "Milliseconds.", latency.maxNanos() / 1_000_000),
+            new Figure("min_latency", "Milliseconds.", latency.minNanos() / 1_000_000),
+            new Figure("packets_received", "Frames from clients.", census.received()),
+            new Figure("packets_sent", "Frames to clients.", census.sent()),
+            new Figure("num_alive_connections", "On this server.", census.clients().size()),
+            new Figure("outstanding_requests", "Not yet answered.", census.outstanding()),
+            new Figure("watch_count", "Held by this server's clients.", census.watches()),
+            new Figure("znode_count", "As of the last walk of the tree.", tree.nodes()),
+            new Figure("ephemerals_count", "As of the last walk.", tree.ephemerals()),
+            new Figure("approximate_data_size", "Bytes, as of the last walk.", tree.bytes()),
+            new Figure("uptime", "Milliseconds.", ManagementFactory.getRuntimeMXBean().getUptime())));
+    if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix) {
+      figures.add(
+          new Figure("open_file_descriptor_count", "In use.", unix.getOpenFileDescriptorCount()));
+      figures.add(
+          new Figure("max_file_descriptor_count", "The limit.", unix.getMaxFileDescriptorCount()));
+    }
+    return figures;
+  }
+
+  List<MetricSnapshot> metrics() {
+    List<MetricSnapshot> metrics = new ArrayList<>();
+    asInZooKeeper().forEach(it -> metrics.add(Metrics.gauge(it.name, it.help, it.value)));
+    metrics.addAll(
+        List.of(
+            Metrics.flag("signalbox_server_ready", "As /ready says.", standing.isReady()),
+            Metrics.gauge("signalbox_servers", "Live ones, in the cluster.", standing.servers()),
+            Metrics.gauge(
+                "signalbox_store_silence_seconds",
+                "Since the store last took this server's pulse, which comes ten times a second.",
+                standing.silence().toNanos() / 1e9),
+            Metrics.histogram("signalbox_read_seconds", "From arrival to reply.", census.reads()),
+            Metrics.histogram("signalbox_write_seconds", "From arrival to reply.", census.writes()),
+            hottest("signalbox_hot_path_reads", census.readRates()),
+            hottest("signalbox_hot_path_writes", census.writeRates())));
+    return metrics;
+  }
+
+  private static MetricSnapshot hottest(String name, Map<String, Double> rates) {
+    return Metrics.gauges(
+        name,
+        "A second, from a sample of %d s.".formatted(HotPaths.WINDOW.toSeconds()),
+        rates.entrySet().stream()
+            .sorted(Map.Entry.<String, Double>comparingByValue().reversed())
+            .limit(MAX_HOT_PATHS)
+            .collect(Collectors.toMap(it -> Labels.of("path", it.getKey()), Map.Entry::getValue)));
+  }
+}

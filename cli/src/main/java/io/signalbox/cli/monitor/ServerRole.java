@@ -1,0 +1,58 @@
+package io.signalbox.cli.monitor;
+
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.signalbox.layer.Oversight;
+import io.signalbox.layer.report.Standing;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A server is ready while the store takes its commits, and until it drains.
+ *
+ * @param stopListening closes every port for clients
+ */
+public record ServerRole(Oversight server, Runnable stopListening, Duration drainTime)
+    implements Role {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerRole.class);
+
+  @Override
+  public CompletableFuture<Readiness> readiness() {
+    return Role.<Boolean>ask(done -> server.ping(() -> done.accept(true)))
+        .thenCompose(_ -> Role.ask(server::standing))
+        .thenApply(standing -> new Readiness(standing.isReady(), describe(standing)));
+  }
+
+  @Override
+  public CompletableFuture<List<MetricSnapshot>> metrics() {
+    return ServerFigures.gather(server).thenApply(ServerFigures::metrics);
+  }
+
+  @Override
+  public void prepareToStop() {
+    stopListening.run();
+    LOG.info("Draining: clients move to other servers within {} ms", drainTime.toMillis());
+    if (Role.<Boolean>ask(done -> server.drain(drainTime, done)).join()) {
+      LOG.info("Drained: every request that this server took has been answered");
+    } else {
+      LOG.warn(
+          "Stopping with some requests unanswered, since the store or their clients are too slow."
+              + " Those clients lose their connections, but not their sessions");
+    }
+  }
+
+  private static String describe(Standing standing) {
+    if (standing.isDraining()) {
+      return "The server is draining";
+    } else if (standing.hasStore()) {
+      return "The server is serving";
+    } else if (standing.version() == 0) {
+      return "The server has not reached the store yet. If this lasts, check that the store runs,"
+          + " and that store.nodes and cluster.name are the same as on its nodes";
+    }
+    return "The server has lost the store, so requests wait. Run 'signalbox status': if the store"
+        + " serves, look at this machine's network. If not, no session expires meanwhile";
+  }
+}

@@ -1,0 +1,84 @@
+package io.signalbox.cli.monitor;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a node's main thread does for the rest of its life: it logs each change in how the node
+ * stands, and has it pass on its work when a signal asks the process to end.
+ */
+public final class Vigil {
+  private static final Logger LOG = LoggerFactory.getLogger(Vigil.class);
+
+  /** So also the least time between two lines about the same thing. */
+  private static final Duration PAUSE = Duration.ofSeconds(1);
+
+  private static final Duration MAX_WAIT = Duration.ofSeconds(5);
+
+  private static final Role.Readiness STUCK =
+      new Role.Readiness(
+          false,
+          "A thread has had no turn for 5 s. Look for a frozen or swapping machine, a full heap or"
+              + " a hung disk");
+
+  private final List<Role> roles;
+  private final Duration maxStopping;
+  private final Counter expirations;
+  private final Map<Role, Role.Readiness> logged = new HashMap<>();
+  private long loggedExpirations;
+  private volatile boolean stopping;
+
+  /**
+   * Roles stop in the opposite order to the list's.
+   *
+   * @param maxStopping after this long the process ends even if its loops are stuck
+   */
+  public Vigil(List<Role> roles, Duration maxStopping, MeterRegistry meters) {
+    this.roles = List.copyOf(roles);
+    this.maxStopping = maxStopping;
+    this.expirations = meters.counter("signalbox.sessions.expired");
+    Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "stopping"));
+  }
+
+  /** Waits a little, and logs what has changed. */
+  public void keep() {
+    LockSupport.parkNanos(PAUSE.toNanos());
+    roles.forEach(this::logChange);
+    long expired = (long) expirations.count() - loggedExpirations;
+    if (expired > 0) {
+      loggedExpirations += expired;
+      LOG.info("Sessions that expired, their clients silent for a whole timeout: {}", expired);
+    }
+  }
+
+  private void logChange(Role role) {
+    Role.Readiness now =
+        role.readiness().completeOnTimeout(STUCK, MAX_WAIT.toMillis(), TimeUnit.MILLISECONDS).join();
+    if (!stopping && !now.equals(logged.put(role, now))) {
+      (now.isReady() ? LOG.atInfo() : LOG.atWarn()).log(now.text());
+    }
+  }
+
+  private void stop() {
+    stopping = true;
+    Thread work =
+        Thread.ofPlatform().name("drain").start(() -> roles.reversed().forEach(Role::prepareToStop));
+    try {
+      if (work.join(maxStopping)) {
+        // Service managers take the JVM's own status after a signal for a failure.
+        Runtime.getRuntime().halt(0);
+      }
+      LOG.warn("Stopping without having passed on this node's work: its threads are stuck");
+    } catch (InterruptedException impossible) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

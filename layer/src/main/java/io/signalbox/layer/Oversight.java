@@ -1,0 +1,99 @@
+package io.signalbox.layer;
+
+import io.signalbox.layer.expiry.Timekeeper;
+import io.signalbox.layer.report.Census;
+import io.signalbox.layer.report.Standing;
+import io.signalbox.layer.report.Survey;
+import io.signalbox.layer.session.Clientele;
+import io.signalbox.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * What an operator may ask of a running server. Any thread may call, and is answered on the loop
+ * that keeps time.
+ */
+public final class Oversight {
+  /** After the last connection's turn, what is under way gets this long: a store's failover. */
+  private static final Duration MAX_FINISHING = Duration.ofSeconds(2);
+
+  /** Last replies leave, and the other servers see this one gone, within a pulse or two. */
+  private static final Duration LINGER = Duration.ofMillis(250);
+
+  private final Loop loop;
+  private final Timekeeper timekeeper;
+  private final Survey survey;
+  private final List<Clientele> clienteles;
+
+  Oversight(Loop loop, Timekeeper timekeeper, Survey survey, List<Clientele> clienteles) {
+    this.loop = loop;
+    this.timekeeper = timekeeper;
+    this.survey = survey;
+    this.clienteles = clienteles;
+  }
+
+  public void standing(Consumer<Standing> done) {
+    loop.execute(() -> done.accept(timekeeper.standing()));
+  }
+
+  public void treeSize(Consumer<Survey.Size> done) {
+    loop.execute(() -> survey.refresh(() -> done.accept(survey.size())));
+  }
+
+  /** Calls back once every loop has had a turn, and without any cost that grows with clients. */
+  public void ping(Runnable done) {
+    askAll((_, answer) -> answer.accept(true), _ -> done.run());
+  }
+
+  public void census(Consumer<Census> done) {
+    this.<Census>askAll(
+        (clientele, answer) -> answer.accept(clientele.census()),
+        all -> done.accept(all.stream().reduce(Census::plus).orElseThrow()));
+  }
+
+  /**
+   * Gives up the server's ownerships, and sheds its clients over the given time at most. The caller
+   * stops listening first, and ends the process afterwards. Nothing depends on a drain's finishing:
+   * to cut it short is only a crash.
+   *
+   * @param done is told whether every request that the server had taken was answered
+   */
+  public void drain(Duration time, Consumer<Boolean> done) {
+    loop.execute(
+        () -> {
+          timekeeper.resign();
+          var drain =
+              new Object() {
+                boolean isOver;
+
+                void end(boolean clean) {
+                  if (!isOver) {
+                    isOver = true;
+                    loop.schedule(LINGER, () -> done.accept(clean));
+                  }
+                }
+              };
+          loop.schedule(time.plus(MAX_FINISHING), () -> drain.end(false));
+          askAll(
+              (clientele, answer) -> clientele.shed(time, () -> answer.accept(true)),
+              _ -> drain.end(true));
+        });
+  }
+
+  private <T> void askAll(BiConsumer<Clientele, Consumer<T>> question, Consumer<List<T>> done) {
+    List<T> answers = new ArrayList<>();
+    Consumer<T> gather =
+        answer ->
+            loop.execute(
+                () -> {
+                  answers.add(answer);
+                  if (answers.size() == clienteles.size()) {
+                    done.accept(answers);
+                  }
+                });
+    clienteles.forEach(each -> each.loop().execute(() -> question.accept(each, gather)));
+  }
+}

@@ -1,0 +1,107 @@
+package io.signalbox.layer.session;
+
+import io.signalbox.layer.report.Census;
+import io.signalbox.layer.report.HotPaths;
+import io.signalbox.layer.report.Latencies;
+import io.signalbox.runtime.Loop;
+import io.signalbox.wire.Request;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+
+/**
+ * All the connections of one loop. It counts what they do, in plain fields that are added up only
+ * when somebody asks, and it sheds them when the server drains.
+ */
+public final class Clientele {
+  private static final Duration SHEDDING_TICK = Duration.ofMillis(20);
+
+  /** No other server feels a hundred arrivals a second, so a few clients need not wait long. */
+  private static final int MIN_SHED_A_TICK = 2;
+
+  private final Loop loop;
+  private final Set<Connection> connections = new LinkedHashSet<>();
+  private final Latencies reads = new Latencies();
+  private final Latencies writes = new Latencies();
+  private final HotPaths readPaths = new HotPaths();
+  private final HotPaths writtenPaths = new HotPaths();
+  private long receivedByClosed;
+  private long sentByClosed;
+
+  /** Null unless it is shedding. */
+  private SequencedSet<Connection> toShed;
+
+  private Runnable whenEmpty;
+
+  public Clientele(Loop loop) {
+    this.loop = loop;
+  }
+
+  public Loop loop() {
+    return loop;
+  }
+
+  void add(Connection connection) {
+    connections.add(connection);
+    if (toShed != null) {
+      loop.execute(connection::retire);
+    }
+  }
+
+  void remove(Connection connection) {
+    connections.remove(connection);
+    Census.Client last = connection.describe();
+    receivedByClosed += last.received();
+    sentByClosed += last.sent();
+    if (toShed != null) {
+      toShed.remove(connection);
+    }
+  }
+
+  void noteAnswered(Request request, long arrivedNanos) {
+    long nowNanos = loop.nowNanos();
+    boolean isWrite = request instanceof Request.Write;
+    (isWrite ? writes : reads).record(nowNanos - arrivedNanos);
+    (isWrite ? writtenPaths : readPaths).note(request, nowNanos);
+  }
+
+  /** Nothing in the result changes afterwards, so any loop may have it. */
+  public Census census() {
+    List<Census.Client> clients = connections.stream().map(Connection::describe).toList();
+    return new Census(
+        clients,
+        receivedByClosed + clients.stream().mapToLong(Census.Client::received).sum(),
+        sentByClosed + clients.stream().mapToLong(Census.Client::sent).sum(),
+        new Latencies().add(reads),
+        new Latencies().add(writes),
+        readPaths.rates(loop.nowNanos()),
+        writtenPaths.rates(loop.nowNanos()));
+  }
+
+  /**
+   * {@linkplain Connection#retire Retires} every connection, evenly over the given time at most.
+   * Until its turn comes each is served as ever.
+   *
+   * @param done runs once all have closed, which without a store may be never
+   */
+  public void shed(Duration time, Runnable done) {
+    toShed = new LinkedHashSet<>(connections);
+    whenEmpty = done;
+    shedSome(loop.nowNanos() + time.toNanos());
+  }
+
+  private void shedSome(long endNanos) {
+    long ticksLeft = Math.max(1, (endNanos - loop.nowNanos()) / SHEDDING_TICK.toNanos());
+    long share = Math.max(MIN_SHED_A_TICK, Math.ceilDiv(toShed.size(), ticksLeft));
+    for (long shed = 0; shed < share && !toShed.isEmpty(); shed++) {
+      toShed.removeFirst().retire();
+    }
+    if (connections.isEmpty()) {
+      whenEmpty.run();
+    } else {
+      loop.schedule(SHEDDING_TICK, () -> shedSome(endNanos));
+    }
+  }
+}

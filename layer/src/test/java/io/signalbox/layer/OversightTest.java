@@ -1,0 +1,89 @@
+package io.signalbox.layer;
+
+import static io.signalbox.layer.Client.EPHEMERAL;
+import static io.signalbox.layer.Client.PERSISTENT;
+import static io.signalbox.layer.Client.create;
+import static io.signalbox.layer.Client.exists;
+import static io.signalbox.layer.Client.get;
+import static io.signalbox.layer.Client.set;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.layer.report.Census;
+import io.signalbox.layer.report.HotPaths;
+import io.signalbox.layer.report.Latencies;
+import io.signalbox.layer.report.Survey;
+import io.signalbox.wire.Request;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The figures that a server gives its operator. */
+class OversightTest {
+  private final Rig rig = new Rig(1);
+  private final Oversight oversight = rig.server(0).oversight();
+
+  @Test
+  void aCensusCountsFramesAndWatchesAndRemembersClosedConnections() {
+    Client watcher = rig.connect(0);
+    Client writer = rig.connect(0);
+    writer.must(create("/a", PERSISTENT), create("/b", PERSISTENT));
+    watcher.must(get("/a", true), get("/b", true));
+    writer.must(set("/a", "fires one watch"));
+    writer.cut();
+    rig.runFor(ofSeconds(1));
+
+    Census census = rig.ask(oversight::census);
+    assertThat(census.clients())
+        .extracting(Census.Client::session)
+        .containsExactly(watcher.session);
+    assertThat(census.watches()).isEqualTo(1);
+    assertThat(census.writes().count()).isEqualTo(3);
+    assertThat(census.reads().count()).isEqualTo(2);
+    assertThat(census.received()).as("two handshakes, and five requests").isEqualTo(7);
+    assertThat(census.sent()).as("their answers, and an event").isEqualTo(8);
+  }
+
+  @Test
+  void aWalkFindsEveryNodeOfWideDirectoriesAndKeepsToItsPace() {
+    Survey.Size empty = rig.ask(oversight::treeSize);
+    Client client = rig.connect(0);
+    client.must(create("/w", PERSISTENT));
+    client.must(
+        IntStream.range(1000, 4000)
+            .mapToObj(
+                name -> create("/w/" + name, new byte[3], name % 3 == 0 ? EPHEMERAL : PERSISTENT))
+            .toArray(Client.Op[]::new));
+    client.must(create("/w/1000/x", PERSISTENT), exists("/w", false));
+
+    assertThat(rig.<Survey.Size>ask(oversight::treeSize)).isEqualTo(empty);
+    rig.runFor(ofSeconds(1));
+    assertThat(rig.<Survey.Size>ask(oversight::treeSize)).isEqualTo(empty);
+    rig.runFor(ofSeconds(1));
+    assertThat(rig.<Survey.Size>ask(oversight::treeSize))
+        .isEqualTo(new Survey.Size(empty.nodes() + 3002, 1000, empty.bytes() + 2 + 3000 * 10 + 9));
+  }
+
+  @Test
+  void aHotPathStandsOutAmongManyColdOnesAndIsForgottenOnceItCools() {
+    HotPaths paths = new HotPaths();
+    for (int i = 0; i < 160_000; i++) {
+      // The cycle is as long as the sample's mean gap.
+      paths.note(new Request.GetData(i % 16 == 0 ? "/hot" : "/cold/" + i, false), 0);
+    }
+    Map<String, Double> rates = paths.rates(HotPaths.WINDOW.toNanos());
+    assertThat(rates.remove("/hot")).isBetween(850.0, 1050.0);
+    assertThat(rates.values()).hasSizeLessThan(128).allMatch(rate -> rate < 5);
+    assertThat(paths.rates(2 * HotPaths.WINDOW.toNanos())).isEmpty();
+  }
+
+  @Test
+  void aLatencyOnABoundCountsBelowIt() {
+    Latencies latencies = new Latencies();
+    for (long nanos : new long[] {0, 25_000_000, 25_000_001, Long.MAX_VALUE / 2}) {
+      latencies.record(nanos);
+    }
+    assertThat(Latencies.boundNanos(6)).isEqualTo(25_000_000);
+    assertThat(latencies.buckets()).containsExactly(1, 0, 0, 0, 0, 0, 1, 1, 0, 0, 0, 0, 0, 0, 0, 1);
+  }
+}

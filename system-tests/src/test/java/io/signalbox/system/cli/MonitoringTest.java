@@ -1,0 +1,128 @@
+package io.signalbox.system.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.system.Eventually;
+import io.signalbox.system.LocalCluster;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.ZooDefs.Ids;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.FourLetterWordMain;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What operators' tools see of a running cluster. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class MonitoringTest {
+  private LocalCluster cluster;
+  private Probes probes;
+  private ZooKeeper client;
+
+  @BeforeAll
+  void startCluster(@TempDir Path directory) throws Exception {
+    cluster =
+        LocalCluster.up(directory, 1, 2, "server.four-letter-words=ruok,isro,srvr,stat,mntr,conf");
+    probes = new Probes(cluster);
+    client = Clients.connect(cluster.server(1));
+    client.create("/hot", new byte[0], Ids.OPEN_ACL_UNSAFE, CreateMode.EPHEMERAL);
+    client.exists("/absent", true);
+  }
+
+  @AfterAll
+  void stopCluster() throws InterruptedException {
+    client.close();
+    cluster.close();
+  }
+
+  @Test
+  void theWordsAreAnsweredInZooKeepersForm() throws Exception {
+    String summary =
+        """
+        Latency min/avg/max: \\d+/\\d+/\\d+
+        Received: [1-9]\\d*
+        Sent: [1-9]\\d*
+        Connections: \\d+
+        Outstanding: 0
+        Zxid: 0x[0-9a-f]+
+        Mode: (leader|follower)
+        Node count: 5
+        """;
+    String version = "Zookeeper version: 3\\.9\\.0-signalbox, built on [0-9/]{10} [0-9:]{5} UTC\n";
+    String clients = "Clients:\n( /127.0.0.1:\\d+\\[1]\\(queued=0,recved=\\d+,sent=\\d+\\)\n){2,}\n";
+    Eventually.holds(
+        () -> {
+          // zkServer.sh asks through this class.
+          assertThat(
+                  FourLetterWordMain.send4LetterWord(
+                      "127.0.0.1", cluster.address(1).getPort(), "srvr"))
+              .matches(version + summary);
+          assertThat(probes.word(1, "stat")).matches(version + clients + summary);
+          assertThat(probes.word(1, "isro")).isEqualTo("rw");
+        });
+    assertThat(probes.word(1, "ruok")).isEqualTo("imok");
+    assertThat(probes.word(1, "conf").lines())
+        .contains("clientPort=" + cluster.address(1).getPort(), "maxSessionTimeout=40000");
+    assertThat(probes.word(1, "envi")).contains("not executed");
+    assertThat(probes.word(1, "what")).isEmpty();
+  }
+
+  @Test
+  void monitorShowsOneLeaderAndWhatClientsHold() throws Exception {
+    Eventually.holds(
+        () -> {
+          assertThat(probes.monitor(1))
+              .containsEntry("zk_watch_count", "1")
+              .containsEntry("zk_ephemerals_count", "1")
+              .containsEntry("zk_znode_count", "5")
+              .containsKeys("zk_avg_latency", "signalbox_commit_attempts_count");
+          assertThat(List.of(probes.monitor(1), probes.monitor(2)))
+              .map(it -> it.get("zk_server_state") + " " + it.get("zk_synced_followers"))
+              .containsExactlyInAnyOrder("leader 1", "follower null");
+        });
+  }
+
+  @Test
+  void metricsNameTheHottestPathAndEachLane() throws Exception {
+    Eventually.holds(
+        () -> {
+          for (int i = 0; i < 50; i++) {
+            client.setData("/hot", null, -1);
+          }
+          assertThat(probes.metrics("server-1"))
+              .containsEntry("znode_count", "5.0")
+              .containsEntry("num_alive_connections", "1.0")
+              .containsKeys(
+                  "signalbox_hot_path_writes{path=\"/hot\"}",
+                  "signalbox_write_seconds_bucket{le=\"0.025\"}",
+                  "signalbox_commit_conflicts_total");
+        });
+    assertThat(probes.metrics("store-1"))
+        .containsEntry("signalbox_lane_leader{lane=\"0\"}", "1.0")
+        .containsKey("signalbox_lane_lag_seconds{lane=\"0\"}");
+  }
+
+  @Test
+  void withoutTheStoreAServerIsAliveButNotReadyAndSaysWhatToDo() throws Exception {
+    cluster.cut("server-2");
+    Eventually.holds(() -> assertThat(probes.get("server-2", "/ready").statusCode()).isEqualTo(503));
+    assertThat(probes.get("server-2", "/live").statusCode()).isEqualTo(200);
+    assertThat(probes.metrics("server-2")).containsEntry("signalbox_server_ready", "0.0");
+    assertThat(probes.word(2, "ruok")).isEqualTo("imok");
+    assertThat(probes.word(2, "isro")).isEqualTo("null");
+    assertThat(probes.word(2, "srvr")).contains("not currently serving requests");
+    Eventually.holds(
+        () -> assertThat(cluster.log("server-2")).contains("lost the store", "signalbox status"));
+
+    cluster.heal("server-2");
+    for (String node : List.of("server-1", "server-2", "store-1")) {
+      Eventually.holds(() -> assertThat(probes.get(node, "/ready").statusCode()).isEqualTo(200));
+    }
+  }
+}
