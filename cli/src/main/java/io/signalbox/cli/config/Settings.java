@@ -106,6 +106,41 @@ public final class Settings {
           "0",
           "Threads that serve clients. 0 means three for every four cores, up to 16.");
 
+  public static final Setting<Duration> SERVER_DRAIN_TIME =
+      new Setting<>(
+          "server.drain-time",
+          Values::duration,
+          "5s",
+          "After SIGTERM, a server spreads the closing of its connections over this long at most.");
+
+  public static final Setting<List<String>> SERVER_WORDS =
+      new Setting<>(
+          "server.four-letter-words",
+          Values.someOf("ruok", "isro", "srvr", "stat", "mntr", "conf", "envi"),
+          "ruok,isro,srvr,stat,mntr,conf,envi",
+          "The words that a server answers, to anyone who reaches its port for clients.");
+
+  public static final Setting<String> HTTP_HOST =
+      new Setting<>(
+          "http.host",
+          Values::text,
+          "127.0.0.1",
+          "The address on which a node answers /live, /ready and /metrics, to anyone.");
+
+  public static final Setting<Integer> SERVER_HTTP_PORT =
+      new Setting<>(
+          "server.http-port",
+          Values::port,
+          "0",
+          "A server's port for HTTP. 0 takes any free one, which it logs.");
+
+  public static final Setting<Integer> STORE_HTTP_PORT =
+      new Setting<>(
+          "store.http-port",
+          Values::port,
+          "0",
+          "A store node's port for HTTP. 0 takes any free one, which it logs.");
+
   public static final Setting<Duration> SESSION_MIN_TIMEOUT =
       new Setting<>(
           "session.min-timeout",

@@ -59,6 +59,14 @@ final class Values {
     };
   }
 
+  /** With commas between. None at all is allowed. */
+  static Function<String, List<String>> someOf(String... choices) {
+    return text ->
+        text.isEmpty()
+            ? List.of()
+            : Arrays.stream(text.split(",")).map(String::strip).map(oneOf(choices)).toList();
+  }
+
   static Duration duration(String text) {
     Matcher parts = DURATION.matcher(text);
     expect(parts.matches(), "a duration such as 500ms, 4s or 2m");

@@ -29,7 +29,9 @@ final class Cluster {
           Settings.STORE_NODES,
           Settings.STORE_DIR,
           Settings.SERVER_PORT,
-          Settings.SERVER_PEER_PORT);
+          Settings.SERVER_PEER_PORT,
+          Settings.SERVER_HTTP_PORT,
+          Settings.STORE_HTTP_PORT);
 
   private final Path directory;
   private final Plan plan;
@@ -124,15 +126,16 @@ final class Cluster {
   }
 
   String renderStatus() {
-    String row = "%-10s %-8s %-8s %-16s %s\n";
+    String row = "%-10s %-8s %-8s %-16s %-9s %s\n";
     StringBuilder table =
-        new StringBuilder(row.formatted("NODE", "STATE", "PID", "ADDRESS", "CUT"));
+        new StringBuilder(row.formatted("NODE", "STATE", "PID", "ADDRESS", "CUT", "HTTP"));
     for (Node node : nodes) {
       String state = !node.isRunning() ? "stopped" : node.isPaused() ? "paused" : "running";
       String pid = node.pid().stream().mapToObj(Long::toString).findAny().orElse("-");
       Cut cut = node.cutFile().get();
       String cutText = cut == Cut.NONE ? "-" : cut.name().toLowerCase(Locale.ROOT);
-      table.append(row.formatted(node.name(), state, pid, node.address(), cutText));
+      table.append(
+          row.formatted(node.name(), state, pid, node.address(), cutText, node.httpAddress()));
     }
     return table.toString();
   }
@@ -172,18 +175,32 @@ final class Cluster {
 
   private Node store(int index) {
     String name = "store-" + (index + 1);
+    Address http = plan.storeHttpAddress(index);
     List<String> arguments =
-        List.of("store", configOption(), "--id=" + (index + 1), "--dir=" + directory.resolve(name));
-    return new Node(directory, name, plan.storeAddresses().get(index), arguments);
+        List.of(
+            "store",
+            configOption(),
+            "--id=" + (index + 1),
+            "--dir=" + directory.resolve(name),
+            set(Settings.STORE_HTTP_PORT, http));
+    return new Node(directory, name, plan.storeAddresses().get(index), http, arguments);
   }
 
   private Node server(int index) {
     Address address = plan.clientAddresses().get(index);
-    String peerPort =
-        Settings.SERVER_PEER_PORT.key() + "=" + plan.peerAddresses().get(index).port();
+    Address http = plan.serverHttpAddress(index);
     List<String> arguments =
-        List.of("server", configOption(), "--port=" + address.port(), "--set", peerPort);
-    return new Node(directory, "server-" + (index + 1), address, arguments);
+        List.of(
+            "server",
+            configOption(),
+            "--port=" + address.port(),
+            set(Settings.SERVER_PEER_PORT, plan.peerAddresses().get(index)),
+            set(Settings.SERVER_HTTP_PORT, http));
+    return new Node(directory, "server-" + (index + 1), address, http, arguments);
+  }
+
+  private static String set(Setting<Integer> port, Address address) {
+    return "--set=" + port.key() + "=" + address.port();
   }
 
   private String configOption() {

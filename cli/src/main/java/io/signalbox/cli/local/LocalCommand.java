@@ -64,6 +64,11 @@ public final class LocalCommand {
     Cluster.open(in.directory).stop();
   }
 
+  @Command(description = "Stops a node with SIGTERM, so that it passes on its work first.")
+  void stop(@Mixin OnNode on) {
+    on.node().stop();
+  }
+
   @Command(description = "Kills a node, as kill -9 does.")
   void kill(@Mixin OnNode on) {
     on.node().kill();

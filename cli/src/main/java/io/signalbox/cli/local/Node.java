@@ -22,13 +22,15 @@ final class Node {
   private final Path directory;
   private final String name;
   private final Address address;
+  private final Address httpAddress;
   private final List<String> arguments;
   private final PidFile pidFile;
 
-  Node(Path directory, String name, Address address, List<String> arguments) {
+  Node(Path directory, String name, Address address, Address httpAddress, List<String> arguments) {
     this.directory = directory;
     this.name = name;
     this.address = address;
+    this.httpAddress = httpAddress;
     this.arguments = arguments;
     this.pidFile = new PidFile(runFile(".pid"));
   }
@@ -39,6 +41,10 @@ final class Node {
 
   Address address() {
     return address;
+  }
+
+  Address httpAddress() {
+    return httpAddress;
   }
 
   boolean isStore() {
@@ -97,6 +103,13 @@ final class Node {
   void askToStop() {
     pid().ifPresent(pid -> Signals.send("TERM", pid));
     pid().ifPresent(pid -> Signals.send("CONT", pid));
+  }
+
+  void stop() {
+    askToStop();
+    if (!Waiting.until(() -> !isRunning(), MAX_SIGNAL_DELAY)) {
+      throw new CommandFailure(name + " is still running: see " + log());
+    }
   }
 
   void kill() {

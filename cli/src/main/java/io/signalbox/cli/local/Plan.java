@@ -14,16 +14,17 @@ import java.util.stream.IntStream;
 
 /**
  * The shape of a local cluster, which {@code up} saves for the other verbs. From the first port on
- * come the servers' client ports, then their peer ports, then the store nodes' ports.
+ * come the servers' client ports, then their peer ports, then the store nodes' ports, and last the
+ * HTTP ports of the servers and of the store nodes.
  */
 record Plan(int stores, int servers, int firstPort, String javaOptions) {
   private static final int PORTS = 100;
   private static final String HOST = "127.0.0.1";
 
   Plan {
-    if (stores < 1 || servers < 0 || stores + 2L * servers > PORTS) {
+    if (stores < 1 || servers < 0 || 2L * stores + 3L * servers > PORTS) {
       throw new CommandFailure(
-          "a local cluster needs a store node, and has 100 ports: one a store node, two a server");
+          "a local cluster needs a store node, and has 100 ports: two a store node, three a server");
     }
     if (firstPort < 1 || firstPort > 0x10000 - PORTS) {
       throw new CommandFailure("--port must be from 1 to " + (0x10000 - PORTS));
@@ -60,6 +61,14 @@ record Plan(int stores, int servers, int firstPort, String javaOptions) {
 
   List<Address> storeAddresses() {
     return addresses(2 * servers, stores);
+  }
+
+  Address serverHttpAddress(int index) {
+    return addresses(2 * servers + stores, servers).get(index);
+  }
+
+  Address storeHttpAddress(int index) {
+    return addresses(3 * servers + stores, stores).get(index);
   }
 
   private List<Address> addresses(int offset, int count) {

@@ -12,7 +12,6 @@ import io.signalbox.layer.report.Census;
 import io.signalbox.layer.report.Latencies;
 import java.io.File;
 import java.math.BigDecimal;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -59,7 +58,8 @@ public final class FourLetterWords {
   public Map<String, Supplier<CompletionStage<String>>> answers() {
     Map<String, Supplier<CompletionStage<String>>> answers = new HashMap<>();
     answers.put("ruok", () -> completedFuture("imok"));
-    answers.put("isro", () -> Role.ask(server::standing).thenApply(it -> it.isReady() ? "rw" : "null"));
+    answers.put(
+        "isro", () -> Role.ask(server::standing).thenApply(it -> it.isReady() ? "rw" : "null"));
     answers.put("envi", () -> completedFuture(environment()));
     answers.put("conf", () -> clientPort.thenApply(this::configured));
     answers.put("srvr", () -> ifServing(figures -> summary(figures, "")));
@@ -185,7 +185,8 @@ public final class FourLetterWords {
   }
 
   private static String builtOn() {
-    String jar = FourLetterWords.class.getProtectionDomain().getCodeSource().getLocation().getPath();
+    String jar =
+        FourLetterWords.class.getProtectionDomain().getCodeSource().getLocation().getPath();
     return DateTimeFormatter.ofPattern("MM/dd/yyyy HH:mm 'UTC'")
         .format(Instant.ofEpochMilli(new File(jar).lastModified()).atOffset(ZoneOffset.UTC));
   }

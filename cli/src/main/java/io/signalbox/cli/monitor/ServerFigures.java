@@ -54,7 +54,8 @@ record ServerFigures(Standing standing, Survey.Size tree, Census census) {
             new Figure("znode_count", "As of the last walk of the tree.", tree.nodes()),
             new Figure("ephemerals_count", "As of the last walk.", tree.ephemerals()),
             new Figure("approximate_data_size", "Bytes, as of the last walk.", tree.bytes()),
-            new Figure("uptime", "Milliseconds.", ManagementFactory.getRuntimeMXBean().getUptime())));
+            new Figure(
+                "uptime", "Milliseconds.", ManagementFactory.getRuntimeMXBean().getUptime())));
     if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix) {
       figures.add(
           new Figure("open_file_descriptor_count", "In use.", unix.getOpenFileDescriptorCount()));

@@ -73,7 +73,6 @@ public record StoreRole(StoreNode node, int self) implements Role {
     Report own = status.view().reports().get(self);
     List<LaneReport> lanes = own == null ? List.of() : own.lanes();
     long appliedRound = own == null ? 0 : own.appliedRound();
-    long newestRound = status.view().highestRound();
     return List.of(
         Metrics.flag("signalbox_store_ready", "As /ready says.", isReady(status)),
         Metrics.flag(

@@ -61,7 +61,9 @@ public final class Vigil {
 
   private void logChange(Role role) {
     Role.Readiness now =
-        role.readiness().completeOnTimeout(STUCK, MAX_WAIT.toMillis(), TimeUnit.MILLISECONDS).join();
+        role.readiness()
+            .completeOnTimeout(STUCK, MAX_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+            .join();
     if (!stopping && !now.equals(logged.put(role, now))) {
       (now.isReady() ? LOG.atInfo() : LOG.atWarn()).log(now.text());
     }
@@ -70,7 +72,9 @@ public final class Vigil {
   private void stop() {
     stopping = true;
     Thread work =
-        Thread.ofPlatform().name("drain").start(() -> roles.reversed().forEach(Role::prepareToStop));
+        Thread.ofPlatform()
+            .name("drain")
+            .start(() -> roles.reversed().forEach(Role::prepareToStop));
     try {
       if (work.join(maxStopping)) {
         // Service managers take the JVM's own status after a signal for a failure.

@@ -44,6 +44,8 @@ public final class DevCommand implements Runnable {
     process.awaitStore(store);
     Address address = process.startServer(store);
     Path data = Path.of(configuration.get(Settings.STORE_DIR)).toAbsolutePath();
-    process.run("Signalbox is serving on " + address + ", with its data in " + data);
+    process.run(
+        "Signalbox is serving on " + address + ", with its data in " + data,
+        Settings.SERVER_HTTP_PORT);
   }
 }

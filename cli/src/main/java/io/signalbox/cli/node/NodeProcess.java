@@ -2,12 +2,19 @@ package io.signalbox.cli.node;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
-import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.signalbox.cli.CommandFailure;
 import io.signalbox.cli.config.Configuration;
+import io.signalbox.cli.config.Setting;
 import io.signalbox.cli.config.Settings;
 import io.signalbox.cli.local.Supervision;
+import io.signalbox.cli.monitor.FourLetterWords;
+import io.signalbox.cli.monitor.HttpPort;
+import io.signalbox.cli.monitor.Role;
+import io.signalbox.cli.monitor.ServerRole;
+import io.signalbox.cli.monitor.StoreRole;
+import io.signalbox.cli.monitor.Vigil;
 import io.signalbox.host.FileDisk;
 import io.signalbox.host.Host;
 import io.signalbox.layer.LayerSettings;
@@ -25,26 +32,32 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
 import org.slf4j.LoggerFactory;
 
 /**
  * The one place where logic is given real threads, sockets, disks, clocks and randomness. It runs
- * on the main thread. There is no way to stop: a node must survive a crash, so that is how it ends.
+ * on the main thread. A node that is asked to stop passes on its work, and then ends as in a crash:
+ * it must survive those anyway, so nothing is closed or saved.
  */
 final class NodeProcess {
   private static final int MAX_DEFAULT_LOOPS = 16;
+
+  /** What a node may take to stop, besides the time over which it sheds its clients. */
+  private static final Duration MAX_STOPPING = Duration.ofSeconds(5);
 
   private final Configuration configuration;
   private final Supervision supervision;
   private final Host host;
   private final Network betweenNodes;
-  private final MeterRegistry meters = new SimpleMeterRegistry();
+  private final PrometheusMeterRegistry meters =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final List<Role> roles = new ArrayList<>();
 
   NodeProcess(Configuration configuration, Supervision supervision) {
     this.configuration = configuration;
@@ -60,8 +73,10 @@ final class NodeProcess {
   Address startStore(List<Address> nodes, int self) {
     StoreSettings settings = storeSettings(nodes);
     FileDisk disk = FileDisk.open(Path.of(configuration.get(Settings.STORE_DIR)));
-    return StoreNode.start(settings, self, host::newLoop, betweenNodes, disk, new SecureRandom())
-        .address();
+    StoreNode node =
+        StoreNode.start(settings, self, host::newLoop, betweenNodes, disk, new SecureRandom());
+    roles.add(new StoreRole(node, self));
+    return node.address();
   }
 
   /** Starts a server, and tells where it listens for clients. */
@@ -80,13 +95,19 @@ final class NodeProcess {
             layerSettings(),
             InstantSource.system(),
             meters);
-    return host.network()
-        .listen(
-            new Address(listenHost, configuration.get(Settings.SERVER_PORT)),
-            Call.MAX_FRAME_BYTES,
-            server.clientAcceptors(),
-            new FourLetterWords(meters).answers())
-        .address();
+    CompletableFuture<Integer> port = new CompletableFuture<>();
+    Network.Listener listener =
+        host.network()
+            .listen(
+                new Address(listenHost, configuration.get(Settings.SERVER_PORT)),
+                Call.MAX_FRAME_BYTES,
+                server.clientAcceptors(),
+                new FourLetterWords(server.oversight(), configuration, meters, port).answers());
+    port.complete(listener.address().port());
+    roles.add(
+        new ServerRole(
+            server.oversight(), listener::close, configuration.get(Settings.SERVER_DRAIN_TIME)));
+    return listener.address();
   }
 
   /** Returns once the store has answered. */
@@ -103,11 +124,17 @@ final class NodeProcess {
   }
 
   /** Says that the node is up, and never returns. */
-  void run(String announcement) {
+  void run(String announcement, Setting<Integer> httpPort) {
+    Address wanted =
+        new Address(configuration.get(Settings.HTTP_HOST), configuration.get(httpPort));
+    Address http = HttpPort.open(wanted, roles, meters);
+    Vigil vigil =
+        new Vigil(roles, configuration.get(Settings.SERVER_DRAIN_TIME).plus(MAX_STOPPING), meters);
     System.out.println(announcement);
+    System.out.println("Its /live, /ready and /metrics are at http://" + http);
     supervision.announceListening();
     while (true) {
-      LockSupport.park();
+      vigil.keep();
       Reference.reachabilityFence(supervision);
     }
   }

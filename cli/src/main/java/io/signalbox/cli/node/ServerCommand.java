@@ -27,6 +27,8 @@ public final class ServerCommand implements Runnable {
     List<Address> store = configuration.get(Settings.STORE_NODES);
     NodeProcess process = new NodeProcess(configuration, supervision);
     Address address = process.startServer(store);
-    process.run("The server is listening on " + address + ", with the store at " + store);
+    process.run(
+        "The server is listening on " + address + ", with the store at " + store,
+        Settings.SERVER_HTTP_PORT);
   }
 }

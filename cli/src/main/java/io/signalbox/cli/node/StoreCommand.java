@@ -42,7 +42,9 @@ public final class StoreCommand implements Runnable {
     }
     NodeProcess process = new NodeProcess(configuration, supervision);
     Address address = process.startStore(nodes, number - 1);
-    process.run("Store node %d of %d is listening on %s".formatted(number, nodes.size(), address));
+    process.run(
+        "Store node %d of %d is listening on %s".formatted(number, nodes.size(), address),
+        Settings.STORE_HTTP_PORT);
   }
 
   private static int findSelf(List<Address> nodes) {
