@@ -75,7 +75,7 @@ class DrainTest {
   void aDrainEndsOnTimeThoughTheStoreNeverAnswers() {
     Client client = rig.connect(0);
     client.must(create("/a", PERSISTENT));
-    rig.store.holdNext(Rig.touching("/a"));
+    rig.store.setOutage(true);
     client.send(set("/a", "stuck"));
     rig.runFor(ofMillis(50));
 

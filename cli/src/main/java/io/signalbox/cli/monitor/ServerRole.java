@@ -47,7 +47,9 @@ public record ServerRole(Oversight server, Runnable stopListening, Duration drai
     if (standing.isDraining()) {
       return "The server is draining";
     } else if (standing.hasStore()) {
-      return "The server is serving";
+      return standing.isLoading()
+          ? "The server waits for an import or a restore to finish"
+          : "The server is serving";
     } else if (standing.version() == 0) {
       return "The server has not reached the store yet. If this lasts, check that the store runs,"
           + " and that store.nodes and cluster.name are the same as on its nodes";

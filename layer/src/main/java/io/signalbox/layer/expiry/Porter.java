@@ -38,6 +38,10 @@ final class Porter {
     }
   }
 
+  boolean isShut() {
+    return shut;
+  }
+
   private Sight look(Snapshot snapshot) {
     return new Sight(
         snapshot.version(),

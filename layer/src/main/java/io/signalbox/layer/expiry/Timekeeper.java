@@ -69,6 +69,7 @@ public final class Timekeeper {
         Duration.ofNanos(access.loop().nowNanos() - pulsedNanos),
         alive.size(),
         alive.stream().allMatch(member -> member.id() >= self.id()),
+        porter.isShut(),
         resigned);
   }
 

@@ -9,9 +9,15 @@ import java.time.Duration;
  * @param silence since that pulse, or since the server started
  * @param servers how many have pulsed lately
  * @param isFirst whether this one has the lowest id of those, which gives it no duty at all
+ * @param isLoading whether an import or a restore has yet to finish
  */
 public record Standing(
-    long version, Duration silence, int servers, boolean isFirst, boolean isDraining) {
+    long version,
+    Duration silence,
+    int servers,
+    boolean isFirst,
+    boolean isLoading,
+    boolean isDraining) {
   /** A store's failover takes under a second, and must not make every server unready at once. */
   private static final Duration MAX_SILENCE = Duration.ofSeconds(2);
 
@@ -20,6 +26,6 @@ public record Standing(
   }
 
   public boolean isReady() {
-    return hasStore() && !isDraining;
+    return hasStore() && !isLoading && !isDraining;
   }
 }

@@ -2,10 +2,9 @@ package io.signalbox.layer.session;
 
 import io.signalbox.layer.auth.Login;
 import io.signalbox.layer.auth.Secrets;
-import io.signalbox.layer.report.Census;
-import java.util.function.IntSupplier;
 import io.signalbox.layer.data.Change;
 import io.signalbox.layer.data.Expiry;
+import io.signalbox.layer.report.Census;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
 import io.signalbox.wire.Call;
@@ -18,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.BiConsumer;
+import java.util.function.IntSupplier;
 
 /**
  * One client's link: the calls that wait for its session, and the frames that wait for its {@link
@@ -79,7 +79,8 @@ final class Connection implements Link.Receiver {
   private long sentFrames;
   private IntSupplier watchCount = () -> 0;
 
-  Connection(Clientele clientele, Link link, Secrets secrets, BiConsumer<Connection, Handshake> greeter) {
+  Connection(
+      Clientele clientele, Link link, Secrets secrets, BiConsumer<Connection, Handshake> greeter) {
     this.loop = clientele.loop();
     this.clientele = clientele;
     this.link = link;

@@ -55,7 +55,8 @@ class MonitoringTest {
         Node count: 5
         """;
     String version = "Zookeeper version: 3\\.9\\.0-signalbox, built on [0-9/]{10} [0-9:]{5} UTC\n";
-    String clients = "Clients:\n( /127.0.0.1:\\d+\\[1]\\(queued=0,recved=\\d+,sent=\\d+\\)\n){2,}\n";
+    String clients =
+        "Clients:\n( /127.0.0.1:\\d+\\[1]\\(queued=0,recved=\\d+,sent=\\d+\\)\n){2,}\n";
     Eventually.holds(
         () -> {
           // zkServer.sh asks through this class.
@@ -111,7 +112,8 @@ class MonitoringTest {
   @Test
   void withoutTheStoreAServerIsAliveButNotReadyAndSaysWhatToDo() throws Exception {
     cluster.cut("server-2");
-    Eventually.holds(() -> assertThat(probes.get("server-2", "/ready").statusCode()).isEqualTo(503));
+    Eventually.holds(
+        () -> assertThat(probes.get("server-2", "/ready").statusCode()).isEqualTo(503));
     assertThat(probes.get("server-2", "/live").statusCode()).isEqualTo(200);
     assertThat(probes.metrics("server-2")).containsEntry("signalbox_server_ready", "0.0");
     assertThat(probes.word(2, "ruok")).isEqualTo("imok");
