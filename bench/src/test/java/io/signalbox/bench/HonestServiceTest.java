@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.signalbox.wire.OpCode;
+import java.io.IOException;
+import java.io.StringWriter;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,10 +51,7 @@ class HonestServiceTest {
 
   @Test
   void twoMachinesOfTwoProcessesShareOneRunAndOneReport() throws Exception {
-    int port;
-    try (ServerSocket free = new ServerSocket(0)) {
-      port = free.getLocalPort();
-    }
+    int port = freePort();
     String shared = Rig.SMALL_FLEET + " --machines 2 --processes 2 --mix 100,0,0,0,0 ";
     var follower =
         CompletableFuture.supplyAsync(() -> rig.run(shared + "--join 127.0.0.1:" + port));
@@ -62,6 +64,64 @@ class HonestServiceTest {
         .isPositive()
         .isEqualTo(leader.count("data versions added"));
     assertThat(leader.figure("writesPerSecond")).isPositive();
+  }
+
+  /** By its own clock the stalled process saw too low a rate, and the other did not. */
+  @Test
+  void processesWhoseStagesDifferInLengthAgreeOnSaturation() throws Exception {
+    int port = freePort();
+    String shared = Rig.SMALL_FLEET + " --rate 500 --machines 2 --mix 100,0,0,0,0 ";
+    StringWriter stallsInTheLastSecond =
+        new StringWriter() {
+          private boolean hasStalled;
+
+          @Override
+          public void flush() {
+            if (!hasStalled && toString().contains("1,000/s: ")) {
+              hasStalled = true;
+              LockSupport.parkNanos(Duration.ofSeconds(3).toNanos());
+            }
+          }
+        };
+
+    var follower =
+        CompletableFuture.supplyAsync(() -> rig.run(shared + "--join 127.0.0.1:" + port));
+
+    passed(rig.runInto(stallsInTheLastSecond, shared + "--listen 127.0.0.1:" + port));
+    passed(follower.join());
+  }
+
+  /** A service may call a session expired while it is still removing what that owned. */
+  @Test
+  void ephemeralsOfASessionWhoseCloseWasLostGetTheirTime() {
+    AtomicLong victim = new AtomicLong();
+
+    Rig.Result result =
+        passed(
+            rig.run(
+                Rig.SMALL_FLEET + " --timeout-ms 4000",
+                () ->
+                    new Relay() {
+                      private long sessionId;
+
+                      @Override
+                      void onHandshakeReply(ByteBuffer frame) {
+                        sessionId = frame.getLong(8);
+                        client.send(
+                            sessionId == victim.get() ? frame.putInt(Integer.BYTES, 0) : frame);
+                      }
+
+                      @Override
+                      void onRequest(int opCode, ByteBuffer frame) {
+                        if (opCode == OpCode.CLOSE_SESSION && victim.compareAndSet(0, sessionId)) {
+                          client.close();
+                        } else {
+                          server.send(frame);
+                        }
+                      }
+                    }));
+
+    assertThat(result.count("sessions left behind")).isOne();
   }
 
   @Test
@@ -214,6 +274,12 @@ class HonestServiceTest {
     assertThat(result.count("writes acknowledged"))
         .isCloseTo(4 * result.count("reads answered"), withinPercentage(5));
     assertThat(result.count("reads answered")).isPositive();
+  }
+
+  private static int freePort() throws IOException {
+    try (ServerSocket free = new ServerSocket(0)) {
+      return free.getLocalPort();
+    }
   }
 
   private static Rig.Result passed(Rig.Result result) {

@@ -62,7 +62,12 @@ final class Rig implements AutoCloseable {
   }
 
   Result run(String arguments) {
-    return run(arguments, address());
+    return run(arguments, address(), new StringWriter());
+  }
+
+  /** Runs with its output going to the writer, on the script's thread. */
+  Result runInto(StringWriter output, String arguments) {
+    return run(arguments, address(), output);
   }
 
   /** Runs with a relay of its own on each connection. */
@@ -73,7 +78,7 @@ final class Rig implements AutoCloseable {
         new Network.Acceptor(loop, client -> relays.get().open(loop, network, client, address()));
     try (Network.Listener door =
         network.listen(new Address("127.0.0.1", 0), Relay.MAX_FRAME_BYTES, List.of(acceptor))) {
-      return run(arguments, door.address());
+      return run(arguments, door.address(), new StringWriter());
     }
   }
 
@@ -87,8 +92,7 @@ final class Rig implements AutoCloseable {
     return new Address("127.0.0.1", connections.getLocalPort());
   }
 
-  private static Result run(String arguments, Address address) {
-    StringWriter output = new StringWriter();
+  private static Result run(String arguments, Address address, StringWriter output) {
     int status =
         new CommandLine(new BenchCommand())
             .setOut(new PrintWriter(output))

@@ -28,6 +28,10 @@ import org.apache.zookeeper.proto.WatcherEvent;
  */
 public final class Session {
   public static final String EXPIRED = "sessions expired";
+
+  /** Sessions whose close was never answered, and whose ephemerals may therefore linger. */
+  public static final String LEFT_BEHIND = "sessions left behind";
+
   public static final String DISCONNECTED = "connections lost";
 
   private static final int EVENT_XID = -1;
@@ -285,6 +289,9 @@ public final class Session {
     Tally tally = clients.tally();
     boolean wasClosing =
         calls.stream().anyMatch(call -> call.request.opCode() == OpCode.CLOSE_SESSION);
+    if (id != 0) {
+      tally.count(LEFT_BEHIND);
+    }
     if (id != 0 && !wasClosing) {
       tally.count(EXPIRED);
       clients.loop().execute(onReplaced);

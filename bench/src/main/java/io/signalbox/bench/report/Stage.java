@@ -24,9 +24,10 @@ public final class Stage {
     return tally;
   }
 
-  /** Adds a second's worth to the tally, and a point to the timeline. */
-  public void addSecond(Tally second) {
-    timeline.add(Map.of("counts", second.totals(), "latencies", second.latencies()));
+  /** Adds about a second's worth to the tally, and a point to the timeline. */
+  public void addSecond(Tally second, double seconds) {
+    timeline.add(
+        Map.of("seconds", seconds, "counts", second.totals(), "latencies", second.latencies()));
     tally.add(second);
   }
 

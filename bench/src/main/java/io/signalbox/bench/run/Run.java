@@ -28,12 +28,17 @@ import java.util.function.Predicate;
  * What a workload's script works with. The script has a thread of its own, and blocks here while
  * the shards' loops do the work. Calls that wait do so for every process of the run, and return the
  * sum of what all have seen.
+ *
+ * <p>A script may branch only on what those calls return, which is the same in every process. One
+ * that went its own way would audit while the others still write, and accuse an honest service.
  */
 public final class Run {
   public static final String CPU_MILLIS = "load generator cpu ms";
 
   private static final String UNFINISHED = "unfinished";
   private static final String LEADER_NANOS = "leader nanos";
+  private static final String TALLIED_NANOS = "tallied nanos";
+  private static final String PLACE = "place in the script";
   private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
   private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(50);
 
@@ -52,8 +57,14 @@ public final class Run {
   private Consumer<Tally> referees = _ -> {};
   private long cpuMillis;
   private long unfinished;
-  private long talliedNanos;
+  private long talliedNanos = startNanos;
   private long leaderNanos;
+
+  /** How long the last meeting's tallies had been filling, as a mean over the processes. */
+  private double talliedSeconds;
+
+  /** A hash of the kinds of call that the script has made so far. */
+  private int place;
 
   Run(Host host, Network network, Party party, RunOptions options, Report report, PrintWriter out) {
     this.party = party;
@@ -129,6 +140,7 @@ public final class Run {
 
   /** Waits until what has been seen since the call meets the condition. */
   public Tally await(String activity, Predicate<Tally> condition) {
+    place = 31 * place + 1;
     Tally seen = new Tally();
     long beganNanos = System.nanoTime();
     long answeredNanos = beganNanos;
@@ -178,17 +190,20 @@ public final class Run {
 
   /** Adds one second after another to the stage, until the count of them is enough. */
   public Rates measure(Stage stage, IntPredicate isEnough) {
+    place = 31 * place + 2;
     long beganNanos = talliedNanos;
+    double seconds = 0;
     for (int second = 0; !isEnough.test(second); second++) {
       long dueNanos = beganNanos + (second + 1) * SECOND_NANOS;
       while (System.nanoTime() - dueNanos < 0) {
         LockSupport.parkNanos(dueNanos - System.nanoTime());
       }
       Tally seen = meet();
-      stage.addSecond(seen);
+      seconds += talliedSeconds;
+      stage.addSecond(seen, talliedSeconds);
       printSecond(stage.name(), seen);
     }
-    return new Rates(stage.tally().totals(), (talliedNanos - beganNanos) / 1e9);
+    return new Rates(stage.tally().totals(), seconds);
   }
 
   /** Brings the janitors up to date, and starts work that reads through them. */
@@ -212,6 +227,9 @@ public final class Run {
     step("looking for missed events", Shard::auditWatches);
     step(null, Shard::forgetWatches);
     step("closing sessions", Shard::closeSessions);
+    if (whole.total(Session.LEFT_BEHIND) > 0) {
+      step(null, Shard::expectLeftovers);
+    }
     if (!options.keep && whole.wrongAnswers() == 0) {
       for (NodeSet nodes : nodeSets) {
         audit("removing " + nodes.base(), nodes::remove);
@@ -248,7 +266,10 @@ public final class Run {
               return shard.takeTally();
             })
         .forEach(own::add);
-    talliedNanos = System.nanoTime();
+    long nowNanos = System.nanoTime();
+    own.count(TALLIED_NANOS, nowNanos - talliedNanos);
+    talliedNanos = nowNanos;
+    own.count(PLACE, place);
     long cpuNow =
         ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis();
     own.count(CPU_MILLIS, cpuNow - cpuMillis);
@@ -256,6 +277,11 @@ public final class Run {
     try {
       Tally sum =
           party.meet(own, referee.andThen(all -> all.count(LEADER_NANOS, System.nanoTime())));
+      int processes = options.machines * options.processes;
+      if (sum.takeTotal(PLACE) != (long) place * processes) {
+        throw new Abandoned("its processes have taken different turns, which is its own fault");
+      }
+      talliedSeconds = sum.takeTotal(TALLIED_NANOS) / 1e9 / processes;
       leaderNanos = sum.takeTotal(LEADER_NANOS);
       unfinished = sum.takeTotal(UNFINISHED);
       if (whole.wrongAnswers() == 0 && sum.wrongAnswers() > 0) {

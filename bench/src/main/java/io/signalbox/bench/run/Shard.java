@@ -7,6 +7,7 @@ import io.signalbox.bench.client.Session;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
 import io.signalbox.wire.ErrorCode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -26,12 +27,18 @@ public final class Shard extends Clients {
   /** Sessions for set-up, audit and removal: several, so that several servers share that work. */
   private static final int JANITORS = 2;
 
+  /** How long after its timeout a session's ephemerals may remain, by <i>prompt-cleanup</i>. */
+  private static final Duration MAX_CLEANUP = Duration.ofSeconds(5);
+
+  private static final Duration CLEANUP_POLL_INTERVAL = Duration.ofMillis(200);
+
   private final int index;
   private final int count;
   private final Party party;
   private final List<Session> sessions = new ArrayList<>();
   private final List<Session> janitors = new ArrayList<>();
   private int nextSessionNumber;
+  private long leftoversUntilNanos = nowNanos();
 
   Shard(
       int index,
@@ -126,8 +133,12 @@ public final class Shard extends Clients {
   public void ensure(Session session, Request write, ErrorCode ifDone, Runnable then) {
     Consumer<Reply> check =
         reply -> {
-          expectOk(write.path(), reply);
-          then.run();
+          if (reply.is(ErrorCode.NOT_EMPTY) && nowNanos() - leftoversUntilNanos < 0) {
+            afterPause(() -> ensure(session, write, ifDone, then));
+          } else {
+            expectOk(write.path(), reply);
+            then.run();
+          }
         };
     session.send(
         write,
@@ -189,7 +200,23 @@ public final class Shard extends Clients {
     sessions.forEach(Session::forgetWatches);
   }
 
+  /** Lets a delete find children, for as long as a session that was left behind may keep them. */
+  void expectLeftovers() {
+    leftoversUntilNanos = nowNanos() + janitor().timeoutNanos() + MAX_CLEANUP.toNanos();
+  }
+
   void closeJanitors() {
     forEach(janitors.iterator(), Session::close);
+  }
+
+  private void afterPause(Runnable work) {
+    begin();
+    loop()
+        .schedule(
+            CLEANUP_POLL_INTERVAL,
+            () -> {
+              work.run();
+              end();
+            });
   }
 }

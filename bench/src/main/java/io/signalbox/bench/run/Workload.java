@@ -72,6 +72,10 @@ public abstract class Workload implements Callable<Integer> {
     } catch (IOException failure) {
       spec.commandLine().getErr().println("The run could not go on: " + failure);
       return UNFINISHED_STATUS;
+    } catch (RuntimeException bug) {
+      // Left to itself it would end the process with the status that means a wrong answer.
+      bug.printStackTrace(spec.commandLine().getErr());
+      return UNFINISHED_STATUS;
     } finally {
       workers.forEach(Process::destroy);
     }

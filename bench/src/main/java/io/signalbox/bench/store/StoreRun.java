@@ -164,9 +164,10 @@ final class StoreRun {
     long endedNanos = beganNanos;
     for (int second = 1; second <= seconds; second++) {
       Thread.sleep(Duration.ofSeconds(second).minusNanos(System.nanoTime() - beganNanos));
+      long sinceNanos = endedNanos;
       endedNanos = System.nanoTime();
       Tally seen = meet(new Tally());
-      stage.addSecond(seen);
+      stage.addSecond(seen, (endedNanos - sinceNanos) / 1e9);
       Latency latency = seen.latency(Driver.TRANSACTION);
       print(
           "%s: committed %,d p50 %s p99 %s | gap %s ms | in flight %,d, wrong %,d%s",
