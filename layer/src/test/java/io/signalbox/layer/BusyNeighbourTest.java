@@ -91,7 +91,7 @@ class BusyNeighbourTest {
     assertSurvives(
         txn ->
             txn.mutations().stream()
-                .anyMatch(mutation -> Rig.key(mutation).toString().equals("z\\x00o")),
+                .anyMatch(mutation -> Rig.key(mutation).toString().equals("z256\\x00o")),
         set("/busy", "new"));
   }
 

@@ -36,11 +36,6 @@ class WatchTest {
     writer.must(create("/a", PERSISTENT), create("/b", PERSISTENT), create("/c", PERSISTENT));
   }
 
-  /** Each server that has had a client watches the bell of the shared log. */
-  int bellsOfOthers() {
-    return 2;
-  }
-
   @Test
   void anEventComesBeforeTheReadThatShowsTheChange() {
     for (int i = 0; i < 100; i++) {
@@ -306,9 +301,9 @@ class WatchTest {
     writer.must(set("/a", "v"), set("/a", "w"));
     rig.runFor(ofSeconds(45));
 
-    String session = "s%016x\\x00".formatted(watcher.session);
-    assertThat(rig.keys(key -> key.startsWith(session + "l"))).isEmpty();
-    assertThat(rig.keys(key -> key.startsWith(session + "f")))
+    String session = "%016x\\x00".formatted(watcher.session);
+    assertThat(rig.keys(key -> key.startsWith("l" + session))).isEmpty();
+    assertThat(rig.keys(key -> key.startsWith("o" + session + "f")))
         .singleElement()
         .asString()
         .endsWith("/b");
@@ -347,7 +342,7 @@ class WatchTest {
     }
     rig.runFor(ofSeconds(45));
 
-    String follows = "s%016x\\x00f".formatted(watcher.session);
+    String follows = "o%016x\\x00f".formatted(watcher.session);
     assertThat(rig.keys(key -> key.startsWith(follows)).size()).isZero();
   }
 
@@ -363,13 +358,15 @@ class WatchTest {
   }
 
   @Test
-  void aClosedConnectionLeavesNoWatchOnItsBell() {
-    watcher.must(get("/a", true), set("/a", "v"), get("/b", true));
-
-    watcher.cut();
-    writer.cut();
+  void aServerWatchesTwoKeysHoweverManySessionsItHolds() {
+    rig.connect(2);
+    rig.runFor(ofSeconds(1));
+    int watches = rig.store.watchCount();
+    for (int i = 0; i < 30; i++) {
+      rig.connect(i % 3).must(get("/b", true));
+    }
     rig.runFor(ofSeconds(1));
 
-    assertThat(rig.store.watchCount()).isEqualTo(bellsOfOthers());
+    assertThat(rig.store.watchCount()).isEqualTo(watches).isEqualTo(2 * 3);
   }
 }

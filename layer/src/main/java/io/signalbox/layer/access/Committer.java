@@ -104,6 +104,11 @@ public final class Committer {
     company.add(work);
   }
 
+  /** Notes a version, just read at, from which work is cheaper to begin than from a newer one. */
+  public void prefer(long version) {
+    versions.prefer(version);
+  }
+
   private void scheduleStart() {
     if (!startScheduled && !queue.isEmpty()) {
       startScheduled = true;
@@ -160,7 +165,8 @@ public final class Committer {
     void start() {
       share = name == null ? waiting.size() : 1;
       underWay += share;
-      versions.recent(this::begin, this::retry);
+      // Work on a named track would conflict with its predecessor unless it had the newest version.
+      versions.recent(name == null, this::begin, this::retry);
     }
 
     private void begin(long version) {
@@ -216,7 +222,8 @@ public final class Committer {
           fold.toTransaction(),
           outcome -> {
             committed = outcome instanceof Outcome.Committed ? fold.draft() : null;
-            if (outcome instanceof Outcome.Committed(long _, long version)) {
+            if (outcome instanceof Outcome.Committed(long firstStamp, long version)) {
+              fold.works().forEach(work -> work.stamped(firstStamp));
               committedBytes.record(fold.effects().sizeBytes());
               folded.increment(fold.works().size() - 1);
               versions.learn(version);

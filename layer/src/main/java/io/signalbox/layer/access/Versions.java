@@ -14,11 +14,14 @@ final class Versions {
   private final Store store;
   private long newest;
   private long learnedNanos;
+  private long preferred;
+  private long preferredNanos;
 
   Versions(Loop loop, Store store) {
     this.loop = loop;
     this.store = store;
     this.learnedNanos = loop.nowNanos() - RECENT.toNanos();
+    this.preferredNanos = learnedNanos;
   }
 
   long newest() {
@@ -29,6 +32,11 @@ final class Versions {
   void learn(long version) {
     newest = Math.max(newest, version);
     learnedNanos = loop.nowNanos();
+  }
+
+  void prefer(long version) {
+    preferred = version;
+    preferredNanos = loop.nowNanos();
   }
 
   /** Gets a version that includes everything that anyone has seen by now. */
@@ -45,8 +53,10 @@ final class Versions {
   }
 
   /** Gets a version that is good enough to start a transaction from, perhaps inside this call. */
-  void recent(LongConsumer then, Runnable failed) {
-    if (loop.nowNanos() - learnedNanos < RECENT.toNanos()) {
+  void recent(boolean mayLag, LongConsumer then, Runnable failed) {
+    if (mayLag && loop.nowNanos() - preferredNanos < RECENT.toNanos()) {
+      then.accept(preferred);
+    } else if (loop.nowNanos() - learnedNanos < RECENT.toNanos()) {
       then.accept(newest);
     } else {
       fresh(then, failed);

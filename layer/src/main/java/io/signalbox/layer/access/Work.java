@@ -18,6 +18,9 @@ public interface Work {
   /** Decides and drafts. Of all its runs only the last one counts. */
   void apply(Draft draft);
 
+  /** The last run has committed, with stamps from this one on. {@link #done} comes next. */
+  default void stamped(long firstStamp) {}
+
   /** The last run has committed, or changed nothing. The version shows the result. */
   void done(long version);
 

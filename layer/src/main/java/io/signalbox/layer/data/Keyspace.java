@@ -24,18 +24,19 @@ import java.util.HexFormat;
  * c     path      a name             (a child)
  * r     slice     a date path        stamp, delay: a node to look at       Reminders
  * t     stripe    a stamp ordinal    a node's path, and how often set      Tallies
- * D, C  path      a session          (follows the path's data, children)   Logs
- * H, J  path      a stamp ordinal    type: its data's, children's history
- * z               l stamp ordinal k  the shared log: type, path
- *                 m                  its bell
- *                 o                  the zxid through which it is trimmed
- * s     session   e path             (an ephemeral that it owns)           Nodes
- *                 f kind path        (a watch that it follows)             Logs
- *                 l stamp ordinal    an entry of its log: type, path, ACL
- *                 m                  its bell: the last stamp to ring it
- *                 o                  live?, epoch, timeout, password       Sessions
+ * D, C  path      a session          the feed of one who follows its data  Logs
+ *                                    or its children
+ * H, J  path      a stamp ordinal    type, ACL: their history
+ * l     session   a stamp ordinal    an entry of its log: type, path, ACL
+ * o     session   f kind path        (a watch that it follows)
+ *                 e path             (an ephemeral that it owns)           Nodes
+ * s     session   o                  live?, epoch, timeout, feed, password Sessions
  *                 r number           a chunk of its last job's receipt
- * T     session                      (never there: only conflicted on)
+ * z     feed      l stamp ordinal k  a change to a watch: type, path, ACL  Feeds
+ *                 l stamp session    the epoch that is fenced
+ *                 m                  its bell: the last stamp to ring it
+ *                 o                  the zxid through which it is trimmed
+ * T     name                         (never there: only conflicted on)
  * x     slice     a session          last heartbeat, timeout, received     Expiry
  * y               a                  published ages of stamps
  *                 c slice            the stamp of the last claim on it
@@ -106,12 +107,21 @@ final class Keyspace {
     return key(watch.kind() == Watch.Kind.DATA ? 'H' : 'J', watch.path(), MEMBER);
   }
 
-  static Key shared(char item) {
-    return key('z', "", item);
+  static Key feed(int feed, char item) {
+    return key('z', Integer.toString(feed), item);
   }
 
   static Key session(long id, char item) {
     return key('s', HexFormat.of().toHexDigits(id), item);
+  }
+
+  /** What a session owns and follows. */
+  static Key belongings(long session, char item) {
+    return key('o', HexFormat.of().toHexDigits(session), item);
+  }
+
+  static Key log(long session) {
+    return key('l', HexFormat.of().toHexDigits(session), MEMBER);
   }
 
   /**

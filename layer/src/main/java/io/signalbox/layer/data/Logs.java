@@ -1,10 +1,7 @@
 package io.signalbox.layer.data;
 
-import static io.signalbox.layer.data.Keyspace.BELL;
 import static io.signalbox.layer.data.Keyspace.FOLLOW;
-import static io.signalbox.layer.data.Keyspace.LOG;
 import static io.signalbox.layer.data.Keyspace.PRESENT;
-import static io.signalbox.layer.data.Keyspace.TRIMMED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.signalbox.contract.Key;
@@ -13,7 +10,6 @@ import io.signalbox.contract.Range;
 import io.signalbox.contract.Row;
 import io.signalbox.wire.EventType;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,10 +20,12 @@ import java.util.Map;
  * is then appended to the session's log by the transaction that makes it. A follow outlasts the
  * firing of a one-shot watch, so neither firing nor re-arming has to write it.
  *
- * <p>A change to a watch with a crowd of followers is instead appended once to the <i>shared</i>
- * log, which every server tails, and once to the watch's own <i>history</i>, from which a session
- * catches up. A session's log includes by reference the history of all that it follows. So the
- * shared log is right for any change, and a writer may choose it without telling anyone.
+ * <p>A change to a watch with a crowd of followers is instead appended once to the watch's own
+ * <i>history</i>. A session's log includes by reference the history of all that it follows. So the
+ * history is right for any change, and a writer may choose it without telling anyone.
+ *
+ * <p>Logs and histories are read only to catch up. A session that is connected is told of the same
+ * changes through {@link Feeds}.
  */
 public final class Logs {
   private final Stamps stamps;
@@ -36,8 +34,12 @@ public final class Logs {
     this.stamps = stamps;
   }
 
-  public void follow(long session, Watch watch, Effects into) {
-    followKeys(session, watch).forEach(key -> into.add(new Mutation.Set(key, PRESENT)));
+  /** A session that follows a watch, and the feed through which it wants to be told. */
+  public record Follower(long session, int feed) {}
+
+  public void follow(Follower follower, Watch watch, Effects into) {
+    byte[] feed = ByteBuffer.allocate(Short.BYTES).putShort((short) follower.feed).array();
+    followKeys(follower.session, watch).forEach(key -> into.add(new Mutation.Set(key, feed)));
   }
 
   public void unfollow(long session, Watch watch, Effects into) {
@@ -45,12 +47,16 @@ public final class Logs {
   }
 
   /** The first sessions that follow a watch. */
-  public Part<List<Long>> followers(Watch watch, int limit) {
+  public Part<List<Follower>> followers(Watch watch, int limit) {
     Key prefix = Keyspace.followers(watch);
     return new Part<>(
         Range.startingWith(prefix),
         limit,
-        rows -> rows.stream().map(row -> Keyspace.lastId(row.key())).toList());
+        rows -> rows.stream().map(Logs::decodeFollower).toList());
+  }
+
+  private static Follower decodeFollower(Row row) {
+    return new Follower(Keyspace.lastId(row.key()), ByteBuffer.wrap(row.value()).getShort());
   }
 
   public void dependOnFollowers(Watch watch, Effects into) {
@@ -59,7 +65,7 @@ public final class Logs {
 
   /** The first watches that a session follows. */
   public Part<List<Watch>> follows(long session, int limit) {
-    Key prefix = Keyspace.session(session, FOLLOW);
+    Key prefix = Keyspace.belongings(session, FOLLOW);
     return new Part<>(
         Range.startingWith(prefix),
         limit,
@@ -75,48 +81,29 @@ public final class Logs {
 
   /** Appends a change, whose zxid is pending. Appending it twice is appending it once. */
   public void append(long session, Change change, Effects into) {
-    into.add(entry(Keyspace.session(session, LOG), change, ordinal(change), value(change)));
+    into.add(entry(Keyspace.log(session), change, ordinal(change)));
   }
 
-  /** Tells the session's server to look. The bell gets a stamp, so it never rings alike twice. */
-  public void ring(long session, Effects into) {
-    into.add(new Mutation.SetStampedValue(bell(session), 0, PRESENT));
-  }
-
-  public static Key bell(long session) {
-    return Keyspace.session(session, BELL);
+  /** A session's entries after a zxid. */
+  public Part<List<Change>> log(long session, long afterZxid) {
+    Key log = Keyspace.log(session);
+    return new Part<>(
+        new Range(stamps.after(log, afterZxid), Range.startingWith(log).end()),
+        Part.ALL,
+        rows -> rows.stream().map(row -> decode(row, stamps)).toList());
   }
 
   /** Drops the entries up to and including the zxid. */
   public void trim(long session, long throughZxid, Effects into) {
-    trim(Keyspace.session(session, LOG), throughZxid, into);
+    trim(Keyspace.log(session), throughZxid, into);
   }
 
-  /** An entry of the shared log. A delete has one for each of the two watches that it fires. */
-  public record SharedEntry(Watch watch, Change change) {}
+  public void forget(long session, Effects into) {
+    into.add(new Mutation.ClearRange(Range.startingWith(Keyspace.log(session))));
+  }
 
-  /** The end of the shared log. */
-  public record Shared(List<SharedEntry> entries, byte[] bell, long trimmedThrough) {}
-
-  public void appendShared(Watch watch, Change change, Effects into) {
-    into.add(entry(Keyspace.shared(LOG), change, ordinal(watch, change), value(change)));
+  public void appendToHistory(Watch watch, Change change, Effects into) {
     into.add(entry(Keyspace.history(watch), change, ordinal(change), value(change, PRESENT)));
-  }
-
-  public void ringShared(Effects into) {
-    into.add(new Mutation.SetStampedValue(sharedBell(), 0, PRESENT));
-  }
-
-  public static Key sharedBell() {
-    return Keyspace.shared(BELL);
-  }
-
-  public Part<Shared> shared(long afterZxid) {
-    Key end = Keyspace.shared(TRIMMED).successor();
-    return new Part<>(
-        new Range(stamps.after(Keyspace.shared(LOG), afterZxid), end),
-        Part.ALL,
-        this::decodeShared);
   }
 
   /** The first change in a watch's history after a zxid, or none. */
@@ -128,47 +115,19 @@ public final class Logs {
         rows -> rows.stream().map(row -> decode(row, watch.path(), stamps)).toList());
   }
 
-  public Part<List<SharedEntry>> oldestShared(long throughZxid, int limit) {
-    Key log = Keyspace.shared(LOG);
-    return new Part<>(
-        new Range(log, stamps.after(log, throughZxid)), limit, rows -> decodeShared(rows).entries);
-  }
-
-  /**
-   * Drops the {@linkplain #oldestShared oldest} entries, and says so for any reader left behind.
-   */
-  public void trimShared(List<SharedEntry> oldest, Effects into) {
+  /** Drops from the histories what these entries of the shared feed stand for. */
+  public void trimHistories(List<Feeds.Entry> oldest, Effects into) {
     Map<Watch, Long> histories = new LinkedHashMap<>();
-    oldest.forEach(entry -> histories.put(entry.watch, entry.change.zxid()));
+    oldest.forEach(entry -> histories.put(entry.watch(), entry.change().zxid()));
     histories.forEach((watch, zxid) -> trim(Keyspace.history(watch), zxid, into));
-    Change last = oldest.getLast().change;
-    Key log = Keyspace.shared(LOG);
-    Key lastKey = stamps.at(log, last.zxid()).append(ordinal(oldest.getLast().watch, last));
-    into.add(new Mutation.ClearRange(new Range(log, lastKey.successor())));
-    into.takeTurn(Keyspace.turn("trim"));
-    into.add(stamps.set(Keyspace.shared(TRIMMED), last.zxid(), PRESENT));
-  }
-
-  private Shared decodeShared(List<Row> rows) {
-    List<SharedEntry> entries = new ArrayList<>(rows.size());
-    byte[] bell = null;
-    long trimmedThrough = 0;
-    for (Row row : rows) {
-      switch (Keyspace.item(row.key())) {
-        case LOG -> {
-          Change change = decode(row, stamps);
-          Watch.Kind kind = Watch.Kind.values()[row.key().bytes()[row.key().length() - 1]];
-          entries.add(new SharedEntry(new Watch(kind, change.path()), change));
-        }
-        case BELL -> bell = row.value();
-        default -> trimmedThrough = stamps.get(ByteBuffer.wrap(row.value()));
-      }
-    }
-    return new Shared(entries, bell, trimmedThrough);
   }
 
   private void trim(Key log, long throughZxid, Effects into) {
     into.add(new Mutation.ClearRange(new Range(log, stamps.after(log, throughZxid))));
+  }
+
+  static Mutation entry(Key log, Change change, byte[] ordinal) {
+    return entry(log, change, ordinal, value(change, change.path().getBytes(UTF_8)));
   }
 
   private static Mutation entry(Key log, Change change, byte[] ordinal, byte[] value) {
@@ -177,17 +136,6 @@ public final class Logs {
 
   private static byte[] ordinal(Change change) {
     return ByteBuffer.allocate(Integer.BYTES).putInt(change.ordinal()).array();
-  }
-
-  private static byte[] ordinal(Watch watch, Change change) {
-    return ByteBuffer.allocate(Integer.BYTES + 1)
-        .putInt(change.ordinal())
-        .put((byte) watch.kind().ordinal())
-        .array();
-  }
-
-  private static byte[] value(Change change) {
-    return value(change, change.path().getBytes(UTF_8));
   }
 
   /** The type and the path. Any ACL but the open one follows, after a zero byte. */
@@ -223,7 +171,7 @@ public final class Logs {
   private static List<Key> followKeys(long session, Watch watch) {
     return List.of(
         Keyspace.withId(Keyspace.followers(watch), session),
-        Keyspace.session(session, FOLLOW)
+        Keyspace.belongings(session, FOLLOW)
             .append((byte) watch.kind().ordinal())
             .append(watch.path().getBytes(UTF_8)));
   }

@@ -121,7 +121,7 @@ public final class Nodes {
 
   /** The paths of a session's first ephemerals after the given one, which may be empty. */
   public Part<List<String>> ephemerals(long session, String after, int limit) {
-    Key prefix = Keyspace.session(session, EPHEMERAL);
+    Key prefix = Keyspace.belongings(session, EPHEMERAL);
     return new Part<>(
         Range.startingWith(prefix).after(ephemeral(session, after)),
         limit,
@@ -227,7 +227,7 @@ public final class Nodes {
   }
 
   private static Key ephemeral(long session, String path) {
-    return Keyspace.session(session, EPHEMERAL).append(path.getBytes(UTF_8));
+    return Keyspace.belongings(session, EPHEMERAL).append(path.getBytes(UTF_8));
   }
 
   private static Range chunks(String path) {

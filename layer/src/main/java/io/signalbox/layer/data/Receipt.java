@@ -1,6 +1,7 @@
 package io.signalbox.layer.data;
 
 import io.signalbox.wire.Reply;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -21,7 +22,16 @@ public record Receipt(
     long firstZxid,
     List<Reply> replies,
     boolean big) {
-  static final Receipt NONE = new Receipt(0, 0, 0, 0, 0, List.of(), false);
+  public static final Receipt NONE = new Receipt(0, 0, 0, 0, 0, List.of(), false);
+
+  /** Fills in the zxids of a receipt as it was drafted, whose stamps count from zero. */
+  public Receipt committedAt(long stamp) {
+    List<Reply> stamped = new ArrayList<>(replies.size());
+    for (Reply reply : replies) {
+      stamped.add(reply.mapZxids(zxid -> zxid < 0 ? stamp + Stamps.slot(zxid) : zxid));
+    }
+    return new Receipt(epoch, sequence, readVersion, stamp, stamp + firstZxid, stamped, big);
+  }
 
   /** Whether the job has happened, given that its epoch is still the session's. */
   public boolean covers(JobId job) {

@@ -5,10 +5,11 @@ package io.signalbox.layer.data;
  *
  * @param live turns false once, and for good, when the session is closed or expires
  * @param epoch rises with each new connection, which fences all the earlier ones
+ * @param feed that of the loop which holds that connection
  */
-public record SessionState(boolean live, long epoch, int timeoutMillis, byte[] password) {
+public record SessionState(boolean live, long epoch, int timeoutMillis, int feed, byte[] password) {
   /** The state of a session that never was, or of which nothing is left. */
-  public static final SessionState NONE = new SessionState(false, 0, 0, new byte[0]);
+  public static final SessionState NONE = new SessionState(false, 0, 0, 0, new byte[0]);
 
   /** Whether the connection that was given this epoch may still act for the session. */
   public boolean admits(long connectionEpoch) {
@@ -16,6 +17,6 @@ public record SessionState(boolean live, long epoch, int timeoutMillis, byte[] p
   }
 
   public SessionState ended() {
-    return new SessionState(false, epoch, timeoutMillis, password);
+    return new SessionState(false, epoch, timeoutMillis, feed, password);
   }
 }

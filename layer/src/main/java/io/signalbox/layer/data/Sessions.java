@@ -1,8 +1,5 @@
 package io.signalbox.layer.data;
 
-import static io.signalbox.layer.data.Keyspace.BELL;
-import static io.signalbox.layer.data.Keyspace.EPHEMERAL;
-import static io.signalbox.layer.data.Keyspace.LOG;
 import static io.signalbox.layer.data.Keyspace.RECEIPT;
 import static io.signalbox.layer.data.Keyspace.STATE;
 
@@ -25,42 +22,37 @@ public final class Sessions {
     this.stamps = stamps;
   }
 
-  /** What one scan of a session's keys found. What it did not cover looks absent. */
-  public record View(List<Change> log, byte[] bell, SessionState state, Receipt receipt) {}
+  /** All that the store knows of how a session stands. */
+  public record Standing(SessionState state, Receipt receipt) {}
 
-  /** The state alone. */
-  public Part<View> state(long session) {
-    return view(Keyspace.through(Keyspace.session(session, STATE), STATE));
+  public Part<SessionState> state(long session) {
+    return new Part<>(
+        Keyspace.through(Keyspace.session(session, STATE), STATE), Part.ALL, Sessions::decodeState);
   }
 
-  /** The state and the receipt. */
-  public Part<View> standing(long session) {
-    return view(Keyspace.through(Keyspace.session(session, STATE), RECEIPT));
-  }
-
-  /** The log after a zxid, the bell and the state, and perhaps the receipt. */
-  public Part<View> news(long session, long afterZxid, boolean withReceipt) {
-    Key end = Keyspace.session(session, (char) ((withReceipt ? RECEIPT : STATE) + 1));
-    return view(new Range(stamps.after(Keyspace.session(session, LOG), afterZxid), end));
+  public Part<Standing> standing(long session) {
+    return new Part<>(keys(session), Part.ALL, this::decodeStanding);
   }
 
   /**
    * Whoever changes a session's state or receipt does this, and so conflicts with all the others.
    */
-  public void takeTurn(long session, Effects into) {
-    into.takeTurn(Keyspace.turn(Long.toHexString(session)));
+  public void dependOnStanding(long session, Effects into) {
+    into.dependOn(keys(session));
   }
 
   public void write(long session, SessionState state, Effects into) {
-    into.change(new Subject.Session(session));
-    ByteBuffer value = ByteBuffer.allocate(13 + Handshake.PASSWORD_BYTES);
+    ByteBuffer value = ByteBuffer.allocate(15 + Handshake.PASSWORD_BYTES);
     value.put((byte) (state.live() ? 1 : 0)).putLong(state.epoch()).putInt(state.timeoutMillis());
-    value.put(state.password());
+    value.putShort((short) state.feed()).put(state.password());
     into.add(new Mutation.Set(Keyspace.session(session, STATE), value.array()));
   }
 
-  /** Writes the receipt of a job whose requests took the slots from {@code firstSlot} on. */
-  public void writeReceipt(
+  /**
+   * Writes the receipt of a job whose requests took the slots from {@code firstSlot} on. The result
+   * needs only to be {@linkplain Receipt#committedAt given its stamp}.
+   */
+  public Receipt writeReceipt(
       JobId job, long readVersion, int firstSlot, List<Reply> replies, Effects into) {
     int size = 32;
     for (Reply reply : replies) {
@@ -81,6 +73,8 @@ public final class Sessions {
     for (Row chunk : chunks.subList(1, chunks.size())) {
       into.add(new Mutation.Set(chunk.key(), chunk.value()));
     }
+    return new Receipt(
+        job.epoch(), job.sequence(), readVersion, 0, firstSlot, replies, chunks.size() > 1);
   }
 
   /** Clears the chunks of an earlier receipt that a small one would not overwrite. */
@@ -91,38 +85,30 @@ public final class Sessions {
     }
   }
 
-  /** Removes all the session's own keys. */
   public void forget(long session, Effects into) {
-    into.change(new Subject.Session(session));
-    into.add(
-        new Mutation.ClearRange(Keyspace.through(Keyspace.session(session, EPHEMERAL), RECEIPT)));
+    into.add(new Mutation.ClearRange(keys(session)));
   }
 
-  private Part<View> view(Range range) {
-    return new Part<>(range, Part.ALL, this::decode);
+  private static Range keys(long session) {
+    return Keyspace.through(Keyspace.session(session, STATE), RECEIPT);
   }
 
-  private View decode(List<Row> rows) {
-    List<Change> log = new ArrayList<>(0);
-    byte[] bell = null;
-    SessionState state = SessionState.NONE;
-    for (int i = 0; i < rows.size(); i++) {
-      Row row = rows.get(i);
-      switch (Keyspace.item(row.key())) {
-        case LOG -> log.add(Logs.decode(row, stamps));
-        case BELL -> bell = row.value();
-        case STATE -> state = decodeState(ByteBuffer.wrap(row.value()));
-        default -> {
-          return new View(log, bell, state, decodeReceipt(rows.subList(i, rows.size())));
-        }
-      }
+  /** Only a session that has a state has a receipt. */
+  private Standing decodeStanding(List<Row> rows) {
+    return new Standing(
+        decodeState(rows),
+        rows.size() < 2 ? Receipt.NONE : decodeReceipt(rows.subList(1, rows.size())));
+  }
+
+  private static SessionState decodeState(List<Row> rows) {
+    if (rows.isEmpty()) {
+      return SessionState.NONE;
     }
-    return new View(log, bell, state, Receipt.NONE);
-  }
-
-  private static SessionState decodeState(ByteBuffer value) {
+    ByteBuffer value = ByteBuffer.wrap(rows.getFirst().value());
     byte[] password = new byte[Handshake.PASSWORD_BYTES];
-    var state = new SessionState(value.get() == 1, value.getLong(), value.getInt(), password);
+    var state =
+        new SessionState(
+            value.get() == 1, value.getLong(), value.getInt(), value.getShort(), password);
     value.get(password);
     return state;
   }
@@ -133,7 +119,7 @@ public final class Sessions {
     long epoch = value.getLong();
     long sequence = value.getLong();
     long readVersion = value.getLong();
-    long firstZxid = firstStamp + value.getInt();
+    int firstSlot = value.getInt();
     List<Reply> replies = new ArrayList<>();
     for (int left = value.getInt(); left > 0; left--) {
       ErrorCode error = ErrorCode.ofCode(value.getInt());
@@ -143,11 +129,9 @@ public final class Sessions {
       for (int i = 0; i < statOffsets.length; i++) {
         statOffsets[i] = value.getInt();
       }
-      replies.add(
-          new Reply(error, body, statOffsets)
-              .mapZxids(zxid -> zxid < 0 ? firstStamp + Stamps.slot(zxid) : zxid));
+      replies.add(new Reply(error, body, statOffsets));
     }
-    return new Receipt(
-        epoch, sequence, readVersion, firstStamp, firstZxid, replies, chunks.size() > 1);
+    return new Receipt(epoch, sequence, readVersion, 0, firstSlot, replies, chunks.size() > 1)
+        .committedAt(firstStamp);
   }
 }

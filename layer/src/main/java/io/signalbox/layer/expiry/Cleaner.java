@@ -7,6 +7,7 @@ import io.signalbox.layer.data.Effects;
 import io.signalbox.layer.data.Expiry;
 import io.signalbox.layer.data.Expiry.Board;
 import io.signalbox.layer.data.Expiry.Heartbeat;
+import io.signalbox.layer.data.Feeds;
 import io.signalbox.layer.data.Snapshot;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -55,6 +56,9 @@ final class Cleaner {
    */
   private static final Duration MAX_WAIT_FOR_A_SESSION = Ages.TAIL;
 
+  /** A loop that has been away for longer than this hangs up, and its sessions catch up anew. */
+  private static final Duration FEED_RETENTION = Duration.ofSeconds(10);
+
   private final Access access;
   private final Expiry expiry;
   private final RandomGenerator random;
@@ -82,7 +86,7 @@ final class Cleaner {
     this.ages = ages;
     this.retention = access.settings().maxSessionTimeout().plus(Expiry.SLACK).multipliedBy(2);
     this.expirations = access.meters().counter("signalbox.sessions.expired");
-    ages.extendHorizon(retention.toNanos());
+    ages.extendHorizon(Math.max(retention.toNanos(), FEED_RETENTION.toNanos()));
   }
 
   /** The clock has moved. */
@@ -139,7 +143,10 @@ final class Cleaner {
   /** How far every session's client has had its events, up to the given zxid. */
   private long receivedByAll(long atMost, Snapshot snapshot) {
     long received = atMost;
-    if (!snapshot.get(access.tables().logs().oldestShared(atMost, 1)).isEmpty()) {
+    if (!snapshot
+        .get(access.tables().feeds().oldest(Feeds.SHARED, atMost, 1))
+        .entries()
+        .isEmpty()) {
       for (Slice slice : slices) {
         for (Heartbeat heartbeat : slice.scan(snapshot)) {
           received = Math.min(received, heartbeat.received());
@@ -181,6 +188,9 @@ final class Cleaner {
                   }
                   access.reader().read(version, () -> true, this::scan, this::remember);
                   reaper.sweep(number, version);
+                  access
+                      .committer()
+                      .submit(new FeedTrimming(number, ages.versionAged(FEED_RETENTION), version));
                 } else {
                   claiming = false;
                 }

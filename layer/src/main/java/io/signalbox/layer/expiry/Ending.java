@@ -123,23 +123,27 @@ public final class Ending implements Work {
   public void apply(Draft draft) {
     Tables tables = draft.tables();
     long misses = draft.snapshot().misses();
-    SessionState state = draft.snapshot().get(tables.sessions().state(session)).state();
+    SessionState state = draft.snapshot().get(tables.sessions().state(session));
     if (draft.snapshot().misses() != misses
         || !(state.live() ? cause.ends(state, draft) : cause.goesOn())) {
       progress = Progress.SPARED;
       return;
     }
-    tables.sessions().takeTurn(session, draft.effects());
+    tables.sessions().dependOnStanding(session, draft.effects());
+    if (state.live()) {
+      tables.feeds().fence(session, state, draft.effects());
+    }
     draft.nextSlot();
     if (removeEphemerals(draft) && removeFollows(draft)) {
       tables.sessions().forget(session, draft.effects());
+      tables.logs().forget(session, draft.effects());
       tables.expiry().forget(session, draft.effects());
       progress = Progress.FINISHED;
       return;
     }
+    // At every step, so that endings that race take turns.
+    tables.sessions().write(session, state.ended(), draft.effects());
     if (state.live()) {
-      tables.sessions().write(session, state.ended(), draft.effects());
-      tables.logs().ring(session, draft.effects());
       // Due almost at once, so that a cleaner takes over if this server dies.
       tables.expiry().beat(session, 0, Long.MAX_VALUE, draft.effects());
     }

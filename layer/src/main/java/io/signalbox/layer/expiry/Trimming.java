@@ -2,7 +2,7 @@ package io.signalbox.layer.expiry;
 
 import io.signalbox.layer.access.Access;
 import io.signalbox.layer.access.Work;
-import io.signalbox.layer.data.Logs;
+import io.signalbox.layer.data.Feeds;
 import io.signalbox.layer.data.Part;
 import io.signalbox.layer.tree.Draft;
 import io.signalbox.runtime.Invariant;
@@ -39,15 +39,16 @@ final class Trimming implements Work {
 
   @Override
   public void apply(Draft draft) {
-    List<Logs.SharedEntry> entries = draft.snapshot().get(oldest(draft));
+    List<Feeds.Entry> entries = draft.snapshot().get(oldest(draft)).entries();
     entriesDrafted = entries.size();
     if (!entries.isEmpty()) {
-      draft.tables().logs().trimShared(entries, draft.effects());
+      draft.tables().logs().trimHistories(entries, draft.effects());
+      draft.tables().feeds().trim(Feeds.SHARED, entries.getLast(), draft.effects());
     }
   }
 
-  private Part<List<Logs.SharedEntry>> oldest(Draft draft) {
-    return draft.tables().logs().oldestShared(throughZxid, stepEntries);
+  private Part<Feeds.News> oldest(Draft draft) {
+    return draft.tables().feeds().oldest(Feeds.SHARED, throughZxid, stepEntries);
   }
 
   @Override

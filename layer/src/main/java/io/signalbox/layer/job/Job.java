@@ -5,6 +5,8 @@ import io.signalbox.layer.access.Committer;
 import io.signalbox.layer.access.Work;
 import io.signalbox.layer.data.Bulletin;
 import io.signalbox.layer.data.JobId;
+import io.signalbox.layer.data.Logs.Follower;
+import io.signalbox.layer.data.Receipt;
 import io.signalbox.layer.data.Sessions;
 import io.signalbox.layer.data.Watch;
 import io.signalbox.layer.tree.Draft;
@@ -17,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * One owner's go at executing an {@link Order} exactly once.
@@ -46,6 +49,12 @@ final class Job implements Work {
   private final Consumer<Answer> answer;
 
   private Order order;
+
+  /** What its origin knows without a read: see {@link Router#submit}. It holds for one attempt. */
+  private LongSupplier vouchedThrough = () -> -1;
+
+  private boolean vouched;
+  private Receipt receipt;
   private List<Touch> touches;
   private int attempts;
   private boolean failing;
@@ -65,6 +74,11 @@ final class Job implements Work {
     this.home = home;
     this.bulletin = bulletin;
     this.answer = answer;
+  }
+
+  void submitVouched(LongSupplier through) {
+    vouchedThrough = through;
+    submit();
   }
 
   void submit() {
@@ -117,7 +131,10 @@ final class Job implements Work {
     if (++attempts > MAX_ATTEMPTS_IN_FULL) {
       halve();
     }
-    draft.snapshot().want(draft.tables().sessions().standing(order.id().session()));
+    vouched = attempts == 1 && vouchedThrough.getAsLong() >= draft.snapshot().version();
+    if (!vouched) {
+      draft.snapshot().want(draft.tables().sessions().standing(order.id().session()));
+    }
     order.calls().forEach(call -> Operation.of(call.request()).prefetch(draft));
   }
 
@@ -125,25 +142,30 @@ final class Job implements Work {
   public void apply(Draft draft) {
     JobId id = order.id();
     Sessions sessions = draft.tables().sessions();
-    Sessions.View standing = draft.snapshot().get(sessions.standing(id.session()));
     placement = null;
-    if (!standing.state().admits(id.epoch()) || standing.receipt().covers(id) || draft.has(id)) {
-      return;
+    Receipt earlier = Receipt.NONE;
+    if (!vouched) {
+      Sessions.Standing standing = draft.snapshot().get(sessions.standing(id.session()));
+      earlier = standing.receipt();
+      if (!standing.state().admits(id.epoch()) || earlier.covers(id) || draft.has(id)) {
+        return;
+      }
     }
+
     placement = Placement.of(order, touches, abortedVersion, bulletin, draft);
     if (isMisplaced()) {
       return;
     }
     attemptedVersion = draft.snapshot().version();
     draft.add(id);
-    sessions.takeTurn(id.session(), draft.effects());
+    sessions.dependOnStanding(id.session(), draft.effects());
     keepUp(draft);
     int firstSlot = draft.slots();
     List<Reply> replies = execute(draft);
     placement.renewals().forEach(draft::mark);
     trimTallies(draft);
-    sessions.clearBigReceipt(id.session(), standing.receipt(), draft.effects());
-    sessions.writeReceipt(id, attemptedVersion, firstSlot, replies, draft.effects());
+    sessions.clearBigReceipt(id.session(), earlier, draft.effects());
+    receipt = sessions.writeReceipt(id, attemptedVersion, firstSlot, replies, draft.effects());
   }
 
   private boolean isMisplaced() {
@@ -154,7 +176,7 @@ final class Job implements Work {
   private void keepUp(Draft draft) {
     long session = order.id().session();
     Order.Upkeep upkeep = order.upkeep();
-    upkeep.follow().forEach(watch -> draft.follow(session, watch));
+    upkeep.follow().forEach(watch -> draft.follow(new Follower(session, upkeep.feed()), watch));
     for (Watch watch : upkeep.unfollow()) {
       draft.tables().logs().unfollow(session, watch, draft.effects());
     }
@@ -208,11 +230,19 @@ final class Job implements Work {
   }
 
   @Override
+  public void stamped(long firstStamp) {
+    if (placement != null && !isMisplaced()) {
+      receipt = receipt.committedAt(firstStamp);
+    }
+  }
+
+  @Override
   public void done(long version) {
     if (placement == null) {
       answer.accept(new Answer(Answer.Kind.DONE, version, version, home));
     } else if (!isMisplaced()) {
-      answer.accept(new Answer(Answer.Kind.DONE, version, attemptedVersion, placement.home()));
+      answer.accept(
+          new Answer(Answer.Kind.DONE, version, attemptedVersion, placement.home(), receipt));
     } else if (placement.moves().isEmpty()) {
       redirect(version);
     } else {

@@ -18,10 +18,15 @@ import java.util.List;
  */
 public record Order(
     JobId id, Credentials credentials, long minVersion, List<Call> calls, Upkeep upkeep) {
-  /** Changes to the session's follows and its log. A zero trims nothing. */
-  public record Upkeep(List<Watch> follow, List<Watch> unfollow, long trimThrough) {
-    public static Upkeep following(List<Watch> watches) {
-      return new Upkeep(watches, List.of(), 0);
+  /**
+   * Changes to the session's follows and its log.
+   *
+   * @param feed through which it wants to hear of what it is to follow
+   * @param trimThrough a zero trims nothing
+   */
+  public record Upkeep(int feed, List<Watch> follow, List<Watch> unfollow, long trimThrough) {
+    public static Upkeep following(int feed, List<Watch> watches) {
+      return new Upkeep(feed, watches, List.of(), 0);
     }
   }
 

@@ -45,7 +45,7 @@ public final class PeerFrames {
     Order order = forwarded.order;
     byte[] home = forwarded.home.getBytes(UTF_8);
     List<Id> ids = order.credentials().ids();
-    int bytes = 52 + home.length + 8 * ids.size() + 3 * order.credentials().chars();
+    int bytes = 53 + home.length + 8 * ids.size() + 3 * order.credentials().chars();
     for (Watch watch : order.upkeep().follow()) {
       bytes += 5 + 3 * watch.path().length();
     }
@@ -55,7 +55,7 @@ public final class PeerFrames {
     ByteBuffer frame = ByteBuffer.allocate(bytes).putLong(forwarded.ticket);
     frame.putLong(order.id().session()).putLong(order.id().epoch()).putLong(order.id().sequence());
     frame.putLong(order.minVersion()).putInt(home.length).put(home);
-    frame.putInt(order.upkeep().follow().size());
+    frame.put((byte) order.upkeep().feed()).putInt(order.upkeep().follow().size());
     for (Watch watch : order.upkeep().follow()) {
       byte[] path = watch.path().getBytes(UTF_8);
       frame.put((byte) watch.kind().ordinal()).putInt(path.length).put(path);
@@ -72,6 +72,7 @@ public final class PeerFrames {
       JobId id = new JobId(frame.getLong(), frame.getLong(), frame.getLong());
       long minVersion = frame.getLong();
       String home = text(frame);
+      int feed = Byte.toUnsignedInt(frame.get());
       List<Watch> follow = new ArrayList<>(0);
       for (int left = frame.getInt(); left > 0; left--) {
         follow.add(new Watch(Watch.Kind.values()[frame.get()], text(frame)));
@@ -85,7 +86,8 @@ public final class PeerFrames {
         calls.add(Call.decode(slice(frame)).orElseThrow(BufferUnderflowException::new));
       }
       Order order =
-          new Order(id, new Credentials(ids), minVersion, calls, Order.Upkeep.following(follow));
+          new Order(
+              id, new Credentials(ids), minVersion, calls, Order.Upkeep.following(feed, follow));
       return makesSense(order) ? Optional.of(new Forwarded(ticket, order, home)) : Optional.empty();
     } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
       return Optional.empty();

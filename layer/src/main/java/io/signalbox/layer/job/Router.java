@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Sees the orders of one loop's sessions through. An order runs here unless it is known to have a
@@ -48,11 +49,19 @@ public final class Router {
   /**
    * Keeps at it for as long as it is wanted. No callback runs inside this call.
    *
+   * @param vouchedThrough gives a version, perhaps negative, as of which the session is known to be
+   *     live, at the order's epoch, and with no big receipt
    * @param done gets an answer whose version shows the job's receipt, or else its connection fenced
    */
-  public void submit(Order order, BooleanSupplier wanted, Consumer<Answer> done) {
+  public void submit(
+      Order order, LongSupplier vouchedThrough, BooleanSupplier wanted, Consumer<Answer> done) {
     List<Touch> touches = Touch.of(order.calls());
-    new Errand(order, touches, wanted, done).sendTo(guessHome(touches));
+    Errand errand = new Errand(order, touches, wanted, done);
+    if (guessHome(touches) instanceof String home) {
+      errand.sendTo(home);
+    } else {
+      new Job(access, order, null, bulletin, errand).submitVouched(vouchedThrough);
+    }
   }
 
   /** Takes a link from another server, which must belong to this loop. */

@@ -2,6 +2,7 @@ package io.signalbox.layer.session;
 
 import io.signalbox.layer.access.Access;
 import io.signalbox.layer.access.Reader;
+import io.signalbox.layer.data.Feeds;
 import io.signalbox.layer.data.Snapshot;
 import io.signalbox.layer.job.Router;
 import io.signalbox.runtime.Link;
@@ -22,8 +23,8 @@ public final class Admission {
     this.router = router;
     this.access = access;
     this.clientele = new Clientele(access.loop());
-    this.heartbeats = new Heartbeats(access);
-    this.sharedLog = new SharedLog(access);
+    this.sharedLog = new SharedLog(access, random.nextInt(Feeds.COUNT));
+    this.heartbeats = new Heartbeats(access, sharedLog);
     this.random = random;
   }
 
@@ -58,7 +59,9 @@ public final class Admission {
     long id = isNew ? random.nextLong(1, Long.MAX_VALUE) : handshake.sessionId();
     byte[] password = isNew ? newPassword() : handshake.password();
     int timeoutMillis = access.settings().negotiate(handshake.timeoutMillis());
-    var claim = new Attach.Claim(id, password, timeoutMillis, isNew, handshake.lastZxidSeen());
+    var claim =
+        new Attach.Claim(
+            id, password, timeoutMillis, sharedLog.feed(), isNew, handshake.lastZxidSeen());
     Attach.Listener listener =
         new Attach.Listener() {
           @Override

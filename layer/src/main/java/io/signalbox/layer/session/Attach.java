@@ -16,7 +16,12 @@ import java.util.function.BooleanSupplier;
  */
 final class Attach implements Work {
   record Claim(
-      long session, byte[] password, int timeoutMillis, boolean isNew, long lastZxidSeen) {}
+      long session,
+      byte[] password,
+      int timeoutMillis,
+      int feed,
+      boolean isNew,
+      long lastZxidSeen) {}
 
   interface Listener {
     /** An attach is a heartbeat, and this one was sent no sooner than {@code beatNanos}. */
@@ -69,7 +74,7 @@ final class Attach implements Work {
   @Override
   public void apply(Draft draft) {
     Tables tables = draft.tables();
-    SessionState state = draft.snapshot().get(tables.sessions().state(claim.session)).state();
+    SessionState state = draft.snapshot().get(tables.sessions().state(claim.session));
     Gate.State gate = draft.snapshot().get(tables.gate().state());
     shut = gate.isShut();
     boolean resumes =
@@ -85,12 +90,14 @@ final class Attach implements Work {
       for (Heartbeat last : draft.snapshot().get(tables.expiry().heartbeat(claim.session))) {
         received = Math.max(received, last.received());
       }
-      var attached = new SessionState(true, epoch, claim.timeoutMillis, claim.password);
+      var attached = new SessionState(true, epoch, claim.timeoutMillis, claim.feed, claim.password);
       tables.gate().dependOn(draft.effects());
-      tables.sessions().takeTurn(claim.session, draft.effects());
+      tables.sessions().dependOnStanding(claim.session, draft.effects());
       tables.sessions().write(claim.session, attached, draft.effects());
       tables.expiry().beat(claim.session, claim.timeoutMillis, received, draft.effects());
-      tables.logs().ring(claim.session, draft.effects());
+      if (resumes) {
+        tables.feeds().fence(claim.session, state, draft.effects());
+      }
     }
   }
 

@@ -3,8 +3,6 @@ package io.signalbox.layer.session;
 import io.signalbox.contract.Outcome;
 import io.signalbox.layer.access.Access;
 import io.signalbox.layer.data.Effects;
-import io.signalbox.layer.data.SessionState;
-import io.signalbox.layer.data.Snapshot;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,9 +10,9 @@ import java.util.List;
 /**
  * Renews one loop's leases, in batches.
  *
- * <p>A batch is written blind, so that one session's expiry cannot abort the others' heartbeats.
- * Each session's state is read afterwards: a heartbeat that came after the expiry covers nothing,
- * and an expiry that comes after the heartbeat conflicts with it.
+ * <p>A batch is written blind, so that one session's expiry cannot abort the others' heartbeats. It
+ * counts once the loop's feed has been read past it: a heartbeat that came after the expiry covers
+ * nothing, and an expiry that comes after the heartbeat conflicts with it.
  */
 final class Heartbeats {
   /** How long a batch gathers. */
@@ -24,13 +22,15 @@ final class Heartbeats {
   private static final int MAX_BATCH = 2000;
 
   private final Access access;
+  private final SharedLog sharedLog;
   private List<Lease> gathering = new ArrayList<>();
 
-  Heartbeats(Access access) {
+  Heartbeats(Access access, SharedLog sharedLog) {
+    this.sharedLog = sharedLog;
     this.access = access;
   }
 
-  /** Keeps trying until the lease is renewed, lost or no longer wanted. */
+  /** Keeps trying until the lease is renewed or no longer wanted. */
   void send(Lease lease) {
     if (gathering.isEmpty()) {
       access.loop().schedule(GATHER, this::flush);
@@ -61,30 +61,11 @@ final class Heartbeats {
             beats.toTransaction(0, 1),
             outcome -> {
               if (outcome instanceof Outcome.Committed committed) {
-                batch.forEach(lease -> confirm(lease, committed.version(), sentNanos));
+                sharedLog.whenThrough(
+                    committed.version(), () -> batch.forEach(lease -> lease.renewed(sentNanos)));
               } else {
                 batch.stream().filter(Lease::isWanted).forEach(this::send);
               }
             });
-  }
-
-  private void confirm(Lease lease, long version, long sentNanos) {
-    access
-        .reader()
-        .read(
-            version,
-            lease::isWanted,
-            snapshot -> state(lease, snapshot),
-            state -> {
-              if (state.admits(lease.epoch())) {
-                lease.renewed(sentNanos);
-              } else {
-                lease.lost();
-              }
-            });
-  }
-
-  private SessionState state(Lease lease, Snapshot snapshot) {
-    return snapshot.get(access.tables().sessions().state(lease.session())).state();
   }
 }

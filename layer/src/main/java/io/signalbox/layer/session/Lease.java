@@ -24,7 +24,9 @@ final class Lease {
   private long beatNanos;
 
   private long received;
-  private boolean renewing;
+
+  /** Set from the start: until its session is enrolled, nobody would hear of an expiry. */
+  private boolean renewing = true;
 
   Lease(
       Heartbeats heartbeats,
@@ -90,17 +92,17 @@ final class Lease {
     }
   }
 
-  void renewed(long sentNanos) {
-    renewing = false;
-    beatNanos = sentNanos;
-    renewIfDue();
-    connection.flush();
+  /** From now on the connection is closed as soon as its loop learns that it is fenced. */
+  void enrolled() {
+    renewed(beatNanos);
   }
 
-  /** The session has ended or moved. */
-  void lost() {
+  void renewed(long sentNanos) {
     if (isWanted()) {
-      connection.close();
+      renewing = false;
+      beatNanos = sentNanos;
+      renewIfDue();
+      connection.flush();
     }
   }
 }

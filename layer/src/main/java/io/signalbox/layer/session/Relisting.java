@@ -158,14 +158,13 @@ final class Relisting {
                   ? after(since, node.pzxid(), EventType.CHILDREN_CHANGED, path, node)
                   : evident(snapshot.version(), EventType.DELETED, path, node)));
     }
-    List<Change> log = histories(watchesOf(piece), since, snapshot);
-    log.addAll(snapshot.get(snapshot.tables().sessions().news(session, since, false)).log());
-    return new Findings(since, log, listed);
+    return new Findings(since, missed(session, watchesOf(piece), since, snapshot), listed);
   }
 
-  /** The first change to each watch, after the zxid, that went to the shared log. */
-  static List<Change> histories(List<Watch> watches, long afterZxid, Snapshot snapshot) {
-    List<Change> changes = new ArrayList<>();
+  /** A session's log after the zxid, and the first change in the history of each of the watches. */
+  static List<Change> missed(long session, List<Watch> watches, long afterZxid, Snapshot snapshot) {
+    List<Change> changes =
+        new ArrayList<>(snapshot.get(snapshot.tables().logs().log(session, afterZxid)));
     for (Watch watch : watches) {
       changes.addAll(snapshot.get(snapshot.tables().logs().history(watch, afterZxid)));
     }

@@ -1,16 +1,14 @@
 package io.signalbox.layer.session;
 
-import io.signalbox.contract.Store;
 import io.signalbox.layer.access.Access;
 import io.signalbox.layer.access.Reader;
 import io.signalbox.layer.auth.Caller;
 import io.signalbox.layer.auth.Credentials;
 import io.signalbox.layer.data.Change;
+import io.signalbox.layer.data.Feeds;
 import io.signalbox.layer.data.JobId;
-import io.signalbox.layer.data.Logs;
-import io.signalbox.layer.data.Part;
 import io.signalbox.layer.data.Receipt;
-import io.signalbox.layer.data.Sessions;
+import io.signalbox.layer.data.SessionState;
 import io.signalbox.layer.data.Snapshot;
 import io.signalbox.layer.data.Watch;
 import io.signalbox.layer.expiry.Ending;
@@ -28,24 +26,26 @@ import io.signalbox.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
  * Serves one session on one connection, a step at a time.
  *
- * <p>Every step ends by {@linkplain #observe observing} the store at one version: the session's
- * state, its log and the shared one since the last step, and whatever the step came for. A reply
- * with zxid Z is then queued after every event through Z, and before any later one. That one rule
- * keeps the promises <i>ordered</i> and <i>event-first</i>, and the state keeps <i>final</i>. The
- * bell only makes events prompt.
+ * <p>Every step ends by {@linkplain #observe observing} the store at one version: whatever the step
+ * came for, and the loop's feeds as far as that. A reply with zxid Z is then queued after every
+ * event through Z, and before any later one. That one rule keeps the promises <i>ordered</i> and
+ * <i>event-first</i>, and since the feed also tells of the session's end, it keeps <i>final</i>.
  */
 final class Session implements SharedLog.Listener {
   /** Bounds the follows that one job adds or drops. Even short paths then stay under 1 MB. */
   private static final int MAX_UPKEEP_PATH_CHARS = 64 * 1024;
 
-  private record Sight<T>(long version, Sessions.View view, T seen) {}
+  private record Sight<T>(long version, T seen) {}
+
+  private record Found(SessionState state, List<Watch> follows) {}
+
+  private record Collected(Receipt receipt, Optional<List<Reply>> replies) {}
 
   private final Access access;
   private final Router router;
@@ -57,21 +57,22 @@ final class Session implements SharedLog.Listener {
   private final Relisting relisting;
   private final Runs runs;
 
-  /** The log has been read through here. */
+  /** Events have been given out through here. */
   private long cursor;
 
   private long jobs;
   private boolean stepping = true;
 
-  private Store.Watch bell;
-  private byte[] bellValue;
-  private long rangAt;
+  private long offeredThrough;
+
+  /** Whether a job need not look for chunks that the last receipt would leave behind. */
+  private boolean receiptIsSmall;
 
   /** How long the client had attended at the last upkeep, and how far its log was delivered. */
   private long upkeepNanos;
 
   private long deliveredAtUpkeep;
-  private long sharedAtUpkeep;
+  private boolean logHadGrown;
   private boolean logHasGrown;
 
   Session(
@@ -96,30 +97,55 @@ final class Session implements SharedLog.Listener {
     this.cursor = Math.max(0, handshake.lastZxidSeen());
 
     this.logHasGrown = handshake.sessionId() != 0;
+    this.receiptIsSmall = handshake.sessionId() == 0;
+    sharedLog.enrol(fence(), this);
   }
 
   /** Picks up where earlier connections left off, at a version that shows this one attached. */
   void start(long version) {
+
+    var state = access.tables().sessions().state(id);
     var follows = access.tables().logs().follows(id, Integer.MAX_VALUE);
     access
         .reader()
         .read(
-            version,
+            Math.max(version, sharedLog.tail()),
             connection::isOpen,
-            at -> at.get(follows),
-            watched -> restore(watched, version));
+            at -> new Sight<>(at.version(), new Found(at.get(state), at.get(follows))),
+            sight -> {
+              if (sight.seen.state.admits(lease.epoch())) {
+                lease.enrolled();
+                restore(sight.seen.follows, sight.version);
+              } else {
+                dismissed();
+              }
+            });
   }
 
+  /**
+   * Once its follows name this loop's feed, the session needs its log only for what came before.
+   */
   private void restore(List<Watch> follows, long version) {
+    if (!connection.isOpen()) {
+      return;
+    }
     long lastZxidSeen = cursor;
+// A job that began at an earlier version would take this connection for fenced.
+cursor = version;
     watches.restore(follows, lastZxidSeen);
     relisting.begin();
-    // The histories must reach to where listening began, and a fresh version does.
-    observe(
-        follows.isEmpty() ? version : Reader.FRESH,
-        news(false),
-        snapshot -> Relisting.histories(follows, lastZxidSeen, snapshot),
-        (missed, _) -> missed.forEach(watches::add));
+    if (follows.isEmpty()) {
+      observe(version, _ -> true, _ -> {});
+      return;
+    }
+    submitInPieces(
+        follows,
+        this::following,
+        _ ->
+            observe(
+                Reader.FRESH,
+                snapshot -> Relisting.missed(id, follows, lastZxidSeen, snapshot),
+                missed -> missed.forEach(watches::add)));
   }
 
   /** Takes the next step, if one is due and none is under way. */
@@ -136,22 +162,28 @@ final class Session implements SharedLog.Listener {
 
   @Override
   public boolean offer(Watch watch, Change change) {
+    logHasGrown = true;
     return watches.offer(watch, change, stepping);
   }
 
   @Override
   public void offeredThrough(long version) {
-    rangAt = Math.max(rangAt, version);
+    offeredThrough = version;
     advance();
   }
 
-  /** It will reconnect, and catch up as well as can be. */
+  /** It will reconnect, and be told the truth by the handshake. */
   @Override
-  public void missed() {
+  public void dismissed() {
     connection.close();
   }
 
   private boolean beginStep() {
+    if (offeredThrough > cursor) {
+      cursor = offeredThrough;
+      finishStep();
+      return true;
+    }
     Call call = connection.nextCall();
     Request request = call == null ? null : call.request();
     if (relisting.isOpen() && endsList(request)) {
@@ -164,21 +196,15 @@ final class Session implements SharedLog.Listener {
     }
     switch (request) {
       case null -> {
-        if (rangAt <= cursor) {
-          return false;
-        }
-        observeInHerd(rangAt, _ -> true, (_, _) -> {});
+        return false;
       }
+
       case Request.Read _, Request.Write _ -> serve();
       case Request.SetWatches piece -> relist(piece);
       case Request.Close _ -> close(call);
       case Request.Proof proof -> prove(proof);
       case Request.WhoAmI _ ->
-          observe(
-              Reader.FRESH,
-              news(false),
-              _ -> connection.login().whoAmI(),
-              (ids, _) -> answer(cursor, ids));
+          observe(Reader.FRESH, _ -> connection.login().whoAmI(), ids -> answer(cursor, ids));
       case Request.Malformed _ -> dismiss(ErrorCode.MARSHALLING_ERROR);
       case Request.Unserved _ -> dismiss(ErrorCode.UNIMPLEMENTED);
       case Request.Unknown _, Request.Ping _ -> dismissAndHangUp(ErrorCode.UNIMPLEMENTED);
@@ -200,7 +226,7 @@ final class Session implements SharedLog.Listener {
     List<Call> run = runs.next(connection.waiting());
     List<Watch> asked = new ArrayList<>(0);
     run.forEach(call -> Watch.askedFor(call.request()).ifPresent(asked::add));
-    var upkeep = Order.Upkeep.following(watches.follow(asked, Integer.MAX_VALUE));
+    var upkeep = following(watches.follow(asked, Integer.MAX_VALUE));
     if (run.getFirst().request() instanceof Request.Write) {
       submit(run, upkeep, done -> collect(run, done));
     } else if (upkeep.follow().isEmpty()) {
@@ -215,39 +241,42 @@ final class Session implements SharedLog.Listener {
   private void read(List<Call> run, long version, boolean rearms) {
     Function<Snapshot, List<Reply>> look =
         snapshot -> Runs.read(run, new Caller(id, credentials()), snapshot);
-    BiConsumer<List<Reply>, Sessions.View> then =
-        (replies, _) -> replies.forEach(reply -> answer(cursor, reply));
+    Consumer<List<Reply>> then = replies -> replies.forEach(reply -> answer(cursor, reply));
     if (rearms) {
-      observeInHerd(version, look, then);
+      access.reader().readInHerd(version, connection::isOpen, sight(look), concluding(then));
     } else {
-      observe(version, news(false), look, then);
+      observe(version, look, then);
     }
   }
 
   /** Answers the calls of the job that has just happened, from its receipt. */
   private void collect(List<Call> run, Answer done) {
-    var news = news(true);
     observe(
         done.version(),
-        news,
         snapshot -> {
           Corrections.prefetch(run, done.readVersion(), snapshot);
-          Receipt receipt = snapshot.get(news).receipt();
-          return receipt.covers(lastJob())
-              ? Corrections.apply(run, receipt, snapshot)
-              : Optional.<List<Reply>>empty();
+          Receipt receipt =
+              done.receipt() != null
+                  ? done.receipt()
+                  : snapshot.get(access.tables().sessions().standing(id)).receipt();
+          return new Collected(
+              receipt,
+              receipt.covers(lastJob())
+                  ? Corrections.apply(run, receipt, snapshot)
+                  : Optional.empty());
         },
-        (replies, view) -> {
-          Invariant.check(view.receipt().covers(lastJob()), "a job that is done has a receipt");
-          if (replies.isEmpty()) {
+        collected -> {
+          Invariant.check(collected.receipt.covers(lastJob()), "a job that is done has a receipt");
+          if (collected.replies.isEmpty()) {
             // This server was away for too long to say. The client knows what a lost link means.
             access.meters().counter("signalbox.replies.forgotten").increment();
             connection.close();
             return;
           }
-          runs.noteWritten(run.size(), replies.get().size());
-          long zxid = view.receipt().firstZxid();
-          for (Reply reply : replies.get()) {
+          receiptIsSmall = !collected.receipt.big();
+          runs.noteWritten(run.size(), collected.replies.get().size());
+          long zxid = collected.receipt.firstZxid();
+          for (Reply reply : collected.replies.get()) {
             answer(zxid++, reply);
           }
         });
@@ -269,7 +298,7 @@ final class Session implements SharedLog.Listener {
     if (!unknown.isEmpty()) {
       submit(
           List.of(),
-          Order.Upkeep.following(unknown),
+          following(unknown),
           _ -> {
             if (connection.isOpen()) {
               relist(piece);
@@ -279,9 +308,8 @@ final class Session implements SharedLog.Listener {
     }
     observe(
         Reader.FRESH,
-        news(false),
         snapshot -> Relisting.examine(piece, id, snapshot),
-        (findings, _) -> {
+        findings -> {
           relisting.accept(findings);
           watches.deliver(cursor, connection::tell);
           // A zxid here would tell the client that it has had the later pieces' events too.
@@ -304,19 +332,23 @@ final class Session implements SharedLog.Listener {
         return false;
       }
     }
+    long trimThrough = logHadGrown ? deliveredAtUpkeep : 0;
+    logHadGrown = logHasGrown;
+    logHasGrown = watches.ignoresAny();
     List<Watch> unused = watches.dropUnused();
-    long trimThrough = deliveredAtUpkeep;
     upkeepNanos = connection.attendedNanos();
-    deliveredAtUpkeep = logHasGrown ? cursor : 0;
-    logHasGrown = false;
-    lease.noteReceived(sharedAtUpkeep);
-    // An idle session's cursor stands still, though the shared log has had nothing for it.
-    sharedAtUpkeep = watches.hasUndelivered() ? cursor : Math.max(cursor, sharedLog.tail());
+    lease.noteReceived(deliveredAtUpkeep);
+    // An idle session's cursor stands still, though the feeds have had nothing for it.
+    deliveredAtUpkeep = watches.hasUndelivered() ? cursor : Math.max(cursor, sharedLog.tail());
     if (unused.isEmpty() && trimThrough == 0) {
       return false;
     }
+    logHasGrown |= !unused.isEmpty();
     access.meters().counter("signalbox.sessions.upkeeps").increment();
-    drop(unused, trimThrough);
+    submitInPieces(
+        unused,
+        piece -> new Order.Upkeep(sharedLog.feed(), List.of(), piece, trimThrough),
+        done -> collect(List.of(), done));
     return true;
   }
 
@@ -325,21 +357,22 @@ final class Session implements SharedLog.Listener {
     upkeepNanos = connection.attendedNanos();
   }
 
-  /** Takes as many jobs as it needs: a busy session may leave more than one can drop. */
-  private void drop(List<Watch> unused, long trimThrough) {
+  /** Takes as many jobs as it needs, and at least one. */
+  private void submitInPieces(
+      List<Watch> all, Function<List<Watch>, Order.Upkeep> upkeep, Consumer<Answer> last) {
     int count = 0;
-    for (int chars = 0; count < unused.size() && chars < MAX_UPKEEP_PATH_CHARS; count++) {
-      chars += unused.get(count).path().length();
+    for (int chars = 0; count < all.size() && chars < MAX_UPKEEP_PATH_CHARS; count++) {
+      chars += all.get(count).path().length();
     }
-    List<Watch> rest = unused.subList(count, unused.size());
+    List<Watch> rest = all.subList(count, all.size());
     submit(
         List.of(),
-        new Order.Upkeep(List.of(), unused.subList(0, count), trimThrough),
+        upkeep.apply(all.subList(0, count)),
         done -> {
           if (rest.isEmpty()) {
-            collect(List.of(), done);
+            last.accept(done);
           } else if (connection.isOpen()) {
-            drop(rest, 0);
+            submitInPieces(rest, upkeep, last);
           }
         });
   }
@@ -388,63 +421,48 @@ final class Session implements SharedLog.Listener {
   private void submit(List<Call> calls, Order.Upkeep upkeep, Consumer<Answer> done) {
     jobs++;
     router.submit(
-        new Order(lastJob(), credentials(), cursor, calls, upkeep), connection::isOpen, done);
+        new Order(lastJob(), credentials(), cursor, calls, upkeep),
+        this::vouchedThrough,
+        connection::isOpen,
+        done);
   }
 
   private JobId lastJob() {
     return new JobId(id, lease.epoch(), jobs);
   }
 
-  private Part<Sessions.View> news(boolean withReceipt) {
-    return access.tables().sessions().news(id, cursor, withReceipt);
+  private long vouchedThrough() {
+    return connection.isServing() && receiptIsSmall ? sharedLog.tail() : -1;
+  }
+
+  private Order.Upkeep following(List<Watch> added) {
+    return Order.Upkeep.following(sharedLog.feed(), added);
+  }
+
+  private Feeds.Fence fence() {
+    return new Feeds.Fence(id, lease.epoch());
   }
 
   /** Ends a step, by looking at the given version or a later one. */
-  private <T> void observe(
-      long version,
-      Part<Sessions.View> news,
-      Function<Snapshot, T> look,
-      BiConsumer<T, Sessions.View> then) {
-
-    access.reader().read(version, connection::isOpen, sight(news, look), concluding(then));
+  private <T> void observe(long version, Function<Snapshot, T> look, Consumer<T> then) {
+    access.reader().read(version, connection::isOpen, sight(look), concluding(then));
   }
 
-  private <T> void observeInHerd(
-      long version, Function<Snapshot, T> look, BiConsumer<T, Sessions.View> then) {
-    access
-        .reader()
-        .readInHerd(version, connection::isOpen, sight(news(false), look), concluding(then));
+  private static <T> Function<Snapshot, Sight<T>> sight(Function<Snapshot, T> look) {
+    return snapshot -> new Sight<>(snapshot.version(), look.apply(snapshot));
   }
 
-  private static <T> Function<Snapshot, Sight<T>> sight(
-      Part<Sessions.View> news, Function<Snapshot, T> look) {
-    return snapshot -> new Sight<>(snapshot.version(), snapshot.get(news), look.apply(snapshot));
+  private <T> Consumer<Sight<T>> concluding(Consumer<T> then) {
+    return sight -> sharedLog.whenThrough(sight.version, () -> conclude(sight, then));
   }
 
-  private <T> Consumer<Sight<T>> concluding(BiConsumer<T, Sessions.View> then) {
-    return sight -> {
-      if (watches.isEmpty()) {
-        conclude(sight, then);
-      } else {
-        sharedLog.whenThrough(sight.version, () -> conclude(sight, then));
-      }
-    };
-  }
-
-  private <T> void conclude(Sight<T> sight, BiConsumer<T, Sessions.View> then) {
-    if (!connection.isOpen() || !sight.view.state().admits(lease.epoch())) {
-      // It will reconnect, and be told the truth by the handshake.
-      connection.close();
-      return;
+  private <T> void conclude(Sight<T> sight, Consumer<T> then) {
+    if (connection.isOpen()) {
+      Invariant.check(sight.version >= cursor, "a session's versions never fall");
+      cursor = sight.version;
+      then.accept(sight.seen);
+      finishStep();
     }
-    Invariant.check(sight.version >= cursor, "a session's versions never fall");
-    cursor = sight.version;
-    bellValue = sight.view.bell();
-    logHasGrown |= !sight.view.log().isEmpty();
-    sight.view.log().forEach(watches::add);
-    then.accept(sight.seen, sight.view);
-    listen();
-    finishStep();
   }
 
   private void finishStep() {
@@ -463,24 +481,8 @@ final class Session implements SharedLog.Listener {
     }
   }
 
-  private void listen() {
-    if (bell == null && rangAt <= cursor && connection.isServing()) {
-      bell = access.store().watch(Logs.bell(id), bellValue, cursor, this::onBell);
-    }
-  }
-
   private void stopListening() {
     watches.close();
-    if (bell != null) {
-      bell.cancel();
-      bell = null;
-    }
-  }
-
-  private void onBell(long version) {
-    bell = null;
-    rangAt = Math.max(rangAt, version);
-    listen();
-    advance();
+    sharedLog.withdraw(fence());
   }
 }

@@ -2,22 +2,41 @@ package io.signalbox.layer.session;
 
 import io.signalbox.contract.Store;
 import io.signalbox.layer.access.Access;
+import io.signalbox.layer.access.Reader;
 import io.signalbox.layer.data.Change;
-import io.signalbox.layer.data.Logs;
+import io.signalbox.layer.data.Feeds;
+import io.signalbox.layer.data.Feeds.Fence;
+import io.signalbox.layer.data.Feeds.News;
+import io.signalbox.layer.data.Snapshot;
 import io.signalbox.layer.data.Watch;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /**
- * Tails, for one loop, the log of changes to crowded watches, and hands each entry to those of the
- * loop's sessions that are listening for it. It keeps no entries: a session starts to listen before
- * it asks for the version at which it will arm a watch, so all that it missed is older than that.
+ * Tails one loop's {@linkplain Feeds feed} and the shared one, and hands what it finds to the
+ * sessions that it concerns. So through its {@link #tail}, a session that has heard nothing is
+ * still live, still here, and owed no event.
+ *
+ * <p>It keeps no entries: a session starts to listen before it asks for the version at which it
+ * will arm a watch, so all that it missed is older than that.
  */
 final class SharedLog {
+  /** Reads overlap, so that no step waits for one that began before it. Past this, they merge. */
+  private static final int MAX_READS = 32;
+
+  /**
+   * Even with no news the tail must move, or a trimmed feed would look as if it had been missed.
+   */
+  private static final Duration KEEP_UP = Duration.ofSeconds(2);
+
   interface Listener {
     /** Takes a change to a watch, and tells whether it wants to hear of the next one too. */
     boolean offer(Watch watch, Change change);
@@ -25,53 +44,71 @@ final class SharedLog {
     /** The changes that it took are all that there are, through this version. */
     void offeredThrough(long version);
 
-    /** Entries were trimmed before this loop had read them. */
-    void missed();
+    /** Its session has ended or moved, or may have: news was trimmed before it had been read. */
+    void dismissed();
   }
 
   private record Waiter(long version, Runnable then) {}
 
-  private record Seen(long version, Logs.Shared log) {}
+  private record Seen(long version, News own, News shared) {}
 
-  private final Access access;
-  private final Map<Watch, Set<Listener>> listeners = new HashMap<>();
-
-  /** Bounded by the sessions: each takes one step at a time. */
-  private List<Waiter> waiters = new ArrayList<>();
-
-  /** Every entry through here has been handed out. Negative until the first client comes. */
-  private long tail = -1;
-
-  private long wanted;
-  private boolean reading;
-  private Store.Watch bell;
-  private byte[] bellValue;
-
-  SharedLog(Access access) {
-    this.access = access;
-    // Reading ahead of need saves each step a round trip.
-    access
-        .reader()
-        .onEachVersion(
-            version -> {
-              if (!listeners.isEmpty()) {
-                readThrough(version);
-              }
-            });
+  /** A read of what follows the one before it. */
+  private static final class Stretch {
+    private Seen seen;
   }
 
-  /** Begins at a fresh version, unless it has begun. What is older is in each watch's history. */
+  private final Access access;
+  private final int feed;
+  private final Bell ownBell;
+  private final Bell sharedBell;
+  private final Map<Fence, Listener> sessions = new LinkedHashMap<>();
+  private final Map<Watch, Set<Listener>> listeners = new HashMap<>();
+  private final Deque<Stretch> reads = new ArrayDeque<>();
+
+  /** Bounded by the sessions: each takes one step at a time, and has one heartbeat under way. */
+  private List<Waiter> waiters = new ArrayList<>();
+
+  /** Everything through here has been handed out. Negative until the first client comes. */
+  private long tail = -1;
+
+  private long asked;
+  private long wanted;
+
+  SharedLog(Access access, int feed) {
+    this.access = access;
+    this.feed = feed;
+    this.ownBell = new Bell(feed);
+    this.sharedBell = new Bell(Feeds.SHARED);
+  }
+
+  /** Begins at a fresh version, unless it has begun. */
   void begin(long freshVersion) {
     if (tail < 0) {
       tail = freshVersion;
+      asked = freshVersion;
       wanted = freshVersion;
       read();
+      // Reading ahead of need saves each step a round trip.
+      access.reader().onEachVersion(this::readThrough);
+      keepUp();
     }
   }
 
-  /** Every entry through here has been offered. */
+  int feed() {
+    return feed;
+  }
+
   long tail() {
     return tail;
+  }
+
+  /** From the tail on, the listener will be dismissed if this fence comes. */
+  void enrol(Fence fence, Listener listener) {
+    sessions.put(fence, listener);
+  }
+
+  void withdraw(Fence fence) {
+    sessions.remove(fence);
   }
 
   void listen(Watch watch, Listener listener) {
@@ -83,7 +120,7 @@ final class SharedLog {
         watch, (_, each) -> each.remove(listener) && each.isEmpty() ? null : each);
   }
 
-  /** Runs the task, perhaps inside this call, once all through the version has been offered. */
+  /** Runs the task, perhaps inside this call, once the tail has reached the version. */
   void whenThrough(long version, Runnable then) {
     if (version <= tail) {
       then.run();
@@ -93,57 +130,115 @@ final class SharedLog {
     }
   }
 
+  private void keepUp() {
+    access
+        .reader()
+        .read(
+            Reader.FRESH,
+            () -> true,
+            Snapshot::version,
+            _ -> access.loop().schedule(KEEP_UP, this::keepUp));
+  }
+
   private void readThrough(long version) {
     wanted = Math.max(wanted, version);
-    if (!reading && wanted > tail) {
+    if (wanted > asked && reads.size() < MAX_READS) {
       read();
     }
   }
 
   private void read() {
-    reading = true;
-    var after = access.tables().logs().shared(tail);
+    Feeds feeds = access.tables().feeds();
+    var own = feeds.after(feed, asked);
+    var shared = feeds.after(Feeds.SHARED, asked);
+    Stretch stretch = new Stretch();
+    reads.add(stretch);
+    asked = wanted;
     access
         .reader()
-        .read(wanted, () -> true, at -> new Seen(at.version(), at.get(after)), this::handOut);
+        .read(
+            asked,
+            () -> true,
+            at -> new Seen(at.version(), at.get(own), at.get(shared)),
+            seen -> {
+              stretch.seen = seen;
+              handOutInOrder();
+            });
+  }
+
+  private void handOutInOrder() {
+    while (!reads.isEmpty() && reads.getFirst().seen != null) {
+      Seen seen = reads.remove().seen;
+      if (seen.version >= tail) {
+        handOut(seen);
+      }
+    }
+    readThrough(wanted);
+    ownBell.listen();
+    sharedBell.listen();
   }
 
   private void handOut(Seen seen) {
+    if (Math.max(seen.own.trimmedThrough(), seen.shared.trimmedThrough()) > tail) {
+      access.meters().counter("signalbox.shared.missed").increment(sessions.size());
+      List.copyOf(sessions.values()).forEach(Listener::dismissed);
+    }
+    for (Fence fence : seen.own.fences()) {
+      if (sessions.get(fence) instanceof Listener listener) {
+        listener.dismissed();
+      }
+    }
     Set<Listener> told = new LinkedHashSet<>();
-    if (seen.log.trimmedThrough() > tail) {
-      listeners.values().forEach(told::addAll);
-      told.forEach(Listener::missed);
-      access.meters().counter("signalbox.shared.missed").increment(told.size());
-    }
-    for (Logs.SharedEntry entry : seen.log.entries()) {
-      listeners.computeIfPresent(
-          entry.watch(),
-          (watch, each) -> {
-            each.removeIf(listener -> !listener.offer(watch, entry.change()));
-            told.addAll(each);
-            return each.isEmpty() ? null : each;
-          });
-    }
+    offer(seen.own, told);
+    offer(seen.shared, told);
     tail = seen.version;
-    bellValue = seen.log.bell();
-    reading = false;
+    asked = Math.max(asked, tail);
+    ownBell.value = seen.own.bell();
+    sharedBell.value = seen.shared.bell();
+    access.committer().prefer(tail);
     List<Waiter> waiting = waiters;
     waiters = new ArrayList<>();
     waiting.forEach(waiter -> whenThrough(waiter.version, waiter.then));
     told.forEach(listener -> listener.offeredThrough(tail));
-    readThrough(wanted);
-    listenToBell();
   }
 
-  private void listenToBell() {
-    if (bell == null && !reading) {
-      bell = access.store().watch(Logs.sharedBell(), bellValue, tail, this::rang);
+  private void offer(News news, Set<Listener> told) {
+    for (Feeds.Entry entry : news.entries()) {
+      // The read before this one may have been at a later version than it asked for.
+      if (entry.change().zxid() > tail) {
+        listeners.computeIfPresent(
+            entry.watch(),
+            (watch, each) -> {
+              each.removeIf(listener -> !listener.offer(watch, entry.change()));
+              told.addAll(each);
+              return each.isEmpty() ? null : each;
+            });
+      }
     }
   }
 
-  private void rang(long version) {
-    bell = null;
-    readThrough(version);
-    listenToBell();
+  /** Wakes a loop that has no other reason to read. */
+  private final class Bell {
+    private final int of;
+    private Store.Watch watch;
+
+    /** As it was at the tail. */
+    private byte[] value;
+
+    Bell(int of) {
+      this.of = of;
+    }
+
+    void listen() {
+      if (watch == null && reads.isEmpty()) {
+        watch = access.store().watch(Feeds.bell(of), value, tail, this::rang);
+      }
+    }
+
+    private void rang(long version) {
+      watch = null;
+      readThrough(version);
+      listen();
+    }
   }
 }

@@ -53,11 +53,9 @@ final class Watches {
     this.listener = listener;
   }
 
-  boolean isEmpty() {
-    return follows.isEmpty();
-  }
+  
 
-  /** How many the client holds. */
+/** How many the client holds. */
   int held() {
     return (int) follows.values().stream().filter(follow -> follow.state != State.IDLE).count();
   }
@@ -171,6 +169,11 @@ final class Watches {
         follow.state = presumeHeld ? State.PRESUMED : State.IDLE;
       }
     }
+  }
+
+  /** Whether changes may be logged for the session without its hearing of them. */
+  boolean ignoresAny() {
+    return follows.values().stream().anyMatch(follow -> !follow.listening);
   }
 
   boolean hasUndelivered() {

@@ -2,14 +2,16 @@ package io.signalbox.layer.tree;
 
 import io.signalbox.layer.data.Change;
 import io.signalbox.layer.data.Effects;
+import io.signalbox.layer.data.Feeds;
 import io.signalbox.layer.data.Logs;
+import io.signalbox.layer.data.Logs.Follower;
 import io.signalbox.layer.data.Snapshot;
 import io.signalbox.layer.data.Watch;
 import io.signalbox.wire.EventType;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,7 +28,7 @@ final class Announcements {
   private final Logs logs;
   private final List<Announcement> announcements = new ArrayList<>();
   private final Set<Watch> spent = new HashSet<>();
-  private final Map<Watch, List<Long>> newFollowers = new HashMap<>();
+  private final Map<Watch, List<Follower>> newFollowers = new HashMap<>();
   private final int crowd;
   private int kept;
 
@@ -58,8 +60,8 @@ final class Announcements {
     spent.remove(watch);
   }
 
-  void addFollower(Watch watch, long session) {
-    newFollowers.computeIfAbsent(watch, _ -> new ArrayList<>()).add(session);
+  void addFollower(Watch watch, Follower follower) {
+    newFollowers.computeIfAbsent(watch, _ -> new ArrayList<>()).add(follower);
   }
 
   /** Puts what has been added so far beyond the reach of {@link #rollBack}. */
@@ -78,27 +80,31 @@ final class Announcements {
    * Otherwise {@code heard} gets the path of each change that somebody follows.
    */
   void deliver(boolean shareAll, Consumer<String> heard, Effects into) {
-    Set<Long> told = new LinkedHashSet<>();
-    boolean shared = false;
+    Feeds feeds = snapshot.tables().feeds();
+    BitSet told = new BitSet(0);
     for (Announcement announcement : announcements) {
       Watch watch = announcement.watch();
-      List<Long> followers = new ArrayList<>(snapshot.get(logs.followers(watch, crowd + 1)));
+      Change change = announcement.change();
+      List<Follower> followers = new ArrayList<>(snapshot.get(logs.followers(watch, crowd + 1)));
       followers.addAll(newFollowers.getOrDefault(watch, List.of()));
       if (!shareAll && !followers.isEmpty()) {
-        heard.accept(announcement.change().path());
-      }
-      if (shareAll || followers.size() > crowd) {
-        logs.appendShared(watch, announcement.change(), into);
-        shared = true;
+heard.accept(change.path());
+}
+if (shareAll || followers.size() > crowd) {
+        logs.appendToHistory(watch, change, into);
+        feeds.append(Feeds.SHARED, watch, change, into);
+        told.set(Feeds.SHARED);
       } else {
         logs.dependOnFollowers(watch, into);
-        followers.forEach(session -> logs.append(session, announcement.change(), into));
-        told.addAll(followers);
+        for (Follower follower : followers) {
+          logs.append(follower.session(), change, into);
+          feeds.append(follower.feed(), watch, change, into);
+          told.set(follower.feed());
+        }
       }
     }
-    told.forEach(session -> logs.ring(session, into));
-    if (shared) {
-      logs.ringShared(into);
+    for (int feed = told.nextSetBit(0); feed >= 0; feed = told.nextSetBit(feed + 1)) {
+      feeds.ring(feed, into);
     }
   }
 }

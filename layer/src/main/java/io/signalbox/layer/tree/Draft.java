@@ -4,6 +4,7 @@ import io.signalbox.layer.data.Acls;
 import io.signalbox.layer.data.Change;
 import io.signalbox.layer.data.Effects;
 import io.signalbox.layer.data.JobId;
+import io.signalbox.layer.data.Logs;
 import io.signalbox.layer.data.Node;
 import io.signalbox.layer.data.Nodes;
 import io.signalbox.layer.data.Nodes.Aspect;
@@ -131,9 +132,9 @@ public final class Draft {
   }
 
   /** Makes the session follow the watch, this transaction's later changes included. */
-  public void follow(long session, Watch watch) {
-    tables().logs().follow(session, watch, others);
-    announcements.addFollower(watch, session);
+  public void follow(Logs.Follower follower, Watch watch) {
+    tables().logs().follow(follower, watch, others);
+    announcements.addFollower(watch, follower);
   }
 
   /** Notes that somebody arms the watch at this point, and must hear of the next change. */

@@ -21,7 +21,7 @@ public final class PeerExamples {
   public static ByteBuffer order(JobId id, long minVersion, String home, byte[]... requests) {
     List<Call> calls =
         Stream.of(requests).map(ByteBuffer::wrap).map(it -> Call.decode(it).orElseThrow()).toList();
-    var upkeep = Order.Upkeep.following(List.of(Watch.data(home)));
+    var upkeep = Order.Upkeep.following(7, List.of(Watch.data(home)));
     return PeerFrames.order(
         new PeerFrames.Forwarded(
             1,

@@ -1,0 +1,133 @@
+package io.signalbox.layer.data;
+
+import static io.signalbox.layer.data.Keyspace.BELL;
+import static io.signalbox.layer.data.Keyspace.LOG;
+import static io.signalbox.layer.data.Keyspace.PRESENT;
+import static io.signalbox.layer.data.Keyspace.TRIMMED;
+
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Range;
+import io.signalbox.contract.Row;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * How servers learn what concerns their sessions, without looking at each of them.
+ *
+ * <p>Every serving loop tails one numbered feed. A session's state and its follows name the feed of
+ * the loop that holds it. So whoever appends to its log, ends it or takes it away says so in that
+ * feed, in the same transaction, and one read tells the loop that all its other sessions are as
+ * they were. Loops that draw the same number only read more than they need.
+ */
+public final class Feeds {
+  /** Several times the loops of a large cluster, and few enough to look at each every second. */
+  public static final int COUNT = 256;
+
+  /** The one more feed that every loop tails, for changes that a crowd follows. */
+  public static final int SHARED = COUNT;
+
+  /** Ends the key of a fence, where that of an entry has the kind of its watch. */
+  private static final byte FENCE = -1;
+
+  /** A change to a watch. A delete has one entry for each of the watches that it fires. */
+  public record Entry(Watch watch, Change change) {}
+
+  /** The connection that had this epoch of the session has it no longer. */
+  public record Fence(long session, long epoch) {}
+
+  /** The end of a feed. */
+  public record News(List<Entry> entries, List<Fence> fences, byte[] bell, long trimmedThrough) {}
+
+  private final Stamps stamps;
+
+  Feeds(Stamps stamps) {
+    this.stamps = stamps;
+  }
+
+  /** Appends a change, whose zxid is pending. Appending it twice is appending it once. */
+  public void append(int feed, Watch watch, Change change, Effects into) {
+    into.add(Logs.entry(Keyspace.feed(feed, LOG), change, ordinal(watch, change)));
+  }
+
+  /** Tells whoever holds a session in this state that it is over for them. */
+  public void fence(long session, SessionState state, Effects into) {
+    byte[] suffix = ByteBuffer.allocate(Long.BYTES + 1).putLong(session).put(FENCE).array();
+    byte[] epoch = ByteBuffer.allocate(Long.BYTES).putLong(state.epoch()).array();
+    into.add(new Mutation.SetStampedKey(Keyspace.feed(state.feed(), LOG), 0, suffix, epoch));
+    ring(state.feed(), into);
+  }
+
+  /** Tells the feed's readers to look. The bell gets a stamp, so it never rings alike twice. */
+  public void ring(int feed, Effects into) {
+    into.add(new Mutation.SetStampedValue(bell(feed), 0, PRESENT));
+  }
+
+  public static Key bell(int feed) {
+    return Keyspace.feed(feed, BELL);
+  }
+
+  public Part<News> after(int feed, long zxid) {
+    Key end = Keyspace.feed(feed, TRIMMED).successor();
+    return new Part<>(
+        new Range(stamps.after(Keyspace.feed(feed, LOG), zxid), end), Part.ALL, this::decode);
+  }
+
+  /** The start of a feed, as far as the zxid. */
+  public Part<News> oldest(int feed, long throughZxid, int limit) {
+    Key log = Keyspace.feed(feed, LOG);
+    return new Part<>(new Range(log, stamps.after(log, throughZxid)), limit, this::decode);
+  }
+
+  /** Drops all through the zxid, given that there is something. */
+  public void trim(int feed, long throughZxid, Effects into) {
+    trim(feed, stamps.after(Keyspace.feed(feed, LOG), throughZxid), throughZxid, into);
+  }
+
+  /** Drops all through one of the {@linkplain #oldest oldest} entries. */
+  public void trim(int feed, Entry last, Effects into) {
+    long zxid = last.change.zxid();
+    Key key = stamps.at(Keyspace.feed(feed, LOG), zxid).append(ordinal(last.watch, last.change));
+    trim(feed, key.successor(), zxid, into);
+  }
+
+  /** Leaves word for any reader who is behind. Taking turns keeps that from ever going back. */
+  private void trim(int feed, Key end, long throughZxid, Effects into) {
+    into.takeTurn(Keyspace.turn("feed " + feed));
+    into.add(new Mutation.ClearRange(new Range(Keyspace.feed(feed, LOG), end)));
+    into.add(stamps.set(Keyspace.feed(feed, TRIMMED), throughZxid, PRESENT));
+  }
+
+  private News decode(List<Row> rows) {
+    List<Entry> entries = new ArrayList<>(rows.size());
+    List<Fence> fences = new ArrayList<>(0);
+    byte[] bell = null;
+    long trimmedThrough = 0;
+    for (Row row : rows) {
+      byte[] key = row.key().bytes();
+      byte kind = key[key.length - 1];
+      switch (Keyspace.item(row.key())) {
+        case BELL -> bell = row.value();
+        case TRIMMED -> trimmedThrough = stamps.get(ByteBuffer.wrap(row.value()));
+        default -> {
+          if (kind == FENCE) {
+            long session = ByteBuffer.wrap(key).getLong(key.length - 1 - Long.BYTES);
+            fences.add(new Fence(session, ByteBuffer.wrap(row.value()).getLong()));
+          } else {
+            Change change = Logs.decode(row, stamps);
+            entries.add(new Entry(new Watch(Watch.Kind.values()[kind], change.path()), change));
+          }
+        }
+      }
+    }
+    return new News(entries, fences, bell, trimmedThrough);
+  }
+
+  private static byte[] ordinal(Watch watch, Change change) {
+    return ByteBuffer.allocate(Integer.BYTES + 1)
+        .putInt(change.ordinal())
+        .put((byte) watch.kind().ordinal())
+        .array();
+  }
+}
