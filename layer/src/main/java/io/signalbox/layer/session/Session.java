@@ -130,8 +130,8 @@ final class Session implements SharedLog.Listener {
       return;
     }
     long lastZxidSeen = cursor;
-// A job that began at an earlier version would take this connection for fenced.
-cursor = version;
+    // A job that began at an earlier version would take this connection for fenced.
+    cursor = version;
     watches.restore(follows, lastZxidSeen);
     relisting.begin();
     if (follows.isEmpty()) {

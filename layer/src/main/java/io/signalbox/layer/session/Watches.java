@@ -53,9 +53,7 @@ final class Watches {
     this.listener = listener;
   }
 
-  
-
-/** How many the client holds. */
+  /** How many the client holds. */
   int held() {
     return (int) follows.values().stream().filter(follow -> follow.state != State.IDLE).count();
   }

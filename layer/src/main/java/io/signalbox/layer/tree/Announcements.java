@@ -88,9 +88,9 @@ final class Announcements {
       List<Follower> followers = new ArrayList<>(snapshot.get(logs.followers(watch, crowd + 1)));
       followers.addAll(newFollowers.getOrDefault(watch, List.of()));
       if (!shareAll && !followers.isEmpty()) {
-heard.accept(change.path());
-}
-if (shareAll || followers.size() > crowd) {
+        heard.accept(change.path());
+      }
+      if (shareAll || followers.size() > crowd) {
         logs.appendToHistory(watch, change, into);
         feeds.append(Feeds.SHARED, watch, change, into);
         told.set(Feeds.SHARED);
