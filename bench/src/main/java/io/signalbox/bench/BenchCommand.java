@@ -1,6 +1,8 @@
 package io.signalbox.bench;
 
 import io.signalbox.bench.fleet.FleetCommand;
+import io.signalbox.bench.quiet.IdleCommand;
+import io.signalbox.bench.quiet.LoneCommand;
 import io.signalbox.bench.store.StoreCommand;
 import io.signalbox.bench.stress.HerdCommand;
 import io.signalbox.bench.stress.HotKeysCommand;
@@ -23,6 +25,8 @@ import picocli.CommandLine.Command;
       StormCommand.class,
       HotKeysCommand.class,
       PipelineCommand.class,
+      LoneCommand.class,
+      IdleCommand.class,
       StoreCommand.class,
     })
 public final class BenchCommand {

@@ -1,8 +1,10 @@
 package io.signalbox.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.google.gson.JsonObject;
 import io.signalbox.wire.OpCode;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -10,6 +12,8 @@ import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -47,6 +51,95 @@ class HonestServiceTest {
         .isPositive()
         .isEqualTo(result.count("data versions added"));
     assertThat(rig.server().getZKDatabase().getNodeCount()).isEqualTo(nodesBefore);
+  }
+
+  @Test
+  void anOverloadIsAMultipleOfThePeakWhichIsSoughtPastTheLastRate() {
+    AtomicLong freeNanos = new AtomicLong(System.nanoTime());
+    Rig.Result result =
+        passed(
+            rig.run(
+                "fleet --sessions 40 --nodes 200 --rate 300 --seconds 1 --warmup-seconds 0"
+                    + " --mix 100,0,0,0,0 --reads-per-write 0 --data-watches 0 --overload 2",
+                () ->
+                    new Relay() {
+                      private final ArrayDeque<ByteBuffer> held = new ArrayDeque<>();
+
+                      /** Serves 400 sets a second. Nothing else is asked meanwhile but pings. */
+                      @Override
+                      void onReply(int opCode, ByteBuffer frame) {
+                        long waitNanos = 0;
+                        if (opCode == OpCode.SET_DATA) {
+                          waitNanos = Math.max(0, freeNanos.get() - loop.nowNanos());
+                          freeNanos.set(loop.nowNanos() + waitNanos + 2_500_000);
+                        }
+                        held.add(frame);
+                        loop.schedule(
+                            Duration.ofNanos(waitNanos), () -> client.send(held.remove()));
+                      }
+                    }));
+
+    List<JsonObject> stages = result.stages();
+    List<JsonObject> steps = stages.subList(0, stages.size() - 1);
+    long peak =
+        steps.stream().mapToLong(step -> step.get("writesPerSecond").getAsLong()).max().orElse(0);
+    assertThat(steps.getLast().get("writesPerSecond").getAsDouble())
+        .isLessThan(0.9 * steps.getLast().get("offeredPerSecond").getAsDouble());
+    assertThat(stages.getLast().get("offeredPerSecond").getAsLong()).isEqualTo(2 * peak);
+    assertThat(stages.getLast().get("shareOfPeak").getAsDouble())
+        .isEqualTo(stages.getLast().get("writesPerSecond").getAsDouble() / peak);
+  }
+
+  @Test
+  void aGreedySessionIsCountedApartFromTheFleetAndIsAuditedAndClosed() {
+    Rig.Result result = passed(rig.run(Rig.SMALL_FLEET + " --greedy 50"));
+
+    assertThat(result.figure("greedyWritesPerSecond")).isPositive();
+    assertThat(result.count("greedy reads answered"))
+        .isCloseTo(result.count("greedy writes acknowledged"), within(1L));
+    assertThat(result.count("versions found"))
+        .isEqualTo(result.count("data versions added") + result.count("greedy versions added"));
+    assertThat(rig.server().getZKDatabase().getSessionCount()).isZero();
+  }
+
+  @Test
+  void aLoneClientHasOneRequestUnderWay() {
+    AtomicInteger underWay = new AtomicInteger();
+    AtomicInteger most = new AtomicInteger();
+    Rig.Result result =
+        passed(
+            rig.run(
+                "lone --seconds 1 --warmup-seconds 0 --threads 1",
+                () ->
+                    new Relay() {
+                      @Override
+                      void onRequest(int opCode, ByteBuffer frame) {
+                        if (opCode == OpCode.SET_DATA) {
+                          most.accumulateAndGet(underWay.incrementAndGet(), Math::max);
+                        }
+                        server.send(frame);
+                      }
+
+                      @Override
+                      void onReply(int opCode, ByteBuffer frame) {
+                        underWay.addAndGet(opCode == OpCode.SET_DATA ? -1 : 0);
+                        client.send(frame);
+                      }
+                    }));
+
+    assertThat(most).hasValue(1);
+    assertThat(result.stages())
+        .hasSize(3)
+        .allSatisfy(stage -> assertThat(stage.get("p50Ms").getAsDouble()).isPositive());
+  }
+
+  @Test
+  void idleNamesEachRestAfterWhatItHasAdded() {
+    Rig.Result result = passed(rig.run("idle --nodes 1500 --sessions 10 --watches 3 --seconds 1"));
+
+    assertThat(result.stages().stream().map(stage -> stage.get("name").getAsString()))
+        .containsExactly("empty", "1,500 nodes", "10 sessions", "30 watches");
+    assertThat(result.count("reads answered")).isEqualTo(30);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.signalbox.bench;
 
+import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import io.signalbox.host.Host;
@@ -36,7 +37,13 @@ final class Rig implements AutoCloseable {
     }
 
     JsonObject stage(int index) {
-      return json().getAsJsonArray("stages").get(index).getAsJsonObject();
+      return stages().get(index);
+    }
+
+    List<JsonObject> stages() {
+      return json().getAsJsonArray("stages").asList().stream()
+          .map(JsonElement::getAsJsonObject)
+          .toList();
     }
 
     double figure(String name) {
@@ -93,10 +100,11 @@ final class Rig implements AutoCloseable {
   }
 
   private static Result run(String arguments, Address address, StringWriter output) {
+    String threads = arguments.contains("--threads") ? "" : " --threads 2";
     int status =
         new CommandLine(new BenchCommand())
             .setOut(new PrintWriter(output))
-            .execute((arguments + " --threads 2 --seed 7 --connect " + address).split(" "));
+            .execute((arguments + threads + " --seed 7 --connect " + address).split(" "));
     return new Result(status, output.toString());
   }
 }

@@ -12,8 +12,10 @@ import io.signalbox.bench.run.Rates;
 import io.signalbox.bench.run.Run;
 import io.signalbox.bench.run.Team;
 import io.signalbox.bench.run.Workload;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -22,11 +24,14 @@ import picocli.CommandLine.Option;
     name = "fleet",
     description = "The main job: a fleet's locks, discovery and small state updates.")
 public final class FleetCommand extends Workload {
-  private static final double TARGET_P99_MILLIS = 25;
-  private static final double TARGET_EVENT_P99_MILLIS = 100;
+  public static final double TARGET_P99_MILLIS = 25;
+  public static final double TARGET_EVENT_P99_MILLIS = 100;
 
   /** A service that acknowledges less than this part of what is offered is saturated. */
   private static final double SATURATED_BELOW = 0.9;
+
+  /** How fast the rate rises past the last one given, in search of the peak. */
+  private static final double SEARCH_STEP = 1.25;
 
   @Option(
       names = "--rate",
@@ -38,6 +43,18 @@ public final class FleetCommand extends Workload {
 
   @Option(names = "--past-saturation", description = "Try every rate, even after one saturates.")
   boolean pastSaturation;
+
+  @Option(
+      names = "--overload",
+      paramLabel = "FACTOR",
+      description = "Raise the rate until it saturates, then offer this many times the peak.")
+  double overload;
+
+  @Option(
+      names = "--greedy",
+      paramLabel = "REQUESTS",
+      description = "Add one session that keeps this many requests in flight.")
+  int greedyDepth;
 
   @Option(names = "--seconds", description = "How long each rate is measured.")
   int seconds = 60;
@@ -91,6 +108,14 @@ public final class FleetCommand extends Workload {
   @Option(names = "--watch-skew", description = "Zipf's exponent for what is watched.")
   double watchSkew = 0.8;
 
+  private record Load(Team<Fleet> fleet, Optional<Greed> greed) {}
+
+  private record Outcome(Stage stage, int offered, long acknowledged) {
+    boolean isSaturated() {
+      return acknowledged < offered * SATURATED_BELOW;
+    }
+  }
+
   @Override
   protected int plan() {
     locks = locks != null ? locks : Math.ceilDiv(sessions, 3);
@@ -99,6 +124,8 @@ public final class FleetCommand extends Workload {
         sessions > 0 && locks > 0 && seconds > 0,
         "--sessions, --locks and --seconds must be positive");
     require(rates.stream().allMatch(rate -> rate > 0), "--rate must be positive");
+    require(overload == 0 || overload >= 1, "--overload must be at least 1");
+    require(greedyDepth >= 0, "--greedy must not be negative");
     require(nodes >= Math.max(4, dataWatches), "--nodes must be at least 4, and --data-watches");
     require(
         services >= Math.max(1, directoryWatches),
@@ -126,25 +153,47 @@ public final class FleetCommand extends Workload {
     fleet.step(
         "setting %,d watches".formatted((long) sessions * (dataWatches + directoryWatches)),
         Fleet::watch);
+    Optional<Greed> greed =
+        greedyDepth == 0 ? Optional.empty() : Optional.of(new Greed(run, greedyDepth, valueBytes));
+
+    Load load = new Load(fleet, greed);
+    List<Outcome> outcomes = new ArrayList<>();
     for (int rate : rates) {
-      if (offer(run, fleet, rate) < rate * SATURATED_BELOW && !pastSaturation) {
+      outcomes.add(offer(run, load, rate));
+      if (outcomes.getLast().isSaturated() && !pastSaturation) {
         break;
       }
     }
+    if (overload > 0) {
+      overload(run, load, outcomes);
+    }
     data.audit();
+    greed.ifPresent(Greed::audit);
   }
 
-  /** Returns the rate of acknowledged writes. */
-  private long offer(Run run, Team<Fleet> fleet, int rate) {
+  /** The peak is known only once some rate has saturated. Twice a lower one would be too kind. */
+  private void overload(Run run, Load load, List<Outcome> outcomes) {
+    while (outcomes.stream().noneMatch(Outcome::isSaturated)) {
+      int highest = outcomes.stream().mapToInt(Outcome::offered).max().orElseThrow();
+      outcomes.add(offer(run, load, (int) Math.ceil(highest * SEARCH_STEP)));
+    }
+    long peak = Math.max(1, outcomes.stream().mapToLong(Outcome::acknowledged).max().orElseThrow());
+    Outcome overloaded = offer(run, load, (int) Math.ceil(peak * overload));
+    overloaded.stage.figure("shareOfPeak", (double) overloaded.acknowledged / peak);
+  }
+
+  private Outcome offer(Run run, Load load, int rate) {
     Stage stage = run.stage(String.format(Locale.ROOT, "%,d/s", rate));
     Tally seen = stage.tally();
-    fleet.tell(part -> part.start(rate));
+    load.fleet.tell(part -> part.start(rate));
+    load.greed.ifPresent(Greed::start);
     run.warmUp(warmupSeconds);
     Rates rates = run.measure(stage, seconds);
     long writesPerSecond = rates.perSecond(Meter.ACKNOWLEDGED);
 
+    load.greed.ifPresent(Greed::stop);
     // Requests that are still on their way count towards the latency, but not towards the rate.
-    seen.add(fleet.step("waiting for the last answers", Fleet::stop));
+    seen.add(load.fleet.step("waiting for the last answers", Fleet::stop));
     double writeP99 = seen.latency(Meter.WRITE).p99Ms();
     double readP99 = seen.latency(Meter.READ).p99Ms();
     double eventP99 = seen.latency(EventTimer.LATENCY).p99Ms();
@@ -165,6 +214,7 @@ public final class FleetCommand extends Workload {
             Math.max(writeP99, readP99) <= TARGET_P99_MILLIS
                 && eventP99 <= TARGET_EVENT_P99_MILLIS
                 && run.whole().total(Session.EXPIRED) + run.whole().wrongAnswers() == 0);
-    return writesPerSecond;
+    load.greed.ifPresent(greed -> greed.describe(stage, rates));
+    return new Outcome(stage, rate, writesPerSecond);
   }
 }

@@ -20,7 +20,14 @@ public record Latency(
 
   /** Milliseconds as people read them. */
   public static String format(double millis) {
-    return millis * 1000 >= LATE_MICROS ? "failed" : String.format(Locale.ROOT, "%,.1f", millis);
+    return isFailure(millis)
+        ? "failed"
+        : String.format(Locale.ROOT, millis < 1 ? "%.2f" : "%,.1f", millis);
+  }
+
+  /** Whether the percentile falls on a request that failed. */
+  public static boolean isFailure(double millis) {
+    return millis * 1000 >= LATE_MICROS;
   }
 
   private static double millisAt(Histogram micros, double percentile) {

@@ -23,6 +23,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * What a workload's script works with. The script has a thread of its own, and blocks here while
@@ -51,6 +53,8 @@ public final class Run {
   private final PrintWriter out;
   private final String root;
   private final List<Shard> shards = new ArrayList<>();
+  private final List<Shard> asides = new ArrayList<>();
+  private final Supplier<Shard> newAside;
   private final List<NodeSet> nodeSets = new ArrayList<>();
   private final Tally whole = new Tally();
   private final long startNanos = System.nanoTime();
@@ -82,6 +86,8 @@ public final class Run {
                 index, count, party, host.newLoop("bench-" + index), network, options, random));
       }
     }
+    newAside =
+        () -> new Shard(0, 1, party, host.newLoop("bench-aside"), network, options, seeds.split());
   }
 
   /** Everything that the run has seen. */
@@ -112,7 +118,16 @@ public final class Run {
 
   /** Makes one member for each shard, on its loop, and waits for the work that they start. */
   public <M> Team<M> team(String activity, Function<Shard, M> member) {
-    Team<M> team = new Team<>(this, shards, onEachShard(member));
+    Team<M> team = new Team<>(this, shards, onEach(shards, member));
+    settle(activity);
+    return team;
+  }
+
+  /** As {@link #team}, with one member in the whole run, on a loop that does nothing else. */
+  public <M> Team<M> aside(String activity, Function<Shard, M> member) {
+    List<Shard> own = party.index() == 0 ? List.of(newAside.get()) : List.of();
+    asides.addAll(own);
+    Team<M> team = new Team<>(this, own, onEach(own, member));
     settle(activity);
     return team;
   }
@@ -226,6 +241,7 @@ public final class Run {
   void end() {
     step("looking for missed events", Shard::auditWatches);
     step(null, Shard::forgetWatches);
+    asides.forEach(shard -> shard.loop().execute(shard::closeSessions));
     step("closing sessions", Shard::closeSessions);
     if (whole.total(Session.LEFT_BEHIND) > 0) {
       step(null, Shard::expectLeftovers);
@@ -260,7 +276,8 @@ public final class Run {
 
   private Tally meet(Consumer<Tally> referee) {
     Tally own = new Tally();
-    onEachShard(
+    onEach(
+            Stream.concat(shards.stream(), asides.stream()).toList(),
             shard -> {
               shard.tally().count(UNFINISHED, shard.unfinished());
               return shard.takeTally();
@@ -294,7 +311,7 @@ public final class Run {
     }
   }
 
-  private <T> List<T> onEachShard(Function<Shard, T> task) {
+  private static <T> List<T> onEach(List<Shard> shards, Function<Shard, T> task) {
     List<CompletableFuture<T>> results = new ArrayList<>();
     for (Shard shard : shards) {
       CompletableFuture<T> result = new CompletableFuture<>();
