@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -53,8 +55,13 @@ final class BuiltInBackend implements Backend {
   }
 
   @Override
-  public Store connect(String host, Loop loop) {
+  public StoreClient connect(String host, Loop loop) {
     return new StoreClient(loop, world.network().host(host), CLUSTER, settings.nodes());
+  }
+
+  @Override
+  public Function<Loop, Store> connectTogether(String host, Supplier<Loop> newLoop) {
+    return connect(host, newLoop.get())::sharedWith;
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** A server of the layer, wired as in production, with a wall clock that cannot be trusted. */
@@ -47,8 +48,9 @@ final class ServerMachine extends Machine {
   @Override
   void boot() {
     List<Server.Seat> serving = new ArrayList<>();
+    Function<Loop, Store> shared = backend.connectTogether(name, this::newLoop);
     for (int i = 0; i < world.shape().serverLoops(); i++) {
-      serving.add(newSeat(MAX_HOLD_MILLIS));
+      serving.add(newSeat(shared, MAX_HOLD_MILLIS));
     }
     var peering =
         new Server.Peering(
@@ -56,7 +58,7 @@ final class ServerMachine extends Machine {
     Server server =
         Server.start(
             serving,
-            newSeat(MAX_CLEANER_HOLD_MILLIS),
+            newSeat(loop -> backend.connect(name, loop), MAX_CLEANER_HOLD_MILLIS),
             peering,
             world.shape().layer(),
             this::now,
@@ -64,9 +66,11 @@ final class ServerMachine extends Machine {
     network().listen(address(), Call.MAX_FRAME_BYTES, server.clientAcceptors());
   }
 
-  private Server.Seat newSeat(int maxHoldMillis) {
+  private Server.Seat newSeat(Function<Loop, Store> connect, int maxHoldMillis) {
     Loop loop = newLoop();
-    return new Server.Seat(loop, store(loop, maxHoldMillis), newRandom());
+    Store store =
+        new TappedStore(connect.apply(loop), loop, () -> nextHold(maxHoldMillis), world.counters());
+    return new Server.Seat(loop, store, newRandom());
   }
 
   @Override
@@ -113,11 +117,6 @@ final class ServerMachine extends Machine {
 
   private Instant now() {
     return clockOrigin.plusNanos(world.simulation().nowNanos());
-  }
-
-  private Store store(Loop loop, int maxHoldMillis) {
-    return new TappedStore(
-        backend.connect(name, loop), loop, () -> nextHold(maxHoldMillis), world.counters());
   }
 
   private RandomGenerator newRandom() {

@@ -11,7 +11,9 @@ import io.signalbox.contract.Transaction;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
+import io.signalbox.store.client.Call;
 import io.signalbox.store.client.CommitCall;
+import io.signalbox.store.client.Courier;
 import io.signalbox.store.client.Dispatcher;
 import io.signalbox.store.client.FreshCall;
 import io.signalbox.store.client.ReadCall;
@@ -19,31 +21,50 @@ import io.signalbox.store.client.WatchCall;
 import io.signalbox.store.protocol.Rounds;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
- * The built-in store as one loop sees it. It connects to every node when first used, sends the
- * calls of one turn together, and moves them to another node when theirs fails or lags. It sends a
- * transaction a second time only if a node has said that the first had no effect.
+ * The built-in store as one loop sees it. It connects to every node when first used, sends calls
+ * that are made close together in one frame, and moves them to another node when theirs fails or
+ * lags. It sends a transaction a second time only if a node has said that the first had no effect.
  */
 public final class StoreClient implements Store, AutoCloseable {
   private final Loop loop;
   private final Dispatcher dispatcher;
-  private FreshCall fresh;
+  private final Loop dispatcherLoop;
+  private final Executor toDispatcher;
+  private final Executor toCaller;
 
   /** May be called on any thread. The addresses are all of the cluster's, in their order. */
   public StoreClient(Loop loop, Network network, String cluster, List<Address> nodes) {
     this.loop = loop;
     this.dispatcher = new Dispatcher(loop, network, cluster, nodes);
+    this.dispatcherLoop = loop;
+    this.toDispatcher = Runnable::run;
+    this.toCaller = Runnable::run;
+  }
+
+  private StoreClient(Loop loop, StoreClient shared) {
+    this.loop = loop;
+    this.dispatcher = shared.dispatcher;
+    this.dispatcherLoop = shared.dispatcherLoop;
+    this.toDispatcher = new Courier(loop, dispatcher::post);
+    this.toCaller = new Courier(dispatcherLoop, loop);
+  }
+
+  /**
+   * A handle for another loop, whose calls travel in this client's frames. The store then has a
+   * link and a stream of packets for each process, not for each loop. May be called on any thread.
+   */
+  public Store sharedWith(Loop other) {
+    return new StoreClient(other, this);
   }
 
   @Override
   public void freshVersion(Consumer<OptionalLong> done) {
-    if (fresh == null || !fresh.tryJoin(done)) {
-      fresh = new FreshCall(done);
-      dispatcher.submit(fresh);
-    }
+    toDispatcher.execute(() -> dispatcher.askFresh(onCallersLoop(done)));
   }
 
   @Override
@@ -51,7 +72,7 @@ public final class StoreClient implements Store, AutoCloseable {
     if (stamp > Limits.MAX_SKIPPED_STAMP) {
       throw new IllegalArgumentException("the stamp " + stamp + " is too high to skip past");
     }
-    dispatcher.submit(new FreshCall(stamp, done));
+    submit(new FreshCall(stamp, onCallersLoop(done)));
   }
 
   @Override
@@ -59,7 +80,9 @@ public final class StoreClient implements Store, AutoCloseable {
     if (queries.isEmpty()) {
       loop.execute(() -> done.accept(new ReadResult.Found(List.of())));
     } else {
-      ReadCall.submitAll(dispatcher, version, queries, done);
+      List<Query> asked = List.copyOf(queries);
+      toDispatcher.execute(
+          () -> ReadCall.submitAll(dispatcher, version, asked, onCallersLoop(done)));
     }
   }
 
@@ -69,7 +92,7 @@ public final class StoreClient implements Store, AutoCloseable {
       throw new IllegalArgumentException(
           transaction.slots() + " slots; the limit is " + stamps().maxSlots());
     }
-    dispatcher.submit(new CommitCall(transaction, done));
+    submit(new CommitCall(transaction, onCallersLoop(done)));
   }
 
   @Override
@@ -78,9 +101,9 @@ public final class StoreClient implements Store, AutoCloseable {
       throw new IllegalArgumentException(
           "a key of " + key.length() + " bytes; the limit is " + Limits.MAX_KEY_BYTES);
     }
-    WatchCall call = new WatchCall(key, value, version, fired);
-    dispatcher.submit(call);
-    return () -> dispatcher.cancel(call);
+    Waiting watch = new Waiting(key, value, version, fired);
+    submit(watch.call);
+    return watch;
   }
 
   @Override
@@ -91,6 +114,41 @@ public final class StoreClient implements Store, AutoCloseable {
   /** Closes the links. Calls that are under way never complete. Only on the client's loop. */
   @Override
   public void close() {
-    dispatcher.close();
+    toDispatcher.execute(dispatcher::close);
+  }
+
+  private void submit(Call call) {
+    toDispatcher.execute(() -> dispatcher.submit(call));
+  }
+
+  private <T> Consumer<T> onCallersLoop(Consumer<T> done) {
+    return result -> toCaller.execute(() -> done.accept(result));
+  }
+
+  /** A watch as its caller's loop sees it: it may be cancelled while its firing is on the way. */
+  private final class Waiting implements Watch {
+    private final WatchCall call;
+    private final LongConsumer fired;
+    private boolean over;
+
+    Waiting(Key key, byte[] value, long version, LongConsumer fired) {
+      this.fired = fired;
+      this.call = new WatchCall(key, value, version, at -> toCaller.execute(() -> fire(at)));
+    }
+
+    @Override
+    public void cancel() {
+      if (!over) {
+        over = true;
+        toDispatcher.execute(() -> dispatcher.cancel(call));
+      }
+    }
+
+    private void fire(long version) {
+      if (!over) {
+        over = true;
+        fired.accept(version);
+      }
+    }
   }
 }

@@ -28,6 +28,8 @@ public final class SimulatedCluster implements StoreUnderTest {
   private final Simulation.Process[] processes;
   private final Map<Integer, Map<String, Simulation.SimulatedLoop>> loops = new TreeMap<>();
   private final Map<Integer, StoreNode> nodes = new TreeMap<>();
+
+  private StoreClient shared;
   private int clients;
 
   public SimulatedCluster(long seed, int nodes, int lanes, Tuning tuning) {
@@ -99,8 +101,19 @@ public final class SimulatedCluster implements StoreUnderTest {
   @Override
   public Client connect() {
     Loop loop = simulation.newProcess().newLoop();
+    if (shared != null) {
+      return new Client(loop, shared.sharedWith(loop));
+    }
     return new Client(
         loop, new StoreClient(loop, network.host("client-" + ++clients), "test", settings.nodes()));
+  }
+
+  /** From now on all new clients share one set of links, as the loops of a server do. */
+  public SimulatedCluster sharingLinks() {
+    shared =
+        new StoreClient(
+            simulation.newProcess().newLoop(), network.host("clients"), "test", settings.nodes());
+    return this;
   }
 
   @Override

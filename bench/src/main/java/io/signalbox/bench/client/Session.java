@@ -65,13 +65,13 @@ public final class Session {
   private long lastSentNanos;
   private long lastHeardNanos;
 
-  /** Starts to connect. Numbers are unique in a run, and deal the sessions out to the servers. */
-  public Session(Clients clients, int number) {
+  /** Starts to connect, to that place in the list of servers. Numbers are unique in a run. */
+  public Session(Clients clients, int number, int firstServer) {
     this.clients = clients;
     this.number = number;
     witness = new Witness(clients, number);
     timeoutNanos = clients.sessionTimeout.toNanos();
-    server = number % clients.servers.size();
+    server = firstServer % clients.servers.size();
     connect();
   }
 

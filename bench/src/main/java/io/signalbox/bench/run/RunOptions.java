@@ -54,6 +54,12 @@ final class RunOptions {
   Integer threads;
 
   @Option(
+      names = "--fan-out",
+      paramLabel = "SERVERS",
+      description = "How many servers the sessions of one process start on. By default, all.")
+  int fanOut;
+
+  @Option(
       names = "--machines",
       description = "Machines that share the run: one has --listen and the others --join.")
   int machines = 1;

@@ -35,6 +35,7 @@ public final class Shard extends Clients {
   private final int index;
   private final int count;
   private final Party party;
+  private final int fanOut;
   private final List<Session> sessions = new ArrayList<>();
   private final List<Session> janitors = new ArrayList<>();
   private int nextSessionNumber;
@@ -52,6 +53,7 @@ public final class Shard extends Clients {
     this.index = index;
     this.count = count;
     this.party = party;
+    this.fanOut = options.fanOut > 0 ? options.fanOut : options.servers().size();
   }
 
   /** Whether this is the one shard that does what must be done once. */
@@ -87,7 +89,7 @@ public final class Shard extends Clients {
     forEach(
         numbersOf(total).iterator(),
         (number, done) -> {
-          Session session = new Session(this, first + number);
+          Session session = newSession(first + number);
           opened.add(session);
           sessions.add(session);
           // A sync, because a server of ZooKeeper may not have heard of the run's nodes yet.
@@ -180,9 +182,13 @@ public final class Shard extends Clients {
         sessions.stream().filter(session -> !session.hasEnded()).iterator(), Session::auditWatches);
   }
 
+  private Session newSession(int number) {
+    return new Session(this, number, party.index() * fanOut + number % fanOut);
+  }
+
   void openJanitors() {
     for (int number = 0; number < JANITORS; number++) {
-      janitors.add(new Session(this, index * JANITORS + number));
+      janitors.add(newSession(index * JANITORS + number));
     }
     nextSessionNumber = count * JANITORS;
   }

@@ -51,6 +51,9 @@ final class NodeProcess {
   /** What a node may take to stop, besides the time over which it sheds its clients. */
   private static final Duration MAX_STOPPING = Duration.ofSeconds(5);
 
+  /** Talking to the store is under an eighth of a server's work. */
+  private static final int LOOPS_PER_STORE_CLIENT = 8;
+
   private final Configuration configuration;
   private final Supervision supervision;
   private final Host host;
@@ -82,8 +85,13 @@ final class NodeProcess {
   /** Starts a server, and tells where it listens for clients. */
   Address startServer(List<Address> storeNodes) {
     List<Server.Seat> serving = new ArrayList<>();
-    for (int number = 1; number <= loopCount(); number++) {
-      serving.add(newSeat("server-" + number, storeNodes));
+    StoreClient shared = null;
+    for (int i = 0; i < loopCount(); i++) {
+      if (i % LOOPS_PER_STORE_CLIENT == 0) {
+        shared = newStoreClient(host.newLoop("to-store-" + i), storeNodes);
+      }
+      Loop loop = host.newLoop("server-" + (i + 1));
+      serving.add(new Server.Seat(loop, shared.sharedWith(loop), new SecureRandom()));
     }
     String listenHost = configuration.get(Settings.SERVER_HOST);
     Address peerAddress = new Address(listenHost, configuration.get(Settings.SERVER_PEER_PORT));

@@ -29,6 +29,11 @@ public abstract sealed class Call permits FreshCall, CommitCall, PartitionCall {
     refuse();
   }
 
+  /** What it adds to the count of reads, commits and questions that callers are waiting for. */
+  int requests() {
+    return 1;
+  }
+
   /** About how much memory it holds. */
   int costBytes() {
     return 256;

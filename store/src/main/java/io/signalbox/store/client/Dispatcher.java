@@ -10,6 +10,8 @@ import io.signalbox.store.protocol.Message;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /**
  * Gets each call of one client to a node that can answer it, and sees that it ends exactly once. A
@@ -22,13 +24,14 @@ public final class Dispatcher {
   /** With this much under way further calls are refused, watches excepted. */
   private static final int MAX_COST_BYTES = 128 << 20;
 
-  /** With fewer than this waiting in some lane, one frame a turn is cheaper than one a lane. */
+  /** With fewer than this waiting in some lane, one frame a send is cheaper than one a lane. */
   private static final int MIN_COMMITS_TO_SORT = 64;
 
   private final Loop loop;
   private final Nodes nodes;
+  private final Pacer pacer;
 
-  /** Calls to send at the end of this turn. */
+  /** Calls for the next send. */
   private List<Call> ready = new ArrayList<>();
 
   /** Calls to try again at the next tick, or when something changes for the better. */
@@ -37,18 +40,20 @@ public final class Dispatcher {
   /** Calls to refuse, after the pause that the contract promises. */
   private List<Call> refused = new ArrayList<>();
 
+  private FreshCall fresh;
   private long costBytes;
+  private int requests;
   private int nextLane;
 
   /** How many commits waited in that lane when it was chosen. */
   private int fewestCommits;
 
   private boolean started;
-  private boolean flushScheduled;
   private boolean closed;
 
   public Dispatcher(Loop loop, Network network, String cluster, List<Address> addresses) {
     this.loop = loop;
+    this.pacer = new Pacer(loop, this::flush);
     this.nodes =
         new Nodes(
             addresses.size(),
@@ -60,6 +65,18 @@ public final class Dispatcher {
                     cluster));
   }
 
+  /** Runs the task on the dispatcher's loop. It is the only method that other loops may call. */
+  public void post(Runnable task) {
+    pacer.post(task);
+  }
+
+  public void askFresh(Consumer<OptionalLong> done) {
+    if (fresh == null || !fresh.tryJoin(done)) {
+      fresh = new FreshCall(0, done);
+      submit(fresh);
+    }
+  }
+
   public void submit(Call call) {
     if (!started) {
       started = true;
@@ -67,7 +84,7 @@ public final class Dispatcher {
       loop.schedule(Nodes.TICK, this::tick);
     }
     call.deadlineNanos = loop.nowNanos() + TIMEOUT.toNanos();
-    costBytes += call.costBytes();
+    charge(call);
     if (costBytes > MAX_COST_BYTES && !(call instanceof WatchCall)) {
       refuseSoon(call);
     } else {
@@ -99,6 +116,7 @@ public final class Dispatcher {
   /** The call is about to end. */
   void settle(Call call) {
     costBytes -= call.costBytes();
+    requests -= call.requests();
   }
 
   void retry() {
@@ -139,6 +157,11 @@ public final class Dispatcher {
     scheduleFlush();
   }
 
+  private void charge(Call call) {
+    costBytes += call.costBytes();
+    requests += call.requests();
+  }
+
   private void refuseSoon(Call call) {
     settle(call);
     if (refused.isEmpty()) {
@@ -174,14 +197,10 @@ public final class Dispatcher {
   }
 
   private void scheduleFlush() {
-    if (!flushScheduled) {
-      flushScheduled = true;
-      loop.execute(this::flush);
-    }
+    pacer.sendSoon(requests);
   }
 
   private void flush() {
-    flushScheduled = false;
     if (closed) {
       return;
     }
@@ -207,8 +226,8 @@ public final class Dispatcher {
   }
 
   private void sendOrBlock(Call call) {
-    if (call instanceof FreshCall fresh) {
-      fresh.closed = true;
+    if (call instanceof FreshCall question) {
+      question.closed = true;
     }
     boolean sent =
         nodes.layout() != null
@@ -224,7 +243,7 @@ public final class Dispatcher {
       read.partition = 0;
       for (int partition = 1; partition < layout.partitions(); partition++) {
         ReadCall other = read.alsoTo(partition);
-        costBytes += other.costBytes();
+        charge(other);
         sendOrBlock(other);
       }
     } else if (call.partition == PartitionCall.UNKNOWN) {
@@ -239,7 +258,7 @@ public final class Dispatcher {
   }
 
   /**
-   * A turn's calls go to the lane where the fewest of this client's commits wait, and equal lanes
+   * One send's calls go to the lane where the fewest of this client's commits wait, and equal lanes
    * take turns. With equal shares, the slowest lane would set the rate of all.
    */
   private void chooseLane() {

@@ -13,22 +13,18 @@ import java.util.function.Consumer;
 public final class FreshCall extends Call {
   private final List<Consumer<OptionalLong>> callers = new ArrayList<>();
 
-  /** Set once the turn in which it was made has ended. */
+  /** Set once it may have been sent. */
   boolean closed;
 
   /** The stamp that the lane is to skip past first, or zero. */
   final long skipPast;
-
-  public FreshCall(Consumer<OptionalLong> done) {
-    this(0, done);
-  }
 
   public FreshCall(long skipPast, Consumer<OptionalLong> done) {
     this.skipPast = skipPast;
     callers.add(done);
   }
 
-  public boolean tryJoin(Consumer<OptionalLong> done) {
+  boolean tryJoin(Consumer<OptionalLong> done) {
     return !closed && callers.add(done);
   }
 

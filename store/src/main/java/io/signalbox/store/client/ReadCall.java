@@ -75,6 +75,11 @@ public final class ReadCall extends PartitionCall {
   }
 
   @Override
+  int requests() {
+    return index == 0 ? 1 : 0;
+  }
+
+  @Override
   Key key() {
     return switch (query) {
       case Query.Get get -> get.key();

@@ -49,6 +49,11 @@ public final class WatchCall extends PartitionCall {
   }
 
   @Override
+  int requests() {
+    return 0;
+  }
+
+  @Override
   int costBytes() {
     return 0;
   }

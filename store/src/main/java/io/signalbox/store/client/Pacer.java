@@ -1,0 +1,73 @@
+package io.signalbox.store.client;
+
+import io.signalbox.runtime.Loop;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * Decides when a client sends. A packet costs both its ends far more than the calls in it, so a
+ * busy client leaves a gap between sends, in which calls gather. The gap grows with what is under
+ * way, and a caller that is alone never waits.
+ */
+final class Pacer {
+  private static final long GAP_PER_REQUEST_NANOS = Duration.ofNanos(50_000).toNanos();
+
+  /** About a sync, or a round trip between machines. Each step of a request may wait this long. */
+  private static final long MAX_GAP_NANOS = Duration.ofMillis(1).toNanos();
+
+  private final Loop loop;
+  private final Runnable send;
+
+  /** From other loops. It is emptied at least once a gap. */
+  private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
+
+  /** While it is set, other loops need not wake this one. */
+  private volatile boolean scheduled;
+
+  private long sentNanos;
+
+  Pacer(Loop loop, Runnable send) {
+    this.loop = loop;
+    this.send = send;
+    this.sentNanos = loop.nowNanos() - MAX_GAP_NANOS;
+  }
+
+  /** Runs the task on this loop before the next send. Any loop may call it. */
+  void post(Runnable task) {
+    inbox.add(task);
+    if (!scheduled) {
+      loop.execute(this::emptyInbox);
+    }
+  }
+
+  /** Sends once the gap has passed, and never inside this call. */
+  void sendSoon(int requestsUnderWay) {
+    if (scheduled) {
+      return;
+    }
+    scheduled = true;
+    long gapNanos = Math.min(MAX_GAP_NANOS, (requestsUnderWay - 1) * GAP_PER_REQUEST_NANOS);
+    long waitNanos = sentNanos + gapNanos - loop.nowNanos();
+    if (waitNanos > 0) {
+      loop.schedule(Duration.ofNanos(waitNanos), this::sendNow);
+    } else {
+      loop.execute(this::sendNow);
+    }
+  }
+
+  private void sendNow() {
+    emptyInbox();
+    sentNanos = loop.nowNanos();
+    scheduled = false;
+    send.run();
+    // What was posted just before the flag fell has woken nobody.
+    emptyInbox();
+  }
+
+  private void emptyInbox() {
+    for (Runnable task = inbox.poll(); task != null; task = inbox.poll()) {
+      task.run();
+    }
+  }
+}
