@@ -29,6 +29,7 @@
     <module>chaos</module>
     <module>simulator</module>
     <module>cli</module>
+    <module>importer</module>
     <module>system-tests</module>
   </modules>
 

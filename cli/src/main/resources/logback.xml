@@ -9,6 +9,8 @@
   <logger name="io.signalbox" level="info"/>
   <!-- Raft warns of every ordinary election. Lanes log what an operator needs of those. -->
   <logger name="io.microraft" level="error"/>
+  <!-- An import reads ZooKeeper's files with its code, and says itself what is wrong with them. -->
+  <logger name="org.apache.zookeeper.server" level="error"/>
   <root level="warn">
     <appender-ref ref="stderr"/>
   </root>

@@ -8,6 +8,9 @@ import io.signalbox.cli.node.ForceRejoinCommand;
 import io.signalbox.cli.node.ServerCommand;
 import io.signalbox.cli.node.StatusCommand;
 import io.signalbox.cli.node.StoreCommand;
+import io.signalbox.cli.transfer.BackupCommand;
+import io.signalbox.cli.transfer.RestoreCommand;
+import io.signalbox.layer.transfer.TransferFailure;
 import io.signalbox.runtime.DiskException;
 import io.signalbox.simulator.SimulateCommand;
 import java.io.UncheckedIOException;
@@ -21,8 +24,11 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
     name = "signalbox",
     description = "A coordination service that speaks ZooKeeper's protocol and scales out.",
-    // The launcher runs it, on a classpath of its own.
-    footer = "  chaos   Harms a cluster under load, and checks each promise.",
+    // The launcher runs these, on classpaths of their own.
+    footer = {
+      "  import        Fills an empty store from ZooKeeper's files.",
+      "  chaos         Harms a cluster under load, and checks each promise."
+    },
     subcommands = {
       DevCommand.class,
       StoreCommand.class,
@@ -30,6 +36,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       LocalCommand.class,
       StatusCommand.class,
       ForceRejoinCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       ConfigCommand.class,
       SimulateCommand.class,
       BenchCommand.class
@@ -38,9 +46,13 @@ public final class Signalbox {
   @Mixin private HelpOption help;
 
   public static void main(String[] arguments) {
-    CommandLine command = new CommandLine(new Signalbox());
+    execute(new Signalbox(), arguments);
+  }
+
+  /** Runs a command, and exits. */
+  public static void execute(Object command, String[] arguments) {
     System.exit(
-        command
+        new CommandLine(command)
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setParameterExceptionHandler((misuse, _) -> reportMisuse(misuse))
             .setExecutionExceptionHandler((failure, _, _) -> reportFailure(failure))
@@ -59,6 +71,7 @@ public final class Signalbox {
   /** What the operator can put right takes one line. Only a bug earns a stack trace. */
   private static int reportFailure(Exception failure) throws Exception {
     if (!(failure instanceof CommandFailure
+        || failure instanceof TransferFailure
         || failure instanceof DiskException
         || failure instanceof UncheckedIOException)) {
       throw failure;

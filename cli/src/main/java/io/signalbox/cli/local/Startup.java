@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.signalbox.cli.CommandFailure;
 import io.signalbox.cli.StoreQuestion;
+import io.signalbox.cli.transfer.Target;
+import io.signalbox.layer.transfer.TransferFailure;
 import io.signalbox.store.StoreStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,8 +38,8 @@ final class Startup {
     try {
       cluster.nodes().forEach(this::launch);
       cluster.nodes().forEach(node -> require(node, Node::isListening));
-      cluster.nodes().forEach(node -> require(node, this::serves));
-    } catch (CommandFailure failure) {
+      cluster.nodes().forEach(node -> require(node, _ -> serves(node) || isShutOut(node)));
+    } catch (CommandFailure | TransferFailure failure) {
       launched.values().forEach(process -> process.destroyForcibly().onExit().join());
       throw failure;
     }
@@ -70,6 +72,20 @@ final class Startup {
     StoreStatus status = StoreQuestion.ask(StoreStatus::fetch, cluster.configuration());
     return status.health() != StoreStatus.Health.UNAVAILABLE
         && status.hasCaughtUp(cluster.plan().storeAddresses().indexOf(node.address()));
+  }
+
+  /** Such a cluster must stay up, or there would be no way to finish the import or restore. */
+  private boolean isShutOut(Node node) {
+    if (node.isStore()) {
+      return false;
+    }
+    try (Target target = new Target(cluster.configuration())) {
+      boolean shut = target.isHalfLoaded();
+      if (shut) {
+        System.out.println(node.name() + " turns clients away: run the import or restore again.");
+      }
+      return shut;
+    }
   }
 
   private void require(Node node, Predicate<Node> condition) {

@@ -9,17 +9,22 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options by which an operator's command finds a store, and the way to ask its nodes. */
-final class ClusterOptions {
+public final class ClusterOptions {
   @Mixin private ConfigurationOptions options;
 
-  @Option(names = "--dir", paramLabel = "D", description = "The directory of a local cluster.")
+  @Option(
+      names = "--dir",
+      paramLabel = "D",
+      description = "The directory of a local cluster, or of dev.")
   private Path directory;
 
+  public Configuration configuration() {
+    return directory == null
+        ? options.load()
+        : options.load(directory.resolve(Configuration.LOCAL_FILE));
+  }
+
   StoreStatus ask(StoreQuestion question) {
-    Configuration configuration =
-        directory == null
-            ? options.load()
-            : options.load(directory.resolve(Configuration.LOCAL_FILE));
-    return StoreQuestion.ask(question, configuration);
+    return StoreQuestion.ask(question, configuration());
   }
 }

@@ -7,8 +7,11 @@ import io.signalbox.cli.config.ConfigurationOptions;
 import io.signalbox.cli.config.Settings;
 import io.signalbox.cli.local.Supervision;
 import io.signalbox.runtime.Address;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,8 +47,21 @@ public final class DevCommand implements Runnable {
     process.awaitStore(store);
     Address address = process.startServer(store);
     Path data = Path.of(configuration.get(Settings.STORE_DIR)).toAbsolutePath();
+    tellWhereTheStoreIs(data, configuration, store.getFirst());
     process.run(
         "Signalbox is serving on " + address + ", with its data in " + data,
         Settings.SERVER_HTTP_PORT);
+  }
+
+  /** So that commands can reach the store by its directory, as they do a local cluster's. */
+  private static void tellWhereTheStoreIs(Path data, Configuration configuration, Address store) {
+    Path file = data.resolve(Configuration.LOCAL_FILE);
+    String name = configuration.get(Settings.CLUSTER_NAME);
+    Configuration told = new Configuration(Map.of(Settings.CLUSTER_NAME.key(), name));
+    try {
+      Files.writeString(file, told.with(Settings.STORE_NODES, store).render());
+    } catch (IOException failure) {
+      throw new CommandFailure("cannot write " + file, failure);
+    }
   }
 }

@@ -60,8 +60,12 @@ public final class Acls {
         return Optional.empty();
       }
     }
-    byte[] bytes =
-        entries.equals(OPEN_ENTRIES) ? OPEN : Jute.bytes(new SetACLRequest(null, entries, 0));
+    return keep(entries);
+  }
+
+  /** As another store held it, valid here or not. The result is empty if it is too long. */
+  public static Optional<byte[]> keep(List<ACL> acl) {
+    byte[] bytes = acl.equals(OPEN_ENTRIES) ? OPEN : Jute.bytes(new SetACLRequest(null, acl, 0));
     return bytes.length > MAX_BYTES ? Optional.empty() : Optional.of(bytes);
   }
 

@@ -44,8 +44,8 @@ import java.util.HexFormat;
  * g               a                  the loader at work, the zxid loaded   Gate
  * G     stream    a                  how many batches it has loaded
  * b               a                  the backup that is running            Trail
+ *       lease     a                  the stamp of its last sign of life
  * B     stripe    a stamp number     nodes and sessions that changed
- * l               a                  the stamp of its last sign of life
  * </pre>
  *
  * <p>Values that change for different reasons have different keys, so that a transaction conflicts
@@ -153,14 +153,14 @@ final class Keyspace {
   }
 
   static Key backupLease() {
-    return key('l', "", MEMBER);
+    return key('b', "lease", MEMBER);
   }
 
   static Key trail(int stripe) {
     return key('B', Integer.toString(stripe), MEMBER);
   }
 
-  /** Every space before the board and the shared log, which running servers hold on to. */
+  /** Every space before the board and the feeds, which running servers hold on to. */
   static Range contents() {
     return new Range(new Key(new byte[0]), new Key(new byte[] {'y'}));
   }

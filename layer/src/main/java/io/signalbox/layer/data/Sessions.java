@@ -42,6 +42,7 @@ public final class Sessions {
   }
 
   public void write(long session, SessionState state, Effects into) {
+    into.change(new Subject.Session(session));
     ByteBuffer value = ByteBuffer.allocate(15 + Handshake.PASSWORD_BYTES);
     value.put((byte) (state.live() ? 1 : 0)).putLong(state.epoch()).putInt(state.timeoutMillis());
     value.putShort((short) state.feed()).put(state.password());
@@ -86,6 +87,7 @@ public final class Sessions {
   }
 
   public void forget(long session, Effects into) {
+    into.change(new Subject.Session(session));
     into.add(new Mutation.ClearRange(keys(session)));
   }
 

@@ -1,0 +1,28 @@
+package io.signalbox.cli.transfer;
+
+import io.signalbox.layer.transfer.Progress;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** Tells the operator how a transfer goes: at each new stage, and then about once a second. */
+public final class Report implements Consumer<Progress> {
+  private static final Duration INTERVAL = Duration.ofSeconds(1);
+
+  private final long startNanos = System.nanoTime();
+  private String stage = "";
+  private long toldNanos;
+
+  @Override
+  public void accept(Progress progress) {
+    if (!progress.stage().equals(stage) || System.nanoTime() - toldNanos > INTERVAL.toNanos()) {
+      stage = progress.stage();
+      String total = progress.total() == 0 ? "" : " of %,d".formatted(progress.total());
+      say("%s: %,d%s".formatted(stage, progress.done(), total));
+    }
+  }
+
+  public void say(String line) {
+    toldNanos = System.nanoTime();
+    System.out.printf("%6.1f s  %s%n", (toldNanos - startNanos) / 1e9, line);
+  }
+}

@@ -1,0 +1,74 @@
+package io.signalbox.cli.transfer;
+
+import io.signalbox.cli.CommandFailure;
+import io.signalbox.cli.HelpOption;
+import io.signalbox.cli.node.ClusterOptions;
+import io.signalbox.contract.Limits;
+import io.signalbox.layer.transfer.BackupReader;
+import io.signalbox.layer.transfer.Inventory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
+
+/** {@code signalbox restore}. */
+@Command(
+    name = "restore",
+    description = {
+      "Fills an empty store from a backup, which it checks first.",
+      "No client is served until all is there. If it is interrupted, run it again."
+    })
+public final class RestoreCommand implements Runnable {
+  @Mixin private HelpOption help;
+  @Mixin private ClusterOptions cluster;
+
+  @Parameters(paramLabel = "FILE", description = "What 'signalbox backup' wrote.")
+  private Path file;
+
+  @Option(
+      names = "--above",
+      paramLabel = "ZXID",
+      converter = Zxid.class,
+      description = "Start above this zxid too, such as the last that the lost cluster gave out.")
+  private long aboveZxid;
+
+  @Override
+  public void run() {
+    Report report = new Report();
+    try (Target target = new Target(cluster.configuration());
+        FileChannel in = FileChannel.open(file)) {
+      report.say("Checking " + file);
+      BackupReader check = fromTheStart(in);
+      Inventory inventory = Inventory.of(check.zxid(), check);
+      target.load(inventory, fromTheStart(in), aboveZxid, report);
+      report.say("Restored and verified " + inventory);
+    } catch (IOException failure) {
+      throw new CommandFailure("cannot read " + file, failure);
+    } catch (UncheckedIOException failure) {
+      throw new CommandFailure("cannot read " + file, failure.getCause());
+    }
+  }
+
+  private static BackupReader fromTheStart(FileChannel in) throws IOException {
+    return new BackupReader(Channels.newInputStream(in.position(0)));
+  }
+
+  static final class Zxid implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) {
+      long zxid = Long.decode(text);
+      if (zxid < 0 || zxid > Limits.MAX_SKIPPED_STAMP) {
+        throw new TypeConversionException(
+            "it must be at most 0x%x".formatted(Limits.MAX_SKIPPED_STAMP));
+      }
+      return zxid;
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package io.signalbox.cli.transfer;
+
+import io.signalbox.cli.config.Configuration;
+import io.signalbox.cli.config.Settings;
+import io.signalbox.contract.Store;
+import io.signalbox.host.Host;
+import io.signalbox.layer.transfer.Inventory;
+import io.signalbox.layer.transfer.Item;
+import io.signalbox.layer.transfer.Load;
+import io.signalbox.runtime.Loop;
+import io.signalbox.store.StoreClient;
+import java.security.SecureRandom;
+import java.util.Iterator;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
+
+/** The store that a command fills or copies, and a loop on which to do so. */
+public final class Target implements AutoCloseable {
+  private final Host host;
+  private final Loop loop;
+  private final Store store;
+
+  public Target(Configuration configuration) {
+    var nodes = configuration.get(Settings.STORE_NODES);
+    host = new Host();
+    loop = host.newLoop("transfer");
+    store = new StoreClient(loop, host.network(), configuration.get(Settings.CLUSTER_NAME), nodes);
+  }
+
+  /** An id for a load or a backup. */
+  static long newId() {
+    return new SecureRandom().nextLong(1, Long.MAX_VALUE);
+  }
+
+  /** Returns once the store serves the items. */
+  public void load(Inventory inventory, Iterator<Item> items, long aboveZxid, Report report) {
+    await((on, into) -> new Load(on, into, newId(), inventory, report).start(items, aboveZxid));
+  }
+
+  /** Whether an import or a restore has begun, and not finished. */
+  public boolean isHalfLoaded() {
+    return await(Load::isUnfinished);
+  }
+
+  /** Starts something on the loop, and waits for its outcome. */
+  <T> T await(BiFunction<Loop, Store, CompletableFuture<T>> transfer) {
+    try {
+      return CompletableFuture.supplyAsync(() -> transfer.apply(loop, store), loop)
+          .thenCompose(outcome -> outcome)
+          .join();
+    } catch (CompletionException failure) {
+      throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
+    }
+  }
+
+  @Override
+  public void close() {
+    host.close();
+  }
+}

@@ -1,0 +1,259 @@
+package io.signalbox.layer.transfer;
+
+import io.signalbox.contract.Store;
+import io.signalbox.layer.data.Effects;
+import io.signalbox.layer.data.Expiry;
+import io.signalbox.layer.data.Gate;
+import io.signalbox.layer.data.Node;
+import io.signalbox.layer.data.Nodes;
+import io.signalbox.layer.data.Snapshot;
+import io.signalbox.layer.data.Subject;
+import io.signalbox.layer.data.Tables;
+import io.signalbox.layer.tree.Draft;
+import io.signalbox.runtime.Loop;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
+
+/**
+ * Fills an empty store with items, whether or not its servers are running.
+ *
+ * <p>It shuts the {@link Gate}, moves the number line past the items' zxids, writes them, reads
+ * them all back, starts the sessions' clocks, and only then opens the gate. Behind a shut gate a
+ * store counts as empty, so another load can begin afresh. Every transaction checks that the gate
+ * is still this load's, so one that was only paused can do no harm.
+ */
+public final class Load {
+  /** Transactions in flight. Each stream counts its own, which makes them happen exactly once. */
+  private static final int STREAMS = 12;
+
+  /** About the size of a transaction: large enough to be cheap, and far from any store's limit. */
+  private static final int BATCH_BYTES = 256 * 1024;
+
+  private static final int SESSION_BYTES = 128;
+
+  private record Occupancy(Gate.State gate, boolean hasNodes, int sessions) {}
+
+  private record Turn(Gate.State gate, long batches) {}
+
+  private final CompletableFuture<Void> outcome = new CompletableFuture<>();
+  private final Desk desk;
+  private final Tables tables;
+  private final long id;
+  private final Inventory expected;
+  private final Consumer<Progress> progress;
+  private final long[] batches = new long[STREAMS];
+
+  /**
+   * One that has not started.
+   *
+   * @param id not zero, and unlike any other load's
+   * @param expected the inventory of the items that will be given
+   */
+  public Load(Loop loop, Store store, long id, Inventory expected, Consumer<Progress> progress) {
+    this.desk = new Desk(loop, store, outcome);
+    this.tables = desk.tables();
+    this.id = id;
+    this.expected = expected;
+    this.progress = progress;
+  }
+
+  /**
+   * Starts it, on its loop. Once the result has come, the store serves.
+   *
+   * @param aboveZxid new zxids will lie above this, and above the items' own in any case
+   */
+  public CompletableFuture<Void> start(Iterator<Item> items, long aboveZxid) {
+    long zxid = Math.max(aboveZxid, expected.zxid());
+    desk.transact(this::occupancy, this::shutGate, () -> desk.skipPast(zxid, () -> write(items)));
+    return outcome;
+  }
+
+  /** Tells whether a load has begun and not finished. Call it on the loop. */
+  public static CompletableFuture<Boolean> isUnfinished(Loop loop, Store store) {
+    CompletableFuture<Boolean> shut = new CompletableFuture<>();
+    Desk desk = new Desk(loop, store, shut);
+    var gate = desk.tables().gate().state();
+    desk.refresh(() -> desk.look(snapshot -> snapshot.get(gate).isShut(), shut::complete));
+    return shut;
+  }
+
+  private Occupancy occupancy(Snapshot snapshot) {
+    boolean hasNodes = false;
+    for (String path : Nodes.builtInPaths()) {
+      Node node = snapshot.get(tables.nodes().node(path));
+      hasNodes |=
+          node.children().count() > node.children().builtIn()
+              || node.content().mzxid() != 0
+              || node.identity().aversion() != Nodes.blank(path).identity().aversion();
+    }
+    int sessions = 0;
+    for (int slice = 0; slice < Expiry.SLICES; slice++) {
+      sessions += snapshot.get(tables.expiry().slice(slice)).size();
+    }
+    return new Occupancy(snapshot.get(tables.gate().state()), hasNodes, sessions);
+  }
+
+  private Effects shutGate(Occupancy store) {
+    Effects effects = new Effects();
+    if (store.gate.loader() == id) {
+      return effects;
+    }
+    if (!store.gate.isShut()) {
+      requireEmpty(store);
+      // Nothing changes a tree that is empty but a session, and each has a heartbeat.
+      for (int slice = 0; slice < Expiry.SLICES; slice++) {
+        tables.expiry().dependOnSlice(slice, effects);
+      }
+    }
+    tables.gate().dependOn(effects);
+    tables.gate().emptyAndShut(id, expected.zxid(), effects);
+    return effects;
+  }
+
+  private static void requireEmpty(Occupancy store) {
+    if (store.hasNodes) {
+      throw new TransferFailure("the store is not empty, and was left as it is");
+    }
+    if (store.sessions > 0) {
+      throw new TransferFailure(
+          "the store is not empty: it has %,d sessions. Close them, or let them expire"
+              .formatted(store.sessions));
+    }
+  }
+
+  private void write(Iterator<Item> items) {
+    new Pour<>(
+            new Progress("Writing", 0, expected.size()),
+            items,
+            Load::weightBytes,
+            (item, into) -> Items.write(item, tables, into))
+        .start(() -> desk.refresh(this::verify));
+  }
+
+  private static int weightBytes(Item item) {
+    return item instanceof Item.Node node
+        ? Draft.weightBytes(node.path()) + ItemFormat.maxBytes(node)
+        : SESSION_BYTES;
+  }
+
+  private void verify() {
+    Inventory found = new Inventory(expected.zxid());
+    Walk walk =
+        new Walk(
+            desk,
+            (_, item) -> {
+              item.ifPresent(found::add);
+              progress.accept(new Progress("Verifying", found.size(), expected.size()));
+            });
+    walk.addTree();
+    expected.sessions().forEach(session -> walk.add(new Subject.Session(session.id())));
+    walk.run(
+        () -> {
+          if (!found.matches(expected)) {
+            throw new TransferFailure(
+                "the store does not hold what was written, and will not be served: it has "
+                    + found);
+          }
+          startSessions();
+        });
+  }
+
+  /** Last of all, so that each client has its whole timeout in which to come. */
+  private void startSessions() {
+    List<Item.Session> sessions = expected.sessions();
+    new Pour<>(
+            new Progress("Starting sessions", 0, sessions.size()),
+            sessions.iterator(),
+            _ -> SESSION_BYTES,
+            (session, into) -> {
+              int timeoutMillis = session.live() ? session.timeoutMillis() : 0;
+              tables.expiry().beat(session.id(), timeoutMillis, expected.zxid(), into);
+            })
+        .start(this::openGate);
+  }
+
+  private void openGate() {
+    desk.transact(
+        snapshot -> snapshot.get(tables.gate().state()),
+        gate -> {
+          Effects effects = new Effects();
+          if (gate.isShut() || gate.loadedZxid() != expected.zxid()) {
+            requireOwn(gate, effects);
+            tables.gate().open(expected.zxid(), effects);
+          }
+          return effects;
+        },
+        () -> outcome.complete(null));
+  }
+
+  private void requireOwn(Gate.State gate, Effects effects) {
+    if (gate.loader() != id) {
+      throw new TransferFailure("another import or restore has taken this store over");
+    }
+    tables.gate().dependOn(effects);
+  }
+
+  /** Writes some things in batches, through all the streams. */
+  private final class Pour<T> {
+    private final Iterator<T> things;
+    private final ToIntFunction<T> weightBytes;
+    private final BiConsumer<T, Effects> write;
+    private Progress poured;
+    private int flowing = STREAMS;
+
+    Pour(
+        Progress start,
+        Iterator<T> things,
+        ToIntFunction<T> weightBytes,
+        BiConsumer<T, Effects> write) {
+      this.poured = start;
+      this.things = things;
+      this.weightBytes = weightBytes;
+      this.write = write;
+    }
+
+    void start(Runnable done) {
+      for (int stream = 0; stream < STREAMS; stream++) {
+        flow(stream, done);
+      }
+    }
+
+    private void flow(int stream, Runnable done) {
+      Effects batch = new Effects();
+      int count = 0;
+      for (int bytes = 0; bytes < BATCH_BYTES && things.hasNext(); count++) {
+        T thing = things.next();
+        bytes += weightBytes.applyAsInt(thing);
+        write.accept(thing, batch);
+      }
+      if (count > 0) {
+        poured = new Progress(poured.stage(), poured.done() + count, poured.total());
+        progress.accept(poured);
+        commit(stream, batch, () -> flow(stream, done));
+      } else if (--flowing == 0) {
+        done.run();
+      }
+    }
+
+    private void commit(int stream, Effects batch, Runnable done) {
+      long number = ++batches[stream];
+      Gate gate = tables.gate();
+      desk.transact(
+          snapshot -> new Turn(snapshot.get(gate.state()), snapshot.get(gate.batches(stream))),
+          turn -> {
+            Effects effects = new Effects();
+            requireOwn(turn.gate, effects);
+            if (turn.batches < number) {
+              gate.writeBatches(stream, number, effects);
+              effects.addAll(batch);
+            }
+            return effects;
+          },
+          done);
+    }
+  }
+}

@@ -1,0 +1,163 @@
+package io.signalbox.layer.transfer;
+
+import io.signalbox.layer.data.Expiry;
+import io.signalbox.layer.data.Node;
+import io.signalbox.layer.data.Nodes;
+import io.signalbox.layer.data.Paths;
+import io.signalbox.layer.data.Snapshot;
+import io.signalbox.layer.data.Subject;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+
+/**
+ * Reads many items, in batches, at whatever versions its {@link Desk} comes to. Each item is read
+ * at one version, and none twice. A walk of the tree finds every node that is there throughout,
+ * since its ancestors must be too.
+ */
+final class Walk {
+  /** Reads in one batch. Even nodes with the most data that comes with a Stat make only 4 MB. */
+  private static final int BATCH_WEIGHT = 256;
+
+  /** What a read of up to a megabyte counts for. */
+  private static final int BIG_WEIGHT = 64;
+
+  /** Batches in flight: enough to hide the round trips, too few to crowd clients out. */
+  private static final int MAX_BATCHES = 12;
+
+  /** Names read at once. A directory of any size is read in such pages, across versions. */
+  private static final int PAGE_NAMES = 4096;
+
+  /** Looks at a snapshot, and gives what to do if that had no misses. */
+  private interface Task {
+    Runnable look(Snapshot snapshot);
+  }
+
+  private record Weighed(int weight, Task task) {}
+
+  private final Desk desk;
+  private final Nodes nodes;
+  private final BiConsumer<Subject, Optional<Item>> found;
+
+  /** Depth first, so it holds a few pages of names for each level, and not the whole tree. */
+  private final Deque<Weighed> tasks = new ArrayDeque<>();
+
+  private int batches;
+
+  /** The listener is told of each subject that is looked for, with nothing if it is not there. */
+  Walk(Desk desk, BiConsumer<Subject, Optional<Item>> found) {
+    this.desk = desk;
+    this.nodes = desk.tables().nodes();
+    this.found = found;
+  }
+
+  void addTree() {
+    Nodes.builtInPaths().forEach(path -> addNode(path, true));
+  }
+
+  void addSessions() {
+    for (int slice = 0; slice < Expiry.SLICES; slice++) {
+      var heartbeats = desk.tables().expiry().slice(slice);
+      push(
+          BATCH_WEIGHT,
+          snapshot -> {
+            var beats = snapshot.get(heartbeats);
+            return () -> beats.forEach(beat -> add(new Subject.Session(beat.session())));
+          });
+    }
+  }
+
+  void add(Subject subject) {
+    switch (subject) {
+      case Subject.Path(String path) -> addNode(path, false);
+      case Subject.Session(long id) ->
+          push(
+              1,
+              snapshot -> {
+                Optional<Item> session = Items.session(id, snapshot);
+                return () -> found.accept(subject, session);
+              });
+    }
+  }
+
+  /** Reads all that has been added. */
+  void run(Runnable done) {
+    if (batches == 0 && tasks.isEmpty()) {
+      done.run();
+    }
+    while (batches < MAX_BATCHES && !tasks.isEmpty()) {
+      List<Task> batch = new ArrayList<>();
+      for (int weight = 0; weight < BATCH_WEIGHT && !tasks.isEmpty(); ) {
+        weight += tasks.peek().weight;
+        batch.add(tasks.pop().task);
+      }
+      batches++;
+      desk.look(
+          snapshot -> batch.stream().map(task -> task.look(snapshot)).toList(),
+          sequels -> {
+            sequels.forEach(Runnable::run);
+            batches--;
+            run(done);
+          });
+    }
+  }
+
+  private void addNode(String path, boolean withDescendants) {
+    var part = nodes.node(path);
+    push(
+        1,
+        snapshot -> {
+          Node node = snapshot.get(part);
+          return node.exists() && !node.content().isAtHand()
+              ? () -> addBigNode(path, withDescendants)
+              : () -> onNode(path, node, null, withDescendants);
+        });
+  }
+
+  /** The node is read again, since its data may have to come from a later version. */
+  private void addBigNode(String path, boolean withDescendants) {
+    push(
+        BIG_WEIGHT,
+        snapshot -> {
+          Node node = snapshot.get(nodes.node(path));
+          byte[] bigData = snapshot.get(nodes.bigData(path));
+          return () -> onNode(path, node, bigData, withDescendants);
+        });
+  }
+
+  private void onNode(String path, Node node, byte[] bigData, boolean withDescendants) {
+    if (!node.exists()) {
+      found.accept(new Subject.Path(path), Optional.empty());
+      return;
+    }
+    byte[] data = node.content().isAtHand() ? node.content().data() : bigData;
+    found.accept(new Subject.Path(path), Optional.of(Items.of(path, node, data)));
+    long children = node.children().count();
+    if (withDescendants && children > 0) {
+      addChildren(path, "", children);
+    }
+  }
+
+  private void addChildren(String path, String after, long expected) {
+    var page = nodes.createdChildNames(path, after, PAGE_NAMES);
+    push(
+        Math.clamp(expected / 8, 1, BATCH_WEIGHT),
+        snapshot -> {
+          List<String> names = snapshot.get(page);
+          return () -> {
+            if (names.size() == PAGE_NAMES) {
+              addChildren(path, names.getLast(), PAGE_NAMES);
+            }
+            String prefix = path.equals(Paths.ROOT) ? path : path + "/";
+            names.reversed().forEach(name -> addNode(prefix + name, true));
+          };
+        });
+  }
+
+  private void push(int weight, Task task) {
+    tasks.push(new Weighed(weight, task));
+  }
+}

@@ -1,0 +1,237 @@
+package io.signalbox.layer;
+
+import static io.signalbox.layer.Client.EPHEMERAL;
+import static io.signalbox.layer.Client.PERSISTENT;
+import static io.signalbox.layer.Client.SEQUENTIAL;
+import static io.signalbox.layer.Client.create;
+import static io.signalbox.layer.Client.delete;
+import static io.signalbox.layer.Client.exists;
+import static io.signalbox.layer.Client.get;
+import static io.signalbox.layer.Client.list;
+import static io.signalbox.layer.Client.multi;
+import static io.signalbox.layer.Client.set;
+import static io.signalbox.layer.Client.setAcl;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.contract.Store;
+import io.signalbox.layer.data.Subject;
+import io.signalbox.layer.transfer.Inventory;
+import io.signalbox.layer.transfer.Item;
+import io.signalbox.wire.ErrorCode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.zookeeper.data.Stat;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Loading one store's items into another, whose number line is far lower. */
+class LoadTest {
+  private static final List<String> PATHS =
+      List.of("/", "/zookeeper", "/a", "/big", "/null", "/queue", "/lock", "/box", "/many");
+
+  private final Rig old = new Rig(1, 1);
+  private Rig rig = new Rig(2, 2);
+  private Client owner;
+  private Copy copy;
+
+  @BeforeEach
+  void fillTheOldStore() {
+    Store store = old.store.connect(old.clientLoop);
+    store.skipPast(1L << 60, _ -> {});
+    old.runFor(Duration.ofSeconds(1));
+    owner = old.connect(0);
+    owner.must(
+        create("/a", PERSISTENT),
+        set("/a", "one"),
+        set("/a", "two"),
+        setAcl("/a"),
+        set("/", "root"),
+        create("/big", new byte[300_000], PERSISTENT),
+        create("/null", null, PERSISTENT),
+        create("/queue", PERSISTENT),
+        create("/queue/", SEQUENTIAL),
+        create("/queue/", SEQUENTIAL),
+        delete("/queue/0000000001"),
+        Client.container("/box"),
+        create("/box/only", PERSISTENT),
+        create("/many", PERSISTENT));
+    for (int i = 0; i < 20; i++) {
+      owner.must(
+          multi(
+              IntStream.range(0, 100)
+                  .mapToObj(_ -> create("/many/", SEQUENTIAL))
+                  .toArray(Client.Op[]::new)));
+    }
+    owner.must(create("/lock", EPHEMERAL));
+    copy = new Copy(old).finish();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void everyStatAndCounterCarriesOverWhateverGoesWrongInTheStore(long seed) {
+    rig = new Rig(seed, 2);
+    rig.store.setProbabilityOfEveryFault(0.03);
+    assertThat(copy.load(rig)).isCompleted();
+    rig.store.setProbabilityOfEveryFault(0);
+    Client client = resume(owner);
+    assertThat(client.connect(1)).isTrue();
+    // Long enough for every commit that was late.
+    rig.runFor(Duration.ofSeconds(12));
+
+    assertThat(stats(client)).isEqualTo(stats(owner));
+    assertThat(client.call(get("/big", false)).text()).hasSize(300_000);
+    Client.Frame created = client.call(create("/queue/", SEQUENTIAL));
+    assertThat(created.path()).isEqualTo("/queue/0000000002");
+    assertThat(created.zxid()).isGreaterThan(copy.zxid.join());
+    assertThat(client.call(set("/a", "three", 2)).stat().getVersion()).isEqualTo(3);
+  }
+
+  @Test
+  void watchesWorkAgainOnceTheClientHasListedThem() {
+    assertThat(copy.load(rig)).isCompleted();
+    Client writer = rig.connect(1);
+    writer.must(set("/a", "while it was away"));
+    Client client = resume(owner);
+    assertThat(client.connect(0)).isTrue();
+    client.must(client.setWatches(List.of("/a", "/big"), List.of("/new"), List.of("/queue")));
+    writer.must(create("/new", PERSISTENT), delete("/queue/0000000000"));
+    client.must(list("/", false));
+
+    assertThat(client.events())
+        .containsExactly("DATA_CHANGED /a", "CREATED /new", "CHILDREN_CHANGED /queue");
+  }
+
+  @Test
+  void aSessionHasItsWholeTimeoutFromTheEndOfTheLoadAndThenLosesItsLock() {
+    Copy.Loading loading = pausedAt("Verifying");
+    rig.runFor(Duration.ofSeconds(20));
+    loading.process.resume();
+    rig.await(loading.outcome::isDone);
+    Client other = rig.connect(0);
+
+    rig.runFor(Duration.ofSeconds(10));
+    assertThat(other.call(exists("/lock", false)).stat().getEphemeralOwner())
+        .isEqualTo(owner.session);
+    rig.runFor(Duration.ofSeconds(5));
+    assertThat(other.call(exists("/lock", false)).error()).isEqualTo(ErrorCode.NO_NODE);
+    assertThat(resume(owner).connect(0)).isFalse();
+  }
+
+  @Test
+  void aClientThatHasSeenMoreThanTheCopyHoldsIsToldThatItHasExpired() {
+    owner.must(create("/another-lock", EPHEMERAL));
+    assertThat(copy.load(rig)).isCompleted();
+    rig.store.connect(rig.clientLoop).skipPast(owner.lastZxid, _ -> {});
+    rig.runFor(Duration.ofSeconds(1));
+
+    assertThat(resume(owner).connect(0)).isFalse();
+  }
+
+  @Test
+  void aContainerIsLeftAloneDuringTheLoadAndReapedAfterIt() {
+    owner.must(delete("/box/only"));
+    copy = new Copy(old).finish();
+    Copy.Loading loading = pausedAt("Verifying");
+    rig.runFor(Duration.ofSeconds(10));
+    assertThat(rig.count("nodes.reaped")).isZero();
+    loading.process.resume();
+    rig.await(loading.outcome::isDone);
+    rig.runFor(Duration.ofSeconds(3));
+
+    assertThat(rig.connect(0).call(exists("/box", false)).error()).isEqualTo(ErrorCode.NO_NODE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Writing", "Verifying", "Starting sessions"})
+  void whatAnInterruptedLoadLeavesIsNeverServedAndTheNextReplacesIt(String stage) {
+    Copy.Loading first = pausedAt(stage);
+    rig.runFor(Duration.ofSeconds(1));
+    for (Client client : List.of(resume(owner), new Client(rig, 10_000))) {
+      client.beginToConnect(0);
+      rig.await(() -> !client.isConnected());
+      assertThat(client.wasAnswered()).as("it is told neither yes nor expired").isFalse();
+    }
+    Copy ofHalf = new Copy(rig);
+    rig.await(ofHalf.zxid::isDone);
+    assertThat(ofHalf.zxid.exceptionNow()).hasMessageContaining("has not finished");
+
+    owner.must(delete("/big"), delete("/many/0000000007"));
+    assertThat(new Copy(old).finish().load(rig)).isCompleted();
+    first.process.resume();
+    rig.await(first.outcome::isDone);
+
+    assertThat(first.outcome).isCompletedExceptionally();
+    assertThat(new Copy(rig).finish().items.keySet())
+        .hasSize(copy.items.size() - 2)
+        .doesNotContain(new Subject.Path("/big"));
+  }
+
+  @Test
+  void aLoadThatDoesNotMatchItsInventoryIsNeverServed() {
+    owner.must(set("/many/0000001234", "different"));
+    Item changed = new Copy(old).finish().node("/many/0000001234");
+    Inventory expected = Inventory.of(old.store.newestVersion(), copy.items.values().iterator());
+    copy.items.put(changed.subject(), changed);
+    Copy.Loading loading = copy.beginToLoad(rig, expected);
+    rig.await(loading.outcome::isDone);
+
+    assertThat(loading.outcome.exceptionNow())
+        .hasMessageContaining("does not hold what was written");
+    Client client = new Client(rig, 10_000);
+    client.beginToConnect(0);
+    rig.await(() -> !client.isConnected());
+    assertThat(client.wasAnswered()).isFalse();
+  }
+
+  @Test
+  void aStoreWithANodeOrASessionIsRefusedButNotOneThatOnlyHadThem() {
+    Client client = rig.connect(0);
+    assertThat(copy.load(rig).exceptionNow()).hasMessageContaining("1 sessions");
+    client.must(create("/mine", PERSISTENT), Client.close());
+    assertThat(copy.load(rig).exceptionNow()).hasMessageContaining("not empty");
+    rig.connect(0).must(delete("/mine"), Client.close());
+
+    assertThat(copy.load(rig)).isCompleted();
+    assertThat(stats(rig.connect(0))).isEqualTo(stats(owner));
+  }
+
+  @Test
+  void aSessionThatOpensAsTheGateShutsIsNotWipedAway() {
+    var hold = rig.store.holdNext(transaction -> !transaction.readRanges().isEmpty());
+    Copy.Loading loading = copy.beginToLoad(rig);
+    rig.await(hold::hasCaught);
+    Client client = rig.connect(0);
+    hold.release();
+    rig.await(loading.outcome::isDone);
+
+    assertThat(loading.outcome.exceptionNow()).hasMessageContaining("not empty");
+    client.must(create("/mine", PERSISTENT));
+  }
+
+  private Copy.Loading pausedAt(String stage) {
+    Copy.Loading loading = copy.beginToLoad(rig);
+    rig.await(() -> loading.stage.equals(stage));
+    rig.runFor(Duration.ofMillis(stage.equals("Writing") ? 8 : 0));
+    loading.process.pause();
+    return loading;
+  }
+
+  /** The old store's client, about to connect to the new one. */
+  private Client resume(Client before) {
+    Client client = new Client(rig, 10_000);
+    client.session = before.session;
+    client.password = before.password.clone();
+    client.lastZxid = before.lastZxid;
+    return client;
+  }
+
+  private static Map<String, Stat> stats(Client client) {
+    return PATHS.stream()
+        .collect(Collectors.toMap(path -> path, path -> client.call(exists(path, false)).stat()));
+  }
+}
