@@ -21,7 +21,9 @@ import org.apache.jute.Record;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
 import org.apache.zookeeper.data.Stat;
+import org.apache.zookeeper.proto.AddWatchRequest;
 import org.apache.zookeeper.proto.CheckVersionRequest;
+import org.apache.zookeeper.proto.CheckWatchesRequest;
 import org.apache.zookeeper.proto.ConnectRequest;
 import org.apache.zookeeper.proto.CreateRequest;
 import org.apache.zookeeper.proto.CreateResponse;
@@ -38,6 +40,7 @@ import org.apache.zookeeper.proto.RequestHeader;
 import org.apache.zookeeper.proto.SetACLRequest;
 import org.apache.zookeeper.proto.SetDataRequest;
 import org.apache.zookeeper.proto.SetWatches;
+import org.apache.zookeeper.proto.SetWatches2;
 import org.apache.zookeeper.proto.WatcherEvent;
 
 /** A client that does only what its test tells it to, and keeps every frame that it gets. */
@@ -163,6 +166,14 @@ final class Client {
     return new Op(OpCode.GET_CHILDREN, new GetChildrenRequest(path, watch));
   }
 
+  static Op addWatch(String path, boolean recursive) {
+    return new Op(OpCode.ADD_WATCH, new AddWatchRequest(path, recursive ? 1 : 0));
+  }
+
+  static Op removeWatches(String path) {
+    return new Op(OpCode.REMOVE_WATCHES, new CheckWatchesRequest(path, 3));
+  }
+
   static Op multi(Op... steps) {
     List<Record> body = new ArrayList<>();
     for (Op step : steps) {
@@ -179,6 +190,12 @@ final class Client {
 
   Op setWatches(List<String> data, List<String> exist, List<String> child) {
     return new Op(OpCode.SET_WATCHES, new SetWatches(lastZxid, data, exist, child));
+  }
+
+  Op setStandingWatches(List<String> persistent, List<String> recursive) {
+    return new Op(
+        OpCode.SET_WATCHES2,
+        new SetWatches2(lastZxid, List.of(), List.of(), List.of(), persistent, recursive));
   }
 
   /** Connects, leaving any earlier link as it is, and tells whether the session was granted. */

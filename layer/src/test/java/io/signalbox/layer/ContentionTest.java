@@ -240,6 +240,8 @@ class ContentionTest {
     hammer(4, _ -> multi(set("/b", "v"), set("/a", "v"), set("/a", "w")));
     hammer(4, _ -> set("/a", "too late", 0));
     admin.must(set("/a", "first"));
+    // A write may start from a version a few milliseconds old, at which it is not too late yet.
+    rig.runFor(ofMillis(20));
     run(ofSeconds(15));
     settle();
 

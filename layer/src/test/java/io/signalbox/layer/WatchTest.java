@@ -302,7 +302,9 @@ class WatchTest {
     rig.runFor(ofSeconds(45));
 
     String session = "%016x\\x00".formatted(watcher.session);
-    assertThat(rig.keys(key -> key.startsWith("l" + session))).isEmpty();
+    assertThat(rig.keys(key -> key.startsWith("l" + session)))
+        .as("only the note of how far the log is trimmed")
+        .containsExactly("l" + session + "a");
     assertThat(rig.keys(key -> key.startsWith("o" + session + "f")))
         .singleElement()
         .asString()

@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.jute.InputArchive;
+import org.apache.zookeeper.proto.AddWatchRequest;
 import org.apache.zookeeper.proto.AuthPacket;
 import org.apache.zookeeper.proto.CheckVersionRequest;
+import org.apache.zookeeper.proto.CheckWatchesRequest;
 import org.apache.zookeeper.proto.CreateRequest;
 import org.apache.zookeeper.proto.CreateTTLRequest;
 import org.apache.zookeeper.proto.DeleteRequest;
@@ -23,6 +25,7 @@ import org.apache.zookeeper.proto.RequestHeader;
 import org.apache.zookeeper.proto.SetACLRequest;
 import org.apache.zookeeper.proto.SetDataRequest;
 import org.apache.zookeeper.proto.SetWatches;
+import org.apache.zookeeper.proto.SetWatches2;
 import org.apache.zookeeper.proto.SyncRequest;
 
 /**
@@ -93,8 +96,17 @@ public record Call(int xid, Request request, ByteBuffer frame) {
             set.getRelativeZxid(),
             texts(set.getDataWatches()),
             texts(set.getExistWatches()),
-            texts(set.getChildWatches()));
+            texts(set.getChildWatches()),
+            List.of(),
+            List.of());
       }
+      case OpCode.SET_WATCHES2 -> setWatches2(in);
+      case OpCode.ADD_WATCH -> addWatch(in);
+      case OpCode.CHECK_WATCHES, OpCode.REMOVE_WATCHES -> checkWatches(opCode, in);
+      case OpCode.MULTI_READ -> multiRead(in);
+      case OpCode.GET_EPHEMERALS -> new Request.GetEphemerals(text(in.readString("")));
+      case OpCode.GET_ALL_CHILDREN_NUMBER -> new Request.CountDescendants(path(in.readString("")));
+      case OpCode.RECONFIG -> new Request.Reconfig();
       case OpCode.AUTH -> {
         var auth = Jute.read(in, new AuthPacket());
         yield new Request.Auth(text(auth.getScheme()), auth.getAuth());
@@ -106,8 +118,54 @@ public record Call(int xid, Request request, ByteBuffer frame) {
       case OpCode.WHO_AM_I -> new Request.WhoAmI();
       case OpCode.PING -> new Request.Ping();
       case OpCode.CLOSE_SESSION -> new Request.Close();
-      default -> OpCode.isUnserved(opCode) ? new Request.Unserved() : new Request.Unknown(opCode);
+      default -> new Request.Unknown(opCode);
     };
+  }
+
+  private static Request.SetWatches setWatches2(InputArchive in) throws IOException {
+    var set = Jute.read(in, new SetWatches2());
+    return new Request.SetWatches(
+        set.getRelativeZxid(),
+        texts(set.getDataWatches()),
+        texts(set.getExistWatches()),
+        texts(set.getChildWatches()),
+        texts(set.getPersistentWatches()),
+        texts(set.getPersistentRecursiveWatches()));
+  }
+
+  private static Request.AddWatch addWatch(InputArchive in) throws IOException {
+    var add = Jute.read(in, new AddWatchRequest());
+    if (add.getMode() != 0 && add.getMode() != 1) {
+      throw new IOException("no watch has the mode " + add.getMode());
+    }
+    return new Request.AddWatch(text(add.getPath()), add.getMode() == 1);
+  }
+
+  private static Request.CheckWatches checkWatches(int opCode, InputArchive in) throws IOException {
+    var check = Jute.read(in, new CheckWatchesRequest());
+    var types = Request.CheckWatches.Type.values();
+    if (check.getType() < 1 || check.getType() > types.length) {
+      throw new IOException("no watch has the type " + check.getType());
+    }
+    return new Request.CheckWatches(
+        text(check.getPath()), types[check.getType() - 1], opCode == OpCode.REMOVE_WATCHES);
+  }
+
+  /** As ZooKeeper does, it ignores a step's wish for a watch. */
+  private static Request.MultiRead multiRead(InputArchive in) throws IOException {
+    List<Request.Lookup> steps = new ArrayList<>();
+    MultiHeader header = new MultiHeader();
+    while (!Jute.read(in, header).getDone()) {
+      String path = path(Jute.read(in, new GetDataRequest()).getPath());
+      steps.add(
+          switch (header.getType()) {
+            case OpCode.GET_DATA -> new Request.GetData(path, false);
+            case OpCode.GET_CHILDREN -> new Request.GetChildren(path, false, false);
+            default ->
+                throw new IOException("opcode " + header.getType() + " is no read of a multi");
+          });
+    }
+    return new Request.MultiRead(steps);
   }
 
   private static Request.Multi multi(InputArchive in) throws IOException {

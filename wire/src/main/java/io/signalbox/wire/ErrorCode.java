@@ -15,7 +15,9 @@ public enum ErrorCode {
   NOT_EMPTY(-111),
   SESSION_EXPIRED(-112),
   INVALID_ACL(-114),
-  AUTH_FAILED(-115);
+  AUTH_FAILED(-115),
+  NO_WATCHER(-121),
+  RECONFIG_DISABLED(-123);
 
   private final int code;
 

@@ -16,11 +16,19 @@ public final class OpCode {
   public static final int CHECK = 13;
   public static final int MULTI = 14;
   public static final int CREATE2 = 15;
+  public static final int RECONFIG = 16;
+  public static final int CHECK_WATCHES = 17;
+  public static final int REMOVE_WATCHES = 18;
   public static final int CREATE_CONTAINER = 19;
   public static final int CREATE_TTL = 21;
+  public static final int MULTI_READ = 22;
   public static final int AUTH = 100;
   public static final int SET_WATCHES = 101;
   public static final int SASL = 102;
+  public static final int GET_EPHEMERALS = 103;
+  public static final int GET_ALL_CHILDREN_NUMBER = 104;
+  public static final int SET_WATCHES2 = 105;
+  public static final int ADD_WATCH = 106;
   public static final int WHO_AM_I = 107;
   public static final int CLOSE_SESSION = -11;
 
@@ -28,14 +36,4 @@ public final class OpCode {
   public static final int ERROR = -1;
 
   private OpCode() {}
-
-  /**
-   * Whether ZooKeeper serves this request and Signalbox does not: reconfig, checking and removing
-   * watches, containers, TTLs and the read-only multi (16 to 22), and getEphemerals to whoAmI (103
-   * to 107). Refusing one must not cost the connection, because Curator removes its watches just
-   * before it closes its session, and a lost close leaves its locks held until they expire.
-   */
-  static boolean isUnserved(int opCode) {
-    return (opCode >= 16 && opCode <= 22) || (opCode >= 103 && opCode <= 107);
-  }
 }

@@ -54,6 +54,28 @@ public record Reply(ErrorCode error, byte[] body, int[] statOffsets) {
     return new Reply(ErrorCode.OK, endMulti(body), Arrays.copyOf(offsets, stats));
   }
 
+  /** The answer to a read-only multi. Its zxids are all known, so it keeps no offsets. */
+  public static Reply ofMultiRead(List<Request.Lookup> steps, List<Reply> results) {
+    int bodyBytes =
+        results.stream()
+            .mapToInt(result -> result.isOk() ? result.body.length : Integer.BYTES)
+            .sum();
+    ByteBuffer body = ByteBuffer.allocate((steps.size() + 1) * STEP_HEADER_BYTES + bodyBytes);
+    for (int i = 0; i < steps.size(); i++) {
+      Reply result = results.get(i);
+      if (result.isOk()) {
+        int type = steps.get(i) instanceof Request.GetData ? OpCode.GET_DATA : OpCode.GET_CHILDREN;
+        body.putInt(type).put((byte) 0).putInt(ErrorCode.OK.code()).put(result.body);
+      } else {
+        body.putInt(OpCode.ERROR)
+            .put((byte) 0)
+            .putInt(result.error.code())
+            .putInt(result.error.code());
+      }
+    }
+    return new Reply(ErrorCode.OK, endMulti(body), NO_STATS);
+  }
+
   /** The answer to a multi that failed. Its header says OK: the errors are in the body. */
   public static Reply ofFailedMulti(int steps, int failedStep, ErrorCode error) {
     ByteBuffer body = ByteBuffer.allocate((steps + 1) * STEP_HEADER_BYTES + steps * Integer.BYTES);

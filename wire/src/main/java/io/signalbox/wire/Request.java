@@ -27,6 +27,15 @@ public sealed interface Request {
     String path();
   }
 
+  /** A read of one node. */
+  sealed interface Lookup extends Read {}
+
+  /** A read of any number of nodes. */
+  sealed interface Survey extends Read {}
+
+  /** A read of no node, which concerns only the session's watches. */
+  sealed interface AboutWatches extends Read {}
+
   record Create(String path, byte[] data, List<ACL> acl, int flags, Form form, long ttlMillis)
       implements Step {
     /** Which opcode it came with. That, and not the flags, makes a container. */
@@ -85,18 +94,54 @@ public sealed interface Request {
 
   record SetAcl(String path, List<ACL> acl, int version) implements Write {}
 
-  record Exists(String path, boolean watch) implements Read {}
+  record Exists(String path, boolean watch) implements Lookup {}
 
-  record GetData(String path, boolean watch) implements Read {}
+  record GetData(String path, boolean watch) implements Lookup {}
 
-  record GetChildren(String path, boolean watch, boolean withStat) implements Read {}
+  record GetChildren(String path, boolean watch, boolean withStat) implements Lookup {}
 
-  record GetAcl(String path) implements Read {}
+  record GetAcl(String path) implements Lookup {}
 
-  record Sync(String path) implements Read {}
+  record Sync(String path) implements Lookup {}
+
+  /** Its steps get data or children, and set no watch. */
+  record MultiRead(List<Lookup> steps) implements Survey {
+    @Override
+    public String path() {
+      return "";
+    }
+  }
+
+  /** The path is only a prefix. */
+  record GetEphemerals(String path) implements Survey {}
+
+  /** ZooKeeper's getAllChildrenNumber. */
+  record CountDescendants(String path) implements Survey {}
+
+  record AddWatch(String path, boolean recursive) implements AboutWatches {}
+
+  /** Asks whether the session has such a watch, and perhaps to remove it. */
+  record CheckWatches(String path, Type type, boolean remove) implements AboutWatches {
+    /** In the order of their numbers on the wire, which start at one. */
+    public enum Type {
+      CHILDREN,
+      DATA,
+      ANY,
+      PERSISTENT,
+      RECURSIVE
+    }
+  }
+
+  record Reconfig() implements Request {}
 
   /** One piece of the list of watches that a client still holds after it has reconnected. */
-  record SetWatches(long relativeZxid, List<String> data, List<String> exist, List<String> child)
+  record SetWatches(
+      long relativeZxid,
+      List<String> data,
+      List<String> exist,
+      List<String> child,
+      List<String> persistent,
+      List<String> recursive)
       implements Request {}
 
   /** A client's claim to an id, for the rest of its connection. */
@@ -115,9 +160,6 @@ public sealed interface Request {
 
   /** A known opcode with a body that makes no sense. */
   record Malformed() implements Request {}
-
-  /** One of ZooKeeper's requests that Signalbox does not serve. */
-  record Unserved() implements Request {}
 
   /** An opcode that ZooKeeper does not know either. */
   record Unknown(int opCode) implements Request {}

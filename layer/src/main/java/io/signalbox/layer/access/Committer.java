@@ -48,6 +48,7 @@ public final class Committer {
   private final Versions versions;
   private final InstantSource wallClock;
   private final Tuning tuning;
+  private final StandingWatches standing;
   private final Map<String, Track> tracks = new HashMap<>();
 
   private final Counter attempts;
@@ -79,6 +80,7 @@ public final class Committer {
     this.versions = versions;
     this.wallClock = wallClock;
     this.tuning = tuning;
+    this.standing = new StandingWatches(store, tables);
     this.attempts = meters.counter("signalbox.commit.attempts");
     this.conflicted = meters.counter("signalbox.commit.conflicts");
     this.folded = meters.counter("signalbox.commit.folded");
@@ -189,7 +191,8 @@ public final class Committer {
       }
       Snapshot snapshot = new Snapshot(store, tables, version);
       boolean shareAll = conflicts >= MAX_CONFLICTS_IN_FULL;
-      Fold fold = new Fold(works, snapshot, previous, wallClock, tuning.crowd(), shareAll);
+      Fold fold =
+          new Fold(works, snapshot, previous, wallClock, standing, tuning.crowd(), shareAll);
       fold.decide(() -> onDecided(fold), () -> onReadFailed(fold));
       return fold;
     }

@@ -12,6 +12,7 @@ final class Fold {
   private final List<Work> works;
   private final Snapshot snapshot;
   private final InstantSource wallClock;
+  private final StandingWatches standing;
   private final int crowd;
   private final boolean shareAll;
   private Draft previous;
@@ -25,8 +26,10 @@ final class Fold {
       Snapshot snapshot,
       Draft previous,
       InstantSource wallClock,
+      StandingWatches standing,
       int crowd,
       boolean shareAll) {
+    this.standing = standing;
     this.works = works;
     this.snapshot = snapshot;
     this.previous = previous;
@@ -40,7 +43,9 @@ final class Fold {
     Draft guess = newDraft();
     works.forEach(work -> work.prefetch(guess));
     snapshot.want(snapshot.tables().trail().backup());
-    snapshot.load(() -> attempt(decided, failed), failed);
+    standing.want(version());
+    snapshot.load(
+        () -> standing.whenThrough(version(), () -> attempt(decided, failed), failed), failed);
   }
 
   private void attempt(Runnable decided, Runnable failed) {
@@ -62,7 +67,7 @@ final class Fold {
   }
 
   private Draft newDraft() {
-    Draft fresh = new Draft(snapshot, wallClock.millis(), crowd);
+    Draft fresh = new Draft(snapshot, wallClock.millis(), crowd, standing.all());
     fresh.comeAfter(previous);
     return fresh;
   }

@@ -14,10 +14,14 @@ import java.util.List;
 public record Change(long zxid, int ordinal, EventType type, String path, byte[] acl)
     implements Comparable<Change> {
 
+  /** The ordinal of a change that is in no log, but shows in the node. It sorts last. */
+  public static final int INFERRED = Integer.MAX_VALUE;
+
   public boolean isVisibleTo(Credentials watcher) {
     return Acls.allow(acl, Permission.READ, watcher);
   }
 
+  /** The one-shot watches that it fires. */
   public List<Watch> watches() {
     return Watch.firedBy(type, path);
   }

@@ -116,7 +116,9 @@ public final class Feeds {
             fences.add(new Fence(session, ByteBuffer.wrap(row.value()).getLong()));
           } else {
             Change change = Logs.decode(row, stamps);
-            entries.add(new Entry(new Watch(Watch.Kind.values()[kind], change.path()), change));
+            int length = ByteBuffer.wrap(key).getShort(key.length - 1 - Short.BYTES);
+            Watch watch = new Watch(Watch.Kind.values()[kind], change.path().substring(0, length));
+            entries.add(new Entry(watch, change));
           }
         }
       }
@@ -124,9 +126,11 @@ public final class Feeds {
     return new News(entries, fences, bell, trimmedThrough);
   }
 
+  /** It names the watch too, whose path is the change's or a beginning of that. */
   private static byte[] ordinal(Watch watch, Change change) {
-    return ByteBuffer.allocate(Integer.BYTES + 1)
+    return ByteBuffer.allocate(Integer.BYTES + Short.BYTES + 1)
         .putInt(change.ordinal())
+        .putShort((short) watch.path().length())
         .put((byte) watch.kind().ordinal())
         .array();
   }

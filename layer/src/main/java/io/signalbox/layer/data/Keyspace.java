@@ -27,12 +27,18 @@ import java.util.HexFormat;
  * D, C  path      a session          the feed of one who follows its data  Logs
  *                                    or its children
  * H, J  path      a stamp ordinal    type, ACL: their history
- * l     session   a stamp ordinal    an entry of its log: type, path, ACL
+ * P, R  path      a session          the same for persistent and recursive
+ * K, L  path      a stamp ordinal    type, rest of path, ACL: their history
+ * l     session   a                  the zxid through which it is trimmed
+ *                 a stamp ordinal    an entry of its log: type, path, ACL
  * o     session   f kind path        (a watch that it follows)
  *                 e path             (an ephemeral that it owns)           Nodes
  * s     session   o                  live?, epoch, timeout, feed, password Sessions
  *                 r number           a chunk of its last job's receipt
- * z     feed      l stamp ordinal k  a change to a watch: type, path, ACL  Feeds
+ * w               l stamp kind path  (a standing watch got a follower)     Notices
+ *                 n                  how many of those have lapsed
+ * W     hash                         (never there: a path's tripwire)
+ * z     feed      l stamp ordinal w  a change to a watch: type, path, ACL  Feeds
  *                 l stamp session    the epoch that is fenced
  *                 m                  its bell: the last stamp to ring it
  *                 o                  the zxid through which it is trimmed
@@ -64,12 +70,15 @@ final class Keyspace {
 
   static final char EPHEMERAL = 'e';
   static final char FOLLOW = 'f';
+
   static final char LOG = 'l';
   static final char BELL = 'm';
   static final char STATE = 'o';
   static final char RECEIPT = 'r';
 
   static final char TRIMMED = 'o';
+
+  static final char LAPSED = 'n';
 
   static final char AGES = 'a';
   static final char CLAIM = 'c';
@@ -100,11 +109,19 @@ final class Keyspace {
   }
 
   static Key followers(Watch watch) {
-    return key(watch.kind() == Watch.Kind.DATA ? 'D' : 'C', watch.path(), MEMBER);
+    return key("DCPR".charAt(watch.kind().ordinal()), watch.path(), MEMBER);
   }
 
   static Key history(Watch watch) {
-    return key(watch.kind() == Watch.Kind.DATA ? 'H' : 'J', watch.path(), MEMBER);
+    return key("HJKL".charAt(watch.kind().ordinal()), watch.path(), MEMBER);
+  }
+
+  static Key notices(char item) {
+    return key('w', "", item);
+  }
+
+  static Key tripwire(int pathHash) {
+    return key('W', Integer.toUnsignedString(pathHash, 32), MEMBER);
   }
 
   static Key feed(int feed, char item) {

@@ -63,6 +63,11 @@ public final class Logs {
     into.dependOn(Range.startingWith(Keyspace.followers(watch)));
   }
 
+  /** Makes the transaction fail if the session stops following the watch. */
+  public void dependOnFollower(Watch watch, long session, Effects into) {
+    into.dependOn(Keyspace.withId(Keyspace.followers(watch), session));
+  }
+
   /** The first watches that a session follows. */
   public Part<List<Watch>> follows(long session, int limit) {
     Key prefix = Keyspace.belongings(session, FOLLOW);
@@ -96,6 +101,16 @@ public final class Logs {
   /** Drops the entries up to and including the zxid. */
   public void trim(long session, long throughZxid, Effects into) {
     trim(Keyspace.log(session), throughZxid, into);
+    into.add(stamps.set(Keyspace.log(session), throughZxid, PRESENT));
+  }
+
+  /** The zxid through which a session's log has been trimmed, or zero. */
+  public Part<Long> trimmedThrough(long session) {
+    Key start = Keyspace.log(session);
+    return new Part<>(
+        new Range(start, start.successor()),
+        1,
+        rows -> rows.isEmpty() ? 0 : stamps.get(ByteBuffer.wrap(rows.getFirst().value())));
   }
 
   public void forget(long session, Effects into) {
@@ -103,15 +118,16 @@ public final class Logs {
   }
 
   public void appendToHistory(Watch watch, Change change, Effects into) {
-    into.add(entry(Keyspace.history(watch), change, ordinal(change), value(change, PRESENT)));
+    byte[] below = change.path().substring(watch.path().length()).getBytes(UTF_8);
+    into.add(entry(Keyspace.history(watch), change, ordinal(change), value(change, below)));
   }
 
-  /** The first change in a watch's history after a zxid, or none. */
-  public Part<List<Change>> history(Watch watch, long afterZxid) {
+  /** The first changes in a watch's history after a zxid. */
+  public Part<List<Change>> history(Watch watch, long afterZxid, int limit) {
     Key prefix = Keyspace.history(watch);
     return new Part<>(
         new Range(stamps.after(prefix, afterZxid), Range.startingWith(prefix).end()),
-        1,
+        limit,
         rows -> rows.stream().map(row -> decode(row, watch.path(), stamps)).toList());
   }
 
@@ -148,13 +164,14 @@ public final class Logs {
   }
 
   static Change decode(Row entry, Stamps stamps) {
-    return decode(entry, new String(entry.value(), 1, pathEnd(entry.value()) - 1, UTF_8), stamps);
+    return decode(entry, "", stamps);
   }
 
-  private static Change decode(Row entry, String path, Stamps stamps) {
+  private static Change decode(Row entry, String pathPrefix, Stamps stamps) {
     ByteBuffer key = ByteBuffer.wrap(entry.key().bytes()).position(entry.key().groupLength() + 2);
     byte[] value = entry.value();
     int end = pathEnd(value);
+    String path = pathPrefix.concat(new String(value, 1, end - 1, UTF_8));
     byte[] acl = end == value.length ? Acls.OPEN : Arrays.copyOfRange(value, end + 1, value.length);
     return new Change(stamps.get(key), key.getInt(), EventType.ofCode(value[0]), path, acl);
   }

@@ -64,6 +64,7 @@ final class Cleaner {
   private final RandomGenerator random;
   private final Ages ages;
   private final Reaper reaper;
+  private final Lapsing lapsing;
 
   /**
    * The shared log is kept this long anyway: a client may be deaf for a timeout, and then away for
@@ -80,6 +81,7 @@ final class Cleaner {
 
   Cleaner(Access access, Ages ages, Reaper reaper, RandomGenerator random) {
     this.reaper = reaper;
+    this.lapsing = new Lapsing(access);
     this.access = access;
     this.expiry = access.tables().expiry();
     this.random = random;
@@ -185,6 +187,7 @@ final class Cleaner {
                   scanVersion = version;
                   if (number == 0) {
                     trim(version);
+                    lapsing.step(version);
                   }
                   access.reader().read(version, () -> true, this::scan, this::remember);
                   reaper.sweep(number, version);

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.signalbox.layer.auth.Credentials;
 import io.signalbox.layer.data.JobId;
-import io.signalbox.layer.data.Paths;
 import io.signalbox.layer.data.Watch;
 import io.signalbox.wire.Call;
 import io.signalbox.wire.Request;
@@ -96,12 +95,13 @@ public final class PeerFrames {
 
   private static boolean makesSense(Order order) {
     for (Call call : order.calls()) {
-      if (!(call.request() instanceof Request.Read || call.request() instanceof Request.Write)) {
+      Request request = call.request();
+      if (!(request instanceof Request.Read || request instanceof Request.Write)
+          || request instanceof Request.Survey) {
         return false;
       }
     }
-    return !order.calls().isEmpty()
-        && order.upkeep().follow().stream().map(Watch::path).allMatch(Paths::isValid);
+    return !order.calls().isEmpty() && order.upkeep().follow().stream().allMatch(Watch::canFire);
   }
 
   static ByteBuffer answer(Answered answered) {

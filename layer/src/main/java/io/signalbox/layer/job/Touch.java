@@ -66,7 +66,7 @@ record Touch(int call, String path, Role role, int version) {
           into.add(new Touch(call, check.path(), Role.DATA, check.version()));
       case Request.Multi multi -> multi.steps().forEach(step -> collect(call, step, into));
       case Request.SetAcl set -> into.add(of(call, set.path(), Role.WHOLE));
-      case Request.Sync _ -> {}
+      case Request.Sync _, Request.AboutWatches _ -> {}
       case Request.Read read -> into.add(of(call, read.path(), Role.READS));
       default -> throw new IllegalArgumentException(request + " does not concern the tree");
     }

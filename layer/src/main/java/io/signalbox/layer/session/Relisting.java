@@ -2,6 +2,7 @@ package io.signalbox.layer.session;
 
 import io.signalbox.layer.data.Acls;
 import io.signalbox.layer.data.Change;
+import io.signalbox.layer.data.Logs;
 import io.signalbox.layer.data.Node;
 import io.signalbox.layer.data.Paths;
 import io.signalbox.layer.data.Snapshot;
@@ -117,7 +118,8 @@ final class Relisting {
     return Stream.of(
             valid(piece.data()).map(Watch::data),
             valid(piece.exist()).map(Watch::data),
-            valid(piece.child()).map(Watch::children))
+            valid(piece.child()).map(Watch::children),
+            standing(piece))
         .flatMap(Function.identity())
         .toList();
   }
@@ -158,17 +160,38 @@ final class Relisting {
                   ? after(since, node.pzxid(), EventType.CHILDREN_CHANGED, path, node)
                   : evident(snapshot.version(), EventType.DELETED, path, node)));
     }
+    standing(piece).forEach(watch -> listed.add(new Listed(watch, null)));
     return new Findings(since, missed(session, watchesOf(piece), since, snapshot), listed);
   }
 
-  /** A session's log after the zxid, and the first change in the history of each of the watches. */
+  /** A session's log after the zxid, and what each of the watches has missed of its history. */
   static List<Change> missed(long session, List<Watch> watches, long afterZxid, Snapshot snapshot) {
-    List<Change> changes =
-        new ArrayList<>(snapshot.get(snapshot.tables().logs().log(session, afterZxid)));
+    Logs logs = snapshot.tables().logs();
+    long misses = snapshot.misses();
+    // The client has had all before its own log begins. To repeat only the histories of that time
+    // could leave it with an older change as the last.
+    long trimmed =
+        watches.stream().anyMatch(Watch::isStanding)
+            ? snapshot.get(logs.trimmedThrough(session))
+            : 0;
+    boolean knowsTrimmed = snapshot.misses() == misses;
+    List<Change> changes = new ArrayList<>(snapshot.get(logs.log(session, afterZxid)));
     for (Watch watch : watches) {
-      changes.addAll(snapshot.get(snapshot.tables().logs().history(watch, afterZxid)));
+      if (!watch.isStanding()) {
+        changes.addAll(snapshot.get(logs.history(watch, afterZxid, 1)));
+      } else if (knowsTrimmed) {
+        changes.addAll(
+            snapshot.get(logs.history(watch, Math.max(afterZxid, trimmed), Watches.MAX_BACKLOG)));
+      }
     }
     return changes;
+  }
+
+  private static Stream<Watch> standing(SetWatches piece) {
+    return Stream.concat(
+            piece.persistent().stream().map(Watch::persistent),
+            piece.recursive().stream().map(Watch::recursive))
+        .filter(Watch::canFire);
   }
 
   private static Change after(long since, long zxid, EventType type, String path, Node node) {
@@ -178,7 +201,7 @@ final class Relisting {
   /** That a node is not there is no secret: any read would say so. */
   private static Change evident(long zxid, EventType type, String path, Node node) {
     byte[] acl = node.exists() ? node.identity().acl() : Acls.OPEN;
-    return new Change(zxid, Integer.MAX_VALUE, type, path, acl);
+    return new Change(zxid, Change.INFERRED, type, path, acl);
   }
 
   private static Stream<String> valid(List<String> paths) {

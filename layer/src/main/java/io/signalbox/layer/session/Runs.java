@@ -54,6 +54,13 @@ final class Runs {
     long bytes = 0;
     for (Connection.Waiting each : waiting) {
       Request request = each.call().request();
+      if (request instanceof Request.Survey) {
+        // Its size cannot be told, so it goes alone, and never into a receipt.
+        if (run.isEmpty()) {
+          run.add(each.call());
+        }
+        break;
+      }
       boolean write = request instanceof Request.Write;
       reads += write ? 0 : 1;
       listings += request instanceof Request.GetChildren ? 1 : 0;

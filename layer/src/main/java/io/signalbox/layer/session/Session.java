@@ -206,7 +206,7 @@ final class Session implements SharedLog.Listener {
       case Request.WhoAmI _ ->
           observe(Reader.FRESH, _ -> connection.login().whoAmI(), ids -> answer(cursor, ids));
       case Request.Malformed _ -> dismiss(ErrorCode.MARSHALLING_ERROR);
-      case Request.Unserved _ -> dismiss(ErrorCode.UNIMPLEMENTED);
+      case Request.Reconfig _ -> dismiss(ErrorCode.RECONFIG_DISABLED);
       case Request.Unknown _, Request.Ping _ -> dismissAndHangUp(ErrorCode.UNIMPLEMENTED);
     }
     return true;
@@ -284,11 +284,7 @@ final class Session implements SharedLog.Listener {
 
   private void answer(long zxid, Reply reply) {
     watches.deliver(zxid, connection::tell);
-    Request request = connection.nextCall().request();
-    if (reply.isOk() || (reply.error() == ErrorCode.NO_NODE && request instanceof Request.Exists)) {
-      Watch.askedFor(request).ifPresent(watch -> watches.arm(watch, zxid));
-    }
-    connection.answer(zxid, reply);
+    connection.answer(zxid, watches.answer(connection.nextCall().request(), zxid, reply));
   }
 
   private void relist(Request.SetWatches piece) {

@@ -120,6 +120,11 @@ final class SharedLog {
         watch, (_, each) -> each.remove(listener) && each.isEmpty() ? null : each);
   }
 
+  /** Dismisses, in a later task, a listener that cannot keep up. */
+  void giveUpOn(Listener listener) {
+    access.loop().execute(listener::dismissed);
+  }
+
   /** Runs the task, perhaps inside this call, once the tail has reached the version. */
   void whenThrough(long version, Runnable then) {
     if (version <= tail) {

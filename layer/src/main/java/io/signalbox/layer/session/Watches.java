@@ -2,6 +2,9 @@ package io.signalbox.layer.session;
 
 import io.signalbox.layer.data.Change;
 import io.signalbox.layer.data.Watch;
+import io.signalbox.wire.ErrorCode;
+import io.signalbox.wire.Reply;
+import io.signalbox.wire.Request;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -16,9 +19,13 @@ import java.util.function.Consumer;
  *
  * <p>The store knows only what the session follows. Which of those watches the client holds, and
  * since when, is known here and at the client, and after a reconnect only at the client. A change
- * fires a watch if it came after the read that armed it, so seeing a change twice does no harm.
+ * fires a watch if it came after the read that armed it, so seeing a change twice does no harm. A
+ * standing watch stays armed, and remembers the last change that it fired for.
  */
 final class Watches {
+  /** The most changes that wait here for a slow client, and that one watch catches up on. */
+  static final int MAX_BACKLOG = 1_000_000;
+
   private enum State {
     /** The client does not hold it. */
     IDLE,
@@ -37,8 +44,15 @@ final class Watches {
     private boolean usedLately = true;
     private boolean listening;
 
+    /** The last change that the client was told of, if the watch is a standing one. */
+    private Change told;
+
+    boolean isHeld() {
+      return state == State.ARMED || state == State.PRESUMED;
+    }
+
     boolean isFiredBy(Change change) {
-      return (state == State.ARMED || state == State.PRESUMED) && change.zxid() > armedAt;
+      return isHeld() && change.zxid() > armedAt && (told == null || change.compareTo(told) > 0);
     }
   }
 
@@ -46,6 +60,11 @@ final class Watches {
   private final PriorityQueue<Change> changes = new PriorityQueue<>(1);
   private final SharedLog sharedLog;
   private final SharedLog.Listener listener;
+
+  /** Changes taken since none was last waiting. */
+  private int offered;
+
+  private boolean hasHadStanding;
 
   /** The listener is to pass on what it is offered to {@link #offer}. */
   Watches(SharedLog sharedLog, SharedLog.Listener listener) {
@@ -74,12 +93,17 @@ final class Watches {
     Follow follow = follows.get(watch);
     follow.listening = follow.state != State.IDLE || mayBeArming;
     if (follow.listening) {
+      offered = changes.isEmpty() ? 1 : offered + 1;
       changes.add(change);
+      if (offered == MAX_BACKLOG) {
+        sharedLog.giveUpOn(listener);
+      }
     }
     return follow.listening;
   }
 
   private void listen(Watch watch, Follow follow) {
+    hasHadStanding |= watch.isStanding();
     if (!follow.listening) {
       follow.listening = true;
       sharedLog.listen(watch, listener);
@@ -132,8 +156,38 @@ final class Watches {
     return dropped;
   }
 
+  /**
+   * Does what a request means for the watches, once all events through its zxid are delivered.
+   * Returns the reply to send.
+   */
+  Reply answer(Request request, long zxid, Reply reply) {
+    if (reply.isOk() && request instanceof Request.CheckWatches check) {
+      return check(check) ? reply : Reply.refusal(ErrorCode.NO_WATCHER);
+    }
+    if (reply.isOk() || (reply.error() == ErrorCode.NO_NODE && request instanceof Request.Exists)) {
+      Watch.askedFor(request).ifPresent(watch -> arm(watch, zxid));
+    }
+    return reply;
+  }
+
+  /** The follow of a removed watch stays until it is found unused, like that of a spent one. */
+  private boolean check(Request.CheckWatches request) {
+    boolean found = false;
+    for (Watch watch : Watch.namedBy(request)) {
+      if (follows.get(watch) instanceof Follow follow && follow.isHeld()) {
+        found = true;
+        if (request.remove()) {
+          follow.state = State.IDLE;
+          // If the reply is lost, the client comes back with the watch.
+          follow.usedLately = true;
+        }
+      }
+    }
+    return found;
+  }
+
   /** The client holds a followed watch, by a reply with this zxid. */
-  void arm(Watch watch, long zxid) {
+  private void arm(Watch watch, long zxid) {
     Follow follow = follows.get(watch);
     follow.state = State.ARMED;
     follow.armedAt = zxid;
@@ -191,13 +245,14 @@ final class Watches {
       Change change = changes.peek();
       boolean fires = false;
       boolean mayYetFire = false;
-      for (Watch watch : change.watches()) {
+      List<Watch> concerned = watchesFiredBy(change);
+      for (Watch watch : concerned) {
         Follow follow = follows.get(watch);
         fires |= follow != null && follow.isFiredBy(change);
         mayYetFire |= follow != null && follow.state == State.UNLISTED;
       }
       if (fires) {
-        change.watches().forEach(watch -> spend(follows.get(watch), change));
+        concerned.forEach(watch -> spend(watch, follows.get(watch), change));
         events.accept(change);
       } else if (mayYetFire) {
         return;
@@ -206,9 +261,27 @@ final class Watches {
     }
   }
 
-  /** One event spends every watch that it concerns, at the client and so here. */
-  private static void spend(Follow follow, Change change) {
-    if (follow != null && change.zxid() > follow.armedAt) {
+  private List<Watch> watchesFiredBy(Change change) {
+    if (!hasHadStanding || change.ordinal() == Change.INFERRED) {
+      return change.watches();
+    }
+    List<Watch> watches = new ArrayList<>(change.watches());
+    watches.addAll(Watch.standingFiredBy(change.type(), change.path()));
+    return watches;
+  }
+
+  /** One event serves every watch that it concerns, at the client and so here. */
+  private void spend(Watch watch, Follow follow, Change change) {
+    if (follow == null || change.zxid() <= follow.armedAt) {
+      return;
+    }
+    if (watch.isStanding()) {
+      // One that is not listed yet has had all that came before, since delivery waits for it.
+      if (follow.state != State.IDLE
+          && (follow.told == null || change.compareTo(follow.told) > 0)) {
+        follow.told = change;
+      }
+    } else {
       follow.state = State.IDLE;
       follow.firedAt = change.zxid();
       follow.usedLately = true;

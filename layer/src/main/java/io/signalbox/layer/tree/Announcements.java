@@ -5,6 +5,7 @@ import io.signalbox.layer.data.Effects;
 import io.signalbox.layer.data.Feeds;
 import io.signalbox.layer.data.Logs;
 import io.signalbox.layer.data.Logs.Follower;
+import io.signalbox.layer.data.Notices;
 import io.signalbox.layer.data.Snapshot;
 import io.signalbox.layer.data.Watch;
 import io.signalbox.wire.EventType;
@@ -20,21 +21,33 @@ import java.util.function.Consumer;
 /**
  * The changes that one transaction makes, and their way into the logs of those who follow them.
  *
- * <p>A watch fires once, so only its first change in a transaction is logged, unless a read in the
- * same transaction arms it again. However many follow it, a change writes a bounded number of keys.
+ * <p>Of a watch that fires once only the first change in a transaction is logged, unless a read in
+ * the same transaction arms it again. Of a standing watch all are, if {@link Notices} show that it
+ * may have followers. However many follow it, a change writes a bounded number of keys.
  */
 final class Announcements {
+  /** A change that fires more standing watches than this goes to the shared log for the rest. */
+  private static final int MAX_PRIVATE_STANDING = 3;
+
   private final Snapshot snapshot;
   private final Logs logs;
   private final List<Announcement> announcements = new ArrayList<>();
   private final Set<Watch> spent = new HashSet<>();
   private final Map<Watch, List<Follower>> newFollowers = new HashMap<>();
   private final int crowd;
+  private final List<Change> changes = new ArrayList<>();
+  private final Set<Watch> standing;
+
+  /** The standing watches that this transaction posts a notice for. */
+  private final Set<Watch> posted = new HashSet<>();
+
   private int kept;
+  private int keptChanges;
 
-  private record Announcement(Change change, Watch watch) {}
+  private record Announcement(Change change, Watch watch, boolean mustShare) {}
 
-  Announcements(Snapshot snapshot, int crowd) {
+  Announcements(Snapshot snapshot, int crowd, Set<Watch> standing) {
+    this.standing = standing;
     this.crowd = crowd;
     this.snapshot = snapshot;
     this.logs = snapshot.tables().logs();
@@ -42,16 +55,19 @@ final class Announcements {
 
   void want(EventType type, String path) {
     Watch.firedBy(type, path).forEach(watch -> snapshot.want(logs.followers(watch, crowd + 1)));
+    standingFiredBy(type, path).forEach(watch -> snapshot.want(logs.followers(watch, crowd + 1)));
   }
 
+  /** How many changes there have been. */
   int size() {
-    return announcements.size();
+    return changes.size();
   }
 
   void add(Change change) {
+    changes.add(change);
     for (Watch watch : change.watches()) {
       if (spent.add(watch)) {
-        announcements.add(new Announcement(change, watch));
+        announcements.add(new Announcement(change, watch, false));
       }
     }
   }
@@ -60,16 +76,27 @@ final class Announcements {
     spent.remove(watch);
   }
 
-  void addFollower(Watch watch, Follower follower) {
+  void addFollower(Watch watch, Follower follower, Effects into) {
     newFollowers.computeIfAbsent(watch, _ -> new ArrayList<>()).add(follower);
+    if (watch.isStanding()) {
+      List<Follower> first = snapshot.get(logs.followers(watch, 1));
+      if (!first.isEmpty()) {
+        // The notice stays up for as long as the watch is never without a follower.
+        logs.dependOnFollower(watch, first.getFirst().session(), into);
+      } else if (posted.add(watch)) {
+        snapshot.tables().notices().post(watch, into);
+      }
+    }
   }
 
   /** Puts what has been added so far beyond the reach of {@link #rollBack}. */
   void keep() {
     kept = announcements.size();
+    keptChanges = changes.size();
   }
 
   void rollBack() {
+    changes.subList(keptChanges, changes.size()).clear();
     while (announcements.size() > kept) {
       spent.remove(announcements.removeLast().watch());
     }
@@ -80,6 +107,7 @@ final class Announcements {
    * Otherwise {@code heard} gets the path of each change that somebody follows.
    */
   void deliver(boolean shareAll, Consumer<String> heard, Effects into) {
+    announceToStanding(into);
     Feeds feeds = snapshot.tables().feeds();
     BitSet told = new BitSet(0);
     for (Announcement announcement : announcements) {
@@ -90,7 +118,7 @@ final class Announcements {
       if (!shareAll && !followers.isEmpty()) {
         heard.accept(change.path());
       }
-      if (shareAll || followers.size() > crowd) {
+      if (shareAll || announcement.mustShare() || followers.size() > crowd) {
         logs.appendToHistory(watch, change, into);
         feeds.append(Feeds.SHARED, watch, change, into);
         told.set(Feeds.SHARED);
@@ -106,5 +134,25 @@ final class Announcements {
     for (int feed = told.nextSetBit(0); feed >= 0; feed = told.nextSetBit(feed + 1)) {
       feeds.ring(feed, into);
     }
+  }
+
+  private void announceToStanding(Effects into) {
+    snapshot.tables().notices().dependOnThoseOf(changes, into);
+    for (Change change : changes) {
+      int fired = 0;
+      for (Watch watch : standingFiredBy(change.type(), change.path())) {
+        announcements.add(new Announcement(change, watch, ++fired > MAX_PRIVATE_STANDING));
+      }
+    }
+  }
+
+  /** Those that may have followers. */
+  private List<Watch> standingFiredBy(EventType type, String path) {
+    if (standing.isEmpty() && posted.isEmpty()) {
+      return List.of();
+    }
+    return Watch.standingFiredBy(type, path).stream()
+        .filter(watch -> standing.contains(watch) || posted.contains(watch))
+        .toList();
   }
 }

@@ -48,16 +48,17 @@ public final class Draft {
   /**
    * @param nowMillis goes into Stats, and decides nothing
    * @param crowd how many followers of a watch get entries of their own
+   * @param standing includes every standing watch that has followers, by the time of the finish
    */
-  public Draft(Snapshot snapshot, long nowMillis, int crowd) {
+  public Draft(Snapshot snapshot, long nowMillis, int crowd, Set<Watch> standing) {
     this.snapshot = snapshot;
     this.nowMillis = nowMillis;
-    this.announcements = new Announcements(snapshot, crowd);
+    this.announcements = new Announcements(snapshot, crowd, standing);
   }
 
   /** A draft that will only be read from. */
   public static Draft toRead(Snapshot snapshot) {
-    return new Draft(snapshot, 0, 0);
+    return new Draft(snapshot, 0, 0, Set.of());
   }
 
   /** About what a create or a delete adds to a transaction: the path is in some ten keys. */
@@ -134,7 +135,7 @@ public final class Draft {
   /** Makes the session follow the watch, this transaction's later changes included. */
   public void follow(Logs.Follower follower, Watch watch) {
     tables().logs().follow(follower, watch, others);
-    announcements.addFollower(watch, follower);
+    announcements.addFollower(watch, follower, others);
   }
 
   /** Notes that somebody arms the watch at this point, and must hear of the next change. */

@@ -26,7 +26,11 @@ public interface Operation {
       case Request.SetAcl set -> new SetAcl(set);
       case Request.Check check -> new Check(check);
       case Request.Multi multi -> new Multi(multi);
-      case Request.Read read -> new Read(read);
+      case Request.Lookup read -> new Read(read);
+      case Request.MultiRead reads -> new MultiRead(reads);
+      case Request.GetEphemerals get -> new GetEphemerals(get);
+      case Request.CountDescendants count -> new CountDescendants(count);
+      case Request.AboutWatches about -> new WatchRequest(about);
       default -> throw new IllegalArgumentException(request + " does not concern the tree");
     };
   }

@@ -17,7 +17,7 @@ import org.apache.zookeeper.proto.GetDataResponse;
 import org.apache.zookeeper.proto.SyncResponse;
 
 /** Looks at one node. Every read is fresh already, so a sync has nothing to wait for. */
-record Read(Request.Read request) implements Operation {
+record Read(Request.Lookup request) implements Operation {
   @Override
   public void prefetch(Draft draft) {
     if (!(request instanceof Request.Sync)) {

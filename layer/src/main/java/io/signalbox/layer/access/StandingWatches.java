@@ -1,0 +1,111 @@
+package io.signalbox.layer.access;
+
+import io.signalbox.contract.Store;
+import io.signalbox.layer.data.Notices;
+import io.signalbox.layer.data.Snapshot;
+import io.signalbox.layer.data.Tables;
+import io.signalbox.layer.data.Watch;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * One loop's copy of the {@link Notices}: every standing watch that has followers, and some that no
+ * longer do. It costs a read for each version that transactions start from, which they all share.
+ */
+final class StandingWatches {
+  /** Reads in flight: a transaction seldom waits for a turn, and few loads of all can overlap. */
+  private static final int MAX_READS = 4;
+
+  private record Waiter(long version, Runnable then, Runnable failed) {}
+
+  private final Store store;
+  private final Tables tables;
+  private final Set<Watch> watches = new HashSet<>();
+  private final Set<Watch> view = Collections.unmodifiableSet(watches);
+
+  /** Bounded by the transactions under way. */
+  private List<Waiter> waiters = new ArrayList<>();
+
+  /** The copy has every notice through here. */
+  private long through;
+
+  private long wanted;
+  private long asked;
+  private int reads;
+  private long lapsedAtLoad;
+
+  /** Whether the next read is to replace the copy. */
+  private boolean isOutworn = true;
+
+  StandingWatches(Store store, Tables tables) {
+    this.store = store;
+    this.tables = tables;
+  }
+
+  /** The copy as it is at each moment. A later one serves an earlier version just as well. */
+  Set<Watch> all() {
+    return view;
+  }
+
+  /** Starts to bring the copy up to the version. */
+  void want(long version) {
+    wanted = Math.max(wanted, version);
+    if (wanted > Math.max(asked, through) && reads < MAX_READS) {
+      asked = wanted;
+      reads++;
+      read(new Snapshot(store, tables, asked), isOutworn ? 0 : through);
+      isOutworn = false;
+    }
+  }
+
+  /** Runs one of the tasks, perhaps inside this call: the first if the copy reaches the version. */
+  void whenThrough(long version, Runnable then, Runnable failed) {
+    if (version <= through) {
+      then.run();
+    } else {
+      waiters.add(new Waiter(version, then, failed));
+      want(version);
+    }
+  }
+
+  private void read(Snapshot snapshot, long after) {
+    long misses = snapshot.misses();
+    Notices.Latest latest = snapshot.get(tables.notices().after(after));
+    if (snapshot.misses() != misses) {
+      snapshot.load(() -> read(snapshot, after), this::fail);
+      return;
+    }
+    reads--;
+    if (snapshot.version() > through) {
+      through = snapshot.version();
+      takeIn(latest, after == 0);
+    }
+    takeWaiters().forEach(waiter -> whenThrough(waiter.version, waiter.then, waiter.failed));
+  }
+
+  private void takeIn(Notices.Latest latest, boolean isAll) {
+    if (isAll) {
+      watches.clear();
+      lapsedAtLoad = latest.lapsed();
+    }
+    latest.notices().forEach(notice -> watches.add(notice.watch()));
+    // Loading all again only once half of it is stale costs a constant for each notice.
+    isOutworn = 2 * Math.abs(latest.lapsed() - lapsedAtLoad) > watches.size();
+  }
+
+  private void fail() {
+    reads--;
+    asked = 0;
+    wanted = 0;
+    takeWaiters().forEach(waiter -> waiter.failed.run());
+  }
+
+  private List<Waiter> takeWaiters() {
+    List<Waiter> waiting = waiters;
+    waiters = new ArrayList<>();
+    return waiting;
+  }
+}

@@ -1,0 +1,121 @@
+package io.signalbox.layer.data;
+
+import static io.signalbox.layer.data.Keyspace.LAPSED;
+import static io.signalbox.layer.data.Keyspace.LOG;
+import static io.signalbox.layer.data.Keyspace.PRESENT;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Range;
+import io.signalbox.contract.Row;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Tells writers which standing watches have followers, so that they need not read those of a node
+ * and all its ancestors. A watch's first follower posts a notice. Notices lie in the order of
+ * posting, so a loop that has a copy of them keeps it up by reading the end.
+ *
+ * <p>A copy shows only what was posted up to a transaction's read version. So posting also writes
+ * the path's <i>tripwire</i>, and a writer conflicts on the tripwires of all that it changes and
+ * their ancestors. That aborts the writers below one path, once, however many come to follow it.
+ */
+public final class Notices {
+  private final Stamps stamps;
+
+  Notices(Stamps stamps) {
+    this.stamps = stamps;
+  }
+
+  public record Notice(long stamp, Watch watch) {}
+
+  /**
+   * The last notices.
+   *
+   * @param lapsed how many have ever been taken down
+   */
+  public record Latest(List<Notice> notices, long lapsed) {}
+
+  /** Of those who post for one path from the same version, only one commits. */
+  public void post(Watch watch, Effects into) {
+    into.add(new Mutation.SetStampedKey(Keyspace.notices(LOG), 0, suffix(watch), PRESENT));
+    into.takeTurn(Keyspace.tripwire(watch.path().hashCode()));
+  }
+
+  /** Makes a transaction fail if a notice is posted for a watch that one of its changes fires. */
+  public void dependOnThoseOf(Collection<Change> changes, Effects into) {
+    Set<Integer> hashes = new LinkedHashSet<>();
+    for (Change change : changes) {
+      String path = change.path();
+      hashes.add(Paths.ROOT.hashCode());
+      hashes.add(path.hashCode());
+      // Each ancestor's hash code, without making a string of it.
+      for (int i = 1, hash = '/', depth = 1;
+          i < path.length() && depth <= Watch.MAX_RECURSIVE_DEPTH;
+          i++) {
+        if (path.charAt(i) == '/') {
+          hashes.add(hash);
+          depth++;
+        }
+        hash = 31 * hash + path.charAt(i);
+      }
+    }
+    hashes.forEach(hash -> into.dependOn(Keyspace.tripwire(hash)));
+  }
+
+  public Part<Latest> after(long stamp) {
+    Key begin = stamps.after(Keyspace.notices(LOG), stamp);
+    return new Part<>(
+        new Range(begin, Keyspace.notices(LAPSED).successor()), Part.ALL, this::decode);
+  }
+
+  /** The first notices after a given one, or after null. */
+  public Part<List<Notice>> page(Notice after, int limit) {
+    Range all = Range.startingWith(Keyspace.notices(LOG));
+    return new Part<>(
+        after == null ? all : all.after(key(after)), limit, rows -> decode(rows).notices);
+  }
+
+  /**
+   * Takes down a notice whose watch has since had no follower, or has a later notice. That needs no
+   * conflict, because the next first follower posts a new one.
+   */
+  public void takeDown(Notice notice, Effects into) {
+    into.add(new Mutation.Clear(key(notice)));
+    into.add(new Mutation.Add(Keyspace.notices(LAPSED), 1));
+  }
+
+  private Key key(Notice notice) {
+    return stamps.at(Keyspace.notices(LOG), notice.stamp).append(suffix(notice.watch));
+  }
+
+  private static byte[] suffix(Watch watch) {
+    byte[] path = watch.path().getBytes(UTF_8);
+    return ByteBuffer.allocate(1 + path.length)
+        .put((byte) watch.kind().ordinal())
+        .put(path)
+        .array();
+  }
+
+  private Latest decode(List<Row> rows) {
+    List<Notice> notices = new ArrayList<>(rows.size());
+    long lapsed = 0;
+    for (Row row : rows) {
+      if (Keyspace.item(row.key()) == LAPSED) {
+        lapsed = ByteBuffer.wrap(row.value()).order(LITTLE_ENDIAN).getLong();
+      } else {
+        ByteBuffer key = ByteBuffer.wrap(row.key().bytes()).position(row.key().groupLength() + 2);
+        long stamp = stamps.get(key);
+        Watch.Kind kind = Watch.Kind.values()[key.get()];
+        notices.add(new Notice(stamp, new Watch(kind, UTF_8.decode(key).toString())));
+      }
+    }
+    return new Latest(notices, lapsed);
+  }
+}

@@ -1,0 +1,75 @@
+package io.signalbox.layer.tree;
+
+import io.signalbox.layer.auth.Caller;
+import io.signalbox.layer.auth.Permission;
+import io.signalbox.layer.data.Node;
+import io.signalbox.layer.data.Nodes.Aspect;
+import io.signalbox.layer.data.Paths;
+import io.signalbox.wire.ErrorCode;
+import io.signalbox.wire.Reply;
+import io.signalbox.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.zookeeper.proto.GetAllChildrenNumberResponse;
+
+/**
+ * Counts all the nodes below one, at one version, with two round trips for each level. No count is
+ * kept, since every create and delete would have to add to those of all its ancestors.
+ */
+record CountDescendants(Request.CountDescendants request) implements Operation {
+  /** A bigger subtree is refused: it could not be read while its version lasts. */
+  private static final int MAX_NODES = 100_000;
+
+  /** So is a deeper one. */
+  private static final int MAX_LEVELS = 128;
+
+  @Override
+  public void prefetch(Draft draft) {
+    draft.want(path());
+  }
+
+  @Override
+  public Reply apply(Draft draft, Caller caller) {
+    Node top = draft.node(path(), Aspect.EVERYTHING);
+    if (!top.exists()) {
+      return Reply.refusal(ErrorCode.NO_NODE);
+    }
+    if (!top.allows(Permission.READ, caller)) {
+      return Reply.refusal(ErrorCode.NO_AUTH);
+    }
+    long misses = draft.snapshot().misses();
+    long count = 0;
+    List<String> level = List.of(path());
+    for (int depth = 0; !level.isEmpty() && draft.snapshot().misses() == misses; depth++) {
+      List<String> parents = new ArrayList<>();
+      for (String path : level) {
+        long children = draft.snapshot().get(draft.tables().nodes().node(path)).children().count();
+        count += children;
+        if (children > 0) {
+          parents.add(path);
+        }
+      }
+      if (count > MAX_NODES || depth > MAX_LEVELS) {
+        return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
+      }
+      level = childrenOf(parents, draft);
+    }
+    return Reply.of(new GetAllChildrenNumberResponse((int) count));
+  }
+
+  private static List<String> childrenOf(List<String> parents, Draft draft) {
+    List<String> children = new ArrayList<>();
+    for (String parent : parents) {
+      String prefix = parent.equals(Paths.ROOT) ? parent : parent + "/";
+      draft
+          .snapshot()
+          .get(draft.tables().nodes().childNames(parent))
+          .forEach(name -> children.add(prefix + name));
+    }
+    return children;
+  }
+
+  private String path() {
+    return request.path().isEmpty() ? Paths.ROOT : request.path();
+  }
+}

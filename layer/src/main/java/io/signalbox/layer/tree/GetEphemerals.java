@@ -1,0 +1,25 @@
+package io.signalbox.layer.tree;
+
+import io.signalbox.layer.auth.Caller;
+import io.signalbox.wire.Reply;
+import io.signalbox.wire.Request;
+import java.util.List;
+import org.apache.zookeeper.proto.GetEphemeralsResponse;
+
+/** Lists the caller's own ephemerals whose paths begin with some text. */
+record GetEphemerals(Request.GetEphemerals request) implements Operation {
+  @Override
+  public void prefetch(Draft draft) {}
+
+  @Override
+  public Reply apply(Draft draft, Caller caller) {
+    String trimmed = request.path().trim();
+    String prefix = trimmed.isEmpty() || trimmed.equals("/") ? "" : request.path();
+    List<String> all =
+        draft
+            .snapshot()
+            .get(draft.tables().nodes().ephemerals(caller.session(), "", Integer.MAX_VALUE));
+    return Reply.of(
+        new GetEphemeralsResponse(all.stream().filter(path -> path.startsWith(prefix)).toList()));
+  }
+}

@@ -1,0 +1,50 @@
+package io.signalbox.layer.tree;
+
+import io.signalbox.layer.auth.Caller;
+import io.signalbox.layer.data.Node;
+import io.signalbox.layer.data.Nodes.Aspect;
+import io.signalbox.wire.ErrorCode;
+import io.signalbox.wire.Reply;
+import io.signalbox.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Gets the data or the children of several nodes at one version. Each step may fail alone. */
+record MultiRead(Request.MultiRead request) implements Operation {
+  /** A bigger answer is refused. It is sixteen times what a stock client accepts. */
+  static final int MAX_REPLY_BYTES = 16 * 1024 * 1024;
+
+  /** What a child is taken to add to a listing, before the names are known. */
+  private static final int CHILD_BYTES = 16;
+
+  @Override
+  public void prefetch(Draft draft) {
+    request.steps().forEach(step -> draft.want(step.path()));
+  }
+
+  @Override
+  public Reply apply(Draft draft, Caller caller) {
+    // The Stats tell first, so that what is far too big is never read.
+    if (request.steps().stream().mapToLong(step -> guessBytes(step, draft)).sum()
+        > MAX_REPLY_BYTES) {
+      return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
+    }
+    List<Reply> results = new ArrayList<>(request.steps().size());
+    long bytes = 0;
+    for (Request.Lookup step : request.steps()) {
+      results.add(new Read(step).apply(draft, caller));
+      bytes += results.getLast().body().length;
+      if (bytes > MAX_REPLY_BYTES) {
+        return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
+      }
+    }
+    return Reply.ofMultiRead(request.steps(), results);
+  }
+
+  private static long guessBytes(Request.Lookup step, Draft draft) {
+    Node node = draft.node(step.path(), Aspect.EVERYTHING);
+    return step instanceof Request.GetChildren || !node.exists()
+        ? CHILD_BYTES * node.children().count()
+        : Math.max(0, node.content().length());
+  }
+}

@@ -1,0 +1,27 @@
+package io.signalbox.layer.tree;
+
+import io.signalbox.layer.auth.Caller;
+import io.signalbox.layer.data.Watch;
+import io.signalbox.wire.ErrorCode;
+import io.signalbox.wire.Reply;
+import io.signalbox.wire.Request;
+import org.apache.zookeeper.proto.ErrorResponse;
+
+/**
+ * Adds, checks or removes watches, which looks at no node. Like any read it takes its place among
+ * the session's changes, and at that place the session does the rest.
+ */
+record WatchRequest(Request.AboutWatches request) implements Operation {
+  @Override
+  public void prefetch(Draft draft) {}
+
+  @Override
+  public Reply apply(Draft draft, Caller caller) {
+    return switch (request) {
+      case Request.AddWatch add when Watch.of(add).isTooDeep() ->
+          Reply.refusal(ErrorCode.BAD_ARGUMENTS);
+      case Request.AddWatch _ -> Reply.of(new ErrorResponse(ErrorCode.OK.code()));
+      case Request.CheckWatches _ -> Reply.EMPTY;
+    };
+  }
+}
