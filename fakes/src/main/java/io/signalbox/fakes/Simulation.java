@@ -156,6 +156,8 @@ public final class Simulation {
   public final class SimulatedLoop implements Loop {
     private final Process process;
     private long stalledUntilNanos;
+    private int queued;
+    private boolean running;
 
     private SimulatedLoop(Process process) {
       this.process = process;
@@ -172,7 +174,34 @@ public final class Simulation {
 
     @Override
     public void execute(Runnable task) {
-      add(this, 0, task);
+      queued++;
+      add(
+          this,
+          0,
+          () -> {
+            queued--;
+            task.run();
+          });
+    }
+
+    /** Takes either way at random, so that logic can depend on neither. */
+    @Override
+    public void executeEagerly(Runnable task) {
+      boolean idle = queued == 0 && !running && stalledUntilNanos <= nowNanos;
+      if (idle && !process.paused && !process.killed && random.nextBoolean()) {
+        run(task);
+      } else {
+        execute(task);
+      }
+    }
+
+    private void run(Runnable task) {
+      running = true;
+      try {
+        task.run();
+      } finally {
+        running = false;
+      }
     }
 
     @Override
@@ -213,7 +242,7 @@ public final class Simulation {
         tasks.add(this);
       } else {
         try {
-          action.run();
+          loop.run(action);
         } catch (RuntimeException thrown) {
           loop.process.onThrow.accept(thrown);
         }

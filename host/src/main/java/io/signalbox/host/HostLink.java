@@ -201,7 +201,7 @@ final class HostLink implements Link {
         .addListener(
             written -> {
               if (written.isSuccess()) {
-                onSent(batchBytes);
+                loop.runGuarded(() -> onSent(batchBytes));
               } else {
                 // Later batches must not follow a lost one.
                 abort(written.cause());
@@ -213,7 +213,7 @@ final class HostLink implements Link {
     unsentBytes -= bytes;
     if (!writable && !closed && unsentBytes <= MAX_UNSENT_BYTES / 2) {
       writable = true;
-      loop.runGuarded(receiver::onWritable);
+      receiver.onWritable();
     }
   }
 
@@ -241,7 +241,7 @@ final class HostLink implements Link {
   private void abort(Throwable cause) {
     LOG.debug("The link to {} failed: {}", peer, cause.toString());
     socket.close();
-    close();
+    loop.runGuarded(this::close);
   }
 
   private void read(ByteBuf input) {

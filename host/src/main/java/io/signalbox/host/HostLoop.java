@@ -11,15 +11,25 @@ import java.time.Duration;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 
-/** A loop on one thread, which also does the I/O of the loop's links. */
+/**
+ * A loop with a thread of its own, which also does the I/O of the loop's links. Whichever thread
+ * runs the loop's logic holds its lock, and that is another's only for an eager task.
+ */
 final class HostLoop implements Loop {
   /** How long tasks may keep sockets and timers waiting. Netty's own bound is a whole second. */
   private static final long MAX_TASK_RUN_MILLIS = 1;
 
   private final SingleThreadIoEventLoop events;
   private final Consumer<Throwable> onBroken;
+  private final ReentrantLock lock = new ReentrantLock();
+
+  /** Tasks that were given and have not begun, which an eager one must not overtake. */
+  private final AtomicInteger queued = new AtomicInteger();
+
   private volatile boolean stopped;
 
   HostLoop(String name, Transport transport, Consumer<Throwable> onBroken) {
@@ -37,10 +47,25 @@ final class HostLoop implements Loop {
 
   @Override
   public void execute(Runnable task) {
+    queued.incrementAndGet();
     try {
-      events.execute(() -> runGuarded(task));
+      events.execute(
+          () -> {
+            lock.lock();
+            queued.decrementAndGet();
+            runAndUnlock(task);
+          });
     } catch (RejectedExecutionException _) {
       // The host is closed, and like a dead process it runs nothing more.
+    }
+  }
+
+  @Override
+  public void executeEagerly(Runnable task) {
+    if (queued.get() == 0 && !lock.isHeldByCurrentThread() && lock.tryLock()) {
+      runAndUnlock(task);
+    } else {
+      execute(task);
     }
   }
 
@@ -58,13 +83,19 @@ final class HostLoop implements Loop {
 
   /** Runs logic now. Netty would log what it throws and carry on, with the state half changed. */
   void runGuarded(Runnable logic) {
-    if (stopped) {
-      return;
-    }
+    lock.lock();
+    runAndUnlock(logic);
+  }
+
+  private void runAndUnlock(Runnable logic) {
     try {
-      logic.run();
+      if (!stopped) {
+        logic.run();
+      }
     } catch (Throwable failure) {
       onBroken.accept(failure);
+    } finally {
+      lock.unlock();
     }
   }
 
@@ -73,7 +104,7 @@ final class HostLoop implements Loop {
   }
 
   boolean isCurrent() {
-    return events.inEventLoop();
+    return lock.isHeldByCurrentThread();
   }
 
   ChannelFuture register(Channel channel) {

@@ -12,11 +12,20 @@ import java.util.concurrent.Executor;
  */
 public interface Loop extends Executor {
   /**
-   * Runs the task later, never inside this call. It is the only method that other loops may call,
-   * and the tasks of one caller run in the order given.
+   * Runs the task later, never inside this call. Other loops may call this and {@link
+   * #executeEagerly} alone, and the tasks of one caller run in the order given.
    */
   @Override
   void execute(Runnable task);
+
+  /**
+   * As {@link #execute}, except that if this loop has nothing to do, the task may run at once,
+   * inside this call and on the caller's thread. Waking a thread costs more than most tasks do. The
+   * caller's own loop waits meanwhile, so the task must be short, and must not wait for a disk.
+   */
+  default void executeEagerly(Runnable task) {
+    execute(task);
+  }
 
   /** Runs the task no sooner than {@code delay} from now, unless it is cancelled first. */
   Timer schedule(Duration delay, Runnable task);
