@@ -1,6 +1,9 @@
 package io.signalbox.store;
 
+import io.signalbox.contract.Key;
 import io.signalbox.contract.Limits;
+import io.signalbox.contract.Query;
+import io.signalbox.contract.Range;
 import io.signalbox.contract.Transaction;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
@@ -10,6 +13,7 @@ import io.signalbox.store.protocol.BatchFormat;
 import io.signalbox.store.protocol.Caller;
 import io.signalbox.store.protocol.Calls;
 import io.signalbox.store.protocol.Codec;
+import io.signalbox.store.protocol.GroupName;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.RecordCodec;
 import io.signalbox.store.protocol.Rounds;
@@ -153,18 +157,24 @@ final class ClientLink implements Caller {
     }
   }
 
-  private static Lookup lookup(ByteBuffer in) {
+  private Lookup lookup(ByteBuffer in) {
     long id = in.getLong();
     int partition = in.getShort();
     return switch (in.get()) {
-      case Calls.READ -> new Lookup.Read(id, partition, in.getLong(), Codec.query(in));
+      case Calls.READ -> {
+        long version = in.getLong();
+        Query query = Codec.query(in);
+        yield new Lookup.Read(id, partition, version, groupOf(query), query);
+      }
       case Calls.CANCEL -> new Lookup.Cancel(id, partition);
       case Calls.WATCH -> {
-        var watch =
-            new Lookup.Watch(id, partition, in.getLong(), Codec.key(in), Codec.valueOrNull(in));
-        Codec.require(watch.key().length() <= Limits.MAX_KEY_BYTES, "a shorter key");
-        yield watch;
+        long version = in.getLong();
+        Key key = Codec.key(in);
+        Codec.require(key.length() <= Limits.MAX_KEY_BYTES, "a shorter key");
+        yield new Lookup.Watch(
+            id, partition, version, parts.layout().groupOf(key), key, Codec.valueOrNull(in));
       }
+
       default -> throw new IllegalArgumentException("malformed input: no such lookup");
     };
   }
@@ -172,6 +182,14 @@ final class ClientLink implements Caller {
   private static void onSkip(Lane lane, long stamp) {
     Codec.require(stamp <= Limits.MAX_SKIPPED_STAMP, "a lower stamp");
     lane.skipTo(Rounds.ofVersion(stamp) + 1);
+  }
+
+  private GroupName groupOf(Query query) {
+    return switch (query) {
+      case Query.Get(Key key) -> parts.layout().groupOf(key);
+      case Query.Scan(Range range, _) ->
+          range.isWithinGroup() ? parts.layout().groupOf(range.begin()) : null;
+    };
   }
 
   private void onCommits(Lane lane, ByteBuffer frame) {

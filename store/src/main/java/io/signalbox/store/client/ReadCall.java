@@ -103,7 +103,9 @@ public final class ReadCall extends PartitionCall {
       byte[] value = Codec.valueOrNull(in);
       page = value == null ? Page.EMPTY : new Page(List.of(new Row(key(), value)), false);
     } else {
-      page = new Page(Codec.list(in, Codec::row), in.get() != 0);
+      int known = ((Query.Scan) query).range().isWithinGroup() ? key().groupLength() : 0;
+      byte[] group = Arrays.copyOf(key().bytes(), known);
+      page = new Page(Codec.list(in, each -> Codec.row(each, group)), in.get() != 0);
     }
     return () -> {
       read.pages[index] = read.pages[index] == null ? page : merge(read.pages[index], page);

@@ -20,6 +20,10 @@ final class Acknowledgements {
   }
 
   void sendOnceSynced(int node, Message.Appended acknowledgement) {
+    if (acknowledgement.flow() == 0) {
+      // The append only told of a commit, and the leader waits for no answer to that.
+      return;
+    }
     leader = node;
     held = acknowledgement;
     advance();

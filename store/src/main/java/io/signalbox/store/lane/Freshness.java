@@ -43,23 +43,18 @@ final class Freshness {
     this.sequencer = sequencer;
   }
 
-  void offer(Ticket ticket) {
+  /** Tells whether it is time to {@link #advance}. */
+  boolean offer(Ticket ticket) {
     waiting.add(ticket);
+    return mayAsk();
   }
 
   void advance() {
-    LaneLog log = replica.log();
-    // Until it has committed an entry of its own, a leader may not know all that is committed.
-    if (waiting.isEmpty()
-        || asked.size() == MAX_OPEN_QUESTIONS
-        || log.position(log.commitIndex()).term() != term) {
+    if (waiting.isEmpty() || !mayAsk()) {
       return;
     }
-    long nowNanos = replica.loop().nowNanos();
-    if (!asked.isEmpty() && nowNanos - lastQuestionNanos < MIN_OVERLAP.toNanos()) {
-      return;
-    }
-    lastQuestionNanos = nowNanos;
+    lastQuestionNanos = replica.loop().nowNanos();
+
     asked.add(waiting);
     waiting = new ArrayList<>();
     lastQuestion++;
@@ -86,6 +81,15 @@ final class Freshness {
   void stepDown() {
     asked.add(waiting);
     asked.forEach(tickets -> tickets.forEach(ticket -> ticket.answerAll(Calls.ELSEWHERE)));
+  }
+
+  private boolean mayAsk() {
+    LaneLog log = replica.log();
+    // Until it has committed an entry of its own, a leader may not know all that is committed.
+    return log.position(log.commitIndex()).term() == term
+        && asked.size() < MAX_OPEN_QUESTIONS
+        && (asked.isEmpty()
+            || replica.loop().nowNanos() - lastQuestionNanos >= MIN_OVERLAP.toNanos());
   }
 
   private void ask() {

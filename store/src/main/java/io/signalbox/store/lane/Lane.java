@@ -11,6 +11,7 @@ import io.signalbox.store.protocol.Ticket;
 import io.signalbox.store.protocol.View;
 import io.signalbox.store.replica.Sequencer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -117,16 +118,17 @@ public final class Lane {
         });
   }
 
-  /** Calls that are already waiting for this loop are taken in before the leader acts on any. */
-  private void lead(Ticket ticket, Consumer<Leader> offer) {
-    loop.execute(
+  /**
+   * Queues a call on the caller's thread if it can, and wakes the lane only if the offer says that
+   * the leader could act now. Most calls come while it waits for an answer, which will wake it
+   * anyway.
+   */
+  private void lead(Ticket ticket, Predicate<Leader> offer) {
+    loop.executeEagerly(
         () -> {
           if (leader == null) {
             ticket.answerAll(Calls.ELSEWHERE);
-            return;
-          }
-          offer.accept(leader);
-          if (!advanceScheduled) {
+          } else if (offer.test(leader) && !advanceScheduled) {
             advanceScheduled = true;
             loop.execute(() -> turn(() -> advanceScheduled = false));
           }

@@ -18,8 +18,8 @@ import java.util.List;
  * What a replica does during one term as its lane's leader: it turns waiting transactions into
  * batches, and seals the rounds that other lanes have used.
  *
- * <p>One batch is under way at a time, and the next leaves the moment that it commits. So batches
- * grow with the load, and an idle lane adds no delay.
+ * <p>One batch is under way at a time, and the next leaves when it commits, or soon after. So
+ * batches grow with the load, and an idle lane adds no delay.
  */
 final class Leader {
   /** Even an idle lane appends this often: rounds are the store's clock and its sign of life. */
@@ -30,6 +30,15 @@ final class Leader {
    * stage to the next (wire, disk, feed, resolver), so the stages overlap only if rounds are small.
    */
   private static final int MAX_ROUND_BYTES = 4 << 20;
+
+  /**
+   * A round costs every node some twenty wake-ups and a sync, however little it holds. So a batch
+   * leaves no sooner after the last than this for each bundle in that but the first: a lone client
+   * never waits, and a crowd shares a round.
+   */
+  private static final Duration GATHER_PER_BUNDLE = Duration.ofNanos(250_000);
+
+  private static final Duration MAX_GATHER = Duration.ofMillis(1);
 
   /** With this much appended but not yet judged, the lane waits for the rest of the store. */
   private static final int MAX_UNJUDGED_BYTES = 8 << 20;
@@ -59,6 +68,8 @@ final class Leader {
   private long unjudgedBytes;
   private long lastAppendNanos;
   private boolean partitionsLag;
+  private boolean gathering;
+  private long gatherNanos;
 
   private record Queued(Bundle bundle, long sinceNanos) {}
 
@@ -81,13 +92,15 @@ final class Leader {
     this.lastAppendNanos = replica.loop().nowNanos();
   }
 
-  void offer(Bundle bundle) {
+  /** Tells whether it is time to {@link #advance}. */
+  boolean offer(Bundle bundle) {
     if (queuedBytes > MAX_QUEUED_BYTES) {
       bundle.ticket().answerAll(Calls.BUSY);
-    } else {
-      queuedBytes += bundle.body().remaining();
-      queue.add(new Queued(bundle, replica.loop().nowNanos()));
+      return false;
     }
+    queuedBytes += bundle.body().remaining();
+    queue.add(new Queued(bundle, replica.loop().nowNanos()));
+    return !gathering && log.commitIndex() == log.lastIndex();
   }
 
   void onView(View view) {
@@ -116,7 +129,17 @@ final class Leader {
     }
     boolean hasWork = !queue.isEmpty() && unjudgedBytes < MAX_UNJUDGED_BYTES && !partitionsLag;
     boolean awaited = clock.highestRound() > log.lastRound();
-    if (hasWork || awaited || replica.loop().nowNanos() - lastAppendNanos >= MAX_IDLE.toNanos()) {
+    long idleNanos = replica.loop().nowNanos() - lastAppendNanos;
+    if (hasWork && !awaited && idleNanos >= 0 && idleNanos < gatherNanos) {
+      if (!gathering) {
+        gathering = true;
+        replica
+            .loop()
+            .schedule(
+                Duration.ofNanos(gatherNanos - idleNanos),
+                () -> turns.take(() -> gathering = false));
+      }
+    } else if (hasWork || awaited || idleNanos >= MAX_IDLE.toNanos()) {
       append(hasWork ? takeBundles() : List.of());
     }
   }
@@ -161,6 +184,8 @@ final class Leader {
       return;
     }
     lastAppendNanos = replica.loop().nowNanos();
+    gatherNanos =
+        Math.min(MAX_GATHER.toNanos(), GATHER_PER_BUNDLE.toNanos() * (bundles.size() - 1));
     if (round > clock.highestRound()) {
       clock.hear(round);
       for (int lane = 0; lane < otherLeaders.length; lane++) {

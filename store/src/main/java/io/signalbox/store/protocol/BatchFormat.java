@@ -259,12 +259,17 @@ public final class BatchFormat {
       return partition;
     }
 
-    /** Decodes the run's mutations, which can be done once. */
+    /** Reads the name of the run's group, which can be done once. */
+    public byte[] group() {
+      return Codec.value(body);
+    }
+
+    /** Reads the rest of the run, after its group. The keys are without that. */
     public List<Mutation> mutations() {
-      byte[] group = Codec.key(body).bytes();
+
       List<Mutation> mutations = new ArrayList<>(4);
       while (body.position() < partEnd) {
-        mutations.add(Codec.mutation(body, group));
+        mutations.add(Codec.mutation(body));
       }
       return mutations;
     }

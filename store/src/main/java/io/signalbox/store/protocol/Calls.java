@@ -19,6 +19,8 @@ package io.signalbox.store.protocol;
  *         | id, COMMITTED, first stamp
  *         | id, any other answer)*
  * </pre>
+ *
+ * <p>The rows of a scan within one group leave the group out of their keys.
  */
 public final class Calls {
   /** Room for the largest transaction even if it is made of very short keys. */

@@ -82,7 +82,12 @@ public final class Codec {
   }
 
   public static Row row(ByteBuffer in) {
-    return new Row(key(in), value(in));
+    return row(in, NOTHING);
+  }
+
+  /** Reads a row whose key lacks its first bytes. */
+  public static Row row(ByteBuffer in, byte[] known) {
+    return new Row(key(in, known), value(in));
   }
 
   /** A get is a scan whose limit is zero and which has no end. */
@@ -98,7 +103,7 @@ public final class Codec {
     return limit == 0 ? new Query.Get(key(in)) : new Query.Scan(range(in), limit);
   }
 
-  /** Leaves out the first bytes of its keys, which the reader must know. */
+  /** Leaves out the first bytes of its keys. */
   public static void putMutation(Writer out, Mutation mutation, int known) {
     switch (mutation) {
       case Mutation.Set set -> {
@@ -123,16 +128,15 @@ public final class Codec {
     }
   }
 
-  public static Mutation mutation(ByteBuffer in, byte[] known) {
+  public static Mutation mutation(ByteBuffer in) {
     return switch (in.get()) {
-      case SET -> new Mutation.Set(key(in, known), value(in));
-      case CLEAR -> new Mutation.Clear(key(in, known));
-      case CLEAR_RANGE -> new Mutation.ClearRange(new Range(key(in, known), key(in, known)));
-      case ADD -> new Mutation.Add(key(in, known), number(in));
+      case SET -> new Mutation.Set(key(in), value(in));
+      case CLEAR -> new Mutation.Clear(key(in));
+      case CLEAR_RANGE -> new Mutation.ClearRange(range(in));
+      case ADD -> new Mutation.Add(key(in), number(in));
       case SET_STAMPED_KEY ->
-          new Mutation.SetStampedKey(key(in, known), (int) number(in), value(in), value(in));
-      case SET_STAMPED_VALUE ->
-          new Mutation.SetStampedValue(key(in, known), (int) number(in), value(in));
+          new Mutation.SetStampedKey(key(in), (int) number(in), value(in), value(in));
+      case SET_STAMPED_VALUE -> new Mutation.SetStampedValue(key(in), (int) number(in), value(in));
       default -> throw new IllegalArgumentException("malformed input: no such mutation");
     };
   }
@@ -153,7 +157,7 @@ public final class Codec {
             in.getLong(),
             list(in, Codec::key),
             list(in, Codec::range),
-            list(in, each -> mutation(each, NOTHING)),
+            list(in, Codec::mutation),
             in.getShort());
     require(transaction.slots() <= Rounds.STAMPS.maxSlots(), "fewer slots");
     return transaction;
@@ -189,7 +193,7 @@ public final class Codec {
   }
 
   private static void putKey(Writer out, Key key, int known) {
-    out.putNumber(key.length() - known).put(key.bytes(), known);
+    out.putNumber(key.length() - known).put(key.bytes(), known, key.length() - known);
   }
 
   private static Key key(ByteBuffer in, byte[] known) {

@@ -3,6 +3,7 @@ package io.signalbox.store.protocol;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.signalbox.contract.Key;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -83,6 +84,14 @@ public final class Layout {
 
   public long hashOfGroup(Key key) {
     return hasher.hashBytesToLong(key.bytes(), 0, key.groupLength());
+  }
+
+  public GroupName group(byte[] name) {
+    return new GroupName(name, hasher.hashBytesToLong(name));
+  }
+
+  public GroupName groupOf(Key key) {
+    return group(Arrays.copyOf(key.bytes(), key.groupLength()));
   }
 
   /** Uses the hash's low half, and leaves the high half to the partition's own index. */

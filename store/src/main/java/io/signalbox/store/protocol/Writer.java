@@ -43,13 +43,13 @@ public final class Writer {
     return putByte((int) rest);
   }
 
-  public Writer put(byte[] bytes, int offset) {
-    room(bytes.length - offset).put(bytes, offset, bytes.length - offset);
+  public Writer put(byte[] bytes, int offset, int length) {
+    room(length).put(bytes, offset, length);
     return this;
   }
 
   public Writer put(byte[] bytes) {
-    return put(bytes, 0);
+    return put(bytes, 0, bytes.length);
   }
 
   /** Copies the remaining bytes, and leaves the source's position alone. */
@@ -58,8 +58,7 @@ public final class Writer {
   }
 
   public Writer put(ByteBuffer bytes, int offset, int length) {
-    room(length).put(bytes.array(), bytes.arrayOffset() + offset, length);
-    return this;
+    return put(bytes.array(), bytes.arrayOffset() + offset, length);
   }
 
   /** Leaves room for a number that {@link #fillInt} supplies later, and tells where. */

@@ -1,7 +1,5 @@
 package io.signalbox.store.replica;
 
-import io.signalbox.contract.Key;
-import io.signalbox.contract.Row;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
@@ -9,8 +7,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
- * One group of keys, in order and with their versions. Two groups with the same hash would share
- * one of these, and be none the worse for it.
+ * One group of keys, in order and with their versions. Its label is its name, and keys are given
+ * and kept without that.
  *
  * <p>Rows lie {@link Packed} in pages, because cache misses and the collector both charge by the
  * object. Nearly all groups are a single page, which is this object itself. A page that grows too
@@ -18,9 +16,6 @@ import java.util.function.Predicate;
  * go once no version sees a row in them.
  */
 final class Group extends Versioned {
-  /** Bounds what one change copies. A single row may be larger, and then has a page to itself. */
-  private static final int MAX_PAGE_BYTES = 1024;
-
   final long hash;
 
   /** The next group in the same bucket of a {@link GroupIndex}. */
@@ -29,29 +24,32 @@ final class Group extends Versioned {
   /** Null while there are none. */
   private TreeMap<byte[], Page> laterPages;
 
-  /** The rows from a key up to the next page's. */
-  final class Page extends Versioned {
-    private final byte[] lowestKey;
+  /** The last of those. Large groups are mostly logs, which are written and read at the end. */
+  private Page lastPage;
 
+  /** The rows from a key, which is its label, up to the next page's. */
+  final class Page extends Versioned {
     /** Before this round, its keys were in an earlier page. */
     private final long firstRound;
 
     private Page(byte[] lowestKey, long firstRound) {
-      this.lowestKey = lowestKey;
+      super(lowestKey);
       this.firstRound = firstRound;
     }
 
     /** Takes this blank page out of its group, and gives the group. */
     Group remove() {
-      laterPages.remove(lowestKey);
+      laterPages.remove(label());
       if (laterPages.isEmpty()) {
         laterPages = null;
       }
+      lastPage = laterPages == null ? null : laterPages.lastEntry().getValue();
       return Group.this;
     }
   }
 
-  Group(long hash) {
+  Group(byte[] name, long hash) {
+    super(name);
     this.hash = hash;
   }
 
@@ -60,71 +58,85 @@ final class Group extends Versioned {
     return isBlank() && laterPages == null;
   }
 
+  @Override
+  int touch() {
+    return lastPage == null ? super.touch() : lastPage.touch();
+  }
+
   byte[] get(byte[] key, long round, History history) {
-    Packed rows = Packed.of(pageOf(key, round).at(round, history));
+    Packed rows = pageOf(key, round).at(round, history);
     int row = rows.seek(rows.start(), key);
     return rows.hasKey(row, key) ? rows.value(row) : null;
   }
 
   /**
-   * Visits the rows from one key up to another, for as long as the visitor returns true.
+   * Visits the rows from one key up to another, a page's at a time, for as long as the visitor
+   * returns true.
    *
    * @param end null for no end
    */
-  void scan(byte[] begin, byte[] end, long round, History history, Predicate<Row> visitor) {
+  void scan(byte[] begin, byte[] end, long round, History history, Predicate<Packed> visitor) {
     visitPages(
         begin,
         end,
         round,
         page -> {
-          Packed rows = Packed.of(page.at(round, history));
-          int row = rows.seek(rows.start(), begin);
-          int stop = end == null ? rows.end() : rows.seek(row, end);
-          while (row < stop && visitor.test(rows.row(row))) {
-            row = rows.next(row);
-          }
-          return row == rows.end();
+          Packed rows = page.at(round, history);
+          int from = rows.seek(rows.start(), begin);
+          int to = end == null ? rows.end() : rows.seek(from, end);
+          return (from == to || visitor.test(rows.part(from, to))) && to == rows.end();
         });
   }
 
   void set(byte[] key, byte[] value, long round, History history) {
     Versioned page = pageOf(key, round);
-    Packed rows = Packed.of(page.latest());
+    Packed rows = page.latest();
+    int size = Packed.size(key, value);
     int from = rows.seek(rows.start(), key);
-    if (from == rows.end()
-        && rows.size() > 0
-        && rows.size() + Packed.size(key, value) > MAX_PAGE_BYTES) {
+    int to = rows.hasKey(from, key) ? rows.next(from) : from;
+    if (from == rows.end() && rows.size() > 0 && rows.size() + size > MAX_PAGE_BYTES) {
       // Logs grow at the end, and so leave full pages behind them.
-      addPage(key, round).change(Packed.NONE.with(0, 0, key, value), round, history);
-    } else {
-      int to = rows.hasKey(from, key) ? rows.next(from) : from;
-      fill(page, rows.with(from, to, key, value), round, history);
+      page = addPage(key, round);
+      from = page.latest().start();
+      to = from;
     }
+    page.splice(from, to, size, round, history);
+    page.latest().write(from, key, value);
+    splitIfFull(page, round, history);
   }
 
-  /** Clears from one key up to another, and tells each key that was there. */
-  void clear(byte[] begin, byte[] end, long round, History history, Consumer<Key> cleared) {
+  /** Clears from one key up to another, or to the end if that is null, and shows what goes. */
+  void clear(byte[] begin, byte[] end, long round, History history, Consumer<Packed> cleared) {
     visitPages(
         begin,
         end,
         round,
         page -> {
-          Packed rows = Packed.of(page.latest());
+          Packed rows = page.latest();
           int from = rows.seek(rows.start(), begin);
-          int to = rows.seek(from, end);
-          for (int row = from; row < to; row = rows.next(row)) {
-            cleared.accept(rows.key(row));
-          }
+          int to = end == null ? rows.end() : rows.seek(from, end);
           if (from < to) {
-            page.change(rows.without(from, to), round, history);
+            cleared.accept(rows.part(from, to));
+            page.splice(from, to, 0, round, history);
           }
           return to == rows.end();
         });
   }
 
+  /** Adds a checkpoint's next page. */
+  void restore(Packed rows, History history) {
+    (isBlank() ? this : addPage(rows.key(rows.start()), 0)).fill(rows, 0, history);
+  }
+
   /** The page that had the key's place at the end of a round. */
   private Versioned pageOf(byte[] key, long round) {
-    Map.Entry<byte[], Page> entry = laterPages == null ? null : laterPages.floorEntry(key);
+    if (lastPage == null) {
+      return this;
+    }
+    if (lastPage.firstRound <= round && lastPage.compareLabel(key) <= 0) {
+      return lastPage;
+    }
+    Map.Entry<byte[], Page> entry = laterPages.floorEntry(key);
     while (entry != null && entry.getValue().firstRound > round) {
       entry = laterPages.lowerEntry(entry.getKey());
     }
@@ -132,30 +144,32 @@ final class Group extends Versioned {
   }
 
   private void visitPages(byte[] begin, byte[] end, long round, Predicate<Versioned> visitor) {
-    if (!visitor.test(pageOf(begin, round)) || laterPages == null) {
+    Versioned first = pageOf(begin, round);
+    if (!visitor.test(first) || lastPage == null || first == lastPage) {
       return;
     }
     for (Page page : laterPages.tailMap(begin, false).values()) {
-      if ((end != null && Arrays.compareUnsigned(page.lowestKey, end) >= 0)
-          || !visitor.test(page)) {
+      if ((end != null && page.compareLabel(end) >= 0) || !visitor.test(page)) {
         return;
       }
     }
   }
 
-  /** Puts the rows in the page, and those that do not fit in new pages after it. */
-  private void fill(Versioned page, byte[] bytes, long round, History history) {
-    Packed rows = new Packed(bytes, 0, bytes.length);
-    if (bytes.length <= MAX_PAGE_BYTES || rows.next(0) == bytes.length) {
-      page.change(bytes, round, history);
+  /** Moves the rows that do not fit to new pages after it. */
+  private void splitIfFull(Versioned page, long round, History history) {
+    Packed rows = page.latest();
+    if (rows.size() <= MAX_PAGE_BYTES || rows.next(rows.start()) == rows.end()) {
       return;
     }
-    int middle = rows.next(0);
-    while (middle < bytes.length / 2 && rows.next(middle) < bytes.length) {
+    int middle = rows.next(rows.start());
+    while (middle < rows.start() + rows.size() / 2 && rows.next(middle) < rows.end()) {
       middle = rows.next(middle);
     }
-    fill(page, rows.without(middle, bytes.length), round, history);
-    fill(addPage(rows.key(middle).bytes(), round), rows.without(0, middle), round, history);
+    Page later = addPage(rows.key(middle), round);
+    later.fill(rows.part(middle, rows.end()), round, history);
+    page.splice(middle, rows.end(), 0, round, history);
+    splitIfFull(page, round, history);
+    splitIfFull(later, round, history);
   }
 
   private Page addPage(byte[] lowestKey, long round) {
@@ -164,6 +178,9 @@ final class Group extends Versioned {
     }
     Page page = new Page(lowestKey, round);
     laterPages.put(lowestKey, page);
+    if (lastPage == null || lastPage.compareLabel(lowestKey) < 0) {
+      lastPage = page;
+    }
     return page;
   }
 }

@@ -1,5 +1,6 @@
 package io.signalbox.store.replica;
 
+import io.signalbox.store.protocol.GroupName;
 import java.util.function.Consumer;
 
 /**
@@ -28,21 +29,21 @@ final class GroupIndex {
     return buckets[bucketOf(hash)];
   }
 
-  Group find(long hash) {
-    Group group = firstInBucket(hash);
-    while (group != null && group.hash != hash) {
+  Group find(GroupName name) {
+    Group group = firstInBucket(name.hash());
+    while (group != null && (group.hash != name.hash() || group.compareLabel(name.bytes()) != 0)) {
       group = group.next;
     }
     return group;
   }
 
-  Group findOrAdd(long hash) {
-    Group group = find(hash);
+  Group findOrAdd(GroupName name) {
+    Group group = find(name);
     if (group == null) {
       if (++size > buckets.length) {
         grow();
       }
-      group = new Group(hash);
+      group = new Group(name.bytes(), name.hash());
       link(group);
     }
     return group;

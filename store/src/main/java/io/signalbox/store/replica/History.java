@@ -4,24 +4,32 @@ import io.signalbox.contract.Limits;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * The replaced values of one partition, copied end to end into large chunks that expire whole. A
- * value is found by its address, and holds the address of the one before it.
+ * How to undo the changes to one partition's pages: one record for each page and round, end to end
+ * in large chunks that expire whole. Before its round, a page had the same first and last bytes as
+ * after, and between those the bytes in the record. So an append keeps no bytes at all.
+ *
+ * <p>A record is found by its address, and holds the address of the page's record before it.
  */
 final class History {
   static final long NOWHERE = -1;
 
-  /** The round from which the value held, the address of the one before, and its length. */
-  private static final int HEADER_BYTES = 2 * Long.BYTES + Integer.BYTES;
+  // A record's fields: the page's previous record and its round, then three lengths, then bytes.
+  private static final int PREVIOUS = 0;
+  private static final int PREVIOUS_ROUND = PREVIOUS + Long.BYTES;
+  private static final int SAME_HEAD = PREVIOUS_ROUND + Long.BYTES;
+  private static final int SAME_TAIL = SAME_HEAD + Integer.BYTES;
+  private static final int LENGTH = SAME_TAIL + Integer.BYTES;
+  private static final int BYTES = LENGTH + Integer.BYTES;
 
   /** The next power of two leaves room for the headers of the largest row. */
   private static final int CHUNK_BYTES =
       Integer.highestOneBit(2 * (Limits.MAX_KEY_BYTES + Limits.MAX_VALUE_BYTES));
 
-  private static final int NO_VALUE = -1;
   private static final int MIN_EXPIRED = 128;
 
   private final List<Chunk> chunks = new ArrayList<>();
@@ -31,54 +39,75 @@ final class History {
   private final ArrayDeque<Cleared> cleared = new ArrayDeque<>();
 
   private int clearedLately;
+  private byte[] undone = new byte[Versioned.MAX_PAGE_BYTES];
 
   private record Cleared(Versioned owner, long round) {}
 
   private static final class Chunk {
     final ByteBuffer bytes = ByteBuffer.allocate(CHUNK_BYTES);
-    long lastReplacedRound;
+    long lastRound;
   }
 
-  /** Keeps a value, which may be null, and tells its address. */
-  long add(ByteBuffer value, long sinceRound, long previous, long replacedRound) {
-    int length = value == null ? 0 : value.remaining();
-    if (chunks.isEmpty() || chunks.getLast().bytes.remaining() < HEADER_BYTES + length) {
-      chunks.add(new Chunk());
-    }
-    Chunk chunk = chunks.getLast();
-    chunk.lastReplacedRound = replacedRound;
-    long address = (firstChunkNumber + chunks.size() - 1) * CHUNK_BYTES + chunk.bytes.position();
-    chunk.bytes.putLong(sinceRound).putLong(previous).putInt(value == null ? NO_VALUE : length);
-    if (value != null) {
-      chunk.bytes.put(value);
-    }
+  /** Notes that a round's first change to a page replaces a part of it, and gives the address. */
+  long add(long previous, long previousRound, Packed page, int from, int to, long round) {
+    long address =
+        begin(previous, previousRound, from - page.start(), page.end() - to, to - from, round);
+    chunks.getLast().bytes.put(page.array(), from, to - from);
     return address;
   }
 
-  void addCleared(Versioned owner, long round) {
-    if (round > 0) {
-      cleared.add(new Cleared(owner, round));
-      clearedLately++;
+  /** Makes the round's record cover a further change, and gives its address, which may be new. */
+  long widen(long address, Packed page, int from, int to, long round) {
+    ByteBuffer chunk = chunkOf(address);
+    int record = offsetOf(address);
+    int changedFrom = page.start() + chunk.getInt(record + SAME_HEAD);
+    int changedTo = page.end() - chunk.getInt(record + SAME_TAIL);
+    int before = Math.max(0, changedFrom - from);
+    int after = Math.max(0, to - changedTo);
+    if (before + after == 0) {
+      return address;
     }
+    int length = chunk.getInt(record + LENGTH);
+    long wider =
+        begin(
+            chunk.getLong(record + PREVIOUS),
+            chunk.getLong(record + PREVIOUS_ROUND),
+            changedFrom - before - page.start(),
+            page.end() - changedTo - after,
+            before + length + after,
+            round);
+    ByteBuffer out = chunks.getLast().bytes.put(page.array(), changedFrom - before, before);
+    out.put(chunk.array(), record + BYTES, length).put(page.array(), changedTo, after);
+    return wider;
+  }
+
+  void addCleared(Versioned owner, long round) {
+    cleared.add(new Cleared(owner, round));
+    clearedLately++;
   }
 
   /**
-   * Goes back from an address to the value at the end of a living round. That never leads into a
-   * chunk that has expired, since all in those were replaced no later than any living round.
+   * Takes a copy of a page that has changed since a living round back to that round. That never
+   * leads into a chunk that has expired, since those hold no change after any living round.
    */
-  ByteBuffer find(long address, long round) {
-    for (long at = address; at != NOWHERE; ) {
-      ByteBuffer bytes = chunks.get((int) (at / CHUNK_BYTES - firstChunkNumber)).bytes;
-      int offset = (int) (at % CHUNK_BYTES);
-      if (bytes.getLong(offset) <= round) {
-        int length = bytes.getInt(offset + 2 * Long.BYTES);
-        return length == NO_VALUE
-            ? null
-            : ByteBuffer.wrap(bytes.array(), offset + HEADER_BYTES, length);
+  Packed undo(Packed latest, long lastAddress, long round) {
+    int size = latest.size();
+    latest.bytes().get(undone(size), 0, size);
+    for (long address = lastAddress; ; ) {
+      ByteBuffer chunk = chunkOf(address);
+      int record = offsetOf(address);
+      int head = chunk.getInt(record + SAME_HEAD);
+      int tail = chunk.getInt(record + SAME_TAIL);
+      int length = chunk.getInt(record + LENGTH);
+      byte[] page = undone(head + length + tail);
+      System.arraycopy(page, size - tail, page, head + length, tail);
+      chunk.get(record + BYTES, page, head, length);
+      size = head + length + tail;
+      if (chunk.getLong(record + PREVIOUS_ROUND) <= round) {
+        return new Packed(page, 0, size);
       }
-      at = bytes.getLong(offset + Long.BYTES);
+      address = chunk.getLong(record + PREVIOUS);
     }
-    return null;
   }
 
   /**
@@ -86,7 +115,7 @@ final class History {
    * become blank. A whole period's worth expire at once, so that is spread over many calls.
    */
   void expire(long oldestRound, Consumer<Versioned> onBlank) {
-    while (chunks.size() > 1 && chunks.getFirst().lastReplacedRound <= oldestRound) {
+    while (chunks.size() > 1 && chunks.getFirst().lastRound <= oldestRound) {
       chunks.removeFirst();
       firstChunkNumber++;
     }
@@ -98,5 +127,32 @@ final class History {
         onBlank.accept(next.owner);
       }
     }
+  }
+
+  private long begin(
+      long previous, long previousRound, int head, int tail, int length, long round) {
+    if (chunks.isEmpty() || chunks.getLast().bytes.remaining() < BYTES + length) {
+      chunks.add(new Chunk());
+    }
+    Chunk chunk = chunks.getLast();
+    chunk.lastRound = round;
+    long address = (firstChunkNumber + chunks.size() - 1) * CHUNK_BYTES + chunk.bytes.position();
+    chunk.bytes.putLong(previous).putLong(previousRound).putInt(head).putInt(tail).putInt(length);
+    return address;
+  }
+
+  private ByteBuffer chunkOf(long address) {
+    return chunks.get((int) (address / CHUNK_BYTES - firstChunkNumber)).bytes;
+  }
+
+  private static int offsetOf(long address) {
+    return (int) (address % CHUNK_BYTES);
+  }
+
+  private byte[] undone(int bytes) {
+    if (undone.length < bytes) {
+      undone = Arrays.copyOf(undone, bytes);
+    }
+    return undone;
   }
 }

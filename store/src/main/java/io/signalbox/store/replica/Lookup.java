@@ -2,6 +2,7 @@ package io.signalbox.store.replica;
 
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Query;
+import io.signalbox.store.protocol.GroupName;
 
 /** A client's call to one partition. */
 public sealed interface Lookup {
@@ -9,26 +10,17 @@ public sealed interface Lookup {
 
   int partition();
 
-  /** A key in the group that it looks at, or null. */
-  Key key();
-
-  record Read(long id, int partition, long version, Query query) implements Lookup {
-    @Override
-    public Key key() {
-      return switch (query) {
-        case Query.Get get -> get.key();
-        case Query.Scan scan -> scan.range().begin();
-      };
-    }
+  /** The one group that it looks at, or null. */
+  default GroupName group() {
+    return null;
   }
 
-  record Watch(long id, int partition, long version, Key key, byte[] value) implements Lookup {}
+  record Read(long id, int partition, long version, GroupName group, Query query)
+      implements Lookup {}
+
+  record Watch(long id, int partition, long version, GroupName group, Key key, byte[] value)
+      implements Lookup {}
 
   /** Withdraws the watch with this id. */
-  record Cancel(long id, int partition) implements Lookup {
-    @Override
-    public Key key() {
-      return null;
-    }
-  }
+  record Cancel(long id, int partition) implements Lookup {}
 }

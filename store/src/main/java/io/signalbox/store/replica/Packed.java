@@ -1,7 +1,6 @@
 package io.signalbox.store.replica;
 
-import io.signalbox.contract.Key;
-import io.signalbox.contract.Row;
+import io.signalbox.store.protocol.Writer;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -9,12 +8,11 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * A few rows, end to end in a part of an array and in key order. Each is the lengths of its key and
- * its value, then those, and is named by its offset in the array.
+ * A few rows of one group, end to end in a part of an array and in key order. Each is the lengths
+ * of its key and its value, then those, and is named by its offset in the array. Keys are without
+ * their group.
  */
 record Packed(byte[] array, int start, int end) {
-  static final Packed NONE = new Packed(new byte[0], 0, 0);
-
   /** Fourteen bits for the key's length, and eighteen for the value's. */
   private static final int HEADER_BYTES = Integer.BYTES;
 
@@ -30,9 +28,12 @@ record Packed(byte[] array, int start, int end) {
     return end - start;
   }
 
-  /** The buffer's remaining bytes. Null has no rows. */
-  static Packed of(ByteBuffer rows) {
-    return rows == null ? NONE : new Packed(rows.array(), rows.position(), rows.limit());
+  Packed part(int from, int to) {
+    return new Packed(array, from, to);
+  }
+
+  ByteBuffer bytes() {
+    return ByteBuffer.wrap(array, start, size());
   }
 
   /** The first row, from an offset on, whose key is at least the given one; or else the end. */
@@ -52,39 +53,27 @@ record Packed(byte[] array, int start, int end) {
     return valueStart(row) + (header(row) & (1 << VALUE_BITS) - 1);
   }
 
-  Key key(int row) {
-    return new Key(Arrays.copyOfRange(array, row + HEADER_BYTES, valueStart(row)));
+  byte[] key(int row) {
+    return Arrays.copyOfRange(array, row + HEADER_BYTES, valueStart(row));
   }
 
   byte[] value(int row) {
     return Arrays.copyOfRange(array, valueStart(row), next(row));
   }
 
-  Row row(int row) {
-    return new Row(key(row), value(row));
+  /** Writes a row as {@link io.signalbox.store.protocol.Codec#row} reads it. */
+  void putRow(int row, Writer out) {
+    int value = valueStart(row);
+    int keyBytes = value - row - HEADER_BYTES;
+    out.putNumber(keyBytes).put(array, row + HEADER_BYTES, keyBytes);
+    out.putNumber(next(row) - value).put(array, value, next(row) - value);
   }
 
-  /** A copy without the rows between two offsets, or null if that leaves none. */
-  byte[] without(int from, int to) {
-    return to - from == size() ? null : splice(from, to, 0);
-  }
-
-  /** A copy with one row in place of those between two offsets. */
-  byte[] with(int from, int to, byte[] key, byte[] value) {
-    int rowBytes = size(key, value);
-    byte[] rows = splice(from, to, rowBytes);
-    ByteBuffer.wrap(rows, from - start, rowBytes)
-        .putInt(key.length << VALUE_BITS | value.length)
-        .put(key)
-        .put(value);
-    return rows;
-  }
-
-  private byte[] splice(int from, int to, int gap) {
-    byte[] rows = new byte[size() - (to - from) + gap];
-    System.arraycopy(array, start, rows, 0, from - start);
-    System.arraycopy(array, to, rows, from - start + gap, end - to);
-    return rows;
+  /** Fills a gap of the row's {@linkplain #size(byte[], byte[]) size}. */
+  void write(int row, byte[] key, byte[] value) {
+    INTS.set(array, row, key.length << VALUE_BITS | value.length);
+    System.arraycopy(key, 0, array, row + HEADER_BYTES, key.length);
+    System.arraycopy(value, 0, array, row + HEADER_BYTES + key.length, value.length);
   }
 
   private int valueStart(int row) {
@@ -95,7 +84,14 @@ record Packed(byte[] array, int start, int end) {
     return (int) INTS.get(array, row);
   }
 
+  /** Keys differ within a few bytes, before a vectorized comparison would have begun. */
   private int compare(int row, byte[] key) {
-    return Arrays.compareUnsigned(array, row + HEADER_BYTES, valueStart(row), key, 0, key.length);
+    int length = header(row) >>> VALUE_BITS;
+    for (int i = 0; i < Math.min(length, key.length); i++) {
+      if (array[row + HEADER_BYTES + i] != key[i]) {
+        return Byte.compareUnsigned(array[row + HEADER_BYTES + i], key[i]);
+      }
+    }
+    return length - key.length;
   }
 }

@@ -4,88 +4,96 @@ import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Range;
 import io.signalbox.contract.Row;
-import io.signalbox.store.protocol.Layout;
+import io.signalbox.store.protocol.Codec;
+import io.signalbox.store.protocol.GroupName;
 import io.signalbox.store.protocol.Rounds;
+import io.signalbox.store.protocol.Writer;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 
 /** One replica of one partition: its groups in memory, at every round that can still be read. */
 final class Partition {
+  /** A page of a scan ends at whichever of these it reaches first. */
+  private static final int MAX_SCAN_BYTES = 256 << 10;
+
+  private static final int MAX_SCAN_ROWS = 10_000;
+  private static final byte[] NOTHING = {};
+
   /** It was loaded as it stood at this round, and knows no earlier one. */
   final long firstRound;
 
   final GroupIndex groups;
   final History history = new History();
-  private final Layout layout;
-  private final Consumer<Key> onChange;
-
+  private final Watches watches;
   private long pinnedRound = Long.MAX_VALUE;
 
-  Partition(Layout layout, long firstRound, int expectedGroups, Consumer<Key> onChange) {
-    this.layout = layout;
+  Partition(long firstRound, int expectedGroups, Watches watches) {
     this.firstRound = firstRound;
     this.groups = new GroupIndex(expectedGroups);
-    this.onChange = onChange;
+    this.watches = watches;
   }
 
-  /** Adds a row of a checkpoint. */
-  void restore(Key key, byte[] value) {
-    groups.findOrAdd(layout.hashOfGroup(key)).set(key.bytes(), value, 0, history);
-  }
-
-  void apply(Mutation mutation, long firstStamp) {
+  /** Applies mutations of one group, whose name is left out of their keys. */
+  void apply(GroupName name, List<Mutation> mutations, long firstStamp) {
     long round = Rounds.ofVersion(firstStamp);
-    switch (mutation) {
-      case Mutation.Set set -> set(set.key(), set.value(), round);
-      case Mutation.Clear clear ->
-          clear(groupOf(clear.key()), clear.key(), clear.key().successor(), round);
-      case Mutation.ClearRange(Range range) when range.isWithinGroup() ->
-          clear(groupOf(range.begin()), range.begin(), range.end(), round);
-      case Mutation.ClearRange(Range range) ->
-          groups.forEach(group -> clear(group, range.begin(), range.end(), round));
-      case Mutation.Add add -> set(add.key(), sum(get(add.key(), round), add.delta()), round);
-      case Mutation.SetStampedKey set -> {
-        byte[] key = stamped(set.prefix().bytes(), firstStamp + set.slot(), set.suffix());
-        set(new Key(key), set.value(), round);
+    Group group = groups.findOrAdd(name);
+    for (Mutation mutation : mutations) {
+      switch (mutation) {
+        case Mutation.Set(Key key, byte[] value) -> set(group, key.bytes(), value, round);
+        case Mutation.Clear(Key key) -> clear(group, key.bytes(), key.successor().bytes(), round);
+        case Mutation.ClearRange(Range range) ->
+            clear(group, range.begin().bytes(), range.end().bytes(), round);
+        case Mutation.Add(Key key, long delta) ->
+            set(group, key.bytes(), sum(group.get(key.bytes(), round, history), delta), round);
+        case Mutation.SetStampedKey(Key prefix, int slot, byte[] suffix, byte[] value) ->
+            set(group, stamped(prefix.bytes(), firstStamp + slot, suffix), value, round);
+        case Mutation.SetStampedValue(Key key, int slot, byte[] suffix) ->
+            set(group, key.bytes(), stamped(NOTHING, firstStamp + slot, suffix), round);
       }
-      case Mutation.SetStampedValue set ->
-          set(set.key(), stamped(new byte[0], firstStamp + set.slot(), set.suffix()), round);
     }
+    if (group.isEmpty()) {
+      groups.remove(group);
+    }
+  }
+
+  /** Clears a range that is wider than a group. */
+  void clearWide(Range range, long round) {
+    groups.forEach(
+        group -> {
+          if (bound(group, range.begin()) instanceof byte[] begin) {
+            clear(group, begin, bound(group, range.end()), round);
+          }
+        });
   }
 
   /** The key's value at the end of a round, or null. */
-  byte[] get(Key key, long round) {
-    return groupOf(key) instanceof Group group ? group.get(key.bytes(), round, history) : null;
+  byte[] get(GroupName name, Key key, long round) {
+    return groups.find(name) instanceof Group group
+        ? group.get(name.strip(key), round, history)
+        : null;
   }
 
-  /** The first rows of a range at the end of a round. A wide range looks into every group. */
-  Collection<Row> scan(Range range, int limit, long round) {
-    byte[] begin = range.begin().bytes();
-    byte[] end = range.end().bytes();
-    if (range.isWithinGroup()) {
-      List<Row> rows = new ArrayList<>();
-      if (groupOf(range.begin()) instanceof Group group) {
-        group.scan(begin, end, round, history, row -> rows.add(row) && rows.size() < limit);
+  /**
+   * Writes the first rows of a range at the end of a round, as {@code ROWS} are answered.
+   *
+   * @param name null for a range that is wider than a group, which looks into every group
+   */
+  void scan(GroupName name, Range range, int limit, long round, Writer out) {
+    Answer answer = new Answer(out, Math.min(limit, MAX_SCAN_ROWS));
+    if (name == null) {
+      for (Row row : scanWide(range, answer.limit + 1, round)) {
+        if (answer.takesRow()) {
+          Codec.putRow(out, row);
+        }
       }
-      return rows;
+    } else if (groups.find(name) instanceof Group group) {
+      group.scan(name.strip(range.begin()), name.strip(range.end()), round, history, answer::add);
     }
-    TreeSet<Row> rows = new TreeSet<>(Comparator.comparing(Row::key));
-    groups.forEach(
-        group ->
-            group.scan(
-                begin,
-                end,
-                round,
-                history,
-                row -> rows.add(row) && (rows.size() <= limit || rows.pollLast() != row)));
-    return rows;
+    out.putByte(answer.more ? 1 : 0).fillInt(answer.start, answer.count);
   }
 
   /** Keeps a round readable, however old it gets, until {@link #unpin}. */
@@ -109,19 +117,64 @@ final class Partition {
         });
   }
 
-  private Group groupOf(Key key) {
-    return groups.find(layout.hashOfGroup(key));
+  private TreeSet<Row> scanWide(Range range, int limit, long round) {
+    TreeSet<Row> found = new TreeSet<>(Comparator.comparing(Row::key));
+    groups.forEach(
+        group -> {
+          if (bound(group, range.begin()) instanceof byte[] begin) {
+            group.scan(
+                begin,
+                bound(group, range.end()),
+                round,
+                history,
+                rows -> {
+                  for (int at = rows.start(); at < rows.end(); at = rows.next(at)) {
+                    Row row = new Row(wholeKey(group, rows.key(at)), rows.value(at));
+                    if (found.add(row) && found.size() > limit && found.pollLast() == row) {
+                      return false;
+                    }
+                  }
+                  return true;
+                });
+          }
+        });
+    return found;
   }
 
-  private void set(Key key, byte[] value, long round) {
-    groups.findOrAdd(layout.hashOfGroup(key)).set(key.bytes(), value, round, history);
-    onChange.accept(key);
+  /** Any key as a bound on a group's own keys. Null if it is after them all. */
+  private static byte[] bound(Group group, Key key) {
+    byte[] name = group.label();
+    int common = Math.min(name.length, key.length());
+    int order = Arrays.compareUnsigned(key.bytes(), 0, common, name, 0, name.length);
+    return order == 0
+        ? Arrays.copyOfRange(key.bytes(), common, key.length())
+        : order < 0 ? NOTHING : null;
   }
 
-  private void clear(Group group, Key begin, Key end, long round) {
-    if (group != null) {
-      group.clear(begin.bytes(), end.bytes(), round, history, onChange);
+  private static Key wholeKey(Group group, byte[] key) {
+    return new Key(group.label()).append(key);
+  }
+
+  private void set(Group group, byte[] key, byte[] value, long round) {
+    group.set(key, value, round, history);
+    if (watches.mayCover(group.hash)) {
+      watches.onChange(wholeKey(group, key));
     }
+  }
+
+  private void clear(Group group, byte[] begin, byte[] end, long round) {
+    group.clear(
+        begin,
+        end,
+        round,
+        history,
+        rows -> {
+          if (watches.mayCover(group.hash)) {
+            for (int row = rows.start(); row < rows.end(); row = rows.next(row)) {
+              watches.onChange(wholeKey(group, rows.key(row)));
+            }
+          }
+        });
   }
 
   private static byte[] sum(byte[] value, long delta) {
@@ -137,5 +190,33 @@ final class Partition {
         .putLong(stamp)
         .put(suffix)
         .array();
+  }
+
+  /** The answer to a scan, while its rows are written. */
+  private static final class Answer {
+    final Writer out;
+    final int limit;
+    final int start;
+    int count;
+    boolean more;
+
+    Answer(Writer out, int limit) {
+      this.out = out;
+      this.limit = limit;
+      this.start = out.reserveInt();
+    }
+
+    boolean takesRow() {
+      more = count == limit || out.size() - start >= MAX_SCAN_BYTES;
+      count += more ? 0 : 1;
+      return !more;
+    }
+
+    boolean add(Packed rows) {
+      for (int row = rows.start(); row < rows.end() && takesRow(); row = rows.next(row)) {
+        rows.putRow(row, out);
+      }
+      return !more;
+    }
   }
 }

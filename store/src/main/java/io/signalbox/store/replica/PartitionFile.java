@@ -1,6 +1,5 @@
 package io.signalbox.store.replica;
 
-import io.signalbox.contract.Key;
 import io.signalbox.runtime.Disk;
 import io.signalbox.store.disk.BlockFile;
 import io.signalbox.store.protocol.Codec;
@@ -8,12 +7,11 @@ import io.signalbox.store.protocol.Layout;
 import io.signalbox.store.protocol.Writer;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.function.Consumer;
 
 /**
- * A partition's checkpoint: a block with its round and its number of groups, then blocks of rows.
- * An instance makes those blocks one at a time, on the partition's loop, while the partition goes
- * on changing.
+ * A partition's checkpoint: a block with its round and its number of groups, then blocks of pages,
+ * each after its group's name. An instance makes those blocks one at a time, on the partition's
+ * loop, while the partition goes on changing.
  */
 final class PartitionFile {
   static final String PREFIX = "partition-";
@@ -40,15 +38,18 @@ final class PartitionFile {
     return PREFIX + partition;
   }
 
-  static Partition load(Disk disk, int number, Layout layout, Consumer<Key> onChange) {
+  static Partition load(Disk disk, int number, Layout layout, Watches watches) {
     try (BlockFile.Reader file = new BlockFile.Reader(disk, name(number))) {
       ByteBuffer head = file.next();
-      Partition partition = new Partition(layout, head.getLong(), head.getInt(), onChange);
-      for (ByteBuffer rows = file.next(); rows.hasRemaining(); rows = file.next()) {
-        while (rows.hasRemaining()) {
-          partition.restore(Codec.key(rows), Codec.value(rows));
+      Partition partition = new Partition(head.getLong(), head.getInt(), watches);
+      for (ByteBuffer block = file.next(); block.hasRemaining(); block = file.next()) {
+        while (block.hasRemaining()) {
+          Group group = partition.groups.findOrAdd(layout.group(Codec.value(block)));
+          byte[] rows = Codec.value(block);
+          group.restore(new Packed(rows, 0, rows.length), partition.history);
         }
       }
+
       return partition;
     }
   }
@@ -78,21 +79,22 @@ final class PartitionFile {
   private void putRows(Writer out) {
     byte[] begin = nextKey;
     nextKey = FIRST_KEY;
-    bucket
-        .peek()
-        .scan(
-            begin,
-            null,
-            round,
-            partition.history,
-            row -> {
-              if (out.size() >= blockBytes) {
-                nextKey = row.key().bytes();
-                return false;
-              }
-              Codec.putRow(out, row);
-              return true;
-            });
+    Group group = bucket.peek();
+    group.scan(
+        begin,
+        null,
+        round,
+        partition.history,
+        rows -> {
+          if (out.size() >= blockBytes) {
+            nextKey = rows.key(rows.start());
+            return false;
+          }
+          Codec.putValue(out, group.label());
+          out.putNumber(rows.size()).put(rows.bytes());
+          return true;
+        });
+
     if (nextKey == FIRST_KEY) {
       bucket.remove();
     }

@@ -1,7 +1,6 @@
 package io.signalbox.store.replica;
 
-import io.signalbox.contract.Key;
-import io.signalbox.store.protocol.Layout;
+import io.signalbox.store.protocol.GroupName;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -15,7 +14,6 @@ final class Prefetch {
   /** About as many misses as a core can have under way. */
   private static final int WINDOW = 16;
 
-  private final Layout layout;
   private final GroupIndex[] indexes = new GroupIndex[WINDOW];
   private final long[] hashes = new long[WINDOW];
   private final Group[] groups = new Group[WINDOW];
@@ -23,24 +21,20 @@ final class Prefetch {
   /** Keeps the compiler from dropping loads whose results nobody wants. */
   int sink;
 
-  Prefetch(Layout layout) {
-    this.layout = layout;
-  }
-
-  /** Runs the action on each item in order. An item's partition or key may be null. */
+  /** Runs the action on each item in order. An item's partition or group may be null. */
   <T> void forEach(
       List<T> items,
       Function<T, Partition> partitionOf,
-      Function<T, Key> keyOf,
+      Function<T, GroupName> groupOf,
       Consumer<T> action) {
     for (int start = 0; start < items.size(); start += WINDOW) {
       List<T> window = items.subList(start, Math.min(items.size(), start + WINDOW));
       int count = 0;
       for (T item : window) {
         if (partitionOf.apply(item) instanceof Partition partition
-            && keyOf.apply(item) instanceof Key key) {
+            && groupOf.apply(item) instanceof GroupName name) {
           indexes[count] = partition.groups;
-          hashes[count++] = layout.hashOfGroup(key);
+          hashes[count++] = name.hash();
         }
       }
       fetch(count);
@@ -56,7 +50,9 @@ final class Prefetch {
       sink += groups[i] == null ? 0 : (int) groups[i].hash;
     }
     for (int i = 0; i < count; i++) {
-      groups[i] = indexes[i].find(hashes[i]);
+      while (groups[i] != null && groups[i].hash != hashes[i]) {
+        groups[i] = groups[i].next;
+      }
     }
     for (int i = 0; i < count; i++) {
       sink += groups[i] == null ? 0 : groups[i].touch();

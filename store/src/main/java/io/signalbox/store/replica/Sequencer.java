@@ -28,6 +28,9 @@ public final class Sequencer {
   /** Calls for a fresh version must not pile up for as long as some lane is down. */
   private static final Duration MAX_WAIT = Duration.ofSeconds(2);
 
+  /** The resolver takes about a tenth of a millisecond for this much. */
+  private static final int MAX_EAGER_ROUND_BYTES = 64 << 10;
+
   private final Context context;
   private final Loop loop;
   private final List<Shard> shards;
@@ -45,7 +48,6 @@ public final class Sequencer {
   private long completeRound;
   private long appliedRound;
   private long judgedWeight;
-  private boolean mergeScheduled;
 
   /** Calls for a fresh version. */
   private record Waiter(long round, List<Ticket> tickets, long sinceNanos) {}
@@ -83,21 +85,23 @@ public final class Sequencer {
   }
 
   public void receive(Message.Feed feed) {
-    loop.execute(
+    Runnable task =
         () -> {
           if (!subscriptions.isEmpty()) {
             subscriptions.get(feed.lane()).receive(feed);
-            if (!mergeScheduled) {
-              mergeScheduled = true;
-              loop.execute(this::merge);
-            }
+            merge();
           }
-        });
+        };
+    if (feed.batch().weight() * proposals.size() <= MAX_EAGER_ROUND_BYTES) {
+      loop.executeEagerly(task);
+    } else {
+      loop.execute(task);
+    }
   }
 
   /** Answers the proposal's clients once its fate is known. */
   public void expect(Proposal proposal) {
-    loop.execute(
+    loop.executeEagerly(
         () -> {
           if (proposal.round() <= completeRound) {
             proposal.answerAll(Calls.UNKNOWN);
@@ -118,7 +122,7 @@ public final class Sequencer {
 
   /** Answers calls for a fresh version, which must include the given round. */
   public void answerWhenComplete(long round, List<Ticket> tickets) {
-    loop.execute(
+    loop.executeEagerly(
         () -> {
           Waiter waiter = new Waiter(round, tickets, loop.nowNanos());
           if (!tryAnswer(waiter)) {
@@ -157,7 +161,7 @@ public final class Sequencer {
   }
 
   private void merge() {
-    mergeScheduled = false;
+
     long round = subscriptions.stream().mapToLong(Subscription::receivedRound).min().orElse(0);
     if (round <= completeRound) {
       return;
@@ -172,7 +176,7 @@ public final class Sequencer {
     // The shards go first, so that a client who hears of a version seldom waits to read at it.
     for (int i = 0; i < shards.size(); i++) {
       int shard = i;
-      shards.get(i).apply(judged, round, () -> loop.execute(() -> onApplied(shard, round)));
+      shards.get(i).apply(judged, round, () -> loop.executeEagerly(() -> onApplied(shard, round)));
     }
     judged.forEach(this::answer);
     for (int lane = 0; lane < proposals.size(); lane++) {

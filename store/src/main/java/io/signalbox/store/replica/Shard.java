@@ -1,8 +1,8 @@
 package io.signalbox.store.replica;
 
-import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Query;
+import io.signalbox.contract.Range;
 import io.signalbox.runtime.Disk;
 import io.signalbox.runtime.Loop;
 import io.signalbox.store.disk.Damage;
@@ -10,6 +10,7 @@ import io.signalbox.store.protocol.BatchFormat;
 import io.signalbox.store.protocol.Caller;
 import io.signalbox.store.protocol.Calls;
 import io.signalbox.store.protocol.Codec;
+import io.signalbox.store.protocol.GroupName;
 import io.signalbox.store.protocol.Layout;
 import io.signalbox.store.protocol.Rounds;
 import io.signalbox.store.protocol.Writer;
@@ -29,10 +30,8 @@ public final class Shard {
   /** A call waits this long for its version, and is then better off at another replica. */
   private static final Duration MAX_WAIT = Duration.ofMillis(100);
 
-  /** A page ends at whichever of these it reaches first. */
-  private static final int MAX_PAGE_BYTES = 256 << 10;
-
-  private static final int MAX_PAGE_ROWS = 10_000;
+  /** More lookups than this are worth the wake-up that lets the shards work side by side. */
+  private static final int MAX_EAGER_LOOKUPS = 256;
 
   /** Small calls can have large answers. Past this, the rest of a frame's calls are sent back. */
   private static final int MAX_ANSWER_BYTES = 4 << 20;
@@ -44,7 +43,7 @@ public final class Shard {
   /** By number: null for another shard's, and for all while they are not loaded. */
   private final Partition[] partitions;
 
-  private final Prefetch prefetch;
+  private final Prefetch prefetch = new Prefetch();
   private final Watches watches = new Watches();
   private List<Waiting> waiting = new ArrayList<>();
   private boolean timerIsSet;
@@ -58,15 +57,19 @@ public final class Shard {
       Consumer<ByteBuffer> done,
       long sinceNanos) {}
 
-  /** Mutations of one group, from a transaction that committed. */
-  private record Run(Partition partition, List<Mutation> mutations, long firstStamp) {
-    Key key() {
-      return BatchFormat.keyOf(mutations.getFirst());
-    }
-
+  /** Mutations from a transaction that committed: of one group, or else clears of wide ranges. */
+  private record Run(
+      Partition partition, GroupName group, List<Mutation> mutations, long firstStamp) {
     void apply() {
-      if (Rounds.ofVersion(firstStamp) > partition.firstRound) {
-        mutations.forEach(mutation -> partition.apply(mutation, firstStamp));
+      long round = Rounds.ofVersion(firstStamp);
+      if (round <= partition.firstRound) {
+        return;
+      }
+      if (group != null) {
+        partition.apply(group, mutations, firstStamp);
+      } else {
+        mutations.forEach(
+            clear -> partition.clearWide(((Mutation.ClearRange) clear).range(), round));
       }
     }
   }
@@ -75,7 +78,7 @@ public final class Shard {
     this.loop = loop;
     this.layout = layout;
     this.numbers = numbers;
-    this.prefetch = new Prefetch(layout);
+
     this.partitions = new Partition[layout.partitions()];
   }
 
@@ -86,11 +89,16 @@ public final class Shard {
 
   /** Calls back once, on the shard's loop. Watches that fire later go straight to the caller. */
   public void serve(Caller caller, List<Lookup> lookups, Consumer<ByteBuffer> done) {
-    loop.execute(
+    Runnable task =
         () ->
             serve(
                 new Waiting(
-                    caller, lookups, Calls.answers(64 * lookups.size()), done, loop.nowNanos())));
+                    caller, lookups, Calls.answers(64 * lookups.size()), done, loop.nowNanos()));
+    if (lookups.size() > MAX_EAGER_LOOKUPS || lookups.stream().anyMatch(Shard::isWide)) {
+      loop.execute(task);
+    } else {
+      loop.executeEagerly(task);
+    }
   }
 
   /** The caller's link has closed. */
@@ -150,11 +158,15 @@ public final class Shard {
     return loop;
   }
 
+  private static boolean isWide(Lookup lookup) {
+    return lookup instanceof Lookup.Read && lookup.group() == null;
+  }
+
   private Partition load(Disk disk, int number, long round) {
     if (round == 0) {
-      return new Partition(layout, 0, 0, watches::onChange);
+      return new Partition(0, 0, watches);
     }
-    Partition partition = PartitionFile.load(disk, number, layout, watches::onChange);
+    Partition partition = PartitionFile.load(disk, number, layout, watches);
     if (partition.firstRound < round) {
       throw new Damage(PartitionFile.name(number), "it is older than the rest of its checkpoint");
     }
@@ -171,14 +183,15 @@ public final class Shard {
       long stamp = Rounds.stamp(round, judged.lane(), cursor.position());
       while (cursor.nextRun()) {
         if (cursor.partition() == BatchFormat.EVERY_PARTITION) {
+          cursor.group();
           List<Mutation> clears = cursor.mutations();
-          numbers.forEach(number -> runs.add(new Run(partitions[number], clears, stamp)));
+          numbers.forEach(number -> runs.add(new Run(partitions[number], null, clears, stamp)));
         } else if (partitions[cursor.partition()] instanceof Partition partition) {
-          runs.add(new Run(partition, cursor.mutations(), stamp));
+          runs.add(new Run(partition, layout.group(cursor.group()), cursor.mutations(), stamp));
         }
       }
     }
-    prefetch.forEach(runs, Run::partition, Run::key, Run::apply);
+    prefetch.forEach(runs, Run::partition, Run::group, Run::apply);
   }
 
   private void serve(Waiting calls) {
@@ -188,7 +201,7 @@ public final class Shard {
     prefetch.forEach(
         calls.lookups,
         lookup -> partitions[lookup.partition()],
-        Lookup::key,
+        Lookup::group,
         lookup -> {
           if (lookup instanceof Lookup.Cancel) {
             watches.cancel(calls.caller, lookup.id());
@@ -252,9 +265,9 @@ public final class Shard {
       return true;
     }
     if (lookup instanceof Lookup.Watch watch && Rounds.ofVersion(watch.version()) <= appliedRound) {
-      if (!Arrays.equals(watch.value(), partition.get(watch.key(), appliedRound))) {
+      if (!Arrays.equals(watch.value(), partition.get(watch.group(), watch.key(), appliedRound))) {
         out.putLong(watch.id()).putByte(Calls.VERSION).putLong(Rounds.version(appliedRound));
-      } else if (!watches.add(caller, watch.id(), watch.key())) {
+      } else if (!watches.add(caller, watch)) {
         out.putLong(watch.id()).putByte(Calls.BUSY);
       }
       return true;
@@ -270,17 +283,10 @@ public final class Shard {
     }
     switch (read.query()) {
       case Query.Get get ->
-          Codec.putValueOrNull(out.putByte(Calls.VALUE), partition.get(get.key(), round));
-      case Query.Scan scan -> {
-        int limit = Math.min(scan.limit(), MAX_PAGE_ROWS);
-        int count = out.putByte(Calls.ROWS).reserveInt();
-        int rows = 0;
-        var found = partition.scan(scan.range(), limit + 1, round).iterator();
-        for (; found.hasNext() && rows < limit && out.size() - count < MAX_PAGE_BYTES; rows++) {
-          Codec.putRow(out, found.next());
-        }
-        out.putByte(found.hasNext() ? 1 : 0).fillInt(count, rows);
-      }
+          Codec.putValueOrNull(
+              out.putByte(Calls.VALUE), partition.get(read.group(), get.key(), round));
+      case Query.Scan(Range range, int limit) ->
+          partition.scan(read.group(), range, limit, round, out.putByte(Calls.ROWS));
     }
   }
 }

@@ -5,6 +5,7 @@ import io.signalbox.store.protocol.Caller;
 import io.signalbox.store.protocol.Calls;
 import io.signalbox.store.protocol.Writer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -17,22 +18,28 @@ final class Watches {
   /** For one link and one shard. Far more than a server needs, and small enough for any heap. */
   private static final int MAX_WATCHES_PER_CALLER = 1 << 20;
 
+  private static final int COUNT_BITS = 14;
+
   private final Map<Key, Set<Watcher>> byKey = new HashMap<>();
   private final Map<Caller, Map<Long, Watcher>> byCaller = new LinkedHashMap<>();
   private final List<Watcher> due = new ArrayList<>();
 
-  private record Watcher(Caller caller, long id, Key key) {}
+  /** How many watches there are on groups, by the top bits of their hashes. */
+  private final int[] counts = new int[1 << COUNT_BITS];
+
+  private record Watcher(Caller caller, long id, Key key, int slot) {}
 
   /** Tells whether there was room. */
-  boolean add(Caller caller, long id, Key key) {
-    cancel(caller, id);
+  boolean add(Caller caller, Lookup.Watch watch) {
+    cancel(caller, watch.id());
     Map<Long, Watcher> own = byCaller.computeIfAbsent(caller, _ -> new HashMap<>());
     if (own.size() >= MAX_WATCHES_PER_CALLER) {
       return false;
     }
-    Watcher watcher = new Watcher(caller, id, key);
-    own.put(id, watcher);
-    byKey.computeIfAbsent(key, _ -> new LinkedHashSet<>(2)).add(watcher);
+    Watcher watcher = new Watcher(caller, watch.id(), watch.key(), slotOf(watch.group().hash()));
+    counts[watcher.slot]++;
+    own.put(watcher.id, watcher);
+    byKey.computeIfAbsent(watcher.key, _ -> new LinkedHashSet<>(2)).add(watcher);
     return true;
   }
 
@@ -49,8 +56,13 @@ final class Watches {
     }
   }
 
+  /** Lets most changes pass without putting their keys together and looking them up. */
+  boolean mayCover(long groupHash) {
+    return counts[slotOf(groupHash)] > 0;
+  }
+
   void onChange(Key key) {
-    if (!byKey.isEmpty() && byKey.remove(key) instanceof Set<Watcher> watchers) {
+    if (byKey.remove(key) instanceof Set<Watcher> watchers) {
       due.addAll(watchers);
     }
   }
@@ -60,6 +72,7 @@ final class Watches {
     Map<Caller, Writer> frames = new LinkedHashMap<>();
     for (Watcher watcher : due) {
       byCaller.get(watcher.caller).remove(watcher.id);
+      counts[watcher.slot]--;
       Writer out = frames.computeIfAbsent(watcher.caller, _ -> Calls.answers(64));
       out.putLong(watcher.id).putByte(Calls.VERSION).putLong(version);
     }
@@ -77,9 +90,15 @@ final class Watches {
         });
     byCaller.clear();
     byKey.clear();
+    Arrays.fill(counts, 0);
+  }
+
+  private static int slotOf(long groupHash) {
+    return (int) (groupHash >>> Long.SIZE - COUNT_BITS);
   }
 
   private void unlink(Watcher watcher) {
+    counts[watcher.slot]--;
     Set<Watcher> watchers = byKey.get(watcher.key);
     watchers.remove(watcher);
     if (watchers.isEmpty()) {

@@ -27,7 +27,7 @@ import net.jqwik.api.Property;
  * living round against a sorted map. The partition is replaced by its own checkpoint as it goes.
  */
 class LargeGroupTest {
-  private static final Layout LAYOUT = new Layout(1, 1, 1);
+  private static final Layout LAYOUT = WholeKeys.LAYOUT;
   private static final int ROUNDS = 300;
   private static final int ROUNDS_KEPT = 12;
   private static final int GROUPS = 3;
@@ -48,7 +48,7 @@ class LargeGroupTest {
 
     for (int group = 1; group <= GROUPS; group++) {
       Range all = new Range(key(group, 0), end(group));
-      rig.partition.apply(new Mutation.ClearRange(all), Rounds.stamp(ROUNDS + 1, 0, 0));
+      WholeKeys.apply(rig.partition, new Mutation.ClearRange(all), Rounds.stamp(ROUNDS + 1, 0, 0));
     }
     rig.partition.unpin();
     for (int i = 0; i < 100; i++) {
@@ -71,7 +71,7 @@ class LargeGroupTest {
     final TreeMap<Long, TreeMap<Key, byte[]>> models = new TreeMap<>(Map.of(0L, new TreeMap<>()));
     final TreeMap<Long, List<Mutation>> log = new TreeMap<>();
     final List<ByteBuffer> blocks = new ArrayList<>();
-    Partition partition = new Partition(LAYOUT, 0, 0, _ -> {});
+    Partition partition = new Partition(0, 0, new Watches());
     PartitionFile checkpoint;
     long round;
     int mostRows;
@@ -102,7 +102,7 @@ class LargeGroupTest {
       if (!blocks.getLast().hasRemaining()) {
         SimulatedDisk disk = new SimulatedDisk(random);
         BlockFile.write(disk, PartitionFile.name(0), blocks);
-        partition = PartitionFile.load(disk, 0, LAYOUT, _ -> {});
+        partition = PartitionFile.load(disk, 0, LAYOUT, new Watches());
         log.tailMap(partition.firstRound, false).forEach(this::apply);
         blocks.clear();
         checkpoint = null;
@@ -119,8 +119,8 @@ class LargeGroupTest {
       Key end = other.compareTo(begin) < 0 ? end(group) : other;
       int limit = random.nextBoolean() ? 1 + random.nextInt(30) : Integer.MAX_VALUE;
 
-      assertThat(partition.get(other, at)).isEqualTo(model.get(other));
-      Iterator<Row> rows = partition.scan(new Range(begin, end), limit, at).iterator();
+      assertThat(WholeKeys.get(partition, other, at)).isEqualTo(model.get(other));
+      Iterator<Row> rows = WholeKeys.scan(partition, new Range(begin, end), limit, at).iterator();
       model.subMap(begin, end).entrySet().stream()
           .limit(limit)
           .forEach(
@@ -133,7 +133,7 @@ class LargeGroupTest {
     }
 
     private void apply(long at, List<Mutation> mutations) {
-      mutations.forEach(mutation -> partition.apply(mutation, Rounds.stamp(at, 0, 0)));
+      mutations.forEach(mutation -> WholeKeys.apply(partition, mutation, Rounds.stamp(at, 0, 0)));
       partition.forget(at - ROUNDS_KEPT);
     }
 

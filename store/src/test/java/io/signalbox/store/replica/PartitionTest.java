@@ -7,6 +7,7 @@ import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Range;
 import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.store.disk.BlockFile;
+import io.signalbox.store.protocol.GroupName;
 import io.signalbox.store.protocol.Layout;
 import io.signalbox.store.protocol.Rounds;
 import java.nio.ByteBuffer;
@@ -15,11 +16,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class PartitionTest {
-  private static final Layout LAYOUT = new Layout(1, 1, 1);
+  private static final Layout LAYOUT = WholeKeys.LAYOUT;
   private static final Range ALL = new Range(new Key(new byte[0]), new Key(new byte[] {-1}));
   private static final int ROUNDS_KEPT = 5;
 
@@ -31,7 +33,7 @@ class PartitionTest {
       int round = Math.max(0, rig.round() - rig.random.nextInt(ROUNDS_KEPT + 1));
       assertHolds(rig.partition, round, rig.rounds.get(round));
     }
-    rig.partition.apply(new Mutation.ClearRange(ALL), Rounds.stamp(1000, 0, 0));
+    WholeKeys.apply(rig.partition, new Mutation.ClearRange(ALL), Rounds.stamp(1000, 0, 0));
     for (int i = 0; i < 10; i++) {
       rig.partition.forget(1000);
     }
@@ -52,30 +54,47 @@ class PartitionTest {
       rig.advance();
     }
     BlockFile.write(disk, PartitionFile.name(0), blocks);
-    assertHolds(PartitionFile.load(disk, 0, LAYOUT, _ -> {}), 10, rig.rounds.get(10));
+    assertHolds(PartitionFile.load(disk, 0, LAYOUT, new Watches()), 10, rig.rounds.get(10));
+  }
+
+  @Example
+  void groupsWithTheSameHashAreKeptApart() {
+    Partition partition = new Partition(0, 0, new Watches());
+    List<GroupName> names =
+        List.of(new GroupName(new byte[] {1}, 7), new GroupName(new byte[] {2}, 7));
+    for (GroupName name : names) {
+      partition.apply(
+          name,
+          List.of(new Mutation.Set(new Key(new byte[0]), name.bytes())),
+          Rounds.stamp(1, 0, 0));
+    }
+    for (GroupName name : names) {
+      assertThat(partition.get(name, new Key(name.bytes()), 1)).isEqualTo(name.bytes());
+    }
   }
 
   private static void assertHolds(Partition partition, int round, TreeMap<Key, byte[]> expected) {
-    var rows = partition.scan(ALL, Integer.MAX_VALUE, round);
+    var rows = WholeKeys.scan(partition, ALL, Integer.MAX_VALUE, round);
     assertThat(rows.stream().map(row -> row.key()).toList())
         .isEqualTo(List.copyOf(expected.keySet()));
     for (Key begin : expected.keySet()) {
       Key end = new Key(new byte[] {begin.bytes()[0], 1});
       assertThat(
-              partition.scan(new Range(begin.successor(), end), 3, round).stream()
+              WholeKeys.scan(partition, new Range(begin.successor(), end), 3, round).stream()
                   .map(row -> row.key())
                   .toList())
           .isEqualTo(expected.subMap(begin.successor(), end).keySet().stream().limit(3).toList());
     }
     rows.forEach(row -> assertThat(row.value()).isEqualTo(expected.get(row.key())));
-    expected.forEach((key, value) -> assertThat(partition.get(key, round)).isEqualTo(value));
+    expected.forEach(
+        (key, value) -> assertThat(WholeKeys.get(partition, key, round)).isEqualTo(value));
   }
 
   /** Values are sized so that pages keep splitting and emptying. */
   private static final class Rig {
     final SplittableRandom random;
     final int groups;
-    final Partition partition = new Partition(LAYOUT, 0, 0, _ -> {});
+    final Partition partition = new Partition(0, 0, new Watches());
     final List<TreeMap<Key, byte[]>> rounds = new ArrayList<>(List.of(new TreeMap<>()));
 
     Rig(long seed, int groups) {
@@ -111,7 +130,7 @@ class PartitionTest {
                 yield new Mutation.Set(key, value);
               }
             };
-        partition.apply(mutation, Rounds.stamp(round(), 0, 0));
+        WholeKeys.apply(partition, mutation, Rounds.stamp(round(), 0, 0));
       }
       partition.forget(round() - ROUNDS_KEPT);
     }

@@ -1,0 +1,54 @@
+package io.signalbox.store.replica;
+
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Range;
+import io.signalbox.contract.Row;
+import io.signalbox.store.protocol.BatchFormat;
+import io.signalbox.store.protocol.Codec;
+import io.signalbox.store.protocol.GroupName;
+import io.signalbox.store.protocol.Layout;
+import io.signalbox.store.protocol.Rounds;
+import io.signalbox.store.protocol.Writer;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A partition in the contract's terms: keys with their groups, and scans without pages. */
+final class WholeKeys {
+  static final Layout LAYOUT = new Layout(1, 1, 1);
+
+  private WholeKeys() {}
+
+  static void apply(Partition partition, Mutation mutation, long stamp) {
+    if (mutation instanceof Mutation.ClearRange(Range range) && !range.isWithinGroup()) {
+      partition.clearWide(range, Rounds.ofVersion(stamp));
+      return;
+    }
+    GroupName name = nameOf(BatchFormat.keyOf(mutation));
+    Writer out = new Writer(64);
+    Codec.putMutation(out, mutation, name.bytes().length);
+    partition.apply(name, List.of(Codec.mutation(out.finish())), stamp);
+  }
+
+  static byte[] get(Partition partition, Key key, long round) {
+    return partition.get(nameOf(key), key, round);
+  }
+
+  static List<Row> scan(Partition partition, Range range, int limit, long round) {
+    GroupName name = range.isWithinGroup() ? nameOf(range.begin()) : null;
+    Writer out = new Writer(64);
+    partition.scan(name, range, limit, round, out);
+    ByteBuffer in = out.finish();
+    byte[] known = name == null ? new byte[0] : name.bytes();
+    List<Row> rows = new ArrayList<>(Codec.list(in, each -> Codec.row(each, known)));
+    if (in.get() != 0 && rows.size() < limit) {
+      rows.addAll(scan(partition, range.after(rows.getLast().key()), limit - rows.size(), round));
+    }
+    return rows;
+  }
+
+  private static GroupName nameOf(Key key) {
+    return LAYOUT.groupOf(key);
+  }
+}
