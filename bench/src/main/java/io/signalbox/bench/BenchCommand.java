@@ -1,6 +1,8 @@
 package io.signalbox.bench;
 
 import io.signalbox.bench.fleet.FleetCommand;
+import io.signalbox.bench.plot.PlotCommand;
+import io.signalbox.bench.plot.ReportCommand;
 import io.signalbox.bench.quiet.IdleCommand;
 import io.signalbox.bench.quiet.LoneCommand;
 import io.signalbox.bench.store.StoreCommand;
@@ -28,6 +30,8 @@ import picocli.CommandLine.Command;
       LoneCommand.class,
       IdleCommand.class,
       StoreCommand.class,
+      ReportCommand.class,
+      PlotCommand.class,
     })
 public final class BenchCommand {
   /** Where the worker processes of a large run begin. */
