@@ -1,5 +1,6 @@
 package io.signalbox.importer;
 
+import org.apache.zookeeper.server.ZooKeeperServer;
 import io.signalbox.cli.CommandFailure;
 import io.signalbox.layer.transfer.Progress;
 import java.io.IOException;
@@ -35,6 +36,10 @@ final class Replay {
         files.hasLog(), "there is no log beside the snapshot: name the dataLogDir with --log-dir");
     // Up to 3.4 a young server has only a log. If it is not young, that shows as a gap.
     System.setProperty(FileTxnSnapLog.ZOOKEEPER_SNAPSHOT_TRUST_EMPTY, "true");
+    // A snapshot ends in two optional parts, and the reader fails unless it expects the right ones,
+    // or none. The tree before them has its own checksum.
+    ZooKeeperServer.setDigestEnabled(false);
+    ZooKeeperServer.setSerializeLastProcessedZxidEnabled(false);
     Path scratch = Files.createTempDirectory("signalbox-import");
     Path folder = Files.createDirectory(scratch.resolve(DataFiles.FOLDER));
     try {
