@@ -37,6 +37,7 @@ public final class RealZooKeeper implements AutoCloseable {
         clientPort=%d
         maxClientCnxns=0
         admin.enableServer=false
+        extendedTypesEnabled=true
         # Nothing here crashes ZooKeeper, so it need not wait for its disk.
         forceSync=no
         preAllocSize=1024

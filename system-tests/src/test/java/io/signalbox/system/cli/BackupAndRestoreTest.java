@@ -1,0 +1,177 @@
+package io.signalbox.system.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.system.Launcher;
+import io.signalbox.system.LocalCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.OpResult;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A backup of a cluster under load, and its way into another. */
+@Timeout(value = 400, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@SuppressWarnings("try") // ZooKeeper's close can be interrupted.
+class BackupAndRestoreTest {
+  private static final int WRITERS = 8;
+
+  /** Spread evenly through the tree, so that a backup comes to them at very different times. */
+  private static final int ACCOUNTS = 1000;
+
+  /** Longer than a version lives, and shorter than a backup may be silent. */
+  private static final Duration FREEZE = Duration.ofSeconds(7);
+
+  @TempDir Path directory;
+
+  @Test
+  void everyTransferIsInItWholeOrNotAtAllAndOnlyAWholeRestoreIsServed() throws Exception {
+    Path file = directory.resolve("backup");
+    List<Long> transfers;
+    try (LocalCluster old = LocalCluster.up(directory.resolve("old"), 3, 2);
+        ZooKeeper client = Clients.connect(old.connectString())) {
+      Trees.plantBulk(client);
+      transfers = transferDuring(old, () -> backUp(old, file));
+    }
+
+    try (LocalCluster cluster = LocalCluster.up(directory.resolve("new"), 1, 1)) {
+      checkThatDamageIsRefused(cluster, file);
+      Process killed = Launcher.start("restore", "--dir", cluster.directory(), file);
+      Trees.awaitLine(killed, "Writing");
+      assertThat(killed.destroyForcibly().onExit().join().exitValue()).isEqualTo(128 + 9);
+      assertThat(Trees.answers(cluster)).isFalse();
+
+      String output = Launcher.run("restore", "--dir", cluster.directory(), file).orThrow();
+      long zxid = Long.decode(output.substring(output.lastIndexOf("0x")).strip());
+      checkAccounts(cluster, zxid, transfers);
+    }
+  }
+
+  private static void checkAccounts(LocalCluster cluster, long zxid, List<Long> transfers)
+      throws Exception {
+    try (ZooKeeper client = Clients.connect(cluster.connectString())) {
+      long total = 0;
+      long sets = 0;
+      for (int account = 0; account < ACCOUNTS; account++) {
+        Stat stat = new Stat();
+        total += balance(client, account, stat);
+        sets += stat.getVersion();
+      }
+      assertThat(total).isZero();
+      assertThat(sets)
+          .isPositive()
+          .isEqualTo(2 * transfers.stream().filter(each -> each <= zxid).count());
+      assertThat(client.setData("/bulk", null, 0).getMzxid()).isGreaterThan(zxid);
+    }
+  }
+
+  private void checkThatDamageIsRefused(LocalCluster cluster, Path file) throws Exception {
+    byte[] flipped = Files.readAllBytes(file);
+    byte[] cut = Arrays.copyOf(flipped, flipped.length - 8);
+    flipped[flipped.length - 100] ^= 1;
+    for (byte[] damaged : List.of(flipped, cut)) {
+      Path copy = Files.write(directory.resolve("damaged"), damaged);
+      Launcher.Result result = Launcher.run("restore", "--dir", cluster.directory(), copy);
+      assertThat(result.status()).isEqualTo(1);
+      assertThat(result.output()).contains("the backup is damaged").doesNotContain("\tat ");
+      assertThat(Clients.exists(cluster.connectString(), "/bulk")).isFalse();
+    }
+  }
+
+  private static String backUp(LocalCluster cluster, Path file) throws Exception {
+    Process backup = Launcher.start("backup", "--dir", cluster.directory(), file);
+    try {
+      Trees.awaitLine(backup, "Copying");
+      signal("-STOP", backup);
+      Thread.sleep(FREEZE);
+      signal("-CONT", backup);
+      String output = backup.inputReader().readAllAsString();
+      assertThat(backup.waitFor()).as(output).isZero();
+      return output;
+    } finally {
+      backup.destroyForcibly();
+    }
+  }
+
+  private static void signal(String signal, Process process) throws Exception {
+    assertThat(
+            new ProcessBuilder("bash", "-c", "kill " + signal + " " + process.pid())
+                .start()
+                .waitFor())
+        .isZero();
+  }
+
+  /** Gives the zxid of every transfer that was made. */
+  private static List<Long> transferDuring(LocalCluster cluster, Callable<?> action)
+      throws Exception {
+    AtomicBoolean over = new AtomicBoolean();
+    List<Future<List<Long>>> writers = new ArrayList<>();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int writer = 0; writer < WRITERS; writer++) {
+        Random random = new Random(writer);
+        writers.add(threads.submit(() -> transferUntil(over, cluster, random)));
+      }
+      try {
+        action.call();
+      } finally {
+        over.set(true);
+      }
+    }
+    List<Long> zxids = new ArrayList<>();
+    for (Future<List<Long>> writer : writers) {
+      zxids.addAll(writer.get());
+    }
+    return zxids;
+  }
+
+  private static List<Long> transferUntil(AtomicBoolean over, LocalCluster cluster, Random random)
+      throws Exception {
+    List<Long> zxids = new ArrayList<>();
+    try (ZooKeeper client = Clients.connect(cluster.connectString())) {
+      while (!over.get()) {
+        int from = random.nextInt(ACCOUNTS);
+        int to = (from + random.nextInt(1, ACCOUNTS)) % ACCOUNTS;
+        int amount = random.nextInt(1_000_000);
+        try {
+          List<OpResult> results =
+              client.multi(List.of(add(client, from, -amount), add(client, to, amount)));
+          zxids.add(((OpResult.SetDataResult) results.getFirst()).getStat().getMzxid());
+        } catch (KeeperException.BadVersionException _) {
+          // Another writer was quicker.
+        }
+      }
+    }
+    return zxids;
+  }
+
+  private static Op add(ZooKeeper client, int account, long amount) throws Exception {
+    Stat stat = new Stat();
+    String balance = Long.toString(balance(client, account, stat) + amount);
+    return Op.setData(path(account), balance.getBytes(UTF_8), stat.getVersion());
+  }
+
+  private static long balance(ZooKeeper client, int account, Stat stat) throws Exception {
+    byte[] data = client.getData(path(account), false, stat);
+    return data.length == 0 ? 0 : Long.parseLong(new String(data, UTF_8));
+  }
+
+  private static String path(int account) {
+    return Trees.bulkPath(account * (Trees.BULK_NODES / ACCOUNTS));
+  }
+}
