@@ -1,0 +1,42 @@
+package io.signalbox.system.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.signalbox.system.Transcript;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+
+/** Clients in other languages, as {@code bin/install-test-clients} leaves them. */
+final class Programs {
+  /** The one that sees the distribution's packages. */
+  static final String PYTHON = "/usr/bin/python3";
+
+  static final Path SOURCES = Path.of("src/test/clients");
+
+  private Programs() {}
+
+  /** Skips the test unless the package's file is there. */
+  static void need(String packageName, String file) {
+    assumeTrue(Files.exists(Path.of(file)), "needs the package " + packageName);
+  }
+
+  static void needKazoo() {
+    need("python3-kazoo", "/usr/lib/python3/dist-packages/kazoo");
+  }
+
+  static ProcessBuilder command(Object... words) {
+    return new ProcessBuilder(Arrays.stream(words).map(Object::toString).toList())
+        .redirectErrorStream(true);
+  }
+
+  /** The output of a program that has to succeed. */
+  static String run(ProcessBuilder command) throws IOException {
+    Process process = command.start();
+    String output = Transcript.of(process);
+    assertThat(process.onExit().join().exitValue()).as(output).isZero();
+    return output;
+  }
+}
