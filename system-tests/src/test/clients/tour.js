@@ -30,7 +30,7 @@ async function tour(root, first, second) {
   const job = await holder.call('create', root + '/job-', CreateMode.PERSISTENT_SEQUENTIAL);
   console.log('numbered', job.split('/').pop());
 
-  if (await codeOf(holder.call('setData', root, null, 7)) === Exception.BAD_VERSION) {
+  if (await codeOf(holder.call('setData', root, Buffer.from(''), 7)) === Exception.BAD_VERSION) {
     console.log('stale version refused');
   }
 

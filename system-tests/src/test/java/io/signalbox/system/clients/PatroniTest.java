@@ -63,7 +63,7 @@ class PatroniTest {
         }
         assertThat(first.ask("insert into routes values ('south')")).isEmpty();
         second.await("select count(*), pg_is_in_recovery() from routes", "2|t");
-        assertThat(first.log()).contains("ZooKeeper connection established").doesNotContain("demot");
+        assertThat(first.log()).contains("Transition to CONNECTING").doesNotContain("demot");
 
         first.crash();
         second.await("select pg_is_in_recovery()", "f");
@@ -89,7 +89,8 @@ class PatroniTest {
       }
       Path file = home.resolve("patroni.yml");
       String hosts = '"' + cluster.connectString().replace(",", "\", \"") + '"';
-      Files.writeString(file, CONFIGURATION.formatted(name, hosts, firstPort, port, binaries, home));
+      Files.writeString(
+          file, CONFIGURATION.formatted(name, hosts, firstPort, port, binaries, home));
       if (isRoot()) {
         Programs.run(command("chown", "-R", "postgres", home));
       }

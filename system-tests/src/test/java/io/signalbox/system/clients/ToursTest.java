@@ -20,9 +20,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Four independent implementations of the protocol, as they ship, each on the same tour. They differ
- * most in how they come back, so its heart is a server's death: a holder of a lock and of a watch on
- * a node that only it may read must resume, sign in again, and hear of what it missed.
+ * Four independent implementations of the protocol, as they ship, each on the same tour. They
+ * differ most in how they come back, so its heart is a server's death: a holder of a lock and of a
+ * watch on a node that only it may read must resume, sign in again, and hear of what it missed.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
