@@ -16,8 +16,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Transaction;
 import io.signalbox.fakes.ModelStore;
+import io.signalbox.layer.report.Census;
 import io.signalbox.wire.ErrorCode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -286,6 +288,26 @@ class SessionLifeTest {
     owner.must(IntStream.range(0, 12_000).mapToObj(i -> set("/", "x")).toArray(Client.Op[]::new));
 
     assertThat(rig.now().minus(start)).isGreaterThan(TIMEOUT.plusSeconds(2));
+  }
+
+  /** Each of them is within its own bound, and together they would fill any heap. */
+  @Test
+  void aLoopStopsReadingWhenAllItsClientsTogetherHaveTooMuchWaiting() {
+    List<Client> greedy = IntStream.range(0, 40).mapToObj(_ -> rig.connect(0)).toList();
+    rig.store.setOutage(true);
+    Client.Op write = set("/", "v".repeat(10_000));
+    List<Integer> last = new ArrayList<>();
+    for (Client client : greedy) {
+      last.add(IntStream.range(0, 100).map(_ -> client.send(write)).max().orElseThrow());
+    }
+    rig.runFor(ofSeconds(1));
+
+    List<Census> census = new ArrayList<>();
+    rig.server(0).oversight().census(census::add);
+    rig.await(() -> !census.isEmpty());
+    assertThat(census.getFirst().outstanding()).isBetween(500L, 1000L);
+    rig.store.setOutage(false);
+    IntStream.range(0, 40).forEach(i -> greedy.get(i).reply(last.get(i)));
   }
 
   private void createManyEphemerals() {

@@ -8,7 +8,7 @@ import java.util.function.LongConsumer;
 /** The newest version that one loop knows of. */
 final class Versions {
   /** Starting from a version older than this risks more in conflicts than it saves in asking. */
-  private static final Duration RECENT = Duration.ofMillis(5);
+  private static final Duration RECENT = Duration.ofMillis(20);
 
   private final Loop loop;
   private final Store store;

@@ -47,8 +47,7 @@ public final class Ending implements Work {
   private final Consumer<OptionalLong> ended;
   private long minVersion;
   private int stepItems;
-  private String removedThrough = "";
-  private String draftedThrough;
+
   private Progress progress;
 
   private Ending(
@@ -115,7 +114,7 @@ public final class Ending implements Work {
     Tables tables = draft.tables();
     draft.snapshot().want(tables.sessions().state(session));
     draft.snapshot().want(tables.expiry().heartbeat(session));
-    draft.snapshot().want(tables.nodes().ephemerals(session, removedThrough, stepItems));
+    draft.snapshot().want(tables.nodes().ephemerals(session, "", stepItems));
     draft.snapshot().want(tables.logs().follows(session, stepItems));
   }
 
@@ -153,34 +152,25 @@ public final class Ending implements Work {
   /** Removes as many as fit in one step, and tells whether that was all. */
   private boolean removeEphemerals(Draft draft) {
     Snapshot snapshot = draft.snapshot();
-    List<String> paths =
-        snapshot.get(draft.tables().nodes().ephemerals(session, removedThrough, stepItems));
-    List<DeleteEphemeral> deletes = fitting(paths).stream().map(DeleteEphemeral::new).toList();
+    List<String> paths = snapshot.get(draft.tables().nodes().ephemerals(session, "", stepItems));
+    List<DeleteEphemeral> deletes =
+        Sweep.fitting(paths, access).stream().map(DeleteEphemeral::new).toList();
     long misses = snapshot.misses();
     deletes.forEach(delete -> delete.prefetch(draft));
     if (snapshot.misses() == misses) {
       deletes.forEach(delete -> delete.apply(draft, session));
     }
-    draftedThrough = deletes.isEmpty() ? removedThrough : deletes.getLast().path();
+
     return deletes.size() == paths.size() && paths.size() < stepItems;
   }
 
   private boolean removeFollows(Draft draft) {
     List<Watch> follows = draft.snapshot().get(draft.tables().logs().follows(session, stepItems));
-    int count = fitting(follows.stream().map(Watch::path).toList()).size();
+    int count = Sweep.fitting(follows.stream().map(Watch::path).toList(), access).size();
     for (Watch watch : follows.subList(0, count)) {
       draft.tables().logs().unfollow(session, watch, draft.effects());
     }
     return count == follows.size() && count < stepItems;
-  }
-
-  private List<String> fitting(List<String> paths) {
-    int maxBytes = access.settings().tuning().foldBytes();
-    int count = 0;
-    for (long bytes = 0; count < paths.size() && bytes < maxBytes; count++) {
-      bytes += Draft.weightBytes(paths.get(count));
-    }
-    return paths.subList(0, count);
   }
 
   @Override
@@ -194,12 +184,12 @@ public final class Ending implements Work {
     switch (progress) {
       case SPARED -> ended.accept(OptionalLong.empty());
       case FINISHED -> ended.accept(OptionalLong.of(version));
-      case UNFINISHED -> {
-        access.meters().counter("signalbox.sessions.ending.continued").increment();
-        minVersion = version;
-        removedThrough = draftedThrough;
-        access.committer().submit(this);
-      }
+      case UNFINISHED -> new Sweep(access, session, version, this::goOn).advance();
     }
+  }
+
+  private void goOn(long version) {
+    minVersion = version;
+    access.committer().submit(this);
   }
 }

@@ -21,12 +21,22 @@ public final class Clientele {
   /** No other server feels a hundred arrivals a second, so a few clients need not wait long. */
   private static final int MIN_SHED_A_TICK = 2;
 
+  /**
+   * Past this weight of unanswered calls, a connection is read only when it has none. It is seconds
+   * of work, where each connection's own bound would allow gigabytes in all.
+   */
+  private static final int MAX_BACKLOG_BYTES = 16 << 20;
+
+  /** What a waiting call takes in the heap besides its frame and one decoded copy. */
+  private static final int CALL_OVERHEAD_BYTES = 200;
+
   private final Loop loop;
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final Latencies reads = new Latencies();
   private final Latencies writes = new Latencies();
   private final HotPaths readPaths = new HotPaths();
   private final HotPaths writtenPaths = new HotPaths();
+  private long backlogBytes;
   private long receivedByClosed;
   private long sentByClosed;
 
@@ -58,6 +68,15 @@ public final class Clientele {
     if (toShed != null) {
       toShed.remove(connection);
     }
+  }
+
+  boolean isSwamped() {
+    return backlogBytes >= MAX_BACKLOG_BYTES;
+  }
+
+  /** Calls have begun to wait, or with negative numbers have ceased to. */
+  void noteWaiting(int calls, long frameBytes) {
+    backlogBytes += (long) calls * CALL_OVERHEAD_BYTES + 2 * frameBytes;
   }
 
   void noteAnswered(Request request, long arrivedNanos) {

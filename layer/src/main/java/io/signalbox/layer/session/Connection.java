@@ -122,6 +122,7 @@ final class Connection implements Link.Receiver {
     } else {
       inbox.add(new Waiting(call, heardNanos));
       waitingBytes += call.sizeBytes();
+      clientele.noteWaiting(1, call.sizeBytes());
       throttle();
     }
     // Calls that came together are served together, so the session hears of them after the last.
@@ -213,6 +214,9 @@ final class Connection implements Link.Receiver {
   void answer(long zxid, Reply reply) {
     Waiting answered = inbox.remove();
     waitingBytes -= answered.call.sizeBytes();
+    if (isOpen()) {
+      clientele.noteWaiting(-1, -answered.call.sizeBytes());
+    }
     clientele.noteAnswered(answered.call.request(), answered.arrivedNanos);
     if (throttled) {
       // Its pings may be stuck behind calls that we have chosen not to read.
@@ -276,7 +280,10 @@ final class Connection implements Link.Receiver {
   }
 
   private void throttle() {
-    boolean full = inbox.size() >= MAX_WAITING_CALLS || waitingBytes >= MAX_WAITING_BYTES;
+    boolean full =
+        inbox.size() >= MAX_WAITING_CALLS
+            || waitingBytes >= MAX_WAITING_BYTES
+            || (!inbox.isEmpty() && clientele.isSwamped());
     if (full != throttled && isOpen()) {
       throttled = full;
       link.setReading(!full);
@@ -340,6 +347,7 @@ final class Connection implements Link.Receiver {
       state = State.CLOSED;
       watchdog.cancel();
       clientele.remove(this);
+      clientele.noteWaiting(-inbox.size(), -waitingBytes);
       link.close();
       onChange.run();
     }

@@ -1,0 +1,114 @@
+package io.signalbox.layer.expiry;
+
+import io.signalbox.layer.access.Access;
+import io.signalbox.layer.access.Work;
+import io.signalbox.layer.tree.DeleteEphemeral;
+import io.signalbox.layer.tree.Draft;
+import io.signalbox.runtime.Invariant;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/**
+ * Deletes the ephemerals of a session that has ended, several bounded steps at a time. It can get
+ * no new ones, and each delete checks its node's owner, so the steps need not wait for each other.
+ */
+final class Sweep {
+  /** Enough that the loop has a step to decide while others are at the store. */
+  private static final int MAX_STEPS_UNDER_WAY = 4;
+
+  private final Access access;
+  private final long session;
+  private final LongConsumer swept;
+  private long version;
+  private String listedThrough = "";
+  private boolean listing;
+  private boolean listedAll;
+  private int steps;
+
+  /**
+   * @param version shows the session ended
+   * @param swept gets a version that shows none of its ephemerals
+   */
+  Sweep(Access access, long session, long version, LongConsumer swept) {
+    this.access = access;
+    this.session = session;
+    this.version = version;
+    this.swept = swept;
+  }
+
+  /** As many of the first paths as one transaction should carry. */
+  static List<String> fitting(List<String> paths, Access access) {
+    int maxBytes = access.settings().tuning().foldBytes();
+    int count = 0;
+    for (long bytes = 0; count < paths.size() && bytes < maxBytes; count++) {
+      bytes += Draft.weightBytes(paths.get(count));
+    }
+    return paths.subList(0, count);
+  }
+
+  void advance() {
+    if (listedAll && steps == 0) {
+      swept.accept(version);
+    } else if (!listedAll && !listing && steps < MAX_STEPS_UNDER_WAY) {
+      listing = true;
+      int limit = access.settings().tuning().endingItems();
+      var next = access.tables().nodes().ephemerals(session, listedThrough, limit);
+      access.reader().read(version, () -> true, at -> at.get(next), this::onListed);
+    }
+  }
+
+  private void onListed(List<String> paths) {
+    listing = false;
+    listedAll = paths.isEmpty();
+    if (!listedAll) {
+      List<String> taken = fitting(paths, access);
+      listedThrough = taken.getLast();
+      begin(taken);
+    }
+    advance();
+  }
+
+  private void begin(List<String> paths) {
+    steps++;
+    access.meters().counter("signalbox.sessions.ending.continued").increment();
+    access.committer().submit(new Step(paths));
+  }
+
+  private final class Step implements Work {
+    private List<String> paths;
+
+    Step(List<String> paths) {
+      this.paths = paths;
+    }
+
+    @Override
+    public long minVersion() {
+      return version;
+    }
+
+    @Override
+    public void prefetch(Draft draft) {
+      paths.forEach(path -> new DeleteEphemeral(path).prefetch(draft));
+    }
+
+    @Override
+    public void apply(Draft draft) {
+      draft.nextSlot();
+      paths.forEach(path -> new DeleteEphemeral(path).apply(draft, session));
+    }
+
+    @Override
+    public void shrink() {
+      Invariant.check(paths.size() > 1, "one delete fits in a transaction");
+      begin(paths.subList(paths.size() / 2, paths.size()));
+      paths = paths.subList(0, paths.size() / 2);
+    }
+
+    @Override
+    public void done(long committed) {
+      version = Math.max(version, committed);
+      steps--;
+      advance();
+    }
+  }
+}
