@@ -48,6 +48,10 @@
       <artifactId>commons-text</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpkix-jdk18on</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.signalbox</groupId>
       <artifactId>signalbox-fakes</artifactId>
     </dependency>

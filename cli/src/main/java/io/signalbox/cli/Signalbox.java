@@ -8,6 +8,7 @@ import io.signalbox.cli.node.ForceRejoinCommand;
 import io.signalbox.cli.node.ServerCommand;
 import io.signalbox.cli.node.StatusCommand;
 import io.signalbox.cli.node.StoreCommand;
+import io.signalbox.cli.tls.CertificatesCommand;
 import io.signalbox.cli.transfer.BackupCommand;
 import io.signalbox.cli.transfer.RestoreCommand;
 import io.signalbox.layer.transfer.TransferFailure;
@@ -39,6 +40,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       BackupCommand.class,
       RestoreCommand.class,
       ConfigCommand.class,
+      CertificatesCommand.class,
       SimulateCommand.class,
       BenchCommand.class
     })

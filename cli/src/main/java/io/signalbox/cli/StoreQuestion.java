@@ -2,6 +2,7 @@ package io.signalbox.cli;
 
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.Settings;
+import io.signalbox.cli.tls.Networks;
 import io.signalbox.host.Host;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
@@ -19,13 +20,14 @@ public interface StoreQuestion {
   /** Asks, and waits for the answers. */
   static StoreStatus ask(StoreQuestion question, Configuration configuration) {
     try (Host host = new Host()) {
+      Network network = Networks.betweenNodes(host, configuration);
       Loop loop = host.newLoop("status");
       CompletableFuture<StoreStatus> status = new CompletableFuture<>();
       loop.execute(
           () ->
               question.ask(
                   loop,
-                  host.network(),
+                  network,
                   configuration.get(Settings.CLUSTER_NAME),
                   configuration.get(Settings.STORE_NODES),
                   status::complete));

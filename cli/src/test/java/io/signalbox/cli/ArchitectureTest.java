@@ -10,6 +10,8 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
+import io.signalbox.cli.tls.Networks;
+import io.signalbox.host.Host;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,6 +81,18 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAPackage("org.apache.zookeeper.server..")
+        .check(ALL);
+  }
+
+  @Test
+  void noCommandGetsRoundTheGuardsOnItsNetworks() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.signalbox.cli..")
+        .and()
+        .doNotBelongToAnyOf(Networks.class)
+        .should()
+        .callMethod(Host.class, "network")
         .check(ALL);
   }
 

@@ -22,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -170,6 +171,11 @@ final class HostLink implements Link {
   @Override
   public Address peer() {
     return peer;
+  }
+
+  @Override
+  public Optional<String> certifiedName() {
+    return Tls.certifiedName(socket);
   }
 
   private void flush() {

@@ -36,19 +36,42 @@ public final class HostNetwork implements Network {
   private final HostLoop acceptLoop;
   private final InetSocketAddress source;
 
+  /** Null for plain TCP. */
+  private final Tls tls;
+
+  private final int maxLinksPerAddress;
+
   HostNetwork(Transport transport, HostLoop acceptLoop) {
-    this(transport, acceptLoop, null);
+    this(transport, acceptLoop, null, null, Integer.MAX_VALUE);
   }
 
-  private HostNetwork(Transport transport, HostLoop acceptLoop, InetSocketAddress source) {
+  private HostNetwork(
+      Transport transport,
+      HostLoop acceptLoop,
+      InetSocketAddress source,
+      Tls tls,
+      int maxLinksPerAddress) {
     this.transport = transport;
     this.acceptLoop = acceptLoop;
     this.source = source;
+    this.tls = tls;
+    this.maxLinksPerAddress = maxLinksPerAddress;
   }
 
   /** This network, connecting from one of the machine's addresses, and so with its own ports. */
-  public Network from(String sourceHost) {
-    return new HostNetwork(transport, acceptLoop, new InetSocketAddress(sourceHost, 0));
+  public HostNetwork from(String sourceHost) {
+    return new HostNetwork(
+        transport, acceptLoop, new InetSocketAddress(sourceHost, 0), tls, maxLinksPerAddress);
+  }
+
+  /** This network, with TLS on all that it accepts and connects. */
+  public HostNetwork securedBy(Tls chosen) {
+    return new HostNetwork(transport, acceptLoop, source, chosen, maxLinksPerAddress);
+  }
+
+  /** This network, with ports that close at once any link past this many from one address. */
+  public HostNetwork limitedTo(int linksPerAddress) {
+    return new HostNetwork(transport, acceptLoop, source, tls, linksPerAddress);
   }
 
   @Override
@@ -102,7 +125,11 @@ public final class HostNetwork implements Network {
 
   private void dial(HostLink link, InetSocketAddress remote) {
     try {
-      link.connect(transport.newSocket(), remote, source);
+      SocketChannel socket = transport.newSocket();
+      if (tls != null) {
+        tls.secureOutgoing(socket, link.peer());
+      }
+      link.connect(socket, remote, source);
     } catch (ChannelException noSocket) {
       LOG.warn("Cannot open a socket to {}: {}", link.peer(), noSocket.toString());
       link.close();
@@ -130,6 +157,7 @@ public final class HostNetwork implements Network {
     private final int maxFrameBytes;
     private final List<Acceptor> acceptors;
     private final Map<String, Supplier<CompletionStage<String>>> words;
+    private final AddressQuota quota = new AddressQuota(acceptLoop, maxLinksPerAddress);
     private int next;
 
     Dealer(
@@ -145,7 +173,7 @@ public final class HostNetwork implements Network {
     public void channelRead(ChannelHandlerContext context, Object accepted) {
       SocketChannel socket = (SocketChannel) accepted;
       InetSocketAddress remote = socket.remoteAddress();
-      if (remote == null) {
+      if (remote == null || !quota.admit(socket, remote.getAddress())) {
         socket.unsafe().closeForcibly();
         return;
       }
@@ -157,6 +185,9 @@ public final class HostNetwork implements Network {
           () -> {
             HostLink link = new HostLink(loop, peer, maxFrameBytes, words);
             link.setReceiver(acceptor.accept().apply(link));
+            if (tls != null) {
+              tls.secureIncoming(socket, peer);
+            }
             link.adopt(socket);
           });
     }

@@ -22,14 +22,14 @@ public final class LocalCluster implements AutoCloseable {
     this.directory = directory;
   }
 
-  /** Returns once the cluster serves. Each setting is {@code key=value}. */
+  /** Returns once the cluster serves. Each setting is {@code key=value}, or an option. */
   public static LocalCluster up(Path directory, int stores, int servers, String... settings) {
     LocalCluster cluster = new LocalCluster(directory);
     cluster.upOptions.addAll(
         List.of("--stores", stores, "--servers", servers, "--port", cluster.ports.first()));
     cluster.upOptions.add("--set=server.loops=2");
     for (String setting : settings) {
-      cluster.upOptions.add("--set=" + setting);
+      cluster.upOptions.add(setting.startsWith("--") ? setting : "--set=" + setting);
     }
     // The nodes are detached, and would outlive a test run that is interrupted.
     Runtime.getRuntime().addShutdownHook(cluster.stopOnExit);

@@ -13,6 +13,7 @@ import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Optional;
+import javax.net.SocketFactory;
 import org.apache.jute.BinaryInputArchive;
 import org.apache.jute.BinaryOutputArchive;
 import org.apache.jute.Record;
@@ -57,7 +58,12 @@ public final class RawClient implements AutoCloseable {
   }
 
   public static RawClient connect(InetSocketAddress server) throws IOException {
-    var client = new RawClient(new Socket(server.getAddress(), server.getPort()));
+    return connect(server, SocketFactory.getDefault());
+  }
+
+  public static RawClient connect(InetSocketAddress server, SocketFactory sockets)
+      throws IOException {
+    var client = new RawClient(sockets.createSocket(server.getAddress(), server.getPort()));
     client.socket.setTcpNoDelay(true);
     client.setPatience(PATIENCE);
     return client;

@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
 final class RunOptions {
   /** Options that may differ between the processes of one run. */
   static final Set<String> LOCAL =
-      Set.of("--listen", "--join", "--worker", "--output", "--seed", "--help");
+      Set.of("--listen", "--join", "--worker", "--output", "--seed", "--tls", "--help");
 
   @Option(
       names = "--connect",
@@ -22,6 +22,12 @@ final class RunOptions {
       converter = ToAddress.class,
       description = "The servers.")
   List<Address> connect;
+
+  @Option(
+      names = "--tls",
+      paramLabel = "D",
+      description = "Use TLS, with the tls.crt, tls.key and ca.crt in this directory.")
+  Path tls;
 
   @Option(names = "--timeout-ms", description = "The session timeout to ask for.")
   int timeoutMillis = 18_000;

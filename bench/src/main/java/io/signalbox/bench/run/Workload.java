@@ -2,6 +2,9 @@ package io.signalbox.bench.run;
 
 import io.signalbox.bench.report.Report;
 import io.signalbox.host.Host;
+import io.signalbox.host.HostNetwork;
+import io.signalbox.host.Tls;
+import io.signalbox.host.TlsFiles;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Network;
 import java.io.IOException;
@@ -185,9 +188,13 @@ public abstract class Workload implements Callable<Integer> {
     boolean loopback =
         options.connect.stream()
             .allMatch(server -> server.host().matches("localhost|127(\\.\\d+){3}"));
+    HostNetwork network =
+        options.tls == null
+            ? host.network()
+            : host.network().securedBy(Tls.mutual(TlsFiles.read(options.tls)));
     return loopback && System.getProperty("os.name").equals("Linux")
-        ? host.network().from("127.0.0." + (1 + party.index() % 250))
-        : host.network();
+        ? network.from("127.0.0." + (1 + party.index() % 250))
+        : network;
   }
 
   private Map<String, String> settings() {

@@ -5,8 +5,11 @@ import io.signalbox.bench.run.Workload;
 import io.signalbox.checker.Client;
 import io.signalbox.contract.Limits;
 import io.signalbox.host.Host;
+import io.signalbox.host.Tls;
+import io.signalbox.host.TlsFiles;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Network;
 import io.signalbox.store.StoreClient;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -48,6 +51,9 @@ public final class StoreCommand implements Callable<Integer> {
 
   @Option(names = "--cluster", description = "The store's setting cluster.name.")
   String clusterName = "signalbox";
+
+  @Option(names = "--tls", paramLabel = "D", description = "The store's setting cluster.tls-dir.")
+  Path tls;
 
   @Option(
       names = "--rate",
@@ -194,7 +200,9 @@ public final class StoreCommand implements Callable<Integer> {
 
   private Client connect(Host host, String name) {
     Loop loop = host.newLoop(name);
-    return new Client(loop, new StoreClient(loop, host.network(), clusterName, nodes));
+    Network network =
+        tls == null ? host.network() : host.network().securedBy(Tls.mutual(TlsFiles.read(tls)));
+    return new Client(loop, new StoreClient(loop, network, clusterName, nodes));
   }
 
   static final class ToAddress implements ITypeConverter<Address> {

@@ -31,6 +31,14 @@ public final class Settings {
           "signalbox",
           "Nodes refuse those of a cluster with another name.");
 
+  public static final Setting<Optional<String>> CLUSTER_TLS_DIR =
+      new Setting<>(
+          "cluster.tls-dir",
+          Values.optional(Values::text),
+          "",
+          "A directory with tls.crt, tls.key and ca.crt, for mutual TLS between nodes. 'signalbox"
+              + " certificates' makes one.");
+
   public static final Setting<Boolean> CLUSTER_ALLOW_PLAINTEXT =
       new Setting<>(
           "cluster.allow-plaintext",
@@ -84,6 +92,41 @@ public final class Settings {
           "2181",
           "The port for ZooKeeper clients. 0 takes any free one.");
 
+  public static final Setting<Optional<String>> SERVER_TLS_DIR =
+      new Setting<>(
+          "server.tls-dir",
+          Values.optional(Values::text),
+          "",
+          "A directory with tls.crt, tls.key and ca.crt, for TLS on the port for clients.");
+
+  public static final Setting<Boolean> SERVER_ALLOW_PLAINTEXT =
+      new Setting<>(
+          "server.allow-plaintext",
+          Values::flag,
+          "false",
+          "With server.tls-dir, lets clients without TLS use the same port.");
+
+  public static final Setting<Boolean> SERVER_REQUIRE_CERTIFICATE =
+      new Setting<>(
+          "server.require-certificate",
+          Values::flag,
+          "true",
+          "Whether a client that uses TLS must show a certificate of its own.");
+
+  public static final Setting<Integer> SERVER_MAX_CONNECTIONS_PER_ADDRESS =
+      new Setting<>(
+          "server.max-connections-per-address",
+          Values.between(1, Integer.MAX_VALUE),
+          "30000",
+          "The most connections that one server takes from one address, which may be a NAT's.");
+
+  public static final Setting<Optional<String>> SERVER_PEER_HOST =
+      new Setting<>(
+          "server.peer-host",
+          Values.optional(Values::text),
+          "",
+          "The address on which a server listens for other servers, if not server.host.");
+
   public static final Setting<Integer> SERVER_PEER_PORT =
       new Setting<>(
           "server.peer-port",
@@ -96,7 +139,7 @@ public final class Settings {
           "server.advertised-host",
           Values::text,
           "auto",
-          "The name by which other servers reach this one. auto is server.host, or for 0.0.0.0 the"
+          "The name by which other servers reach this one. auto is the peer port's, or for 0.0.0.0 the"
               + " machine's name.");
 
   public static final Setting<Integer> SERVER_LOOPS =

@@ -1,6 +1,7 @@
 package io.signalbox.cli.local;
 
 import io.signalbox.cli.CommandFailure;
+import io.signalbox.cli.PrivateFiles;
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.Setting;
 import io.signalbox.cli.config.Settings;
@@ -73,6 +74,7 @@ final class Cluster {
     cluster.write(
         given
             .withDefault(Settings.CLUSTER_NAME, name)
+            .withDefault(Settings.SERVER_PEER_HOST, Plan.HOST)
             .withDefault(Settings.SERVER_LOOPS, Math.clamp(coresEach, 1, 8))
             // These nodes share their cores and disk, so a lane for each would add only delay.
             .withDefault(Settings.STORE_LANES, Math.clamp(plan.stores() / 3, 1, 8))
@@ -166,7 +168,7 @@ final class Cluster {
     try {
       Files.createDirectories(directory.resolve(PLAN_FILE).getParent());
       Files.deleteIfExists(directory.resolve("connect"));
-      Files.writeString(directory.resolve(Configuration.LOCAL_FILE), configuration.render());
+      PrivateFiles.write(directory.resolve(Configuration.LOCAL_FILE), configuration.render());
       plan.write(directory.resolve(PLAN_FILE));
     } catch (IOException failure) {
       throw new CommandFailure("cannot write to " + directory, failure);

@@ -2,9 +2,13 @@ package io.signalbox.cli.local;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.signalbox.cli.HelpOption;
+import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.ConfigurationOptions;
+import io.signalbox.cli.config.Settings;
+import io.signalbox.cli.tls.Certificates;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -45,9 +49,14 @@ public final class LocalCommand {
               defaultValue = "2181",
               description = "The first of 100 ports. Default: 2181.")
           int port,
+      @Option(
+              names = "--tls",
+              description = "Makes certificates in D/tls. Nodes then use TLS, and clients may.")
+          boolean tls,
       @Mixin ConfigurationOptions options) {
     Plan plan = new Plan(stores, servers, port, javaOptions(stores + servers));
-    Cluster cluster = Cluster.create(in.directory, plan, options.load());
+    Configuration given = tls ? withTls(options.load(), in.directory) : options.load();
+    Cluster cluster = Cluster.create(in.directory, plan, given);
     new Startup(cluster).startAll();
     cluster.publishConnectString();
     System.out.print(cluster.renderStatus());
@@ -115,6 +124,19 @@ public final class LocalCommand {
   @Command(description = "Ends a node's cut.")
   void heal(@Mixin OnNode on) {
     on.node().cutFile().set(Cut.NONE);
+  }
+
+  private static Configuration withTls(Configuration given, Path directory) {
+    Certificates certificates = new Certificates(directory.resolve("tls").toAbsolutePath());
+    if (!certificates.exist()) {
+      certificates.issueForCluster();
+      certificates.issueForServers(List.of("localhost", Plan.HOST));
+      certificates.issueForClient("local");
+    }
+    return given
+        .withDefault(Settings.CLUSTER_TLS_DIR, certificates.clusterDirectory())
+        .withDefault(Settings.SERVER_TLS_DIR, certificates.serverDirectory())
+        .withDefault(Settings.SERVER_ALLOW_PLAINTEXT, true);
   }
 
   /** The user's own options come last, and so prevail. */

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  */
 record Plan(int stores, int servers, int firstPort, String javaOptions) {
   private static final int PORTS = 100;
-  private static final String HOST = "127.0.0.1";
+  static final String HOST = "127.0.0.1";
 
   Plan {
     if (stores < 1 || servers < 0 || 2L * stores + 3L * servers > PORTS) {

@@ -1,5 +1,8 @@
 package io.signalbox.cli.local;
 
+import io.signalbox.cli.config.Configuration;
+import io.signalbox.cli.config.Settings;
+import io.signalbox.host.TlsFiles;
 import io.signalbox.runtime.Address;
 import io.signalbox.wire.OpCode;
 import java.io.DataInputStream;
@@ -7,6 +10,8 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import javax.net.SocketFactory;
 
 /** Finds out whether a server really serves, by opening a ZooKeeper session and closing it. */
 final class SessionProbe {
@@ -16,8 +21,8 @@ final class SessionProbe {
 
   private SessionProbe() {}
 
-  static boolean succeeds(Address server) {
-    try (Socket socket = new Socket()) {
+  static boolean succeeds(Address server, Configuration configuration) {
+    try (Socket socket = sockets(configuration).createSocket()) {
       socket.connect(new InetSocketAddress(server.host(), server.port()), TIMEOUT_MILLIS);
       socket.setSoTimeout(TIMEOUT_MILLIS);
       socket.getOutputStream().write(connectRequest());
@@ -30,6 +35,15 @@ final class SessionProbe {
     } catch (IOException notYet) {
       return false;
     }
+  }
+
+  /** Where TLS is a must, it shows the servers' own certificate. */
+  private static SocketFactory sockets(Configuration configuration) {
+    return configuration
+        .get(Settings.SERVER_TLS_DIR)
+        .filter(_ -> !configuration.get(Settings.SERVER_ALLOW_PLAINTEXT))
+        .map(directory -> TlsFiles.read(Path.of(directory)).blockingSockets())
+        .orElse(SocketFactory.getDefault());
   }
 
   private static ByteBuffer readFrame(Socket socket) throws IOException {

@@ -67,7 +67,7 @@ final class Startup {
 
   private boolean serves(Node node) {
     if (!node.isStore()) {
-      return SessionProbe.succeeds(node.address());
+      return SessionProbe.succeeds(node.address(), cluster.configuration());
     }
     StoreStatus status = StoreQuestion.ask(StoreStatus::fetch, cluster.configuration());
     return status.health() != StoreStatus.Health.UNAVAILABLE

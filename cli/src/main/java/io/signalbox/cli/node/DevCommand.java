@@ -38,6 +38,7 @@ public final class DevCommand implements Runnable {
             .load()
             .with(Settings.SERVER_PORT, port)
             .with(Settings.STORE_DIR, directory)
+            .withDefault(Settings.SERVER_PEER_HOST, "127.0.0.1")
             .withDefault(Settings.SERVER_LOOPS, DEFAULT_LOOPS);
     if (configuration.isGiven(Settings.STORE_NODES)) {
       throw new CommandFailure("dev has a store of its own: use 'server' with store.nodes");

@@ -15,6 +15,7 @@ import io.signalbox.cli.monitor.Role;
 import io.signalbox.cli.monitor.ServerRole;
 import io.signalbox.cli.monitor.StoreRole;
 import io.signalbox.cli.monitor.Vigil;
+import io.signalbox.cli.tls.Networks;
 import io.signalbox.host.FileDisk;
 import io.signalbox.host.Host;
 import io.signalbox.layer.LayerSettings;
@@ -69,7 +70,7 @@ final class NodeProcess {
         .setLevel(Level.toLevel(configuration.get(Settings.LOG_LEVEL)));
     supervision.announceRunning();
     host = new Host();
-    betweenNodes = supervision.betweenNodes(host.network());
+    betweenNodes = supervision.betweenNodes(Networks.betweenNodes(host, configuration));
   }
 
   /** Starts the store node with this index, from 0, and tells where it listens. */
@@ -94,18 +95,19 @@ final class NodeProcess {
       serving.add(new Server.Seat(loop, shared.sharedWith(loop), new SecureRandom()));
     }
     String listenHost = configuration.get(Settings.SERVER_HOST);
-    Address peerAddress = new Address(listenHost, configuration.get(Settings.SERVER_PEER_PORT));
+    String peerHost = configuration.get(Settings.SERVER_PEER_HOST).orElse(listenHost);
+    Address peerAddress = new Address(peerHost, configuration.get(Settings.SERVER_PEER_PORT));
     Server server =
         Server.start(
             serving,
             newSeat("timekeeper", storeNodes),
-            new Server.Peering(betweenNodes, peerAddress, advertisedHost(listenHost)),
+            new Server.Peering(betweenNodes, peerAddress, advertisedHost(peerHost)),
             layerSettings(),
             InstantSource.system(),
             meters);
     CompletableFuture<Integer> port = new CompletableFuture<>();
     Network.Listener listener =
-        host.network()
+        Networks.forClients(host, configuration)
             .listen(
                 new Address(listenHost, configuration.get(Settings.SERVER_PORT)),
                 Call.MAX_FRAME_BYTES,

@@ -2,6 +2,7 @@ package io.signalbox.cli.transfer;
 
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.Settings;
+import io.signalbox.cli.tls.Networks;
 import io.signalbox.contract.Store;
 import io.signalbox.host.Host;
 import io.signalbox.layer.transfer.Inventory;
@@ -25,7 +26,12 @@ public final class Target implements AutoCloseable {
     var nodes = configuration.get(Settings.STORE_NODES);
     host = new Host();
     loop = host.newLoop("transfer");
-    store = new StoreClient(loop, host.network(), configuration.get(Settings.CLUSTER_NAME), nodes);
+    store =
+        new StoreClient(
+            loop,
+            Networks.betweenNodes(host, configuration),
+            configuration.get(Settings.CLUSTER_NAME),
+            nodes);
   }
 
   /** An id for a load or a backup. */

@@ -2,6 +2,7 @@ package io.signalbox.layer.auth;
 
 import io.signalbox.runtime.Link;
 import io.signalbox.wire.ErrorCode;
+import io.signalbox.wire.Jute;
 import io.signalbox.wire.Reply;
 import io.signalbox.wire.Request;
 import java.util.List;
@@ -17,6 +18,10 @@ import org.apache.zookeeper.proto.WhoAmIResponse;
  */
 public final class Login {
   private static final Reply FAILED = Reply.refusal(ErrorCode.AUTH_FAILED);
+
+  /** The Java client reads a token whatever the error, and gives up only if that is null. */
+  private static final Reply SASL_FAILED =
+      new Reply(ErrorCode.AUTH_FAILED, Jute.bytes(new SetSASLResponse(null)), new int[0]);
 
   private final Secrets secrets;
   private Credentials credentials;
@@ -81,9 +86,9 @@ public final class Login {
         return next;
       }
       exchange = null;
-      return add(new Id(Schemes.SASL, user)) ? next : FAILED;
+      return add(new Id(Schemes.SASL, user)) ? next : SASL_FAILED;
     } catch (SaslException _) {
-      return FAILED;
+      return SASL_FAILED;
     }
   }
 

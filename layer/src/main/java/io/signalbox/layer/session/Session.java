@@ -390,12 +390,11 @@ final class Session implements SharedLog.Listener {
 
   private void prove(Request.Proof proof) {
     Reply reply = connection.login().answer(proof);
-    if (reply.isOk()) {
-      connection.answer(0, reply);
-      access.loop().execute(this::finishQuietly);
-    } else {
+    connection.answer(0, reply);
+    access.loop().execute(this::finishQuietly);
+    if (!reply.isOk()) {
       access.meters().counter("signalbox.auth.failed").increment();
-      dismissAndHangUp(reply.error());
+      connection.closeAfterQueued();
     }
   }
 

@@ -25,6 +25,10 @@ class MistakesTest {
           store --config /no/such/file                     | cannot read /no/such/file: no such file
           store --set store.nodes=127.0.0.1:1,127.0.0.1:2,127.0.0.1:3 | say with --id
           store --id 2                                     | --id must be from 1 to 1
+          store --dir target/unused --set store.nodes=0.0.0.0:1 | cluster.allow-plaintext=true
+          server --set server.host=0.0.0.0                 | cluster.allow-plaintext=true
+          server --set cluster.tls-dir=/no/such            | cannot use /no/such/tls.crt
+          server --set auth.super-digest=super:hunter2     | auth.super-digest=(hidden): expected
           local status --dir /no/such/cluster              | there is no cluster in /no/such/cluster
           local up --dir /dev/null/d --set log.levle=debug | Did you mean 'log.level'?
           local up --dir /dev/null/d --stores 0            | needs a store node

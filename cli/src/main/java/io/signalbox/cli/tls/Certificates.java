@@ -1,0 +1,74 @@
+package io.signalbox.cli.tls;
+
+import io.signalbox.cli.CommandFailure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * One cluster's certificates, in a directory. There are two authorities, because whoever holds a
+ * node's certificate can do anything, and no client's must be mistaken for one.
+ */
+public final class Certificates {
+  static final int DEFAULT_DAYS = 825;
+
+  private final Path directory;
+  private final Duration lifetime;
+
+  public Certificates(Path directory) {
+    this(directory, Duration.ofDays(DEFAULT_DAYS));
+  }
+
+  Certificates(Path directory, Duration lifetime) {
+    this.directory = directory;
+    this.lifetime = lifetime;
+  }
+
+  public boolean exist() {
+    return Files.exists(clusterDirectory());
+  }
+
+  public Path clusterDirectory() {
+    return directory.resolve("cluster");
+  }
+
+  public Path serverDirectory() {
+    return directory.resolve("server");
+  }
+
+  Path authoritiesDirectory() {
+    return directory.resolve("authorities");
+  }
+
+  public void issueForCluster() {
+    issue("cluster", clusterDirectory(), "signalbox-node", List.of("signalbox-node"));
+  }
+
+  public void issueForServers(List<String> hosts) {
+    issue("clients", serverDirectory(), "signalbox-server", hosts);
+  }
+
+  /** Returns the client's directory. ACLs know the client as {@code x509:CN=name}. */
+  public Path issueForClient(String name) {
+    if (!name.matches("[\\w.@-]{1,64}")) {
+      throw new CommandFailure("a client's name has up to 64 letters, digits and . _ @ -: " + name);
+    }
+    Path own = directory.resolve("client-" + name);
+    issue("clients", own, name, List.of());
+    return own;
+  }
+
+  private void issue(String authority, Path into, String name, List<String> hosts) {
+    try {
+      Authority.open(authoritiesDirectory().resolve(authority), "Signalbox " + authority)
+          .issue(into, name, hosts, lifetime);
+    } catch (IOException failure) {
+      throw new CommandFailure("cannot write to " + directory, failure);
+    } catch (GeneralSecurityException failure) {
+      throw new CommandFailure("cannot make a certificate: " + failure.getMessage());
+    }
+  }
+}
