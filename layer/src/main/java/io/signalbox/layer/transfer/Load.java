@@ -28,10 +28,10 @@ import java.util.function.ToIntFunction;
  */
 public final class Load {
   /** Transactions in flight. Each stream counts its own, which makes them happen exactly once. */
-  private static final int STREAMS = 12;
+  private static final int STREAMS = 24;
 
   /** About the size of a transaction: large enough to be cheap, and far from any store's limit. */
-  private static final int BATCH_BYTES = 256 * 1024;
+  private static final int BATCH_BYTES = 512 * 1024;
 
   private static final int SESSION_BYTES = 128;
 
