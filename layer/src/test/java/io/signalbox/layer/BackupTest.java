@@ -154,17 +154,19 @@ class BackupTest {
   }
 
   @Test
-  void aBackupGivesWayToOneThatIsAlive() {
-    Copy first = pausedCopy();
+  void aSlowBackupIsLeftAloneByTheServersAndByAnother() {
+    Client client = rig.connect(0);
+    for (int depth = 1; depth <= 60; depth++) {
+      client.must(create("/deep".repeat(depth), PERSISTENT));
+    }
+    rig.store.setMaxDelay(Duration.ofMillis(200));
+    Copy slow = new Copy(rig);
+    rig.await(() -> !slow.items.isEmpty());
+    Duration start = rig.now();
     Copy second = new Copy(rig);
-    rig.runFor(Duration.ofSeconds(2));
-    // The first shows that it is alive, but cannot end.
-    rig.store.holdNext(transaction -> transaction.mutations().size() == Trail.STRIPES + 2);
-    first.process.resume();
-    rig.runFor(Duration.ofMillis(100));
-    first.process.pause();
-    rig.await(second.zxid::isDone);
+    slow.finish();
 
+    assertThat(rig.now().minus(start)).isGreaterThan(Trail.MAX_SILENCE.plusSeconds(3));
     assertThat(second.zxid.exceptionNow()).hasMessageContaining("another backup");
   }
 
