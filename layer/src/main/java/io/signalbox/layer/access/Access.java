@@ -18,10 +18,11 @@ public record Access(
     MeterRegistry meters) {
   public static Access of(
       Loop loop,
-      Store store,
+      Store untimed,
       LayerSettings settings,
       InstantSource wallClock,
       MeterRegistry meters) {
+    Store store = new TimedStore(loop, untimed, meters);
     Tables tables = Tables.of(store.stamps());
     Versions versions = new Versions(loop, store);
     return new Access(
