@@ -6,6 +6,7 @@ import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
 import io.signalbox.store.protocol.Calls;
 import io.signalbox.store.protocol.Message;
+import io.signalbox.store.protocol.Packing;
 import io.signalbox.store.protocol.Post;
 import io.signalbox.store.protocol.RecordCodec;
 import java.nio.ByteBuffer;
@@ -97,7 +98,7 @@ final class Mailbox implements Post {
         link.close();
       }
       if (!closed) {
-        link.send(RecordCodec.encode(message));
+        link.send(Packing.pack(RecordCodec.encode(message)));
       }
     }
 
