@@ -22,8 +22,13 @@ public final class RealZooKeeper implements AutoCloseable {
     this.address = address;
   }
 
-  /** Returns once it serves. */
+  /** Returns once it serves. It has containers and TTL nodes, but no test lasts until it reaps. */
   public static RealZooKeeper start(Path directory) throws IOException, InterruptedException {
+    return start(directory, Duration.ofHours(1));
+  }
+
+  public static RealZooKeeper start(Path directory, Duration reapEvery)
+      throws IOException, InterruptedException {
     Files.createDirectories(directory);
     PortBlock ports = PortBlock.reserve();
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.first());
@@ -44,11 +49,10 @@ public final class RealZooKeeper implements AutoCloseable {
         """
             .formatted(directory, address.getAddress().getHostAddress(), address.getPort()));
     Path log = directory.resolve("log");
-    Process process =
-        Java.running("org.apache.zookeeper.server.ZooKeeperServerMain", configuration.toString())
-            .redirectErrorStream(true)
-            .redirectOutput(log.toFile())
-            .start();
+    ProcessBuilder java =
+        Java.running("org.apache.zookeeper.server.ZooKeeperServerMain", configuration.toString());
+    java.command().add(1, "-Dznode.container.checkIntervalMs=" + reapEvery.toMillis());
+    Process process = java.redirectErrorStream(true).redirectOutput(log.toFile()).start();
     long deadlineNanos = System.nanoTime() + START_PATIENCE.toNanos();
     while (!serves(address)) {
       if (process.waitFor(50, TimeUnit.MILLISECONDS) || System.nanoTime() - deadlineNanos > 0) {

@@ -29,6 +29,12 @@ import org.apache.zookeeper.ZooDefs.OpCode;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
 import org.apache.zookeeper.proto.*;
+import org.apache.zookeeper.proto.AddWatchRequest;
+import org.apache.zookeeper.proto.CreateTTLRequest;
+import org.apache.zookeeper.proto.GetAllChildrenNumberRequest;
+import org.apache.zookeeper.proto.GetEphemeralsRequest;
+import org.apache.zookeeper.proto.ReconfigRequest;
+import org.apache.zookeeper.proto.SetWatches2;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -163,6 +169,8 @@ class BadRequestTest extends BesideABystander {
     for (long zxid : new long[] {Long.MIN_VALUE, -1, 0, Long.MAX_VALUE}) {
       var watches = new SetWatches(zxid, paths, paths, paths);
       requests.add(new Request("setWatches at " + zxid, OpCode.setWatches, watches));
+      var standing = new SetWatches2(zxid, List.of(), List.of(), List.of(), paths, paths);
+      requests.add(new Request("setWatches2 at " + zxid, OpCode.setWatches2, standing));
     }
     List<String> many = IntStream.range(0, 90_000).mapToObj(i -> "/" + i).toList();
     var frameful = new SetWatches(0, List.of(), many, List.of());
@@ -170,12 +178,51 @@ class BadRequestTest extends BesideABystander {
     assertSameAnswers(requests, false);
   }
 
-  /** Curator sends it whenever it lets go of a lock or closes. */
   @Test
-  void askingAfterAWatchDoesNotCostTheConnection() throws IOException {
+  void flagsThatDisagreeWithTheOpCodeOrTheTtlGetZooKeepersAnswer() throws IOException {
+    var requests = new ArrayList<Request>();
+    for (int flags = 0; flags <= 6; flags++) {
+      for (int opCode : new int[] {OpCode.create, OpCode.create2, OpCode.createContainer}) {
+        String path = "/flags-" + flags + "-" + opCode;
+        requests.add(new Request(path, opCode, new CreateRequest(path, DATA, OPEN, flags)));
+        requests.add(
+            new Request(
+                "child of " + path, OpCode.create, new CreateRequest(path + "/x", DATA, OPEN, 0)));
+      }
+      for (long ttl : new long[] {0, 3_600_000, (1L << 40) - 1, 1L << 40}) {
+        String path = "/ttl-" + flags + "-" + ttl;
+        requests.add(
+            new Request(
+                path, OpCode.createTTL, new CreateTTLRequest(path, DATA, OPEN, flags, ttl)));
+      }
+    }
+    assertSameAnswers(requests, false);
+  }
+
+  @Test
+  void unknownKindsOfWatchGetZooKeepersError() throws IOException {
+    var requests = new ArrayList<Request>();
+    for (int kind = -1; kind <= 6; kind++) {
+      requests.add(
+          new Request("add " + kind, OpCode.addWatch, new AddWatchRequest("/there", kind)));
+      for (int opCode : new int[] {OpCode.checkWatches, OpCode.removeWatches}) {
+        requests.add(
+            new Request(opCode + " " + kind, opCode, new CheckWatchesRequest("/there", kind)));
+      }
+    }
+    assertSameAnswers(requests, false);
+  }
+
+  @Test
+  void theConfigurationCannotBeChangedAndAskingDoesNotCostTheConnection() throws IOException {
+    var reconfig = new ReconfigRequest(null, "1", null, -1);
+    var requests = new ArrayList<>(everyWriteFor("/zookeeper/config"));
+    requests.add(new Request("reconfig", OpCode.reconfig, reconfig));
+    assertSameAnswers(requests, false);
+
     try (RawClient client = connectWithSession()) {
-      assertThat(client.call(OpCode.checkWatches, new CheckWatchesRequest("/there", 3)).error())
-          .isIn(Code.UNIMPLEMENTED.intValue(), Code.NOWATCHER.intValue());
+      assertThat(client.call(OpCode.reconfig, reconfig).error())
+          .isEqualTo(Code.RECONFIGDISABLED.intValue());
       client.closeSession();
     }
   }
@@ -292,6 +339,16 @@ class BadRequestTest extends BesideABystander {
             new Request("getChildren" + on, OpCode.getChildren, new GetChildrenRequest(path, true)),
             new Request(
                 "getChildren2" + on, OpCode.getChildren2, new GetChildren2Request(path, true)),
+            new Request("addWatch" + on, OpCode.addWatch, new AddWatchRequest(path, 1)),
+            new Request("getEphemerals" + on, OpCode.getEphemerals, new GetEphemeralsRequest(path)),
+            new Request(
+                "getAllChildrenNumber" + on,
+                OpCode.getAllChildrenNumber,
+                new GetAllChildrenNumberRequest(path)),
+            new Request(
+                "multiRead" + on,
+                OpCode.multiRead,
+                new MultiOperationRecord(List.of(Op.getData(path), Op.getChildren(path)))),
             new Request("sync" + on, OpCode.sync, new SyncRequest(path))));
     return requests;
   }
@@ -355,7 +412,8 @@ class BadRequestTest extends BesideABystander {
     }
     Frame reply = frame.get();
     assertThat(reply.xid()).as("the xid of the reply to " + request.name).isEqualTo(xid);
-    if (request.opCode != OpCode.multi || reply.error() != 0) {
+    if ((request.opCode != OpCode.multi && request.opCode != OpCode.multiRead)
+        || reply.error() != 0) {
       return Code.get(reply.error()).name();
     }
     return reply.read(new MultiResponse()).getResultList().stream()

@@ -37,6 +37,10 @@ class DifferentialTest {
           getChildren OK, getChildren NONODE, getChildren2 OK, getChildren2 NONODE
           multi OK, multi NONODE, multi NODEEXISTS, multi BADVERSION, multi NOTEMPTY
           multi NOCHILDRENFOREPHEMERALS, multi INVALIDACL, multi BADARGUMENTS
+          createContainer OK, createContainer NODEEXISTS, createTTL OK, createTTL NONODE
+          multiRead OK, multiRead NONODE, getEphemerals OK, getConfig OK
+          getAllChildrenNumber OK, getAllChildrenNumber NONODE
+          addWatch OK, removeWatches OK, removeWatches NOWATCHER, move with standing watches
           NodeCreated, NodeDeleted, NodeDataChanged, NodeChildrenChanged
           event unasked, event before a reply, event between pipelined replies
           event kept across a move, close with one ephemeral, close with several ephemerals\
@@ -63,14 +67,15 @@ class DifferentialTest {
     var shape = new Run.Shape(12, 1000, 8, true);
     assertThat(compare(seed, shape, WireSession::new).keySet())
         .containsAll(OUTCOMES)
-        .contains("empty multi OK");
+        .contains("empty multi OK", "checkWatches OK", "checkWatches NOWATCHER");
   }
 
   private Map<String, Integer> compare(long seed, Run.Shape shape, Session.Opener client)
       throws Exception {
     long startMillis = System.currentTimeMillis();
     try (var zooKeeper = RealZooKeeper.start(directory.resolve("zookeeper"));
-        var cluster = LocalCluster.up(directory.resolve("signalbox"), 1, SERVERS)) {
+        var cluster =
+            LocalCluster.up(directory.resolve("signalbox"), 1, SERVERS, "container.grace=3600s")) {
       var servers = IntStream.rangeClosed(1, SERVERS).mapToObj(cluster::address).toList();
       var reference = new Run.Side(List.of(zooKeeper.address()), client);
       var candidate = new Run.Side(servers, client);

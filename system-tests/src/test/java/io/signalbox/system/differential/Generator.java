@@ -1,14 +1,17 @@
 package io.signalbox.system.differential;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.zookeeper.AddWatchMode;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.CreateOptions;
 import org.apache.zookeeper.Op;
+import org.apache.zookeeper.Watcher.WatcherType;
 import org.apache.zookeeper.ZooDefs.Ids;
 import org.apache.zookeeper.ZooDefs.Perms;
 import org.apache.zookeeper.data.ACL;
@@ -57,8 +60,15 @@ final class Generator {
           CreateMode.PERSISTENT,
           CreateMode.PERSISTENT,
           CreateMode.EPHEMERAL,
+          CreateMode.EPHEMERAL,
           CreateMode.PERSISTENT_SEQUENTIAL,
-          CreateMode.EPHEMERAL_SEQUENTIAL);
+          CreateMode.EPHEMERAL_SEQUENTIAL,
+          CreateMode.CONTAINER,
+          CreateMode.PERSISTENT_WITH_TTL,
+          CreateMode.PERSISTENT_SEQUENTIAL_WITH_TTL);
+
+  /** No run lasts as long, since the two systems would not reap at the same step. */
+  private static final Duration TTL = Duration.ofDays(1);
 
   private static final ACL OPEN = new ACL(Perms.ALL, Ids.ANYONE_ID_UNSAFE);
 
@@ -78,12 +88,21 @@ final class Generator {
 
   private final Random random;
   private final NavigableMap<String, Stat> tree;
+  private final List<String> standing;
+  private final boolean bare;
   private final List<String> touched = new ArrayList<>();
 
   /** How much rarer than usual an operation is aimed to fail. A long multi needs that. */
   private int care = 1;
 
-  Generator(Random random, NavigableMap<String, Stat> tree) {
+  /**
+   * @param standing the paths at which the session has added watches, which this adds to; or null
+   *     if it is to add none
+   * @param bare whether to send what the official client does not
+   */
+  Generator(Random random, NavigableMap<String, Stat> tree, List<String> standing, boolean bare) {
+    this.standing = standing;
+    this.bare = bare;
     this.random = random;
     this.tree = tree;
   }
@@ -107,15 +126,52 @@ final class Generator {
             new Choice<>(12, () -> Operation.getData(anyPath(), watch())),
             new Choice<>(6, () -> Operation.getChildren(anyPath(), watch())),
             new Choice<>(8, () -> Operation.getChildren2(anyPath(), watch())),
-            new Choice<>(2, () -> Operation.sync(anyPath()))));
+            new Choice<>(2, () -> Operation.sync(anyPath())),
+            new Choice<>(4, this::multiRead),
+            new Choice<>(2, () -> Operation.getEphemerals(random.nextBoolean() ? "/" : anyPath())),
+            new Choice<>(2, () -> Operation.getAllChildrenNumber(anyPath())),
+            new Choice<>(1, () -> Operation.getConfig(watch())),
+            new Choice<>(standing == null ? 0 : 4, this::addWatch),
+            new Choice<>(
+                5,
+                () -> Operation.removeWatches(watchedPath(), pick(List.of(WatcherType.values())))),
+            new Choice<>(
+                bare ? 4 : 0,
+                () -> Operation.checkWatches(watchedPath(), pick(List.of(WatcherType.values()))))));
+  }
+
+  private Operation addWatch() {
+    standing.add(random.nextInt(4) == 0 ? touch(newPath()) : anyPath());
+    return Operation.addWatch(standing.getLast(), pick(List.of(AddWatchMode.values())));
+  }
+
+  private String watchedPath() {
+    return standing == null || standing.isEmpty() || random.nextInt(3) == 0
+        ? anyPath()
+        : pick(standing);
+  }
+
+  private Operation multiRead() {
+    return Operation.multi(
+        Stream.generate(
+                () -> random.nextBoolean() ? Op.getData(anyPath()) : Op.getChildren(anyPath()))
+            .limit(1 + random.nextInt(6))
+            .toList());
   }
 
   private Operation create() {
     CreateMode mode = pick(MODES);
     String path = pathToCreate(mode);
+    if (mode.isContainer() || mode.isTTL()) {
+      return Operation.createPerishable(path, data(), anyAcl(), mode, ttlMillis(mode));
+    }
     return random.nextBoolean()
         ? Operation.create(path, data(), anyAcl(), mode)
         : Operation.create2(path, data(), anyAcl(), mode);
+  }
+
+  private static long ttlMillis(CreateMode mode) {
+    return mode.isTTL() ? TTL.toMillis() : -1;
   }
 
   private Operation delete() {
@@ -144,10 +200,14 @@ final class Generator {
 
   private Op step() {
     CreateMode mode = pick(MODES);
-    var options = CreateOptions.newBuilder(anyAcl(), mode).build();
+    var options = CreateOptions.newBuilder(anyAcl(), mode).withTtl(ttlMillis(mode)).build();
     return choose(
         List.of(
-            new Choice<>(2, () -> Op.create(pathToCreate(mode), data(), options.getAcl(), mode)),
+            new Choice<>(
+                2,
+                () ->
+                    Op.create(
+                        pathToCreate(mode), data(), options.getAcl(), mode, options.getTtl())),
             new Choice<>(1, () -> Op.create(pathToCreate(mode), data(), options)),
             new Choice<>(3, this::deleteStep),
             new Choice<>(3, this::setDataStep),

@@ -73,6 +73,10 @@ record Observation(String outcome, String detail, List<Stat> stats, long eventZx
       case OpResult.CreateResult created ->
           "created " + created.getPath() + " " + describe(created.getStat(), stats);
       case OpResult.SetDataResult set -> "set " + describe(set.getStat(), stats);
+      case OpResult.GetDataResult got ->
+          "data " + describe(got.getData(), stats) + " " + describe(got.getStat(), stats);
+      case OpResult.GetChildrenResult got ->
+          "children " + got.getChildren().stream().sorted().toList();
       case OpResult.DeleteResult _ -> "deleted";
       case OpResult.CheckResult _ -> "checked";
       case OpResult.ErrorResult error -> Code.get(error.getErr()).name();

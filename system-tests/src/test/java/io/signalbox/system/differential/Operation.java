@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.jute.Record;
+import org.apache.zookeeper.AddWatchMode;
 import org.apache.zookeeper.AsyncCallback.Children2Callback;
 import org.apache.zookeeper.AsyncCallback.ChildrenCallback;
 import org.apache.zookeeper.AsyncCallback.Create2Callback;
@@ -18,10 +19,20 @@ import org.apache.zookeeper.MultiOperationRecord;
 import org.apache.zookeeper.MultiResponse;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.OpResult;
+import org.apache.zookeeper.Watcher.WatcherType;
 import org.apache.zookeeper.ZooDefs.OpCode;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.proto.*;
+import org.apache.zookeeper.proto.AddWatchRequest;
+import org.apache.zookeeper.proto.CheckWatchesRequest;
+import org.apache.zookeeper.proto.CreateTTLRequest;
+import org.apache.zookeeper.proto.ErrorResponse;
+import org.apache.zookeeper.proto.GetAllChildrenNumberRequest;
+import org.apache.zookeeper.proto.GetAllChildrenNumberResponse;
+import org.apache.zookeeper.proto.GetEphemeralsRequest;
+import org.apache.zookeeper.proto.GetEphemeralsResponse;
+import org.apache.zookeeper.proto.RemoveWatchesRequest;
 
 /**
  * One request, in the two forms in which a session can send it: as a call on the official client,
@@ -62,6 +73,23 @@ record Operation(String text, Call call, int opCode, Record request, Decoder dec
               client.create(path, data, acl, mode, callback, null);
             })
         .sent(OpCode.create2, new CreateRequest(path, data, acl, mode.toFlag()))
+        .answered(Create2Response::new, reply -> values(reply.getPath(), reply.getStat()));
+  }
+
+  /** A container, or with a time to live a TTL node. */
+  static Operation createPerishable(
+      String path, byte[] data, List<ACL> acl, CreateMode mode, long ttlMillis) {
+    return named(mode.isTTL() ? "createTTL" : "createContainer", path, data, acl, mode)
+        .called(
+            (client, answer) -> {
+              Create2Callback callback = (code, _, _, name, stat) -> answer.with(code, name, stat);
+              client.create(path, data, acl, mode, callback, null, ttlMillis);
+            })
+        .sent(
+            mode.isTTL() ? OpCode.createTTL : OpCode.createContainer,
+            mode.isTTL()
+                ? new CreateTTLRequest(path, data, acl, mode.toFlag(), ttlMillis)
+                : new CreateRequest(path, data, acl, mode.toFlag()))
         .answered(Create2Response::new, reply -> values(reply.getPath(), reply.getStat()));
   }
 
@@ -156,8 +184,64 @@ record Operation(String text, Call call, int opCode, Record request, Decoder dec
         .answered(SyncResponse::new, reply -> values(reply.getPath()));
   }
 
+  static Operation getEphemerals(String prefix) {
+    return named("getEphemerals", prefix)
+        .called(
+            (client, answer) ->
+                client.getEphemerals(
+                    prefix, (code, _, paths) -> answer.with(code, sorted(paths)), null))
+        .sent(OpCode.getEphemerals, new GetEphemeralsRequest(prefix))
+        .answered(GetEphemeralsResponse::new, reply -> values(sorted(reply.getEphemerals())));
+  }
+
+  static Operation getAllChildrenNumber(String path) {
+    return named("getAllChildrenNumber", path)
+        .called(
+            (client, answer) ->
+                client.getAllChildrenNumber(
+                    path, (code, _, _, number) -> answer.with(code, number), null))
+        .sent(OpCode.getAllChildrenNumber, new GetAllChildrenNumberRequest(path))
+        .answered(GetAllChildrenNumberResponse::new, reply -> values(reply.getTotalNumber()));
+  }
+
+  static Operation getConfig(boolean watch) {
+    return named("getConfig", watch)
+        .called(
+            (client, answer) ->
+                client.getConfig(
+                    watch, (code, _, _, data, stat) -> answer.with(code, data, stat), null))
+        .sent(OpCode.getData, new GetDataRequest("/zookeeper/config", watch))
+        .answered(GetDataResponse::new, reply -> values(reply.getData(), reply.getStat()));
+  }
+
+  static Operation addWatch(String path, AddWatchMode mode) {
+    return named("addWatch", path, mode)
+        .called(
+            (client, answer) ->
+                client.addWatch(path, mode, (code, _, _) -> answer.with(code, 0), null))
+        .sent(OpCode.addWatch, new AddWatchRequest(path, mode.getMode()))
+        .answered(ErrorResponse::new, reply -> values(reply.getErr()));
+  }
+
+  static Operation removeWatches(String path, WatcherType type) {
+    return named("removeWatches", path, type)
+        .called(
+            (client, answer) ->
+                client.removeAllWatches(path, type, false, (code, _, _) -> answer.with(code), null))
+        .sent(OpCode.removeWatches, new RemoveWatchesRequest(path, type.getIntValue()))
+        .answeredWithoutBody();
+  }
+
+  /** The official client sends it only as it drops a watcher, so it has no call. */
+  static Operation checkWatches(String path, WatcherType type) {
+    return named("checkWatches", path, type)
+        .sent(OpCode.checkWatches, new CheckWatchesRequest(path, type.getIntValue()))
+        .answeredWithoutBody();
+  }
+
   static Operation multi(List<Op> steps) {
-    String name = steps.isEmpty() ? "empty multi" : "multi";
+    boolean reads = !steps.isEmpty() && steps.getFirst().getKind() == Op.OpKind.READ;
+    String name = steps.isEmpty() ? "empty multi" : reads ? "multiRead" : "multi";
     return new Operation(
         name + " " + steps.stream().map(Operation::describe).toList(),
         (client, report) ->
@@ -165,7 +249,7 @@ record Operation(String text, Call call, int opCode, Record request, Decoder dec
                 steps,
                 (code, _, _, results) -> report.accept(Observation.multiReply(name, code, results)),
                 null),
-        OpCode.multi,
+        reads ? OpCode.multiRead : OpCode.multi,
         new MultiOperationRecord(steps),
         reply -> {
           if (reply.error() != 0) {
@@ -203,7 +287,7 @@ record Operation(String text, Call call, int opCode, Record request, Decoder dec
           named("setData", set.getPath(), set.getData(), set.getVersion()).text;
       case DeleteRequest delete -> named("delete", delete.getPath(), delete.getVersion()).text;
       case CheckVersionRequest check -> named("check", check.getPath(), check.getVersion()).text;
-      case Record other -> other.toString();
+      case Record _ -> "opcode " + step.getType() + " " + step.getPath();
     };
   }
 

@@ -24,9 +24,9 @@ final class Run {
 
   /**
    * @param stepsPerMove a move takes the official client up to a second, so it makes fewer
-   * @param sendsEmptyMulti the official client answers an empty multi by itself
+   * @param bare whether to send what the official client does not, such as an empty multi
    */
-  record Shape(int sessions, int steps, int stepsPerMove, boolean sendsEmptyMulti) {}
+  record Shape(int sessions, int steps, int stepsPerMove, boolean bare) {}
 
   private static final int STEPS_PER_CLOSE = 25;
   private static final int STEPS_PER_LISTEN = 8;
@@ -40,6 +40,9 @@ final class Run {
     Session candidate;
     int server;
     boolean away;
+
+    /** Where it has added persistent or recursive watches. Null for the half that add none. */
+    List<String> standing;
   }
 
   private final long seed;
@@ -101,8 +104,10 @@ final class Run {
       listen(twins);
     } else {
       int count = random.nextBoolean() ? 1 : 2 + random.nextInt(MAX_BURST - 1);
-      var burst = new ArrayList<>(new Generator(random, tree.read()).operations(count));
-      if (shape.sendsEmptyMulti && random.nextInt(40) == 0) {
+      var burst =
+          new ArrayList<>(
+              new Generator(random, tree.read(), twins.standing, shape.bare).operations(count));
+      if (shape.bare && random.nextInt(40) == 0) {
         burst.add(random.nextInt(count), Operation.multi(List.of()));
       }
       perform(twins, burst);
@@ -113,6 +118,7 @@ final class Run {
     var twins = new Twins();
     twins.server = opened % candidate.servers.size();
     twins.name = "session " + ++opened;
+    twins.standing = opened % 2 == 0 ? new ArrayList<>() : null;
     note(twins, "opens on server " + (twins.server + 1));
     twins.reference = reference.opener.open(reference.servers.getFirst());
     twins.candidate = candidate.opener.open(candidate.servers.get(twins.server));
@@ -144,8 +150,13 @@ final class Run {
     count(returned ? "event kept across a move" : "event unasked", expected.size());
   }
 
-  private void disconnect(Twins twins) throws IOException, InterruptedException {
+  private void disconnect(Twins twins) throws IOException, InterruptedException, Disagreement {
     comeBack(twins);
+    if (twins.standing != null) {
+      // Events of such watches since the last reply would come again, as they may.
+      perform(twins, List.of(Operation.sync("/")));
+      count("move with standing watches", twins.standing.isEmpty() ? 0 : 1);
+    }
     note(twins, "loses its connection");
     twins.candidate.disconnect();
     twins.away = true;

@@ -11,9 +11,13 @@ import java.util.TreeSet;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Watcher.Event.EventType;
 import org.apache.zookeeper.Watcher.Event.KeeperState;
+import org.apache.zookeeper.Watcher.WatcherType;
 import org.apache.zookeeper.ZooDefs.OpCode;
 import org.apache.zookeeper.data.Stat;
 import org.apache.zookeeper.proto.*;
+import org.apache.zookeeper.proto.AddWatchRequest;
+import org.apache.zookeeper.proto.RemoveWatchesRequest;
+import org.apache.zookeeper.proto.SetWatches2;
 
 /**
  * A session on a bare socket. It keeps its watches and resumes as the Java client does, but reports
@@ -24,6 +28,8 @@ final class WireSession implements Session {
   private final Set<String> dataWatches = new TreeSet<>();
   private final Set<String> existWatches = new TreeSet<>();
   private final Set<String> childWatches = new TreeSet<>();
+  private final Set<String> persistentWatches = new TreeSet<>();
+  private final Set<String> recursiveWatches = new TreeSet<>();
   private final ConnectResponse session;
   private RawClient client;
   private long lastZxid;
@@ -86,7 +92,19 @@ final class WireSession implements Session {
             .map(ConnectResponse::getSessionId)
             .orElse(0L);
     require(resumedId == id(), "the session was not resumed");
-    if (dataWatches.size() + existWatches.size() + childWatches.size() > 0) {
+    if (persistentWatches.size() + recursiveWatches.size() > 0) {
+      var watches =
+          new SetWatches2(
+              lastZxid,
+              List.copyOf(dataWatches),
+              List.copyOf(existWatches),
+              List.copyOf(childWatches),
+              List.copyOf(persistentWatches),
+              List.copyOf(recursiveWatches));
+      client.sendBytes(
+          RawClient.request(
+              RawClient.SET_WATCHES_XID, OpCode.setWatches2, RawClient.encode(watches)));
+    } else if (dataWatches.size() + existWatches.size() + childWatches.size() > 0) {
       var watches =
           new SetWatches(
               lastZxid,
@@ -142,9 +160,25 @@ final class WireSession implements Session {
           childWatches.add(read.getPath());
       case GetChildren2Request read when read.getWatch() && found ->
           childWatches.add(read.getPath());
+      case AddWatchRequest add ->
+          (add.getMode() == 0 ? persistentWatches : recursiveWatches).add(add.getPath());
+      case RemoveWatchesRequest remove ->
+          watchesOf(WatcherType.fromInt(remove.getType()))
+              .forEach(paths -> paths.remove(remove.getPath()));
       default -> {}
     }
     return reply;
+  }
+
+  private List<Set<String>> watchesOf(WatcherType type) {
+    return switch (type) {
+      case Data -> List.of(dataWatches, existWatches);
+      case Children -> List.of(childWatches);
+      case Persistent -> List.of(persistentWatches);
+      case PersistentRecursive -> List.of(recursiveWatches);
+      case Any ->
+          List.of(dataWatches, existWatches, childWatches, persistentWatches, recursiveWatches);
+    };
   }
 
   private Observation onEvent(Frame frame) throws IOException {
