@@ -63,8 +63,7 @@ public record Call(int xid, Request request, ByteBuffer frame) {
           OpCode.CREATE2,
           OpCode.CREATE_CONTAINER,
           OpCode.CREATE_TTL,
-          OpCode.DELETE,
-          OpCode.CHECK ->
+          OpCode.DELETE ->
           step(opCode, in);
       case OpCode.SET_DATA -> {
         var set = Jute.read(in, new SetDataRequest());

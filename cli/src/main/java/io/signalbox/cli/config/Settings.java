@@ -159,8 +159,8 @@ public final class Settings {
   public static final Setting<List<String>> SERVER_WORDS =
       new Setting<>(
           "server.four-letter-words",
-          Values.someOf("ruok", "isro", "srvr", "stat", "mntr", "conf", "envi"),
-          "ruok,isro,srvr,stat,mntr,conf,envi",
+          Values.someOf("ruok", "isro", "srvr", "stat", "cons", "mntr", "conf", "envi"),
+          "ruok,isro,srvr,stat,cons,mntr,conf,envi",
           "The words that a server answers, to anyone who reaches its port for clients.");
 
   public static final Setting<String> HTTP_HOST =

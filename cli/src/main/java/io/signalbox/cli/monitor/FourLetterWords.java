@@ -63,7 +63,12 @@ public final class FourLetterWords {
     answers.put("envi", () -> completedFuture(environment()));
     answers.put("conf", () -> clientPort.thenApply(this::configured));
     answers.put("srvr", () -> ifServing(figures -> summary(figures, "")));
-    answers.put("stat", () -> ifServing(figures -> summary(figures, clients(figures.census()))));
+    answers.put(
+        "stat",
+        () ->
+            ifServing(
+                figures -> summary(figures, "Clients:\n" + clients(figures.census(), false))));
+    answers.put("cons", () -> ifServing(figures -> clients(figures.census(), true)));
     answers.put("mntr", () -> ifServing(this::monitor));
     List<String> allowed = configuration.get(Settings.SERVER_WORDS);
     answers.replaceAll(
@@ -111,17 +116,20 @@ public final class FourLetterWords {
             figures.tree().nodes());
   }
 
-  private static String clients(Census census) {
-    StringBuilder text = new StringBuilder("Clients:\n");
+  private static String clients(Census census, boolean withSessions) {
+    StringBuilder text = new StringBuilder();
     for (Census.Client client : census.clients()) {
       text.append(
-          " /%s[%s](queued=%s,recved=%s,sent=%s)\n"
+          " /%s[%s](queued=%s,recved=%s,sent=%s%s)\n"
               .formatted(
                   client.peer(),
                   client.reading() ? 1 : 0,
                   client.waiting(),
                   client.received(),
-                  client.sent()));
+                  client.sent(),
+                  withSessions && client.session() != 0
+                      ? ",sid=0x" + Long.toHexString(client.session())
+                      : ""));
     }
     return text + "\n";
   }

@@ -147,7 +147,7 @@ class BadRequestTest extends BesideABystander {
 
   @Test
   void anUnknownOpCodeIsUnimplementedAndEndsTheConnection() throws IOException {
-    for (int opCode : new int[] {10, 23, 99, 999, -2, -12, Integer.MIN_VALUE}) {
+    for (int opCode : new int[] {10, OpCode.check, 23, 99, 999, -2, -12, Integer.MIN_VALUE}) {
       for (InetSocketAddress server : List.of(zooKeeper.address(), cluster.address(1))) {
         try (RawClient client = RawClient.connect(server)) {
           client.openSession(SHORT_TIMEOUT);

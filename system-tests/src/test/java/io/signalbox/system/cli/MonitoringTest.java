@@ -28,7 +28,8 @@ class MonitoringTest {
   @BeforeAll
   void startCluster(@TempDir Path directory) throws Exception {
     cluster =
-        LocalCluster.up(directory, 1, 2, "server.four-letter-words=ruok,isro,srvr,stat,mntr,conf");
+        LocalCluster.up(
+            directory, 1, 2, "server.four-letter-words=ruok,isro,srvr,stat,cons,mntr,conf");
     probes = new Probes(cluster);
     client = Clients.connect(cluster.server(1));
     client.create("/hot", new byte[0], Ids.OPEN_ACL_UNSAFE, CreateMode.EPHEMERAL);
@@ -67,6 +68,7 @@ class MonitoringTest {
           assertThat(probes.word(1, "stat")).matches(version + clients + summary);
           assertThat(probes.word(1, "isro")).isEqualTo("rw");
         });
+    assertThat(probes.word(1, "cons")).contains("sid=0x" + Long.toHexString(client.getSessionId()));
     assertThat(probes.word(1, "ruok")).isEqualTo("imok");
     assertThat(probes.word(1, "conf").lines())
         .contains("clientPort=" + cluster.address(1).getPort(), "maxSessionTimeout=40000");
