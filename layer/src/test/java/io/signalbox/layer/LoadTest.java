@@ -91,6 +91,39 @@ class LoadTest {
     assertThat(client.call(set("/a", "three", 2)).stat().getVersion()).isEqualTo(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBatchWhoseOutcomeIsUnknownIsAppliedOnce(boolean overtakenByItsRetry) {
+    var first = rig.store.holdNext(Rig.touching("/a"));
+    var retry = rig.store.holdNext(Rig.touching("/a"));
+    Copy.Loading loading = copy.beginToLoad(rig);
+    rig.await(first::hasCaught);
+    if (overtakenByItsRetry) {
+      first.answerUnknown();
+      rig.await(retry::hasCaught);
+      retry.release();
+    }
+    first.answerUnknown();
+    first.release();
+    rig.await(loading.outcome::isDone);
+
+    assertThat(loading.outcome).isCompleted();
+    assertThat(rig.connect(0).call(exists("/a", false)).stat().getVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void aLoadThatWasTakenOverWritesNothingMore() {
+    var hold = rig.store.holdNext(Rig.touching("/many/0000001999"));
+    Copy.Loading first = copy.beginToLoad(rig);
+    rig.await(hold::hasCaught);
+    assertThat(new Copy(new Rig(1)).finish().load(rig)).isCompleted();
+    hold.release();
+    rig.await(first.outcome::isDone);
+
+    assertThat(first.outcome.exceptionNow()).hasMessageContaining("taken this store over");
+    assertThat(rig.keys(key -> key.contains("/many"))).isEmpty();
+  }
+
   @Test
   void watchesWorkAgainOnceTheClientHasListedThem() {
     assertThat(copy.load(rig)).isCompleted();

@@ -120,7 +120,7 @@ public final class Load {
     }
     if (store.sessions > 0) {
       throw new TransferFailure(
-          "the store is not empty: it has %,d sessions. Close them, or let them expire"
+          "the store is not empty: it has %,d sessions. Close them, or let a server expire them"
               .formatted(store.sessions));
     }
   }
