@@ -13,6 +13,7 @@ public record LayerSettings(
     Duration maxSessionTimeout,
     Duration containerGrace,
     Secrets secrets,
+    ClientLimits limits,
     Tuning tuning) {
   /** The timeouts are ZooKeeper's. */
   public static final LayerSettings DEFAULTS =
@@ -21,6 +22,7 @@ public record LayerSettings(
           Duration.ofSeconds(40),
           Duration.ofSeconds(3),
           Secrets.NONE,
+          ClientLimits.DEFAULTS,
           Tuning.DEFAULTS);
 
   public LayerSettings {

@@ -18,8 +18,12 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stream of writes starves nothing that merely shares a group of keys with what it writes. */
 class BusyNeighbourTest {
@@ -81,6 +85,31 @@ class BusyNeighbourTest {
     assertSurvives(Rig.touching("/busy/lock"), Client.setAcl("/busy"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"/busy", "/busy/lock"})
+  void aStreamOfNewAclsDoesNotKeepALockAlive(String path) {
+    observer.must(Client.list("/busy", true));
+    victim.cut();
+    rig.runFor(TIMEOUT);
+    outrunByNewAcls(path, ofSeconds(5), () -> observer.events().size() == 2);
+
+    assertThat(observer.events()).containsExactly("DELETED /busy/lock", "CHILDREN_CHANGED /busy");
+  }
+
+  static Stream<Op> writesThatAnAclGuards() {
+    return Stream.of(
+        create("/busy/new", PERSISTENT), Client.delete("/busy/lock"), set("/busy", "v"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("writesThatAnAclGuards")
+  void aStreamOfNewAclsDoesNotStarveAWrite(Op write) {
+    keepSending(Client.setAcl("/busy"), ofMillis(100), () -> false);
+    int xid = victim.send(write);
+
+    assertThat(outrunByNewAcls("/busy", ofSeconds(1), () -> victim.hasReply(xid))).isTrue();
+  }
+
   @Test
   void anEntryInTheSharedLogDoesNotAbortItsTrimming() {
     writers.forEach(writer -> writer.must(get("/busy", true)));
@@ -105,6 +134,26 @@ class BusyNeighbourTest {
     rig.runFor(ofMillis(20));
 
     assertThat(rig.count("commit.attempts")).as("no second attempt").isEqualTo(attempts);
+  }
+
+  /** Every other change to the node or its children is so slow that a new ACL can overtake it. */
+  private boolean outrunByNewAcls(String path, Duration atMost, BooleanSupplier goal) {
+    Predicate<Transaction> isOther =
+        txn ->
+            txn.mutations().stream()
+                .map(mutation -> Rig.key(mutation).toString())
+                .anyMatch(key -> key.startsWith("n/busy") && !key.equals("n" + path + "\\x00a"));
+    Duration end = rig.now().plus(atMost);
+    while (!goal.getAsBoolean() && rig.now().compareTo(end) < 0) {
+      ModelStore.Hold hold = rig.store.holdNext(isOther);
+      keepSending(
+          Client.setAcl(path), end.minus(rig.now()), () -> hold.hasCaught() || goal.getAsBoolean());
+      keepSending(Client.setAcl(path), ofMillis(30), () -> false);
+      if (hold.hasCaught()) {
+        hold.release();
+      }
+    }
+    return goal.getAsBoolean();
   }
 
   /** Has each writer repeat the request until the goal is reached, and tells whether it was. */

@@ -22,6 +22,7 @@ import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
 import org.apache.zookeeper.data.Stat;
 import org.apache.zookeeper.proto.AddWatchRequest;
+import org.apache.zookeeper.proto.AuthPacket;
 import org.apache.zookeeper.proto.CheckVersionRequest;
 import org.apache.zookeeper.proto.CheckWatchesRequest;
 import org.apache.zookeeper.proto.ConnectRequest;
@@ -148,6 +149,14 @@ final class Client {
   static Op setAcl(String path) {
     List<ACL> open = List.of(new ACL(31, new Id("world", "anyone")));
     return new Op(OpCode.SET_ACL, new SetACLRequest(path, open, -1));
+  }
+
+  static Op setAcl(String path, ACL... acl) {
+    return new Op(OpCode.SET_ACL, new SetACLRequest(path, List.of(acl), -1));
+  }
+
+  static Op auth(String scheme, String secret) {
+    return new Op(OpCode.AUTH, new AuthPacket(0, scheme, secret.getBytes(UTF_8)));
   }
 
   static Op check(String path, int version) {

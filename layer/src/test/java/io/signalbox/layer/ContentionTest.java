@@ -340,6 +340,49 @@ class ContentionTest {
     assertThat(admin.transcript()).endsWith("CHILDREN_CHANGED /q", "reply " + xid);
   }
 
+  @Test
+  void aForwardedWriteIsJudgedByItsOwnSessionsIds() {
+    admin.must(Client.setAcl("/q", AclTest.ANN_ALL, AclTest.ANYONE_READ));
+    hammer(24, _ -> create("/q/", SEQUENTIAL));
+    List<Hammer> known = hammers.stream().filter(each -> hammers.indexOf(each) % 3 > 0).toList();
+    known.forEach(hammer -> hammer.client.must(AclTest.AS_ANN));
+    run(ofSeconds(1));
+    settle();
+
+    assertThat(rig.count("orders.forwarded")).isGreaterThan(100);
+    for (Hammer hammer : hammers) {
+      assertThat(hammer.replies)
+          .extracting(Frame::error)
+          .containsOnly(known.contains(hammer) ? ErrorCode.OK : ErrorCode.NO_AUTH);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 2})
+  void everyWriteIsJudgedByTheAclThatItsZxidFollows(long faultPercent) {
+    hammer(1, i -> Client.setAcl("/q", AclTest.anyone(i % 2 == 0 ? AclTest.ADMIN : AclTest.ALL)));
+    hammer(8, _ -> create("/q/", SEQUENTIAL));
+    hammer(4, _ -> set("/q", "v"));
+    hammer(4, _ -> delete("/q/none"));
+    hammer(4, _ -> get("/q", false));
+    rig.store.setProbabilityOfEveryFault(faultPercent / 100.0);
+    run(ofSeconds(3));
+    rig.store.setProbabilityOfEveryFault(0);
+    settle();
+
+    List<Frame> flips = hammers.getFirst().replies;
+    assertThat(flips).hasSizeGreaterThan(20).allMatch(flip -> flip.error() == ErrorCode.OK);
+    for (Hammer hammer : hammers.subList(1, hammers.size())) {
+      assertThat(hammer.replies).extracting(Frame::error).contains(ErrorCode.NO_AUTH);
+      for (Frame reply : hammer.replies) {
+        boolean shut = flips.stream().filter(flip -> flip.zxid() <= reply.zxid()).count() % 2 == 1;
+        assertThat(reply.error() == ErrorCode.NO_AUTH)
+            .as("refused at " + reply.zxid())
+            .isEqualTo(shut);
+      }
+    }
+  }
+
   private void assertNeverStarves(IntFunction<Op> request) {
     run(ofMillis(300));
     Hammer victim = new Hammer(1, request);

@@ -32,6 +32,7 @@ final class Rig {
   final SimulatedNetwork network;
   final MeterRegistry meters = new SimpleMeterRegistry();
   final Loop clientLoop;
+  private final LayerSettings settings;
   private final List<Node> servers = new ArrayList<>();
 
   /** A server's process. Its cleaner is a process apart, so that a test can stop either. */
@@ -61,6 +62,11 @@ final class Rig {
   }
 
   Rig(long seed, int serverCount) {
+    this(seed, serverCount, LayerSettings.DEFAULTS);
+  }
+
+  Rig(long seed, int serverCount, LayerSettings settings) {
+    this.settings = settings;
     simulation = new Simulation(seed);
     store = new ModelStore(simulation);
     network = new SimulatedNetwork(simulation);
@@ -91,7 +97,7 @@ final class Rig {
             List.of(seat.apply(process)),
             seat.apply(cleaning),
             new Server.Peering(host, new Address(name, 2182), name),
-            LayerSettings.DEFAULTS,
+            settings,
             clock,
             meters);
     host.listen(address(number), Call.MAX_FRAME_BYTES, server.clientAcceptors());

@@ -1,5 +1,6 @@
 package io.signalbox.simulator;
 
+import io.signalbox.layer.ClientLimits;
 import io.signalbox.layer.LayerSettings;
 import io.signalbox.layer.Tuning;
 import io.signalbox.layer.auth.Secrets;
@@ -44,6 +45,7 @@ record Shape(
             sessionTimeout,
             Duration.ofMillis(300),
             Secrets.NONE,
+            ClientLimits.DEFAULTS,
             drawLayerTuning(dice)),
         dice.among(List.of(1, 2, 2, 3, 3)),
         dice.from(1, 2),

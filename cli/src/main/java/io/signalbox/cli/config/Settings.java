@@ -1,5 +1,6 @@
 package io.signalbox.cli.config;
 
+import io.signalbox.layer.ClientLimits;
 import io.signalbox.runtime.Address;
 import java.time.Duration;
 import java.util.Arrays;
@@ -119,6 +120,20 @@ public final class Settings {
           Values.between(1, Integer.MAX_VALUE),
           "30000",
           "The most connections that one server takes from one address, which may be a NAT's.");
+
+  public static final Setting<Integer> SERVER_MAX_HANDSHAKES =
+      new Setting<>(
+          "server.max-handshakes",
+          Values.between(1, Integer.MAX_VALUE),
+          Integer.toString(ClientLimits.DEFAULTS.handshakes()),
+          "The most connections that have yet to ask for a session. Past it the oldest is closed.");
+
+  public static final Setting<Integer> SESSION_MAX_WATCHES =
+      new Setting<>(
+          "session.max-watches",
+          Values.between(1, Integer.MAX_VALUE),
+          Integer.toString(ClientLimits.DEFAULTS.watches()),
+          "The most watches of one session, with those that it has used in its last few timeouts.");
 
   public static final Setting<Optional<String>> SERVER_PEER_HOST =
       new Setting<>(

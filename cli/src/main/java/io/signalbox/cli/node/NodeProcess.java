@@ -18,6 +18,7 @@ import io.signalbox.cli.monitor.Vigil;
 import io.signalbox.cli.tls.Networks;
 import io.signalbox.host.FileDisk;
 import io.signalbox.host.Host;
+import io.signalbox.layer.ClientLimits;
 import io.signalbox.layer.LayerSettings;
 import io.signalbox.layer.Server;
 import io.signalbox.layer.Tuning;
@@ -188,6 +189,9 @@ final class NodeProcess {
         configuration.get(Settings.SESSION_MAX_TIMEOUT),
         configuration.get(Settings.CONTAINER_GRACE),
         SecretFiles.load(configuration),
+        new ClientLimits(
+            configuration.get(Settings.SESSION_MAX_WATCHES),
+            configuration.get(Settings.SERVER_MAX_HANDSHAKES)),
         Tuning.DEFAULTS);
   }
 

@@ -20,6 +20,7 @@ import java.util.HexFormat;
  *                 f                  its mark: stamp, tangled?, whole?
  *                 g                  its version: how often it was set
  *                 h                  more children ever created: see Lead
+ *                 i                  (never there: only a delete clears it)
  *                 x number           a chunk of data too big for b
  * c     path      a name             (a child)
  * r     slice     a date path        stamp, delay: a node to look at       Reminders
@@ -66,6 +67,7 @@ final class Keyspace {
   static final char MARK = 'f';
   static final char VERSION = 'g';
   static final char CHILDREN_LED = 'h';
+  static final char EXISTENCE = 'i';
   static final char CHUNK = 'x';
 
   static final char EPHEMERAL = 'e';

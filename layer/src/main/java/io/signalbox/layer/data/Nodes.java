@@ -46,6 +46,8 @@ public final class Nodes {
 
   /** How much of a node a decision rests on. */
   public enum Aspect {
+    /** That a stored node is still there, and so its owner and its lifespan, but not its ACL. */
+    EXISTENCE,
     /** Whether it exists, its owner and its ACL. */
     IDENTITY,
     /** Its data and their version. */
@@ -131,6 +133,7 @@ public final class Nodes {
   /** Adds to {@code into} what a transaction must conflict on if it used that much of a node. */
   public void dependOn(String path, Aspect aspect, Effects into) {
     switch (aspect) {
+      case EXISTENCE -> into.dependOn(Keyspace.node(path, Keyspace.EXISTENCE));
       case IDENTITY -> into.dependOn(Keyspace.node(path, IDENTITY));
       case CONTENT -> into.dependOn(Keyspace.node(path, CONTENT));
       case COMMON_SEQUENCE -> into.dependOn(Keyspace.node(path, CHILDREN_CREATED));

@@ -62,6 +62,8 @@ final class Job implements Work {
   private boolean tooBig;
   private long attemptedVersion = Placement.NEVER_ABORTED;
   private long abortedVersion = Placement.NEVER_ABORTED;
+  private AclVersions attemptedAcls = AclVersions.UNKNOWN;
+  private AclVersions abortedAcls = AclVersions.UNKNOWN;
 
   /** As the last run found it, or null if that found nothing left to do. */
   private Placement placement;
@@ -128,6 +130,7 @@ final class Job implements Work {
   @Override
   public void prefetch(Draft draft) {
     abortedVersion = attemptedVersion;
+    abortedAcls = attemptedAcls;
     if (++attempts > MAX_ATTEMPTS_IN_FULL) {
       halve();
     }
@@ -152,11 +155,12 @@ final class Job implements Work {
       }
     }
 
-    placement = Placement.of(order, touches, abortedVersion, bulletin, draft);
+    placement = Placement.of(order, touches, abortedVersion, abortedAcls, bulletin, draft);
     if (isMisplaced()) {
       return;
     }
     attemptedVersion = draft.snapshot().version();
+    attemptedAcls = attempts == 1 ? AclVersions.UNKNOWN : AclVersions.of(touches, draft);
     draft.add(id);
     sessions.dependOnStanding(id.session(), draft.effects());
     keepUp(draft);

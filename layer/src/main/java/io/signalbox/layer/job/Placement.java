@@ -34,7 +34,12 @@ record Placement(int calls, String home, Map<String, Mark> moves, Map<String, Ma
 
   /** The order's last attempt, if it had one, read at {@code abortedVersion}. */
   static Placement of(
-      Order order, List<Touch> touches, long abortedVersion, Bulletin bulletin, Draft draft) {
+      Order order,
+      List<Touch> touches,
+      long abortedVersion,
+      AclVersions abortedAcls,
+      Bulletin bulletin,
+      Draft draft) {
     boolean mayTangle = order.calls().size() >= MIN_CALLS_TO_TANGLE;
     // What has changed since the session last looked is being written by someone else.
     long quietSince = Math.min(order.minVersion(), abortedVersion);
@@ -48,7 +53,8 @@ record Placement(int calls, String home, Map<String, Mark> moves, Map<String, Ma
         continue;
       }
       Mark mark = node.liveMark(bulletin);
-      boolean disturbed = node.exists() && touch.wasDisturbed(node, abortedVersion);
+      boolean newAcl = abortedAcls.isOutdated(touch.path(), node);
+      boolean disturbed = newAcl || (node.exists() && touch.wasDisturbed(node, abortedVersion));
       if (disturbed || (mark != null && touch.honours(mark))) {
         if (touch.call() > 0
             && !mayTangle
@@ -56,7 +62,7 @@ record Placement(int calls, String home, Map<String, Mark> moves, Map<String, Ma
             && !needed.containsKey(touch.path())) {
           return of(touch.call(), needed, bulletin, draft);
         }
-        Mark need = Mark.drafted(false, disturbed && touch.role().concernsData());
+        Mark need = Mark.drafted(false, newAcl || (disturbed && touch.role().concernsData()));
         needed.merge(touch.path(), mark == null ? need : need.with(mark), Mark::with);
       }
     }

@@ -18,11 +18,11 @@ public final class Admission {
   private final Router router;
   private final RandomGenerator random;
 
-  /** Passwords are drawn from the random source. */
-  public Admission(Access access, Router router, RandomGenerator random) {
+  /** Passwords are drawn from the random source. The limit is this loop's share of the server's. */
+  public Admission(Access access, Router router, RandomGenerator random, int maxHandshakes) {
     this.router = router;
     this.access = access;
-    this.clientele = new Clientele(access.loop());
+    this.clientele = new Clientele(access.loop(), maxHandshakes);
     this.sharedLog = new SharedLog(access, random.nextInt(Feeds.COUNT));
     this.heartbeats = new Heartbeats(access, sharedLog);
     this.random = random;
@@ -37,6 +37,7 @@ public final class Admission {
   }
 
   private void greet(Connection connection, Handshake handshake) {
+    clientele.noteGreeted(connection);
     access
         .reader()
         .read(

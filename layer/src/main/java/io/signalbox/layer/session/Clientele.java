@@ -32,6 +32,11 @@ public final class Clientele {
 
   private final Loop loop;
   private final Set<Connection> connections = new LinkedHashSet<>();
+
+  /** Those that have not sent their handshake, oldest first. */
+  private final SequencedSet<Connection> silent = new LinkedHashSet<>();
+
+  private final int maxSilent;
   private final Latencies reads = new Latencies();
   private final Latencies writes = new Latencies();
   private final HotPaths readPaths = new HotPaths();
@@ -45,7 +50,8 @@ public final class Clientele {
 
   private Runnable whenEmpty;
 
-  public Clientele(Loop loop) {
+  public Clientele(Loop loop, int maxSilent) {
+    this.maxSilent = maxSilent;
     this.loop = loop;
   }
 
@@ -55,12 +61,22 @@ public final class Clientele {
 
   void add(Connection connection) {
     connections.add(connection);
+    silent.add(connection);
+    if (silent.size() > maxSilent) {
+      // Were the newest refused instead, whoever held this many open would keep everyone out.
+      silent.getFirst().close();
+    }
     if (toShed != null) {
       loop.execute(connection::retire);
     }
   }
 
+  void noteGreeted(Connection connection) {
+    silent.remove(connection);
+  }
+
   void remove(Connection connection) {
+    silent.remove(connection);
     connections.remove(connection);
     Census.Client last = connection.describe();
     receivedByClosed += last.received();

@@ -28,6 +28,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Serves one session on one connection, a step at a time.
@@ -38,6 +40,8 @@ import java.util.function.Function;
  * <i>event-first</i>, and since the feed also tells of the session's end, it keeps <i>final</i>.
  */
 final class Session implements SharedLog.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(Session.class);
+
   /** Bounds the follows that one job adds or drops. Even short paths then stay under 1 MB. */
   private static final int MAX_UPKEEP_PATH_CHARS = 64 * 1024;
 
@@ -62,6 +66,7 @@ final class Session implements SharedLog.Listener {
 
   private long jobs;
   private boolean stepping = true;
+  private boolean wasFull;
 
   private long offeredThrough;
 
@@ -199,8 +204,10 @@ final class Session implements SharedLog.Listener {
         return false;
       }
 
-      case Request.Read _, Request.Write _ -> serve();
-      case Request.SetWatches piece -> relist(piece);
+      case Request.Read _, Request.Write _ -> serve(runs.next(connection.waiting()));
+      case Request.SetWatches piece when hasRoomFor(Relisting.watchesOf(piece)) -> relist(piece);
+      // No client heeds an error here, and it must not wait for events that will never come.
+      case Request.SetWatches _ -> dismissAndHangUp(ErrorCode.BAD_ARGUMENTS);
       case Request.Close _ -> close(call);
       case Request.Proof proof -> prove(proof);
       case Request.WhoAmI _ ->
@@ -222,10 +229,17 @@ final class Session implements SharedLog.Listener {
     };
   }
 
-  private void serve() {
-    List<Call> run = runs.next(connection.waiting());
+  private void serve(List<Call> run) {
     List<Watch> asked = new ArrayList<>(0);
     run.forEach(call -> Watch.askedFor(call.request()).ifPresent(asked::add));
+    if (!hasRoomFor(asked)) {
+      if (run.size() > 1) {
+        serve(run.subList(0, 1));
+      } else {
+        dismiss(ErrorCode.BAD_ARGUMENTS);
+      }
+      return;
+    }
     var upkeep = following(watches.follow(asked, Integer.MAX_VALUE));
     if (run.getFirst().request() instanceof Request.Write) {
       submit(run, upkeep, done -> collect(run, done));
@@ -235,6 +249,16 @@ final class Session implements SharedLog.Listener {
       // The follow depends on no node, so no writer can starve it. Its version is a fresh one.
       submit(List.of(), upkeep, done -> read(run, done.version(), false));
     }
+  }
+
+  private boolean hasRoomFor(List<Watch> asked) {
+    boolean hasRoom = watches.hasRoomFor(asked, access.settings().limits().watches());
+    if (!hasRoom && !wasFull) {
+      wasFull = true;
+      LOG.warn(
+          "Session 0x{} has all the watches that session.max-watches allows", Long.toHexString(id));
+    }
+    return hasRoom;
   }
 
   /** A read that only arms watches again is most likely the answer to an event. */

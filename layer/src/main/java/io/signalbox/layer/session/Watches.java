@@ -26,6 +26,9 @@ final class Watches {
   /** The most changes that wait here for a slow client, and that one watch catches up on. */
   static final int MAX_BACKLOG = 1_000_000;
 
+  /** The limit on a session's watches allows for paths of this length, on average. */
+  private static final int USUAL_PATH_CHARS = 256;
+
   private enum State {
     /** The client does not hold it. */
     IDLE,
@@ -65,6 +68,7 @@ final class Watches {
   private int offered;
 
   private boolean hasHadStanding;
+  private long pathChars;
 
   /** The listener is to pass on what it is offered to {@link #offer}. */
   Watches(SharedLog sharedLog, SharedLog.Listener listener) {
@@ -117,8 +121,24 @@ final class Watches {
       follow.state = State.UNLISTED;
       follow.armedAt = lastZxidSeen;
       follows.put(watch, follow);
+      pathChars += watch.path().length();
       listen(watch, follow);
     }
+  }
+
+  /** Whether they could all be followed. What is not followed yet counts each time it is named. */
+  boolean hasRoomFor(Collection<Watch> watches, int limit) {
+    long count = 0;
+    long chars = 0;
+    for (Watch watch : watches) {
+      if (!follows.containsKey(watch)) {
+        count++;
+        chars += watch.path().length();
+      }
+    }
+    return count == 0
+        || (follows.size() + count <= limit
+            && pathChars + chars <= (long) limit * USUAL_PATH_CHARS);
   }
 
   /**
@@ -132,6 +152,7 @@ final class Watches {
       Watch watch = each.next();
       if (!follows.containsKey(watch)) {
         follows.put(watch, new Follow());
+        pathChars += watch.path().length();
         added.add(watch);
         chars += watch.path().length();
       }
@@ -148,6 +169,7 @@ final class Watches {
       Follow follow = entry.getValue();
       if (follow.state != State.ARMED && !follow.usedLately) {
         each.remove();
+        pathChars -= entry.getKey().path().length();
         sharedLog.stopListening(entry.getKey(), listener);
         dropped.add(entry.getKey());
       }

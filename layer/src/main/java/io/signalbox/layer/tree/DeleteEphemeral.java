@@ -14,7 +14,7 @@ public record DeleteEphemeral(String path) {
   }
 
   public void apply(Draft draft, long session) {
-    Node node = draft.node(path, Aspect.IDENTITY);
+    Node node = draft.node(path, Aspect.EXISTENCE);
     boolean owned = node.exists() && node.identity().owner() == session;
     if (owned) {
       draft.putChild(path, Node.NONE);

@@ -95,7 +95,7 @@ public final class Draft {
 
   /** Marks the node, if it is still there. */
   public void mark(String path, Node.Mark mark) {
-    Node node = node(path, Aspect.IDENTITY);
+    Node node = node(path, Aspect.EXISTENCE);
     if (node.exists()) {
       put(path, node.with(mark));
     }
@@ -175,7 +175,7 @@ public final class Draft {
     return effects;
   }
 
-  /** An ACL says who hears of a change. Any change that a client makes depends on it already. */
+  /** An ACL says who hears of a change. Only cleanup and reaping do not depend on it already. */
   private void dependOnAcl(String path, Effects into) {
     if (entries.get(path).used.add(Aspect.IDENTITY)) {
       tables().nodes().dependOn(path, Aspect.IDENTITY, into);
@@ -218,7 +218,8 @@ public final class Draft {
       return Node.NONE;
     }
     Entry entry = entry(path);
-    entry.used.add(aspect);
+    // A create would not disturb the key that stands for existence.
+    entry.used.add(aspect == Aspect.EXISTENCE && !entry.stored.exists() ? Aspect.IDENTITY : aspect);
     return entry.node;
   }
 

@@ -20,7 +20,7 @@ public record Reap(String path) {
    * children and data, so a busy node cannot abort those who merely look.
    */
   public Optional<Node> candidate(Draft draft) {
-    return Optional.of(draft.node(path, Aspect.IDENTITY))
+    return Optional.of(draft.node(path, Aspect.EXISTENCE))
         .filter(node -> node.exists() && node.identity().lifespan().isLimited())
         .filter(node -> node.children().count() == 0)
         .filter(node -> node.identity().lifespan().hasTtl() || node.children().created() > 0);
