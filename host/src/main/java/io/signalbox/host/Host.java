@@ -1,5 +1,6 @@
 package io.signalbox.host;
 
+import java.time.Duration;
 import io.signalbox.runtime.DiskException;
 import io.signalbox.runtime.Loop;
 import java.util.List;
@@ -33,12 +34,20 @@ public final class Host implements AutoCloseable {
   Host(Transport transport, Consumer<Throwable> onBroken) {
     this.transport = transport;
     this.onBroken = onBroken;
-    network = new HostNetwork(transport, start("accept"));
+    network = new HostNetwork(transport, start("accept", Duration.ZERO));
   }
 
   /** Makes a loop with a thread of its own, which bears the name. */
   public Loop newLoop(String name) {
-    return start(name);
+    return start(name, Duration.ZERO);
+  }
+
+  /**
+   * Makes a loop for thousands of quiet links. While it is busy it takes a turn once a beat, and is
+   * woken by nobody.
+   */
+  public Loop newLoop(String name, Duration beat) {
+    return start(name, beat);
   }
 
   /** TCP, for this host's loops. */
@@ -52,9 +61,9 @@ public final class Host implements AutoCloseable {
     loops.stream().map(HostLoop::stop).toList().forEach(end -> end.awaitUninterruptibly());
   }
 
-  private HostLoop start(String name) {
-    HostLoop loop = new HostLoop(name, transport, onBroken);
-    loops.add(loop);
+  private HostLoop start(String name, Duration beat) {
+    HostLoop loop = new HostLoop(name, transport, beat, onBroken);
+loops.add(loop);
     return loop;
   }
 

@@ -20,10 +20,9 @@ import java.util.function.Consumer;
  * runs the loop's logic holds its lock, and that is another's only for an eager task.
  */
 final class HostLoop implements Loop {
-  /** How long tasks may keep sockets and timers waiting. Netty's own bound is a whole second. */
-  private static final long MAX_TASK_RUN_MILLIS = 1;
+  
 
-  private final SingleThreadIoEventLoop events;
+private final SingleThreadIoEventLoop events;
   private final Consumer<Throwable> onBroken;
   private final ReentrantLock lock = new ReentrantLock();
 
@@ -32,16 +31,10 @@ final class HostLoop implements Loop {
 
   private volatile boolean stopped;
 
-  HostLoop(String name, Transport transport, Consumer<Throwable> onBroken) {
+  HostLoop(String name, Transport transport, Duration beat, Consumer<Throwable> onBroken) {
     ThreadFactory threads = body -> new FastThreadLocalThread(body, name);
     this.events =
-        new SingleThreadIoEventLoop(
-            null,
-            threads,
-            transport.newHandlerFactory(),
-            Integer.MAX_VALUE,
-            RejectedExecutionHandlers.reject(),
-            MAX_TASK_RUN_MILLIS);
+        new EventLoop(threads, transport.newHandlerFactory(), beat);
     this.onBroken = onBroken;
   }
 

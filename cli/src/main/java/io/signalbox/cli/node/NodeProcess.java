@@ -92,7 +92,7 @@ final class NodeProcess {
       if (i % LOOPS_PER_STORE_CLIENT == 0) {
         shared = newStoreClient(host.newLoop("to-store-" + i), storeNodes);
       }
-      Loop loop = host.newLoop("server-" + (i + 1));
+      Loop loop = host.newLoop("server-" + (i + 1), java.time.Duration.ofNanos(Long.getLong("beat", 500) * 1000));
       serving.add(new Server.Seat(loop, shared.sharedWith(loop), new SecureRandom()));
     }
     String listenHost = configuration.get(Settings.SERVER_HOST);

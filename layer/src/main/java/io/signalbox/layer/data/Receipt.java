@@ -8,7 +8,8 @@ import java.util.List;
  * What came of a job. It is written by the job's own transaction, so it is there exactly if the job
  * happened, and a server that never heard the outcome can still answer its client.
  *
- * @param replies to the job's first requests; the rest were not executed
+ * @param replies to the job's first requests; the rest were not executed. It is null in a brief
+ *     receipt, whose origin has kept the draft
  * @param readVersion that of the job's transaction
  * @param firstStamp that of the job's transaction
  * @param firstZxid that of the first reply; the others count up from it
@@ -31,6 +32,11 @@ public record Receipt(
       stamped.add(reply.mapZxids(zxid -> zxid < 0 ? stamp + Stamps.slot(zxid) : zxid));
     }
     return new Receipt(epoch, sequence, readVersion, stamp, stamp + firstZxid, stamped, big);
+  }
+
+  /** This receipt with all that it leaves out, given the draft of the job's only brief one. */
+  public Receipt completedFrom(Receipt draft) {
+    return replies == null ? draft.committedAt(firstStamp) : this;
   }
 
   /** Whether the job has happened, given that its epoch is still the session's. */

@@ -78,6 +78,17 @@ public final class Sessions {
         job.epoch(), job.sequence(), readVersion, 0, firstSlot, replies, chunks.size() > 1);
   }
 
+  /** As {@link #writeReceipt}, for a job's origin: the store is told only that it happened. */
+  public Receipt writeBriefReceipt(
+      JobId job, long readVersion, int firstSlot, List<Reply> replies, Effects into) {
+    byte[] value =
+        ByteBuffer.allocate(2 * Long.BYTES).putLong(job.epoch()).putLong(job.sequence()).array();
+    into.add(
+        new Mutation.SetStampedValue(
+            Chunks.key(Keyspace.session(job.session(), RECEIPT), 0), 0, value));
+    return new Receipt(job.epoch(), job.sequence(), readVersion, 0, firstSlot, replies, false);
+  }
+
   /** Clears the chunks of an earlier receipt that a small one would not overwrite. */
   public void clearBigReceipt(long session, Receipt earlier, Effects into) {
     if (earlier.big()) {
@@ -120,6 +131,9 @@ public final class Sessions {
     long firstStamp = stamps.get(value);
     long epoch = value.getLong();
     long sequence = value.getLong();
+    if (!value.hasRemaining()) {
+      return new Receipt(epoch, sequence, 0, firstStamp, 0, null, false);
+    }
     long readVersion = value.getLong();
     int firstSlot = value.getInt();
     List<Reply> replies = new ArrayList<>();

@@ -1,6 +1,8 @@
 package io.signalbox.layer.job;
 
+import io.signalbox.layer.data.JobId;
 import io.signalbox.layer.data.Receipt;
+import io.signalbox.layer.data.Snapshot;
 
 /**
  * What an owner says to an order.
@@ -9,10 +11,25 @@ import io.signalbox.layer.data.Receipt;
  * @param readVersion a guess at the one in the job's receipt, to save a round trip
  * @param home where the order's nodes are at home, or null if none of them is marked
  * @param receipt the job's, if it is at hand without a read, or null
+ * @param briefDraft what completes the receipt in the store, if that turns out to be brief
  */
-public record Answer(Kind kind, long version, long readVersion, String home, Receipt receipt) {
+public record Answer(
+    Kind kind, long version, long readVersion, String home, Receipt receipt, Receipt briefDraft) {
   Answer(Kind kind, long version, long readVersion, String home) {
-    this(kind, version, readVersion, home, null);
+    this(kind, version, readVersion, home, null, null);
+  }
+
+  Answer with(Receipt draft) {
+    return new Answer(kind, version, readVersion, home, receipt, draft);
+  }
+
+  /** The receipt of a job that is done, at a version that shows it. It may miss. */
+  public Receipt receiptOf(JobId job, Snapshot snapshot) {
+    if (receipt != null) {
+      return receipt;
+    }
+    Receipt stored = snapshot.get(snapshot.tables().sessions().standing(job.session())).receipt();
+    return stored.covers(job) ? stored.completedFrom(briefDraft) : stored;
   }
 
   public enum Kind {

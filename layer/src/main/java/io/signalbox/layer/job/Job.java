@@ -50,11 +50,15 @@ final class Job implements Work {
 
   private Order order;
 
-  /** What its origin knows without a read: see {@link Router#submit}. It holds for one attempt. */
-  private LongSupplier vouchedThrough = () -> -1;
+  /** Null unless it is its order's first job, and at its origin: see {@link Router#submit}. */
+  private LongSupplier vouchedThrough;
 
   private boolean vouched;
   private Receipt receipt;
+
+  /** What its first attempt would have answered, if that wrote a brief receipt. */
+  private Receipt briefDraft;
+
   private List<Touch> touches;
   private int attempts;
   private boolean failing;
@@ -134,7 +138,7 @@ final class Job implements Work {
     if (++attempts > MAX_ATTEMPTS_IN_FULL) {
       halve();
     }
-    vouched = attempts == 1 && vouchedThrough.getAsLong() >= draft.snapshot().version();
+    vouched = isFirstAttempt() && vouchedThrough.getAsLong() >= draft.snapshot().version();
     if (!vouched) {
       draft.snapshot().want(draft.tables().sessions().standing(order.id().session()));
     }
@@ -169,7 +173,21 @@ final class Job implements Work {
     placement.renewals().forEach(draft::mark);
     trimTallies(draft);
     sessions.clearBigReceipt(id.session(), earlier, draft.effects());
-    receipt = sessions.writeReceipt(id, attemptedVersion, firstSlot, replies, draft.effects());
+    if (isFirstAttempt()) {
+      briefDraft =
+          sessions.writeBriefReceipt(id, attemptedVersion, firstSlot, replies, draft.effects());
+      receipt = briefDraft;
+    } else {
+      receipt = sessions.writeReceipt(id, attemptedVersion, firstSlot, replies, draft.effects());
+    }
+  }
+
+  private boolean isFirstAttempt() {
+    return attempts == 1 && vouchedThrough != null;
+  }
+
+  Receipt briefDraft() {
+    return briefDraft;
   }
 
   private boolean isMisplaced() {
@@ -246,7 +264,7 @@ final class Job implements Work {
       answer.accept(new Answer(Answer.Kind.DONE, version, version, home));
     } else if (!isMisplaced()) {
       answer.accept(
-          new Answer(Answer.Kind.DONE, version, attemptedVersion, placement.home(), receipt));
+          new Answer(Answer.Kind.DONE, version, attemptedVersion, placement.home(), receipt, null));
     } else if (placement.moves().isEmpty()) {
       redirect(version);
     } else {

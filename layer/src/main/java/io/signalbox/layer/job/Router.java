@@ -60,7 +60,8 @@ public final class Router {
     if (guessHome(touches) instanceof String home) {
       errand.sendTo(home);
     } else {
-      new Job(access, order, null, bulletin, errand).submitVouched(vouchedThrough);
+      errand.first = new Job(access, order, null, bulletin, errand);
+      errand.first.submitVouched(vouchedThrough);
     }
   }
 
@@ -125,6 +126,9 @@ public final class Router {
     private String home;
     private int redirects;
 
+    /** Its job, if it began here: a later one may find that this one had happened after all. */
+    private Job first;
+
     Errand(Order order, List<Touch> touches, BooleanSupplier wanted, Consumer<Answer> done) {
       this.order = order;
       this.touches = touches;
@@ -151,7 +155,7 @@ public final class Router {
         remember(answer.home());
       }
       if (answer.kind() == Answer.Kind.DONE) {
-        done.accept(answer);
+        done.accept(first == null ? answer : answer.with(first.briefDraft()));
       } else if (wanted.getAsBoolean()) {
         if (answer.kind() == Answer.Kind.REDIRECTED) {
           redirected.increment();

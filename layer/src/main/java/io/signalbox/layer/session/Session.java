@@ -279,10 +279,8 @@ final class Session implements SharedLog.Listener {
         done.version(),
         snapshot -> {
           Corrections.prefetch(run, done.readVersion(), snapshot);
-          Receipt receipt =
-              done.receipt() != null
-                  ? done.receipt()
-                  : snapshot.get(access.tables().sessions().standing(id)).receipt();
+          Receipt receipt = done.receiptOf(lastJob(), snapshot);
+
           return new Collected(
               receipt,
               receipt.covers(lastJob())

@@ -1,0 +1,43 @@
+package io.signalbox.host;
+
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.time.Duration;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Netty's loop, keeping to a beat while it is busy. Being woken for each request costs more than the
+ * request does, and costs the waker too. So after a turn that found several sockets ready, it sleeps
+ * out the beat and lets more gather. A client that is alone never waits.
+ */
+final class EventLoop extends SingleThreadIoEventLoop {
+  /** How long tasks may keep sockets and timers waiting. Netty's own bound is a whole second. */
+  private static final long MAX_TASK_RUN_MILLIS = 1;
+
+  private static final int MIN_SOCKETS_OF_A_BUSY_TURN = 2;
+
+  private final long beatNanos;
+  private long turnBeganNanos;
+  private int socketsOfTurn;
+
+  EventLoop(ThreadFactory threads, IoHandlerFactory handlers, Duration beat) {
+    super(null, threads, handlers, Integer.MAX_VALUE, RejectedExecutionHandlers.reject(), MAX_TASK_RUN_MILLIS);
+    this.beatNanos = beat.toNanos();
+  }
+
+  @Override
+  protected int runIo() {
+    if (beatNanos > 0 && !hasTasks()) {
+      if (socketsOfTurn >= MIN_SOCKETS_OF_A_BUSY_TURN) {
+        LockSupport.parkNanos(turnBeganNanos + beatNanos - System.nanoTime());
+      }
+      turnBeganNanos = System.nanoTime();
+      socketsOfTurn = 0;
+    }
+    int sockets = super.runIo();
+    socketsOfTurn += sockets;
+    return sockets;
+  }
+}
