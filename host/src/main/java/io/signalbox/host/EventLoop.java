@@ -8,9 +8,9 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Netty's loop, keeping to a beat while it is busy. Being woken for each request costs more than the
- * request does, and costs the waker too. So after a turn that found several sockets ready, it sleeps
- * out the beat and lets more gather. A client that is alone never waits.
+ * Netty's loop, keeping to a beat while it is busy. Being woken for each request costs more than
+ * the request does, and costs the waker too. So after a turn that found several sockets ready, it
+ * sleeps out the beat and lets more gather. A client that is alone never waits.
  */
 final class EventLoop extends SingleThreadIoEventLoop {
   /** How long tasks may keep sockets and timers waiting. Netty's own bound is a whole second. */
@@ -23,7 +23,13 @@ final class EventLoop extends SingleThreadIoEventLoop {
   private int socketsOfTurn;
 
   EventLoop(ThreadFactory threads, IoHandlerFactory handlers, Duration beat) {
-    super(null, threads, handlers, Integer.MAX_VALUE, RejectedExecutionHandlers.reject(), MAX_TASK_RUN_MILLIS);
+    super(
+        null,
+        threads,
+        handlers,
+        Integer.MAX_VALUE,
+        RejectedExecutionHandlers.reject(),
+        MAX_TASK_RUN_MILLIS);
     this.beatNanos = beat.toNanos();
   }
 

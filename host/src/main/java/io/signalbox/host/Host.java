@@ -1,8 +1,8 @@
 package io.signalbox.host;
 
-import java.time.Duration;
 import io.signalbox.runtime.DiskException;
 import io.signalbox.runtime.Loop;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -63,7 +63,7 @@ public final class Host implements AutoCloseable {
 
   private HostLoop start(String name, Duration beat) {
     HostLoop loop = new HostLoop(name, transport, beat, onBroken);
-loops.add(loop);
+    loops.add(loop);
     return loop;
   }
 

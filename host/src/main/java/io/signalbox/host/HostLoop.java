@@ -5,7 +5,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.signalbox.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.RejectedExecutionException;
@@ -20,9 +19,8 @@ import java.util.function.Consumer;
  * runs the loop's logic holds its lock, and that is another's only for an eager task.
  */
 final class HostLoop implements Loop {
-  
 
-private final SingleThreadIoEventLoop events;
+  private final SingleThreadIoEventLoop events;
   private final Consumer<Throwable> onBroken;
   private final ReentrantLock lock = new ReentrantLock();
 
@@ -33,8 +31,7 @@ private final SingleThreadIoEventLoop events;
 
   HostLoop(String name, Transport transport, Duration beat, Consumer<Throwable> onBroken) {
     ThreadFactory threads = body -> new FastThreadLocalThread(body, name);
-    this.events =
-        new EventLoop(threads, transport.newHandlerFactory(), beat);
+    this.events = new EventLoop(threads, transport.newHandlerFactory(), beat);
     this.onBroken = onBroken;
   }
 

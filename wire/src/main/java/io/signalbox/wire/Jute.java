@@ -1,13 +1,11 @@
 package io.signalbox.wire;
 
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import org.apache.jute.BinaryInputArchive;
-import org.apache.jute.BinaryOutputArchive;
 import org.apache.jute.InputArchive;
 import org.apache.jute.Record;
 
@@ -30,8 +28,7 @@ public final class Jute {
   }
 
   public static byte[] bytes(Record... records) {
-    var bytes = new ByteArrayOutputStream(128);
-    var out = BinaryOutputArchive.getArchive(bytes);
+    var out = new Encoder();
     try {
       for (Record record : records) {
         record.serialize(out, "");
@@ -39,6 +36,6 @@ public final class Jute {
     } catch (IOException e) {
       throw new UncheckedIOException("writing to memory cannot fail", e);
     }
-    return bytes.toByteArray();
+    return out.toBytes();
   }
 }

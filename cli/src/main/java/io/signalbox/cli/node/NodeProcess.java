@@ -53,6 +53,9 @@ final class NodeProcess {
   /** What a node may take to stop, besides the time over which it sheds its clients. */
   private static final Duration MAX_STOPPING = Duration.ofSeconds(5);
 
+  /** Half of it is added to each step of a request on a busy server. */
+  private static final Duration SERVING_BEAT = Duration.ofNanos(500_000);
+
   /** Talking to the store is under an eighth of a server's work. */
   private static final int LOOPS_PER_STORE_CLIENT = 8;
 
@@ -92,7 +95,7 @@ final class NodeProcess {
       if (i % LOOPS_PER_STORE_CLIENT == 0) {
         shared = newStoreClient(host.newLoop("to-store-" + i), storeNodes);
       }
-      Loop loop = host.newLoop("server-" + (i + 1), java.time.Duration.ofNanos(Long.getLong("beat", 500) * 1000));
+      Loop loop = host.newLoop("server-" + (i + 1), SERVING_BEAT);
       serving.add(new Server.Seat(loop, shared.sharedWith(loop), new SecureRandom()));
     }
     String listenHost = configuration.get(Settings.SERVER_HOST);
