@@ -171,14 +171,22 @@ public final class FleetCommand extends Workload {
     greed.ifPresent(Greed::audit);
   }
 
-  /** The peak is known only once some rate has saturated. Twice a lower one would be too kind. */
+  /**
+   * Twice too low a peak would be too kind. So it counts only once some rate has saturated, and not
+   * if the overload itself does much better.
+   */
   private void overload(Run run, Load load, List<Outcome> outcomes) {
     while (outcomes.stream().noneMatch(Outcome::isSaturated)) {
       int highest = outcomes.stream().mapToInt(Outcome::offered).max().orElseThrow();
       outcomes.add(offer(run, load, (int) Math.ceil(highest * SEARCH_STEP)));
     }
-    long peak = Math.max(1, outcomes.stream().mapToLong(Outcome::acknowledged).max().orElseThrow());
-    Outcome overloaded = offer(run, load, (int) Math.ceil(peak * overload));
+    long peak;
+    Outcome overloaded;
+    do {
+      peak = outcomes.stream().mapToLong(Outcome::acknowledged).reduce(1, Math::max);
+      overloaded = offer(run, load, (int) Math.ceil(peak * overload));
+      outcomes.add(overloaded);
+    } while (overloaded.acknowledged * SATURATED_BELOW > peak);
     overloaded.stage.figure("shareOfPeak", (double) overloaded.acknowledged / peak);
   }
 

@@ -5,8 +5,8 @@ import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A scale whose ends are round numbers, and the round numbers between them. */
-record Axis(List<Double> ticks, boolean isLogarithmic) {
+/** A scale whose ends are round numbers, and those round numbers on it that get a label. */
+record Axis(double begin, double end, List<Double> ticks, boolean isLogarithmic) {
   /** More labels than these would touch. */
   private static final int MAX_STEPS = 7;
 
@@ -22,36 +22,30 @@ record Axis(List<Double> ticks, boolean isLogarithmic) {
     while (ticks.size() < 2 || ticks.getLast() < highest) {
       ticks.add(ticks.size() * step);
     }
-    return new Axis(ticks, false);
+    return new Axis(0, ticks.getLast(), ticks, false);
   }
 
   /** Both values must be positive. */
   static Axis logarithmic(double lowest, double highest) {
     List<Double> ticks = roundNumbers(lowest, highest, Integer.MAX_VALUE);
-    if (Math.log10(ticks.getLast() / ticks.getFirst()) > MAX_DETAILED_DECADES) {
-      ticks = new ArrayList<>(List.of(Math.pow(10, Math.floor(Math.log10(lowest)))));
-      while (ticks.getLast() < highest) {
-        ticks.add(10 * ticks.getLast());
-      }
+    double begin = ticks.getFirst();
+    double end = ticks.getLast();
+    if (Math.log10(end / begin) > MAX_DETAILED_DECADES) {
+      ticks.removeIf(tick -> tick != Math.pow(10, Math.round(Math.log10(tick))));
     }
-    return new Axis(ticks, true);
+    return new Axis(begin, end, ticks, true);
   }
 
   /** Where the value lies, from zero to one. */
   double fraction(double value) {
-    double low = ticks.getFirst();
     return isLogarithmic
-        ? Math.log(Math.max(low, value) / low) / Math.log(ticks.getLast() / low)
-        : value / ticks.getLast();
-  }
-
-  double end() {
-    return ticks.getLast();
+        ? Math.log(Math.max(begin, value) / begin) / Math.log(end / begin)
+        : value / end;
   }
 
   /** Such as 0.5, 200, 25k or 1.5M. */
   String label(double tick) {
-    String suffix = end() < 10_000 || tick < 1000 ? "" : tick < 1_000_000 ? "k" : "M";
+    String suffix = tick < 1000 ? "" : tick < 1_000_000 ? "k" : "M";
     double shown = tick / (suffix.isEmpty() ? 1 : suffix.equals("k") ? 1e3 : 1e6);
     return new BigDecimal(shown, new MathContext(4)).stripTrailingZeros().toPlainString() + suffix;
   }

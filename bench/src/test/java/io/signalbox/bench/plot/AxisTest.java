@@ -20,8 +20,8 @@ class AxisTest {
   void aLogarithmicAxisHasFewerLabelsTheWiderItIs() {
     assertThat(labels(Axis.logarithmic(0.3, 12)))
         .containsExactly("0.2", "0.5", "1", "2", "5", "10", "20");
-    assertThat(labels(Axis.logarithmic(3, 8000))).containsExactly("1", "10", "100", "1k", "10k");
-    assertThat(Axis.logarithmic(3, 8000).fraction(100)).isCloseTo(0.5, within(1e-9));
+    assertThat(labels(Axis.logarithmic(3, 8000))).containsExactly("10", "100", "1k", "10k");
+    assertThat(Axis.logarithmic(10, 1000).fraction(100)).isCloseTo(0.5, within(1e-9));
   }
 
   private static List<String> labels(Axis axis) {
