@@ -34,5 +34,7 @@ entries on speed.
 The last three bugs survived 10,000 seeds. One needs real files, and the simulator never forces a rejoin
 or loses more than one disk at a time.
 
-**One is open.** An overloaded `fleet` run on cd277fa reported a wrong answer. Its text was lost, and it
-has [not recurred](forwarding.md). We do not know whether the system or the benchmark was wrong.
+**One wrong answer was very likely the benchmark's.** An overloaded `fleet` run on cd277fa exited 1,
+and its text was lost. `fleet` had a bug that accuses an honest service when 90% of a rate is
+acknowledged, and that run had 36.0 of 40 thousand. It is reproduced and fixed, and no fault of the
+system was found. [What is proved and what is not](a-false-wrong-answer.md).

@@ -27,8 +27,8 @@ host was busy, and the same variant differs by a fifth in rate and twofold in p9
 high, and only large differences count. No run gave a wrong answer.
 
 One trial run before them did: the kept variants on `cd277fa`, with 60,000 sessions and 300,000
-nodes, overloaded at 40,000 writes a second. The script threw its text away. It is **unexplained**, and
-has not recurred in 9 runs of that size on that commit.
+nodes, overloaded at 40,000 writes a second. The script threw its text away. It was very likely
+[the benchmark's own mistake](a-false-wrong-answer.md).
 
 ## Figures
 

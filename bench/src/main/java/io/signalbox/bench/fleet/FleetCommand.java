@@ -30,6 +30,9 @@ public final class FleetCommand extends Workload {
   /** A service that acknowledges less than this part of what is offered is saturated. */
   private static final double SATURATED_BELOW = 0.9;
 
+  /** A generator that is further behind than this is overloaded itself, and spares the service. */
+  private static final double MAX_LAG_MILLIS = 1000;
+
   /** How fast the rate rises past the last one given, in search of the peak. */
   private static final double SEARCH_STEP = 1.25;
 
@@ -187,7 +190,9 @@ public final class FleetCommand extends Workload {
       overloaded = offer(run, load, (int) Math.ceil(peak * overload));
       outcomes.add(overloaded);
     } while (overloaded.acknowledged * SATURATED_BELOW > peak);
-    overloaded.stage.figure("shareOfPeak", (double) overloaded.acknowledged / peak);
+    boolean wasOffered = overloaded.stage.tally().latency(Arrivals.LAG).p99Ms() <= MAX_LAG_MILLIS;
+    overloaded.stage.figure(
+        "shareOfPeak", wasOffered ? (double) overloaded.acknowledged / peak : "not offered");
   }
 
   private Outcome offer(Run run, Load load, int rate) {

@@ -143,7 +143,7 @@ final class Drawing {
   private void drawMarks() {
     double freeX = 0;
     for (Chart.Mark mark : chart.marks()) {
-      double x = x(mark.x());
+      double x = x(Math.min(mark.x(), xAxis.end()));
       rule(x, top - 14, x, bottom, GRID, "none");
       double endX = x + 3 + CHARACTER_WIDTH * mark.label().length();
       if (x >= freeX && endX <= WIDTH) {
@@ -160,11 +160,13 @@ final class Drawing {
             : Math.min(xAxis.end(), (yAxis.end() - guide.height()) / guide.slope());
     double endY = y(guide.height() + guide.slope() * endX);
     rule(LEFT, y(guide.height()), x(endX), endY, SOFT_INK, "2 3");
-    text(
-        x(endX) - (guide.slope() == 0 ? 0 : 28),
-        endY + (guide.slope() == 0 ? -5 : 13),
-        "end",
-        guide.label());
+    if (guide.slope() == 0) {
+      text(RIGHT, endY - 5, "end", guide.label());
+    } else if (x(endX) > WIDTH / 2.0) {
+      text(x(endX) - 40, endY + 13, "end", guide.label());
+    } else {
+      text(x(endX) + 4, endY + 13, "start", guide.label());
+    }
   }
 
   private void drawLine(Chart.Line line) {

@@ -26,6 +26,7 @@ final class Page {
         grid-template-columns: repeat(auto-fill, minmax(min(100%, 460px), 1fr)) }
       svg { width: 100%; height: auto; box-sizing: border-box; border: 1px solid #d8dee4;
         border-radius: 6px }
+      .figures { display: flex; flex-wrap: wrap; gap: 0 48px }
       .wide { overflow-x: auto }
       table { border-collapse: collapse; font-variant-numeric: tabular-nums }
       th, td { padding: 4px 12px; text-align: right; border-bottom: 1px solid #e6e9ed }
@@ -65,20 +66,25 @@ final class Page {
         "Latency runs from the moment at which a request was meant to be sent. A request that was"
             + " refused, lost or never sent is slower than any other, and a percentile that falls"
             + " on one has failed.",
-        plot -> !plot.isOverTime());
+        plot -> !plot.isOverTime() && differentRates() > 1);
     writePlots(
         "Over time",
         "The measured seconds of all stages, end to end. Warm-ups and the waits between stages"
             + " are left out. A request counts in the second in which it was answered.",
         Plot::isOverTime);
-    html.add("<h2>Figures</h2>");
+    html.add("<h2>Figures</h2><div class=\"figures\">");
     results.forEach(this::writeFigures);
+    html.add("</div>");
     writeSettings();
     return html.add("</html>");
   }
 
+  private long differentRates() {
+    return Plot.RATE.of(results).points().stream().map(Chart.Point::x).distinct().count();
+  }
+
   private void writeSummary() {
-    boolean hasSteps = results.stream().anyMatch(result -> !result.steps().isEmpty());
+    boolean hasSteps = differentRates() > 0;
     html.add("<div class=\"wide\"><table><thead><tr><th>run<th>workload");
     if (hasSteps) {
       html.add("<th>most writes a second<br>within the target<th>most writes<br>a second");
@@ -103,7 +109,7 @@ final class Page {
         .map(step -> step.get("writesPerSecond").getAsLong())
         .max(Long::compare)
         .map(rate -> String.format(Locale.ROOT, "%,d", rate))
-        .orElse("none");
+        .orElse(result.steps().isEmpty() ? "" : "none");
   }
 
   private void writeMishaps(Optional<Double> recorded) {
@@ -136,7 +142,7 @@ final class Page {
 
   private void writeFigures(Result result) {
     List<JsonObject> stages = result.stages();
-    html.add("<h3>%s</h3><div class=\"wide\"><table><thead><tr><th>", name(result));
+    html.add("<div class=\"wide\"><h3>%s</h3><table><thead><tr><th>", name(result));
     stages.forEach(stage -> html.add("<th>%s", stage.get("name").getAsString()));
     html.add("<tbody>");
     for (String figure : primitivesOf(stages)) {
@@ -146,7 +152,7 @@ final class Page {
       html.add("<tr><th>%s", inWords(figure));
       for (JsonObject stage : stages) {
         String value = stage.get(figure) instanceof JsonPrimitive it ? format(figure, it) : "";
-        html.add("<td class=\"%s\">%s", value.matches("failed|no") ? "bad" : "", value);
+        html.add("<td class=\"%s\">%s", value.matches("failed|no|not offered") ? "bad" : "", value);
       }
     }
     html.add("</table></div>");

@@ -2,6 +2,7 @@ package io.signalbox.cli.monitor;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Measurement;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -159,8 +160,16 @@ public final class FourLetterWords {
             meter.getId().getName() + "_" + measurement.getStatistic().getTagValueRepresentation();
         lines.add(name.replace('.', '_') + "\t" + Math.round(measurement.getValue()));
       }
+      // Prometheus's summaries leave it out of their measurements.
+      if (meter instanceof DistributionSummary summary) {
+        lines.add(meter.getId().getName().replace('.', '_') + "_max\t" + Math.round(summary.max()));
+      }
     }
-    return lines.stream().filter(line -> line.startsWith("signalbox_")).sorted().toList();
+    return lines.stream()
+        .filter(line -> line.startsWith("signalbox_"))
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** Only what ZooKeeper has a name for, so that no setting, and no secret, gets here by chance. */
