@@ -14,7 +14,7 @@ class ArrivalsTest {
   private final Simulation simulation = new Simulation(1);
   private final Simulation.Process process = simulation.newProcess();
   private final Shard shard =
-      new Shard(0, 2, null, process.newLoop(), null, new RunOptions(), new SplittableRandom(1));
+      new Shard(0, 2, null, process.newLoop(), null, options(), new SplittableRandom(1));
   private final Arrivals arrivals = new Arrivals(new Meter(shard, ""));
 
   @Test
@@ -41,5 +41,11 @@ class ArrivalsTest {
     assertThat(shard.unfinished()).isCloseTo(50_000, withinPercentage(1));
     assertThat(shard.tally().latency(Meter.WRITE).count()).isCloseTo(30_000, withinPercentage(5));
     assertThat(shard.tally().latency(Meter.WRITE).p50Ms()).isEqualTo(3_600_000);
+  }
+
+  private static RunOptions options() {
+    RunOptions options = new RunOptions();
+    options.connect = List.of();
+    return options;
   }
 }
