@@ -237,27 +237,38 @@ public final class Committer {
               retry();
             }
           });
-      if (waiting.size() >= tuning.aheadWorks() && queue.isEmpty() && fold.draft().isLed()) {
+      if (fold.draft().isLed()) {
+        // Only once the commit has left: the track can go no faster than its commits follow each other.
+        loop.execute(() -> decideAhead(fold));
+      }
+    }
+
+    private void decideAhead(Fold fold) {
+      if (fold == current && waiting.size() >= tuning.aheadWorks() && queue.isEmpty()) {
         decidedAhead.increment();
         ahead = newFold(Math.max(fold.version(), versions.newest()), fold.draft());
       }
     }
 
-    private void finish(long version) {
+private void finish(long version) {
       conflicts = 0;
       maxWorks = (int) Math.min(Integer.MAX_VALUE, 2L * maxWorks);
       List<Work> finished = current.works();
       current = ahead;
       ahead = null;
-      finished.forEach(work -> work.done(version));
+      Runnable tell = () -> finished.forEach(work -> work.done(version));
       if (current == null) {
+        tell.run();
         makeRoom();
-      } else if (current.isDecided()) {
-        onDecided(current);
+      } else {
+        if (current.isDecided()) {
+          onDecided(current);
+        }
+        loop.execute(tell);
       }
     }
 
-    private void onConflict() {
+private void onConflict() {
       conflicted.increment();
       int size = current.works().size();
       unfold();
