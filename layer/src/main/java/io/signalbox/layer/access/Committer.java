@@ -238,7 +238,8 @@ public final class Committer {
             }
           });
       if (fold.draft().isLed()) {
-        // Only once the commit has left: the track can go no faster than its commits follow each other.
+        // Only once the commit has left: the track can go no faster than its commits follow each
+        // other.
         loop.execute(() -> decideAhead(fold));
       }
     }
@@ -250,7 +251,7 @@ public final class Committer {
       }
     }
 
-private void finish(long version) {
+    private void finish(long version) {
       conflicts = 0;
       maxWorks = (int) Math.min(Integer.MAX_VALUE, 2L * maxWorks);
       List<Work> finished = current.works();
@@ -268,7 +269,7 @@ private void finish(long version) {
       }
     }
 
-private void onConflict() {
+    private void onConflict() {
       conflicted.increment();
       int size = current.works().size();
       unfold();
