@@ -21,12 +21,14 @@ import org.apache.jute.Record;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
 import org.apache.zookeeper.data.Stat;
+import org.apache.zookeeper.proto.AddWatchRequest;
 import org.apache.zookeeper.proto.CheckVersionRequest;
 import org.apache.zookeeper.proto.ConnectRequest;
 import org.apache.zookeeper.proto.ConnectResponse;
 import org.apache.zookeeper.proto.Create2Response;
 import org.apache.zookeeper.proto.CreateRequest;
 import org.apache.zookeeper.proto.CreateResponse;
+import org.apache.zookeeper.proto.CreateTTLRequest;
 import org.apache.zookeeper.proto.DeleteRequest;
 import org.apache.zookeeper.proto.ErrorResponse;
 import org.apache.zookeeper.proto.GetChildrenResponse;
@@ -37,6 +39,7 @@ import org.apache.zookeeper.proto.ReplyHeader;
 import org.apache.zookeeper.proto.RequestHeader;
 import org.apache.zookeeper.proto.SetDataRequest;
 import org.apache.zookeeper.proto.SetWatches;
+import org.apache.zookeeper.proto.SetWatches2;
 import org.apache.zookeeper.proto.SyncRequest;
 import org.apache.zookeeper.proto.WatcherEvent;
 
@@ -53,7 +56,10 @@ public final class Frames {
   /** What the Go client accepts, which is more than the others do. */
   public static final int MAX_BYTES = 1536 * 1024;
 
-  private static final int EVERY_PERMISSION = 31;
+  private static final List<ACL> OPEN = List.of(new ACL(31, new Id("world", "anyone")));
+
+  /** What removeWatches calls a persistent watch. A recursive one is the next. */
+  private static final int PERSISTENT_TYPE = 4;
 
   private Frames() {}
 
@@ -78,16 +84,25 @@ public final class Frames {
   public static byte[] encode(int xid, Request request) {
     List<Record> parts = new ArrayList<>(List.of(new RequestHeader(xid, request.op())));
     for (Step step : request.steps()) {
-      if (request.isMulti()) {
+      if (hasStepHeaders(request.op())) {
         parts.add(new MultiHeader(step.op(), false, -1));
       }
       parts.add(body(step));
     }
-    if (request.isMulti()) {
+    if (hasStepHeaders(request.op())) {
       parts.add(new MultiHeader(OpCode.ERROR, true, -1));
     }
     if (request.watches() instanceof WatchList list) {
-      parts.add(new SetWatches(list.relativeZxid(), list.data(), list.exist(), list.children()));
+      parts.add(
+          list.standing().isEmpty()
+              ? new SetWatches(list.relativeZxid(), list.data(), list.exist(), list.children())
+              : new SetWatches2(
+                  list.relativeZxid(),
+                  list.data(),
+                  list.exist(),
+                  list.children(),
+                  list.standingPaths(false),
+                  list.standingPaths(true)));
     }
     return write(parts);
   }
@@ -96,6 +111,20 @@ public final class Frames {
   public static Request request(byte[] frame) {
     InputArchive in = archive(frame);
     int op = read(in, new RequestHeader()).getType();
+    if (op == OpCode.SET_WATCHES2) {
+      SetWatches2 list = read(in, new SetWatches2());
+      List<StandingWatch> standing = new ArrayList<>();
+      list.getPersistentWatches().forEach(path -> standing.add(new StandingWatch(path, false)));
+      list.getPersistentRecursiveWatches()
+          .forEach(path -> standing.add(new StandingWatch(path, true)));
+      return Request.setWatches(
+          new WatchList(
+              list.getRelativeZxid(),
+              list.getDataWatches(),
+              list.getExistWatches(),
+              list.getChildWatches(),
+              standing));
+    }
     if (op == OpCode.SET_WATCHES) {
       SetWatches list = read(in, new SetWatches());
       return Request.setWatches(
@@ -105,7 +134,7 @@ public final class Frames {
               list.getExistWatches(),
               list.getChildWatches()));
     }
-    if (op != OpCode.MULTI) {
+    if (!hasStepHeaders(op)) {
       Step step = step(op, in);
       return step == null ? new Request(op, List.of(), null) : Request.of(step);
     }
@@ -113,7 +142,7 @@ public final class Frames {
     for (MultiHeader header = new MultiHeader(); !read(in, header).getDone(); ) {
       steps.add(step(header.getType(), in));
     }
-    return Request.multi(steps);
+    return op == OpCode.MULTI ? Request.multi(steps) : Request.multiRead(steps);
   }
 
   public static Event event(byte[] frame) {
@@ -129,7 +158,7 @@ public final class Frames {
     if (header.getErr() != 0) {
       return new Reply(header.getZxid(), header.getErr(), List.of(Result.of(header.getErr())));
     }
-    if (!request.isMulti()) {
+    if (!hasStepHeaders(request.op())) {
       return new Reply(header.getZxid(), 0, List.of(result(request.op(), in)));
     }
     List<Result> results = new ArrayList<>();
@@ -140,7 +169,7 @@ public final class Frames {
               : result(step.getType(), in));
     }
     int error = results.stream().mapToInt(Result::error).filter(e -> e != 0).findFirst().orElse(0);
-    return new Reply(header.getZxid(), error, List.copyOf(results));
+    return new Reply(header.getZxid(), request.isMulti() ? error : 0, List.copyOf(results));
   }
 
   /** The records, one after another. */
@@ -172,12 +201,21 @@ public final class Frames {
     return bytes;
   }
 
+  private static boolean hasStepHeaders(int op) {
+    return op == OpCode.MULTI || op == OpCode.MULTI_READ;
+  }
+
   private static Record body(Step step) {
     return switch (step.op()) {
-      case OpCode.CREATE, OpCode.CREATE2 -> {
-        List<ACL> open = List.of(new ACL(EVERY_PERMISSION, new Id("world", "anyone")));
-        yield new CreateRequest(step.path(), bytes(step.data()), open, step.flags());
-      }
+      case OpCode.CREATE, OpCode.CREATE2, OpCode.CREATE_CONTAINER ->
+          new CreateRequest(step.path(), bytes(step.data()), OPEN, step.flags());
+      case OpCode.CREATE_TTL ->
+          new CreateTTLRequest(
+              step.path(), bytes(step.data()), OPEN, step.flags(), step.ttlMillis());
+      // Both are a path and a number.
+      case OpCode.ADD_WATCH -> new AddWatchRequest(step.path(), step.flags());
+      case OpCode.REMOVE_WATCHES ->
+          new AddWatchRequest(step.path(), PERSISTENT_TYPE + step.flags());
       case OpCode.DELETE -> new DeleteRequest(step.path(), step.version());
       case OpCode.CHECK -> new CheckVersionRequest(step.path(), step.version());
       case OpCode.SET_DATA -> new SetDataRequest(step.path(), bytes(step.data()), step.version());
@@ -189,7 +227,24 @@ public final class Frames {
 
   private static Step step(int op, InputArchive in) {
     return switch (op) {
-      case OpCode.CREATE, OpCode.CREATE2 -> {
+      case OpCode.CREATE_TTL -> {
+        CreateTTLRequest body = read(in, new CreateTTLRequest());
+        String path = body.getPath().intern();
+        yield new Step(
+            op,
+            path,
+            text(body.getData()),
+            Step.ANY_VERSION,
+            body.getFlags(),
+            false,
+            body.getTtl());
+      }
+      case OpCode.ADD_WATCH, OpCode.REMOVE_WATCHES -> {
+        AddWatchRequest body = read(in, new AddWatchRequest());
+        int flags = body.getMode() - (op == OpCode.ADD_WATCH ? 0 : PERSISTENT_TYPE);
+        yield flags < 0 ? null : new Step(op, body.getPath(), null, Step.ANY_VERSION, flags, false);
+      }
+      case OpCode.CREATE, OpCode.CREATE2, OpCode.CREATE_CONTAINER -> {
         CreateRequest body = read(in, new CreateRequest());
         String path = body.getPath().intern();
         yield new Step(op, path, text(body.getData()), Step.ANY_VERSION, body.getFlags(), false);
@@ -215,7 +270,7 @@ public final class Frames {
     return switch (op) {
       case OpCode.CREATE ->
           new Result(0, read(in, new CreateResponse()).getPath(), null, null, null);
-      case OpCode.CREATE2 -> {
+      case OpCode.CREATE2, OpCode.CREATE_CONTAINER, OpCode.CREATE_TTL -> {
         Create2Response body = read(in, new Create2Response());
         yield new Result(0, body.getPath(), null, body.getStat(), null);
       }

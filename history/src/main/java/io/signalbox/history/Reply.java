@@ -24,6 +24,7 @@ public record Reply(long zxid, int error, List<Result> results) {
         || is(ErrorCode.NODE_EXISTS)
         || is(ErrorCode.BAD_VERSION)
         || is(ErrorCode.NOT_EMPTY)
+        || is(ErrorCode.NO_WATCHER)
         || is(ErrorCode.NO_CHILDREN_FOR_EPHEMERALS);
   }
 

@@ -17,7 +17,14 @@ public record Request(int op, List<Step> steps, WatchList watches) {
   }
 
   public static Request setWatches(WatchList watches) {
-    return new Request(OpCode.SET_WATCHES, List.of(), watches);
+    return new Request(
+        watches.standing().isEmpty() ? OpCode.SET_WATCHES : OpCode.SET_WATCHES2,
+        List.of(),
+        watches);
+  }
+
+  public static Request multiRead(List<Step> steps) {
+    return new Request(OpCode.MULTI_READ, List.copyOf(steps), null);
   }
 
   public boolean isMulti() {
@@ -32,6 +39,7 @@ public record Request(int op, List<Step> steps, WatchList watches) {
   public String toString() {
     return switch (op) {
       case OpCode.MULTI -> "multi" + steps;
+      case OpCode.MULTI_READ -> "multiRead" + steps;
       case OpCode.PING -> "ping";
       case OpCode.CLOSE_SESSION -> "close";
       default -> steps.isEmpty() ? "opcode " + op : steps.getFirst().toString();
@@ -40,5 +48,21 @@ public record Request(int op, List<Step> steps, WatchList watches) {
 
   /** The watches that a client says it still holds. */
   public record WatchList(
-      long relativeZxid, List<String> data, List<String> exist, List<String> children) {}
+      long relativeZxid,
+      List<String> data,
+      List<String> exist,
+      List<String> children,
+      List<StandingWatch> standing) {
+    public WatchList(
+        long relativeZxid, List<String> data, List<String> exist, List<String> children) {
+      this(relativeZxid, data, exist, children, List.of());
+    }
+
+    List<String> standingPaths(boolean recursive) {
+      return standing.stream()
+          .filter(watch -> watch.recursive() == recursive)
+          .map(StandingWatch::path)
+          .toList();
+    }
+  }
 }

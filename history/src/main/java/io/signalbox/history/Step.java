@@ -1,13 +1,24 @@
 package io.signalbox.history;
 
 import io.signalbox.wire.OpCode;
+import java.time.Duration;
 
 /** An operation on one path, alone or in a multi. Data is text with one character to a byte. */
-public record Step(int op, String path, String data, int version, int flags, boolean watch) {
+public record Step(
+    int op, String path, String data, int version, int flags, boolean watch, long ttlMillis) {
   public static final int ANY_VERSION = -1;
   public static final int PERSISTENT = 0;
   public static final int EPHEMERAL = 1;
   public static final int SEQUENTIAL = 2;
+  private static final int CONTAINER = 4;
+  private static final int WITH_TTL = 5;
+
+  /** The flags of a step that adds or removes a recursive watch. */
+  public static final int RECURSIVE = 1;
+
+  Step(int op, String path, String data, int version, int flags, boolean watch) {
+    this(op, path, data, version, flags, watch, 0);
+  }
 
   public static Step create(String path, String data, int flags) {
     return new Step(OpCode.CREATE, path, data, ANY_VERSION, flags, false);
@@ -15,6 +26,26 @@ public record Step(int op, String path, String data, int version, int flags, boo
 
   public static Step create2(String path, String data, int flags) {
     return new Step(OpCode.CREATE2, path, data, ANY_VERSION, flags, false);
+  }
+
+  public static Step createContainer(String path, String data) {
+    return new Step(OpCode.CREATE_CONTAINER, path, data, ANY_VERSION, CONTAINER, false);
+  }
+
+  public static Step createWithTtl(String path, String data, Duration ttl) {
+    return new Step(OpCode.CREATE_TTL, path, data, ANY_VERSION, WITH_TTL, false, ttl.toMillis());
+  }
+
+  public static Step addWatch(StandingWatch watch) {
+    return aboutWatch(OpCode.ADD_WATCH, watch);
+  }
+
+  public static Step removeWatch(StandingWatch watch) {
+    return aboutWatch(OpCode.REMOVE_WATCHES, watch);
+  }
+
+  private static Step aboutWatch(int op, StandingWatch watch) {
+    return new Step(op, watch.path(), null, ANY_VERSION, watch.recursive() ? RECURSIVE : 0, false);
   }
 
   public static Step delete(String path, int version) {
@@ -35,7 +66,16 @@ public record Step(int op, String path, String data, int version, int flags, boo
   }
 
   public boolean creates() {
-    return op == OpCode.CREATE || op == OpCode.CREATE2;
+    return op == OpCode.CREATE || op == OpCode.CREATE2 || isPerishable();
+  }
+
+  /** Whether it makes a container or a TTL node. */
+  public boolean isPerishable() {
+    return op == OpCode.CREATE_CONTAINER || op == OpCode.CREATE_TTL;
+  }
+
+  public boolean looksAtNoNode() {
+    return op == OpCode.SYNC || op == OpCode.ADD_WATCH || op == OpCode.REMOVE_WATCHES;
   }
 
   public boolean carriesData() {
@@ -51,7 +91,7 @@ public record Step(int op, String path, String data, int version, int flags, boo
   }
 
   public boolean isEphemeral() {
-    return (flags & EPHEMERAL) != 0;
+    return (flags & EPHEMERAL) != 0 && !isPerishable();
   }
 
   public boolean isSequential() {
@@ -64,6 +104,10 @@ public record Step(int op, String path, String data, int version, int flags, boo
         switch (op) {
           case OpCode.CREATE, OpCode.CREATE2 ->
               "create" + (isEphemeral() ? " -e" : "") + (isSequential() ? " -s" : "");
+          case OpCode.CREATE_CONTAINER -> "create -c";
+          case OpCode.CREATE_TTL -> "create -t " + ttlMillis;
+          case OpCode.ADD_WATCH -> flags == RECURSIVE ? "addWatch -r" : "addWatch";
+          case OpCode.REMOVE_WATCHES -> flags == RECURSIVE ? "removeWatch -r" : "removeWatch";
           case OpCode.DELETE -> "delete";
           case OpCode.SET_DATA -> "setData";
           case OpCode.CHECK -> "check";

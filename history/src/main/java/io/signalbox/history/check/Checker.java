@@ -8,8 +8,8 @@ import java.util.function.Consumer;
  * verdict. It holds the whole history in memory.
  *
  * <p>It assumes that only the recorded clients touch the paths that they use, and that those paths
- * did not exist before. It models persistent, ephemeral and sequential nodes and one-shot watches.
- * It is most exact if no two writes carry the same data and the history ends by reading every node.
+ * did not exist before. It models every kind of node and of watch. It is most exact if no two
+ * writes carry the same data and the history ends by reading every node.
  */
 public final class Checker implements Consumer<Entry> {
   private final Verdict verdict = new Verdict();
@@ -30,6 +30,7 @@ public final class Checker implements Consumer<Entry> {
       new Replay(node, tree.doubts, causes, lifetimes, verdict).run();
     }
     causes.findForEveryChange();
+    new Reapings(tree, timeline, lifetimes, verdict).check();
     for (Node node : tree.nodes()) {
       new ChildCounters(node, verdict).check();
     }

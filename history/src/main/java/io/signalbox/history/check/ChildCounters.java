@@ -6,6 +6,7 @@ import io.signalbox.history.check.Node.Count;
 import io.signalbox.history.check.Node.Listing;
 import io.signalbox.history.check.Node.Sighting;
 import io.signalbox.wire.EventType;
+import io.signalbox.wire.OpCode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -65,7 +66,9 @@ final class ChildCounters {
     }
     for (Change change : node.possibleChildChanges) {
       spansOf(change).add(change.afterZxid(), change.zxid(), false);
-      if (change.step() != null && change.step().isEphemeral()) {
+      if (change.step() != null && change.step().isPerishable()) {
+        deletes.add(change.afterZxid(), Long.MAX_VALUE, false);
+      } else if (change.step() != null && change.step().isEphemeral()) {
         // Its cleanup may have gone unseen too, but only before the next listing.
         int next = Search.firstAbove(node.listings, Listing::zxid, change.zxid());
         long zxid = next < node.listings.size() ? node.listings.get(next).zxid() : Long.MAX_VALUE;
@@ -77,14 +80,15 @@ final class ChildCounters {
   /** Whether it is a result of a multi that also changes the children. */
   private boolean isMidway(Sighting sighting) {
     List<Step> steps = sighting.source().request.steps();
-    return steps.size() > 1
+    return sighting.source().request.isMulti()
+        && steps.size() > 1
         && steps.stream().anyMatch(step -> Tree.parentOf(step.path()).equals(node.path));
   }
 
   private void checkStat(Sighting sighting, Stat stat) {
     Call call = sighting.source();
     List<String> names = call.reply.first().children();
-    if (names != null && names.size() != stat.getNumChildren()) {
+    if (call.request.op() == OpCode.GET_CHILDREN2 && names.size() != stat.getNumChildren()) {
       report(Promise.FRESH, call, "lists " + names.size() + " but counts " + stat.getNumChildren());
     }
     if ((stat.getCversion() + stat.getNumChildren()) % 2 != 0) {

@@ -40,7 +40,12 @@ final class Deliveries {
 
   private final Set<Event> received = new HashSet<>();
   private final List<Fired> firedAtRelay = new ArrayList<>();
+  private final StandingDeliveries standing;
   private Connection connection;
+
+  /** That of the last event on this connection that an earlier one had too. */
+  private long repeatZxid;
+
   private long replyZxid;
   private long eventZxid;
   private long lastAnsweredNanos;
@@ -51,6 +56,7 @@ final class Deliveries {
     this.tree = tree;
     this.timeline = timeline;
     this.verdict = verdict;
+    this.standing = new StandingDeliveries(session, tree, verdict);
   }
 
   void check() {
@@ -74,6 +80,7 @@ final class Deliveries {
   }
 
   private void reconnect() {
+    repeatZxid = 0;
     long pieces = connection.calls.stream().filter(call -> call.request.watches() != null).count();
     if (pieces > 1) {
       verdict.count("watch lists in several packets");
@@ -135,6 +142,7 @@ final class Deliveries {
     }
     replyZxid = zxid;
     lastAnsweredNanos = call.answeredNanos;
+    standing.onReply(call);
     while (firstOwed() instanceof Held watch && watch.owed().zxid() <= zxid) {
       report(promiseOf(watch), call, "came before the event for " + watch);
       held.remove(watch.watch());
@@ -146,13 +154,14 @@ final class Deliveries {
   }
 
   private void onPong(Call ping) {
+    long longAgoNanos = ping.sentNanos - 2 * IDLE_DELIVERY_NANOS;
+    if (connection.handshakeNanos < longAgoNanos && isOverdue(longAgoNanos, ping)) {
+      standing.requireThrough(timeline.zxidSeenBy(longAgoNanos), ping);
+    }
     if (firstOwed() instanceof Held watch) {
       long owedNanos =
           Math.max(connection.handshakeNanos, timeline.committedByNanos(watch.owed().zxid()));
-      if (owedNanos < ping.sentNanos
-          && timeline.workingNanos(
-                  timeline.heldUntilNanos(owedNanos, ping.sentNanos), ping.sentNanos)
-              > IDLE_DELIVERY_NANOS) {
+      if (isOverdue(owedNanos, ping)) {
         report(
             promiseOf(watch),
             ping,
@@ -161,6 +170,12 @@ final class Deliveries {
         stray(watch.watch());
       }
     }
+  }
+
+  private boolean isOverdue(long owedNanos, Call ping) {
+    return owedNanos < ping.sentNanos
+        && timeline.workingNanos(timeline.heldUntilNanos(owedNanos, ping.sentNanos), ping.sentNanos)
+            > IDLE_DELIVERY_NANOS;
   }
 
   /** Events wait their turn among the replies, so a request that starves holds them up. */
@@ -178,7 +193,12 @@ final class Deliveries {
     List<Held> fired =
         Watch.firedBy(event).stream().filter(held::containsKey).map(held::remove).toList();
     boolean isRepeat = event.zxid() > 0 && !received.add(event);
-    if (fired.isEmpty()) {
+    boolean isWanted = standing.wants(event);
+    if (isWanted && standing.onEvent(notice) && fired.isEmpty()) {
+      onRepeat(notice);
+      return;
+    }
+    if (fired.isEmpty() && !isWanted) {
       onUnwantedEvent(notice, isRepeat);
       return;
     }
@@ -198,6 +218,18 @@ final class Deliveries {
       report(Promise.ORDERED, notice, "is for zxid " + zxid + ", and came after " + position());
     }
     eventZxid = Math.max(eventZxid, zxid);
+  }
+
+  /** A standing watch's repeats are in order too, and go back no further than the last reply. */
+  private void onRepeat(Notice notice) {
+    long zxid = notice.event().zxid();
+    if (zxid <= replyZxid || zxid < repeatZxid) {
+      report(
+          Promise.ORDERED,
+          notice,
+          "came after a reply at " + replyZxid + " and a repeat at " + repeatZxid);
+    }
+    repeatZxid = zxid;
   }
 
   /** The client ignores it, but the promise is about the wire. */

@@ -126,7 +126,8 @@ final class Lifetimes {
     }
   }
 
-  private long latestNanosOf(Change change) {
+  /** A time by which the change had been made. */
+  long latestNanosOf(Change change) {
     long committedNanos = timeline.committedByNanos(change.zxid());
     // A request that got no answer may have taken effect at any time after it was sent.
     return change.source() instanceof Call call && call.reply == null

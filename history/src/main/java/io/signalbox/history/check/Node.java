@@ -46,6 +46,9 @@ final class Node {
   /** Whether an unanswered create may have made this node anew. */
   boolean hasDoubtfulCreate;
 
+  /** A step that makes a container or a TTL node here, or null if there is none. */
+  Step perishable;
+
   Node(String path, Node parent) {
     this.path = path;
     this.parent = parent;

@@ -145,7 +145,9 @@ final class Replay {
     Session owner = deletes ? current.owner : null;
     boolean ownerInDoubt =
         deletes && doubtsUpTo(change.zxid()).stream().anyMatch(doubt -> doubt.step().isEphemeral());
-    if (!ownerInDoubt || change.afterZxid() >= change.zxid()) {
+    // Whether it could have been reaped is for Reapings to say.
+    boolean mayBeReaped = deletes && node.perishable != null;
+    if (!(ownerInDoubt || mayBeReaped) || change.afterZxid() >= change.zxid()) {
       causes.need(node, change, owner, blame, lastChange);
     }
   }
@@ -169,7 +171,7 @@ final class Replay {
       node.parent.possibleChildChanges.add(
           Change.inferred(
               EventType.DELETED, current.identifiedZxid, zxid, current.create.source()));
-    } else if (zxid == Long.MAX_VALUE && current.owner != null) {
+    } else if (zxid == Long.MAX_VALUE && (current.owner != null || node.perishable != null)) {
       node.parent.possibleChildChanges.add(
           Change.inferred(EventType.DELETED, knownZxid, zxid, current.create.source()));
     }

@@ -39,6 +39,12 @@ final class Timeline {
     return leastZxidFrom[Search.firstAbove(placedCalls, call -> call.sentNanos, nanos)];
   }
 
+  /** The highest zxid that any client had seen by this time. */
+  long zxidSeenBy(long nanos) {
+    int index = Search.firstAbove(placedCalls, call -> call.sentNanos, nanos);
+    return index == 0 ? 0 : placedCalls.get(index - 1).floorZxid;
+  }
+
   /** A time by which this zxid had been committed, or {@link Session#NEVER}. */
   long committedByNanos(long zxid) {
     int index = Search.firstAbove(placedCalls, call -> call.floorZxid, zxid - 1);

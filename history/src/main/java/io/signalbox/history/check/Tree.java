@@ -2,6 +2,7 @@ package io.signalbox.history.check;
 
 import io.signalbox.history.Event;
 import io.signalbox.history.Reply.Result;
+import io.signalbox.history.StandingWatch;
 import io.signalbox.history.Step;
 import io.signalbox.history.check.Node.Change;
 import io.signalbox.history.check.Node.Condition;
@@ -30,8 +31,16 @@ final class Tree {
 
   private final Set<Event> exactChanges = new HashSet<>();
   private final Map<Node, List<Change>> childWatchChanges = new HashMap<>();
+  private final Map<StandingWatch, List<Firing>> firings = new HashMap<>();
   private final Writes writes;
   private final Verdict verdict;
+
+  /** A change, and the path that its event names. */
+  record Firing(String path, Change change) {
+    long zxid() {
+      return change.zxid();
+    }
+  }
 
   Tree(Transcript transcript, Writes writes, Verdict verdict) {
     this.writes = writes;
@@ -44,6 +53,9 @@ final class Tree {
       }
     }
     for (Call call : transcript.calls) {
+      call.request.steps().stream()
+          .filter(Step::isPerishable)
+          .forEach(step -> node(step.path()).perishable = step);
       if (call.isPlaced() && !call.isAcknowledgedWrite()) {
         addAnswer(call);
       }
@@ -66,6 +78,23 @@ final class Tree {
     return onChildren
         ? childWatchChanges.computeIfAbsent(node, Tree::findChildWatchChanges)
         : node.changes;
+  }
+
+  /** The same for a standing watch. */
+  List<Firing> firingsOf(StandingWatch watch) {
+    return firings.computeIfAbsent(watch, this::findFirings);
+  }
+
+  /** The changes that would be told by just this event. */
+  List<Change> changesBehind(Event event) {
+    List<Change> changes = changesFor(event.path(), event.type() == EventType.CHILDREN_CHANGED);
+    return changes
+        .subList(
+            Search.firstAbove(changes, Change::zxid, event.zxid() - 1),
+            Search.firstAbove(changes, Change::zxid, event.zxid()))
+        .stream()
+        .filter(change -> change.type() == event.type() && change.isExact())
+        .toList();
   }
 
   /** The number that ends a sequential name, or -1. */
@@ -94,6 +123,22 @@ final class Tree {
                         change.source()));
     Stream<Change> own = node.changes.stream().filter(c -> c.type() == EventType.DELETED);
     return Stream.concat(below, own).sorted(Node.IN_COMMIT_ORDER).toList();
+  }
+
+  private List<Firing> findFirings(StandingWatch watch) {
+    List<Firing> found = new ArrayList<>();
+    for (Node node : watch.recursive() ? nodes() : List.of(node(watch.path()))) {
+      if (watch.isFiredBy(EventType.CREATED, node.path)) {
+        node.changes.forEach(change -> found.add(new Firing(node.path, change)));
+      }
+    }
+    if (!watch.recursive()) {
+      changesFor(watch.path(), true).stream()
+          .filter(change -> change.type() == EventType.CHILDREN_CHANGED)
+          .forEach(change -> found.add(new Firing(watch.path(), change)));
+    }
+    found.sort(Comparator.comparingLong(Firing::zxid));
+    return found;
   }
 
   private Node node(String path) {
@@ -193,7 +238,7 @@ final class Tree {
       if (!touched.contains(step.path()) && !touched.contains(parentOf(step.path()))) {
         addOutcome(call, step, result);
       }
-      if (result.error() != 0) {
+      if (result.error() != 0 && call.request.op() != OpCode.MULTI_READ) {
         return;
       }
       if (step.changes()) {
@@ -208,7 +253,7 @@ final class Tree {
     String path = step.path();
     boolean present = error != ErrorCode.NO_NODE.code();
     Condition condition = null;
-    if (step.op() == OpCode.SYNC) {
+    if (step.looksAtNoNode()) {
       return;
     } else if (!step.creates()) {
       condition = present ? conditionOf(step, error != ErrorCode.BAD_VERSION.code()) : null;

@@ -41,6 +41,7 @@ final class Actor implements Client.Owner {
   private final Moves moves;
   private final List<Watch> standing = new ArrayList<>();
   private Caller caller;
+  private RarerMoves rarerMoves;
   private Locker locker;
   private Locker candidate;
   private boolean isNewSession;
@@ -74,6 +75,9 @@ final class Actor implements Client.Owner {
       candidate.tryTurn(paths.office(), moves.tag());
     } else {
       moves.makeOne(caller);
+    }
+    if (kind != ClientKind.OFFICIAL && random.nextInt(6) == 0) {
+      rarerMoves.makeOne();
     }
   }
 
@@ -182,6 +186,8 @@ final class Actor implements Client.Owner {
     caller = new Caller(factory, tap, this);
     locker = new Locker(loop, caller, LOCK_HOLD);
     candidate = new Locker(loop, caller, TERM_OF_OFFICE);
+    rarerMoves =
+        new RarerMoves(caller, moves, paths, kind != ClientKind.KAZOO && random.nextBoolean());
     isNewSession = true;
     onlyWatches = random.nextInt(8) == 0;
     standing.clear();
@@ -197,7 +203,9 @@ final class Actor implements Client.Owner {
       String tag = moves.tag();
       caller.send(Step.create(paths.members(number) + "/" + tag, tag, Step.EPHEMERAL));
     }
-    if (kind == ClientKind.OFFICIAL && random.nextInt(3) == 0) {
+    if (kind != ClientKind.OFFICIAL) {
+      rarerMoves.settleIn();
+    } else if (random.nextInt(3) == 0) {
       for (int i = 0; i < Paths.HOARD; i++) {
         standing.add(new Watch(paths.hoard(i), false));
       }

@@ -10,6 +10,7 @@ record Paths(String root, int clients, RandomGenerator random) {
   private static final int COOL = 40;
   private static final int LOCKS = 6;
   private static final int NESTS = 2;
+  private static final int BINS = 2;
 
   /** So many names of this length make the official client split its watch list. */
   static final int HOARD = 140;
@@ -20,7 +21,9 @@ record Paths(String root, int clients, RandomGenerator random) {
   List<String> fixtures() {
     List<String> paths = new ArrayList<>(List.of(root));
     for (String name :
-        List.of("hot", "flicker", "cool", "nests", "queue", "locks", "members", "slots", "hoard")) {
+        List.of(
+            "hot", "flicker", "cool", "nests", "queue", "locks", "members", "slots", "hoard",
+            "bins")) {
       paths.add(root + "/" + name);
     }
     for (int i = 0; i < HOT; i++) {
@@ -57,6 +60,16 @@ record Paths(String root, int clients, RandomGenerator random) {
     return root + "/nests/" + random.nextInt(NESTS);
   }
 
+  /** Where the containers and TTL nodes are. */
+  String bins() {
+    return root + "/bins";
+  }
+
+  /** One of those that everybody uses. */
+  String bin(boolean isContainer) {
+    return bins() + (isContainer ? "/container-" : "/ttl-") + random.nextInt(BINS);
+  }
+
   String queue() {
     return root + "/queue";
   }
@@ -86,6 +99,19 @@ record Paths(String root, int clients, RandomGenerator random) {
 
   String hoard(int index) {
     return root + "/hoard/" + "h".repeat(HOARD_NAME_CHARACTERS) + index;
+  }
+
+  /** Now and then everything. */
+  String anySubtree() {
+    return switch (random.nextInt(12)) {
+      case 0 -> root;
+      case 1, 2 -> root + "/hot";
+      case 3 -> root + "/nests";
+      case 4 -> root + "/members";
+      case 5 -> bins();
+      case 6, 7 -> anyNode();
+      default -> anyParent();
+    };
   }
 
   String anyNode() {

@@ -5,6 +5,7 @@ import io.signalbox.history.Event;
 import io.signalbox.history.Frames;
 import io.signalbox.history.Reply;
 import io.signalbox.history.Request;
+import io.signalbox.history.StandingWatch;
 import io.signalbox.history.Watch;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Link;
@@ -17,8 +18,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.apache.zookeeper.proto.ConnectRequest;
@@ -47,6 +50,7 @@ public final class WireClient implements Client {
   /** Each watch, and whether its node was there when it was set. */
   private final Map<Watch, Boolean> watches = new LinkedHashMap<>();
 
+  private final Set<StandingWatch> standing = new LinkedHashSet<>();
   private Duration timeout;
   private long sessionId;
   private byte[] password = new byte[16];
@@ -121,10 +125,7 @@ public final class WireClient implements Client {
     for (Map.Entry<Watch, Boolean> entry : watches.entrySet()) {
       if (characters >= budget) {
         characters = 0;
-        pieces.addFirst(
-            Request.setWatches(
-                new Request.WatchList(
-                    lastZxid, new ArrayList<>(), new ArrayList<>(), new ArrayList<>())));
+        pieces.addFirst(Request.setWatches(newList()));
       }
       Watch watch = entry.getKey();
       Request.WatchList list = pieces.getFirst().watches();
@@ -132,7 +133,18 @@ public final class WireClient implements Client {
           .add(watch.path());
       characters += watch.path().length();
     }
+    for (StandingWatch watch : standing) {
+      Request.WatchList list = characters >= budget ? newList() : pieces.removeFirst().watches();
+      characters = (characters >= budget ? 0 : characters) + watch.path().length();
+      list.standing().add(watch);
+      pieces.addFirst(Request.setWatches(list));
+    }
     return pieces;
+  }
+
+  private Request.WatchList newList() {
+    return new Request.WatchList(
+        lastZxid, new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
   }
 
   private record Pending(int xid, Request request, Consumer<Reply> onReply) {}
@@ -240,6 +252,7 @@ public final class WireClient implements Client {
         lastZxid = reply.zxid();
       }
       Watch.setBy(call.request(), reply).ifPresent(watch -> watches.put(watch, reply.isOk()));
+      StandingWatch.update(standing, call.request(), reply);
       if (call.request().op() == OpCode.CLOSE_SESSION && reply.isOk()) {
         ended = true;
         link.close();

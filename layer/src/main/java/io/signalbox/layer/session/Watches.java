@@ -69,6 +69,7 @@ final class Watches {
 
   private boolean hasHadStanding;
   private long pathChars;
+private long answeredZxid;
 
   /** The listener is to pass on what it is offered to {@link #offer}. */
   Watches(SharedLog sharedLog, SharedLog.Listener listener) {
@@ -183,7 +184,8 @@ final class Watches {
    * Returns the reply to send.
    */
   Reply answer(Request request, long zxid, Reply reply) {
-    if (reply.isOk() && request instanceof Request.CheckWatches check) {
+    answeredZxid = zxid;
+if (reply.isOk() && request instanceof Request.CheckWatches check) {
       return check(check) ? reply : Reply.refusal(ErrorCode.NO_WATCHER);
     }
     if (reply.isOk() || (reply.error() == ErrorCode.NO_NODE && request instanceof Request.Exists)) {
@@ -200,7 +202,8 @@ final class Watches {
         found = true;
         if (request.remove()) {
           follow.state = State.IDLE;
-          // If the reply is lost, the client comes back with the watch.
+follow.firedAt = answeredZxid;
+        // If the reply is lost, the client comes back with the watch.
           follow.usedLately = true;
         }
       }
@@ -217,14 +220,15 @@ final class Watches {
 
   /**
    * The client says that it held a followed watch when it had seen this zxid. Returns false if that
-   * is old news: this connection has armed or fired the watch since.
+   * is old news: this connection has armed, fired or removed the watch since.
    */
   boolean relist(Watch watch, long zxid) {
     Follow follow = follows.get(watch);
     if (follow.state == State.ARMED || follow.firedAt > zxid) {
       return false;
     }
-    arm(watch, zxid);
+    // A standing watch's old event would also fire, at the client, a watch that it has set since.
+arm(watch, watch.isStanding() ? Math.max(zxid, answeredZxid) : zxid);
     return true;
   }
 
