@@ -1,5 +1,6 @@
 package io.signalbox.simulator;
 
+import io.signalbox.store.protocol.Packing;
 import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.store.StoreNode;
 import io.signalbox.store.StoreSettings;
@@ -51,7 +52,8 @@ final class StoreMachine extends Machine {
   }
 
   /** What it tells its peers shows elections, trimming and copying. */
-  private void count(ByteBuffer message) {
+  private void count(ByteBuffer frame) {
+ByteBuffer message = Packing.unpack(frame.duplicate());
     world
         .counters()
         .count(

@@ -69,7 +69,7 @@ final class Watches {
 
   private boolean hasHadStanding;
   private long pathChars;
-private long answeredZxid;
+  private long answeredZxid;
 
   /** The listener is to pass on what it is offered to {@link #offer}. */
   Watches(SharedLog sharedLog, SharedLog.Listener listener) {
@@ -185,7 +185,7 @@ private long answeredZxid;
    */
   Reply answer(Request request, long zxid, Reply reply) {
     answeredZxid = zxid;
-if (reply.isOk() && request instanceof Request.CheckWatches check) {
+    if (reply.isOk() && request instanceof Request.CheckWatches check) {
       return check(check) ? reply : Reply.refusal(ErrorCode.NO_WATCHER);
     }
     if (reply.isOk() || (reply.error() == ErrorCode.NO_NODE && request instanceof Request.Exists)) {
@@ -202,8 +202,8 @@ if (reply.isOk() && request instanceof Request.CheckWatches check) {
         found = true;
         if (request.remove()) {
           follow.state = State.IDLE;
-follow.firedAt = answeredZxid;
-        // If the reply is lost, the client comes back with the watch.
+          follow.firedAt = answeredZxid;
+          // If the reply is lost, the client comes back with the watch.
           follow.usedLately = true;
         }
       }
@@ -228,7 +228,7 @@ follow.firedAt = answeredZxid;
       return false;
     }
     // A standing watch's old event would also fire, at the client, a watch that it has set since.
-arm(watch, watch.isStanding() ? Math.max(zxid, answeredZxid) : zxid);
+    arm(watch, watch.isStanding() ? Math.max(zxid, answeredZxid) : zxid);
     return true;
   }
 
