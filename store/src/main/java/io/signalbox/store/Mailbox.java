@@ -61,6 +61,11 @@ final class Mailbox implements Post {
     route.send(message);
   }
 
+  @Override
+  public boolean isWritable(int node) {
+    return routes[node] == null || routes[node].closed || routes[node].link.isWritable();
+  }
+
   /** Gives up on old links to nodes that have gone quiet. May be called from any loop. */
   void keepOnly(Set<Integer> audibleNodes) {
     loop.execute(

@@ -4,11 +4,15 @@ import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.LeaderState;
 import io.microraft.model.RaftModelFactory;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.log.SnapshotEntry;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.persistence.RaftEndpointPersistentState;
 import io.microraft.model.persistence.RaftTermPersistentState;
@@ -29,7 +33,12 @@ import java.util.function.Consumer;
 /**
  * One run of MicroRaft over a {@link LaneLog}. Raft elects leaders and decides which entries are
  * committed, and that is all: its members never change, its snapshots are empty and never travel,
- * and a replica that it cannot bring up to date is left to {@link Rejoin}.
+ * {@link Replication} sends its appends, and a replica that those cannot bring up to date is left
+ * to {@link Rejoin}.
+ *
+ * <p>It never waits for the log's syncs, which happen on another loop. A leader counts its own
+ * copy, and a follower acknowledges, as far as those have come. To Raft that is only a slow
+ * network.
  */
 final class Consensus {
   // In Raft's time: a heartbeat every 100 ms, and a leader given up after 400 ms of silence.
@@ -43,36 +52,42 @@ final class Consensus {
    */
   private static final int ELECTION_STAGGER_MILLIS = 300;
 
-  /** A leader has one batch under way, so only a run of failed elections adds more. */
+  /** A leader has a few batches under way, so only a run of failed elections adds more. */
   private static final int MAX_UNCOMMITTED_ENTRIES = 1000;
 
   private final Replica replica;
   private final LaneLog log;
   private final RaftTime time;
   private final RaftMessages messages;
-  private final Acknowledgements acknowledgements;
-  private final RaftNode raft;
+  private final RaftNodeImpl raft;
+
+  /** A follower's latest acknowledgement, while the log is not synced that far. */
+  private Message.Appended held;
+
+  private int heldFor;
+  private long acknowledgedIndex;
 
   /** Starts from the log and the term as they are on disk. */
   Consensus(Replica replica, RaftTime.Turns turns) {
     this.replica = replica;
     this.log = replica.log();
-    this.time = new RaftTime(replica.loop(), log, turns);
-    this.messages = new RaftMessages(replica);
-    this.acknowledgements = new Acknowledgements(replica);
+    this.time = new RaftTime(replica.loop(), turns);
+    this.messages = new RaftMessages(replica.lane());
+
     Seams seams = new Seams();
     this.raft =
-        RaftNode.newBuilder()
-            .setGroupId(replica.lane())
-            .setConfig(config())
-            .setRestoredState(restoredState())
-            .setExecutor(time)
-            .setClock(time)
-            .setRandom(new Random(replica.random().nextLong()))
-            .setStore(seams)
-            .setTransport(seams)
-            .setStateMachine(seams)
-            .build();
+        (RaftNodeImpl)
+            RaftNode.newBuilder()
+                .setGroupId(replica.lane())
+                .setConfig(config())
+                .setRestoredState(restoredState())
+                .setExecutor(time)
+                .setClock(time)
+                .setRandom(new Random(replica.random().nextLong()))
+                .setStore(seams)
+                .setTransport(seams)
+                .setStateMachine(seams)
+                .build();
     call(raft::start);
   }
 
@@ -85,7 +100,35 @@ final class Consensus {
   }
 
   void receive(int node, Message.Raft message) {
-    call(() -> raft.handle(messages.toRaft(node, message)));
+    switch (message) {
+      case Message.Append it when !log.contains(it.previous()) ->
+          refuse(node, it.term(), it.flow());
+      case Message.FellBehind it -> refuse(node, it.term(), it.flow());
+      default -> call(() -> raft.handle(messages.toRaft(node, message)));
+    }
+  }
+
+  /** Acts on what has been synced since the last call. */
+  void countSynced() {
+    long synced = log.syncedIndex();
+    if (raft.state().leaderState() instanceof LeaderState leading
+        && leading.flushedLogIndex() < synced) {
+      leading.flushedLogIndex(synced);
+      call(() -> time.execute(raft::tryAdvanceCommitIndex));
+    }
+    if (held == null) {
+      return;
+    }
+    // Entries are replaced only in a later term, and the log was synced before that was taken up.
+    if (held.lastIndex() <= synced || held.term() < term()) {
+      replica.post().send(heldFor, held);
+      held = null;
+    } else if (synced != acknowledgedIndex) {
+      replica
+          .post()
+          .send(heldFor, new Message.Appended(held.lane(), held.term(), held.flow(), synced));
+    }
+    acknowledgedIndex = synced;
   }
 
   /** Appends a batch to the log, and tells whether it could. */
@@ -101,7 +144,21 @@ final class Consensus {
 
   void stop() {
     time.stop();
-    acknowledgements.drop();
+  }
+
+  /**
+   * Raft hears only of the leader and its term. The leader goes on from the commit index, where
+   * Raft would have it search backwards by one entry a round trip.
+   */
+  private void refuse(int node, int term, long flow) {
+    int lane = replica.lane();
+    var heartbeat =
+        new Message.Append(
+            lane, term, Replication.NO_ANSWER, new Message.Position(0, 0), 0, List.of());
+    call(() -> raft.handle(messages.toRaft(node, heartbeat)));
+    if (term == term()) {
+      replica.post().send(node, new Message.AppendRefused(lane, term, flow, log.commitIndex() + 1));
+    }
   }
 
   private void call(Runnable intoRaft) {
@@ -198,23 +255,22 @@ final class Consensus {
     }
 
     @Override
-    public void flush() {
-      // A follower syncs before it acknowledges, which need not be now.
-      if (isLeader()) {
-        time.guarded(log::sync);
-      }
-    }
+    public void flush() {}
 
     @Override
     public void send(RaftEndpoint target, RaftMessage message) {
+      if (message instanceof AppendEntriesRequest || message instanceof InstallSnapshotRequest) {
+        return;
+      }
       time.guarded(
           () -> {
             Message.Raft ours = messages.fromRaft(message);
             int node = ((Endpoint) target).node();
-            if (ours instanceof Message.Appended appended) {
-              acknowledgements.sendOnceSynced(node, appended);
-            } else {
+            if (!(ours instanceof Message.Appended appended)) {
               replica.post().send(node, ours);
+            } else if (appended.flow() != Replication.NO_ANSWER) {
+              held = appended;
+              heldFor = node;
             }
           });
     }

@@ -3,7 +3,6 @@ package io.signalbox.store.lane;
 import io.signalbox.store.protocol.View;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -31,19 +30,16 @@ final class Handover {
 
   private final Replica replica;
   private final Consensus consensus;
-  private final Map<Integer, Long> matchIndexes = new HashMap<>();
+  private final Map<Integer, Replication> followers;
   private int successor = NOBODY;
   private long lastAttemptNanos;
   private int ticksWithoutView;
 
-  Handover(Replica replica, Consensus consensus) {
+  Handover(Replica replica, Consensus consensus, Map<Integer, Replication> followers) {
+    this.followers = followers;
     this.replica = replica;
     this.consensus = consensus;
     this.lastAttemptNanos = replica.loop().nowNanos();
-  }
-
-  void onAppended(int node, long index) {
-    matchIndexes.merge(node, index, Math::max);
   }
 
   void tick() {
@@ -92,7 +88,7 @@ final class Handover {
   }
 
   private long lagEntries(int node) {
-    return replica.log().lastIndex() - matchIndexes.getOrDefault(node, 0L);
+    return followers.get(node).lagEntries();
   }
 
   private boolean hasPassed(Duration duration) {

@@ -36,9 +36,6 @@ public final class Lane {
   private Consensus consensus;
   private Leader leader;
 
-  /** Answers the leader that this replica fell behind, once it has caught up. */
-  private Runnable afterRejoin = () -> {};
-
   private boolean advanceScheduled;
 
   public Lane(
@@ -140,10 +137,15 @@ public final class Lane {
     try {
       action.run();
       followRole();
-      feeds.advance();
+      if (consensus != null) {
+        consensus.countSynced();
+      }
       if (leader != null) {
         leader.advance();
       }
+      log.syncLater(() -> turn(() -> {}));
+      feeds.advance();
+
     } catch (Damage damage) {
       onDamage(damage);
       stopRaft();
@@ -154,10 +156,7 @@ public final class Lane {
   private void followRole() {
     if (rejoin != null && rejoin.isDone()) {
       consensus = new Consensus(replica, this::turn);
-      // Raft would take that leader's old message for a sign of life, and hold off an election.
-      if (!rejoin.gaveUp()) {
-        afterRejoin.run();
-      }
+
       rejoin = null;
       report();
     }
@@ -213,12 +212,13 @@ public final class Lane {
         && behind.neededIndex() > log.commitIndex()) {
       stopRaft();
       rejoin = Rejoin.afterFallingBehind(replica, node);
-      afterRejoin = () -> consensus.receive(node, behind);
+
       return;
     }
-    if (leader != null && message instanceof Message.Appended it && it.term() == leader.term) {
-      leader.handover.onAppended(node, it.lastIndex());
+    if (leader != null && message.term() == leader.term) {
+      leader.receive(node, message);
     }
+
     consensus.receive(node, message);
   }
 
@@ -255,7 +255,6 @@ public final class Lane {
   private void recover() {
     log.recover(replica.termFile().isWhole(), this::onDamage);
     rejoin = Rejoin.afterRestart(replica);
-    afterRejoin = () -> {};
   }
 
   private void onDamage(Damage damage) {

@@ -46,6 +46,7 @@ final class LaneLog {
 
   private long commitIndex;
   private long syncedIndex;
+  private boolean syncing;
 
   /** Counts the times that entries were removed from the end, whose indexes are then used again. */
   private long rewrites;
@@ -265,7 +266,7 @@ final class LaneLog {
     return syncedIndex;
   }
 
-  boolean isSynced() {
+  private boolean isSynced() {
     return syncedIndex == lastIndex();
   }
 
@@ -275,8 +276,14 @@ final class LaneLog {
     }
   }
 
-  /** Syncs what has been appended so far without holding up the lane's loop, and calls back. */
+  /**
+   * Syncs without holding up the lane's loop, and calls back, unless that is under way or needless.
+   */
   void syncLater(Runnable done) {
+    if (syncing || isSynced()) {
+      return;
+    }
+    syncing = true;
     Segment segment = segments.getLast();
     long index = lastIndex();
     long rewritesBefore = rewrites;
@@ -288,6 +295,7 @@ final class LaneLog {
                 if (rewrites == rewritesBefore) {
                   onSynced(index, micros);
                 }
+                syncing = false;
                 done.run();
               });
         });

@@ -1,5 +1,6 @@
 package io.signalbox.store.lane;
 
+import io.signalbox.runtime.Loop;
 import io.signalbox.store.protocol.Calls;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.Message.Report;
@@ -13,13 +14,15 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * What a replica does during one term as its lane's leader: it turns waiting transactions into
  * batches, and seals the rounds that other lanes have used.
  *
- * <p>One batch is under way at a time, and the next leaves when it commits, or soon after. So
- * batches grow with the load, and an idle lane adds no delay.
+ * <p>An idle lane adds no delay. A busy one sends a batch about once a millisecond, whether or not
+ * the last has committed, so batches grow with the load.
  */
 final class Leader {
   /** Even an idle lane appends this often: rounds are the store's clock and its sign of life. */
@@ -33,12 +36,21 @@ final class Leader {
 
   /**
    * A round costs every node some twenty wake-ups and a sync, however little it holds. So a batch
-   * leaves no sooner after the last than this for each bundle in that but the first: a lone client
-   * never waits, and a crowd shares a round.
+   * leaves no sooner after the last than this for each transaction in that but the first: a lone
+   * client never waits, and a crowd shares a round.
    */
-  private static final Duration GATHER_PER_BUNDLE = Duration.ofNanos(250_000);
+  private static final Duration GATHER_PER_TRANSACTION = Duration.ofNanos(200_000);
 
   private static final Duration MAX_GATHER = Duration.ofMillis(1);
+
+  /**
+   * While a batch is under way, the next waits this long for each lane of the store, since every
+   * lane must seal the round that it begins. A seal does not wait.
+   */
+  private static final Duration OVERLAP_PER_LANE = Duration.ofMillis(1);
+
+  /** Enough to fill a slow network's round trip. All of them end as unknown if the leader fails. */
+  private static final int MAX_BATCHES_UNDER_WAY = 8;
 
   /** With this much appended but not yet judged, the lane waits for the rest of the store. */
   private static final int MAX_UNJUDGED_BYTES = 8 << 20;
@@ -63,12 +75,13 @@ final class Leader {
   private final RaftTime.Turns turns;
   private final ArrayDeque<Queued> queue = new ArrayDeque<>();
   private final int[] otherLeaders;
-  private Proposal lastProposal;
+  private final Map<Integer, Replication> followers = new TreeMap<>();
   private long queuedBytes;
   private long unjudgedBytes;
   private long lastAppendNanos;
   private boolean partitionsLag;
-  private boolean gathering;
+  private Loop.Timer pause;
+  private long pauseNanos;
   private long gatherNanos;
 
   private record Queued(Bundle bundle, long sinceNanos) {}
@@ -87,7 +100,8 @@ final class Leader {
     this.sequencer = sequencer;
     this.turns = turns;
     this.freshness = new Freshness(replica, term, sequencer);
-    this.handover = new Handover(replica, consensus);
+    replica.peers().forEach(peer -> followers.put(peer, new Replication(replica, term, peer)));
+    this.handover = new Handover(replica, consensus, followers);
     this.otherLeaders = new int[replica.layout().lanes()];
     this.lastAppendNanos = replica.loop().nowNanos();
   }
@@ -100,7 +114,12 @@ final class Leader {
     }
     queuedBytes += bundle.body().remaining();
     queue.add(new Queued(bundle, replica.loop().nowNanos()));
-    return !gathering && log.commitIndex() == log.lastIndex();
+    return pause == null;
+  }
+
+  /** Takes a message of this term. */
+  void receive(int node, Message.Raft message) {
+    followers.get(node).receive(message);
   }
 
   void onView(View view) {
@@ -119,29 +138,16 @@ final class Leader {
     }
     freshness.tick();
     handover.tick();
+    followers.values().forEach(Replication::tick);
   }
 
   /** Does whatever has become possible. */
   void advance() {
     freshness.advance();
-    if (handover.holdsAppends() || log.commitIndex() < log.lastIndex()) {
-      return;
+    if (!handover.holdsAppends() && log.lastIndex() - log.commitIndex() < MAX_BATCHES_UNDER_WAY) {
+      appendIfDue();
     }
-    boolean hasWork = !queue.isEmpty() && unjudgedBytes < MAX_UNJUDGED_BYTES && !partitionsLag;
-    boolean awaited = clock.highestRound() > log.lastRound();
-    long idleNanos = replica.loop().nowNanos() - lastAppendNanos;
-    if (hasWork && !awaited && idleNanos >= 0 && idleNanos < gatherNanos) {
-      if (!gathering) {
-        gathering = true;
-        replica
-            .loop()
-            .schedule(
-                Duration.ofNanos(gatherNanos - idleNanos),
-                () -> turns.take(() -> gathering = false));
-      }
-    } else if (hasWork || awaited || idleNanos >= MAX_IDLE.toNanos()) {
-      append(hasWork ? takeBundles() : List.of());
-    }
+    followers.values().forEach(Replication::advance);
   }
 
   void stepDown() {
@@ -149,9 +155,35 @@ final class Leader {
       dequeue().ticket().answerAll(Calls.ELSEWHERE);
     }
     freshness.stepDown();
-    if (lastProposal != null && lastProposal.round() > log.round(log.commitIndex())) {
-      // If this node is cut off it will not learn how that ended, and its clients must move on.
-      sequencer.abandon(lastProposal);
+    // If this node is cut off it will not learn how they ended, and their clients must move on.
+    sequencer.abandon(replica.lane(), log.round(log.commitIndex()));
+  }
+
+  private void appendIfDue() {
+    boolean hasWork = !queue.isEmpty() && unjudgedBytes < MAX_UNJUDGED_BYTES && !partitionsLag;
+    boolean isIdle = log.commitIndex() == log.lastIndex();
+    long leastNanos = isIdle ? gatherNanos : OVERLAP_PER_LANE.toNanos() * otherLeaders.length;
+    // A clock that has jumped back must hold up nothing.
+    long passedNanos = Math.abs(replica.loop().nowNanos() - lastAppendNanos);
+    if (clock.highestRound() > log.lastRound()
+        || (hasWork ? passedNanos >= leastNanos : isIdle && passedNanos >= MAX_IDLE.toNanos())) {
+      endPause();
+      append(hasWork ? takeBundles() : List.of());
+    } else if (hasWork && (pause == null || pauseNanos != leastNanos)) {
+      endPause();
+      pauseNanos = leastNanos;
+      pause =
+          replica
+              .loop()
+              .schedule(
+                  Duration.ofNanos(leastNanos - passedNanos), () -> turns.take(this::endPause));
+    }
+  }
+
+  private void endPause() {
+    if (pause != null) {
+      pause.cancel();
+      pause = null;
     }
   }
 
@@ -171,9 +203,11 @@ final class Leader {
 
   private void append(List<Bundle> bundles) {
     int bytes = 0;
+    int transactions = 0;
     List<Ticket> tickets = new ArrayList<>(bundles.size());
     for (Bundle bundle : bundles) {
       bytes += bundle.body().remaining();
+      transactions += bundle.ticket().ids().length;
       tickets.add(bundle.ticket());
     }
     Writer body = new Writer(bytes);
@@ -185,7 +219,7 @@ final class Leader {
     }
     lastAppendNanos = replica.loop().nowNanos();
     gatherNanos =
-        Math.min(MAX_GATHER.toNanos(), GATHER_PER_BUNDLE.toNanos() * (bundles.size() - 1));
+        Math.min(MAX_GATHER.toNanos(), GATHER_PER_TRANSACTION.toNanos() * (transactions - 1));
     if (round > clock.highestRound()) {
       clock.hear(round);
       for (int lane = 0; lane < otherLeaders.length; lane++) {
@@ -198,8 +232,7 @@ final class Leader {
       unjudgedBytes += body.size();
       Runnable judged =
           () -> replica.loop().execute(() -> turns.take(() -> unjudgedBytes -= body.size()));
-      lastProposal = new Proposal(replica.lane(), term, round, tickets, judged);
-      sequencer.expect(lastProposal);
+      sequencer.expect(new Proposal(replica.lane(), term, round, tickets, judged));
     }
   }
 

@@ -5,9 +5,7 @@ import io.microraft.model.RaftModelFactory;
 import io.microraft.model.impl.DefaultRaftModelFactory;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesFailureResponse;
-import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
-import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
@@ -24,7 +22,7 @@ import java.util.List;
 /** Translates between MicroRaft's messages and ours. */
 final class RaftMessages {
   final RaftModelFactory models = new DefaultRaftModelFactory();
-  private final Replica replica;
+
   private final int lane;
 
   /** A node, to Raft. */
@@ -55,9 +53,8 @@ final class RaftMessages {
     }
   }
 
-  RaftMessages(Replica replica) {
-    this.replica = replica;
-    this.lane = replica.lane();
+  RaftMessages(int lane) {
+    this.lane = lane;
   }
 
   LogEntry entry(int term, long index, Parcel parcel) {
@@ -72,9 +69,6 @@ final class RaftMessages {
   Message.Raft fromRaft(RaftMessage message) {
     int term = message.getTerm();
     return switch (message) {
-      case AppendEntriesRequest it -> append(it);
-      case InstallSnapshotRequest it ->
-          fellBehind(term, it.getFlowControlSequenceNumber(), it.getSnapshotIndex());
       case AppendEntriesSuccessResponse it ->
           new Message.Appended(lane, term, it.getFlowControlSequenceNumber(), it.getLastLogIndex());
       case AppendEntriesFailureResponse it ->
@@ -98,33 +92,11 @@ final class RaftMessages {
     };
   }
 
-  private Message.Raft append(AppendEntriesRequest request) {
-    long flow = request.getFlowControlSequenceNumber();
-    long previous = request.getPreviousLogIndex();
-    if (previous < replica.log().baseIndex()) {
-      return fellBehind(request.getTerm(), flow, 0);
-    }
-    return new Message.Append(
-        lane,
-        request.getTerm(),
-        flow,
-        new Position(request.getPreviousLogTerm(), previous),
-        request.getCommitIndex(),
-        replica
-            .log()
-            .read(previous, previous + request.getLogEntries().size(), replica.messageBytes()));
-  }
-
-  private Message.Raft fellBehind(int term, long flow, long snapshotIndex) {
-    return new Message.FellBehind(
-        lane, term, flow, Math.max(snapshotIndex, replica.log().baseIndex()));
-  }
-
   RaftMessage toRaft(int node, Message.Raft message) {
     Endpoint sender = new Endpoint(node);
     return switch (message) {
       case Message.Append it -> append(sender, it);
-      case Message.FellBehind it -> append(sender, probe(it.term(), it.flow()));
+      case Message.FellBehind _ -> throw new IllegalStateException("Raft is not told of trimming");
       case Message.Appended it ->
           models
               .createAppendEntriesSuccessResponseBuilder()
@@ -157,18 +129,8 @@ final class RaftMessages {
     };
   }
 
-  /**
-   * An append from the very start of the log. Raft answers it with its commit index, and the leader
-   * goes on from there, where it would otherwise search backwards by one entry a round trip.
-   */
-  private Message.Append probe(int term, long flow) {
-    return new Message.Append(lane, term, flow, new Position(0, 0), 0, List.of());
-  }
+  private RaftMessage append(Endpoint sender, Message.Append append) {
 
-  private RaftMessage append(Endpoint sender, Message.Append sent) {
-    LaneLog log = replica.log();
-    boolean fits = log.commitIndex() == 0 || log.contains(sent.previous());
-    Message.Append append = fits ? sent : probe(sent.term(), sent.flow());
     List<LogEntry> entries = new ArrayList<>(append.batches().size());
     long index = append.previous().index();
     for (Batch batch : append.batches()) {

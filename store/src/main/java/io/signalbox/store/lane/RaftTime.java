@@ -22,7 +22,7 @@ final class RaftTime extends Clock implements RaftNodeExecutor {
   private static final Instant ORIGIN = Instant.ofEpochSecond(1_000_000);
 
   private final Loop loop;
-  private final LaneLog log;
+
   private final Turns turns;
   private final long startNanos;
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
@@ -30,9 +30,9 @@ final class RaftTime extends Clock implements RaftNodeExecutor {
   private boolean stopped;
   private RuntimeException failure;
 
-  RaftTime(Loop loop, LaneLog log, Turns turns) {
+  RaftTime(Loop loop, Turns turns) {
     this.loop = loop;
-    this.log = log;
+
     this.turns = turns;
     this.startNanos = loop.nowNanos();
   }
@@ -73,21 +73,11 @@ final class RaftTime extends Clock implements RaftNodeExecutor {
   }
 
   /**
-   * Raft submits only the task in which a leader syncs its log and counts its own copy. Holding it
-   * back until a sync on another loop has covered the whole log means that it never blocks: two
-   * followers can commit while the leader's disk stalls.
+   * Raft submits only the task in which a leader would wait for its disk, and then count its whole
+   * log as synced. {@link Consensus#countSynced} does that without waiting.
    */
   @Override
-  public void submit(Runnable flush) {
-    log.syncLater(
-        () -> {
-          if (log.isSynced()) {
-            enter(flush);
-          } else if (!stopped) {
-            submit(flush);
-          }
-        });
-  }
+  public void submit(Runnable flush) {}
 
   @Override
   public void schedule(Runnable task, long delay, TimeUnit unit) {

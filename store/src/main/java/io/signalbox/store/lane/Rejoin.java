@@ -44,7 +44,6 @@ final class Rejoin {
   private boolean storeIsNew;
   private boolean forced;
   private boolean done;
-  private boolean gaveUp;
 
   private Rejoin(Replica replica, boolean mayHaveForgotten) {
     this.replica = replica;
@@ -83,11 +82,6 @@ final class Rejoin {
 
   boolean isDone() {
     return done;
-  }
-
-  /** Whether it ended short, because the leader went quiet. */
-  boolean gaveUp() {
-    return gaveUp;
   }
 
   /** A peer needs this replica's vote, which one that has forgotten nothing is free to give. */
@@ -237,7 +231,7 @@ final class Rejoin {
     if (mayHaveForgotten) {
       survey();
     } else {
-      gaveUp = true;
+
       finish();
     }
   }

@@ -19,7 +19,7 @@ public sealed interface Message {
   record Hello(int protocol, Role role, String cluster, String shape, long clusterId, int node)
       implements Message {
     /** Changes whenever any frame's layout does. */
-    public static final int PROTOCOL = 0x53420003;
+    public static final int PROTOCOL = 0x53420004;
 
     public static Hello fromOutside(Role role, String cluster) {
       return new Hello(PROTOCOL, role, cluster, "", 0, -1);
@@ -102,6 +102,7 @@ public sealed interface Message {
     int term();
   }
 
+  /** Its {@code flow} is repeated in the answer */
   record Append(
       int lane, int term, long flow, Position previous, long commitIndex, List<Batch> batches)
       implements Raft {}

@@ -4,4 +4,7 @@ package io.signalbox.store.protocol;
 public interface Post {
   /** Never calls back. The message may be lost, but those that arrive do so in order, mostly. */
   void send(int node, Message message);
+
+  /** Whether what was sent to the node has mostly left. */
+  boolean isWritable(int node);
 }

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /**
  * Merges the lanes into the store's one order, has each batch judged, and passes it to the shards.
@@ -111,13 +112,9 @@ public final class Sequencer {
         });
   }
 
-  public void abandon(Proposal proposal) {
-    loop.execute(
-        () -> {
-          if (proposals.get(proposal.lane()).removeIf(each -> each == proposal)) {
-            proposal.answerAll(Calls.UNKNOWN);
-          }
-        });
+  /** Answers a lane's proposals after a round as unknown. */
+  public void abandon(int lane, long afterRound) {
+    loop.execute(() -> answerIf(lane, round -> round > afterRound, Calls.UNKNOWN));
   }
 
   /** Answers calls for a fresh version, which must include the given round. */
@@ -141,7 +138,7 @@ public final class Sequencer {
           Arrays.fill(shardRounds, snapshot.round);
           for (int lane = 0; lane < proposals.size(); lane++) {
             subscriptions.add(new Subscription(lane, context, completeRound));
-            answerThrough(lane, completeRound, Calls.UNKNOWN);
+            answerIf(lane, each -> each <= completeRound, Calls.UNKNOWN);
           }
         });
   }
@@ -180,7 +177,8 @@ public final class Sequencer {
     }
     judged.forEach(this::answer);
     for (int lane = 0; lane < proposals.size(); lane++) {
-      answerThrough(lane, round, Calls.ELSEWHERE);
+      // The lane has passed these by.
+      answerIf(lane, each -> each <= round, Calls.ELSEWHERE);
     }
     waiters.removeIf(this::tryAnswer);
   }
@@ -236,12 +234,11 @@ public final class Sequencer {
     ticket.caller().answer(out.finish(), ticket.cost());
   }
 
-  /** Answers the proposals that the lane has passed by. */
-  private void answerThrough(int lane, long round, byte answer) {
+  private void answerIf(int lane, LongPredicate round, byte answer) {
     var waiting = proposals.get(lane).iterator();
     while (waiting.hasNext()) {
       Proposal proposal = waiting.next();
-      if (proposal.round() <= round) {
+      if (round.test(proposal.round())) {
         waiting.remove();
         proposal.answerAll(answer);
       }
