@@ -69,6 +69,11 @@ final class ClientLink implements Caller {
               .lane(frame.get())
               .freshVersion(new Ticket(this, new long[] {frame.getLong()}, charge(0)));
       case Calls.SKIP -> onSkip(parts.lane(frame.get()), frame.getLong());
+      case Calls.POLL -> {
+        Ticket ticket = new Ticket(this, new long[] {frame.getLong()}, charge(0));
+        parts.lane(frame.get()).poll(ticket, frame.getInt());
+      }
+
       default -> Codec.require(false, "a known kind of frame");
     }
     updateReading();

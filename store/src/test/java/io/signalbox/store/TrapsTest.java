@@ -2,12 +2,14 @@ package io.signalbox.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.checker.Client;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Query;
 import io.signalbox.contract.ReadResult;
 import io.signalbox.contract.Transaction;
 import io.signalbox.fakes.SimulatedDisk;
+import io.signalbox.fakes.Simulation;
 import io.signalbox.fakes.Simulation.SimulatedLoop;
 import io.signalbox.store.protocol.Calls;
 import io.signalbox.store.protocol.Message;
@@ -15,8 +17,10 @@ import io.signalbox.store.protocol.RecordCodec;
 import io.signalbox.store.protocol.Tuning;
 import io.signalbox.store.protocol.Writer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -160,6 +164,42 @@ class TrapsTest {
 
     assertThat(wire.answers).hasSize(1);
     assertThat(wire.answers.getFirst().get(1 + Long.BYTES)).isEqualTo(Calls.ELSEWHERE);
+  }
+
+  /** The client still has the old leader's news, and hears none of the new one's. */
+  @Test
+  void aClientTakesNoVersionFromADeposedLeaderWithoutAPeersWord() {
+    Story story = new Story(3, 1, SimulatedCluster.TINY);
+    story.write(1);
+    int old = story.leader();
+    Client sleeper = story.client;
+    Simulation.Process sleeping = ((SimulatedLoop) sleeper.loop()).process();
+    sleeping.pause();
+    story.cluster.process(old).pause();
+    story.cluster.cut(old);
+    List<String> others =
+        List.of(SimulatedCluster.host((old + 1) % 3), SimulatedCluster.host((old + 2) % 3));
+    others.forEach(host -> story.cluster.network.cutOneWay(host, "client-1"));
+    long pausedNanos = story.cluster.nowNanos();
+    story.client = story.cluster.connect();
+    story.write(5);
+    long seen = story.tryFreshVersion().orElseThrow();
+
+    story
+        .cluster
+        .process(old)
+        .setClock(Duration.ofNanos(pausedNanos - story.cluster.nowNanos()), 1);
+    List<OptionalLong> answers = new ArrayList<>();
+    sleeper.loop().execute(() -> sleeper.store().freshVersion(answers::add));
+    sleeping.resume();
+    story.letPass(5);
+    story.cluster.process(old).resume();
+    story.letPass(100);
+    assertThat(answers).isEmpty();
+
+    story.cluster.network.healAll();
+    story.letPass(2000);
+    assertThat(answers.getFirst().orElseThrow()).isGreaterThanOrEqualTo(seen);
   }
 
   private static List<String> logFiles(SimulatedDisk disk) {

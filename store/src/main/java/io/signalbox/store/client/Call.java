@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
  * Something that a client has asked, from when it is submitted until it ends. Meanwhile it is
  * either queued in the {@link Dispatcher} or under way on one {@link Connection}.
  */
-public abstract sealed class Call permits FreshCall, CommitCall, PartitionCall {
+public abstract sealed class Call permits FreshCall, Poll, CommitCall, PartitionCall {
   long deadlineNanos;
 
   /** Where it is under way, and as what, or null. Each attempt has a new id. */

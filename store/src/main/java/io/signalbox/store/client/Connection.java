@@ -98,6 +98,12 @@ final class Connection implements Link.Receiver {
     link.send(new Writer(16).putByte(Calls.FRESH).putByte(lane).putLong(register(call)).finish());
   }
 
+  void send(Poll poll) {
+    Writer out = new Writer(16).putByte(Calls.POLL).putLong(register(poll));
+    poll.put(out);
+    link.send(out.finish());
+  }
+
   void cancel(WatchCall watch) {
     remove(watch.id);
     lookups().putLong(watch.id).putShort(watch.partition).putByte(Calls.CANCEL);

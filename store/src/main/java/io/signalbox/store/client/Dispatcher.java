@@ -130,7 +130,10 @@ public final class Dispatcher {
 
   /** The node has said that the call had no effect. */
   void onTurnedAway(Connection connection, Call call, byte answer) {
-    if (call instanceof PartitionCall) {
+    if (call instanceof Poll) {
+      settle(call);
+      retry();
+    } else if (call instanceof PartitionCall) {
       if (answer == Calls.ELSEWHERE) {
         nodes.shun(connection);
       }
@@ -147,7 +150,7 @@ public final class Dispatcher {
   /** The calls' link has closed. All can be asked again, except that a commit may have happened. */
   void onLost(List<Call> calls) {
     for (Call call : calls) {
-      if (!(call instanceof CommitCall)) {
+      if (!(call instanceof CommitCall || call instanceof Poll)) {
         ready.add(call);
       } else if (!closed) {
         settle(call);
@@ -184,7 +187,8 @@ public final class Dispatcher {
     nodes.tick();
     for (Connection connection : nodes.connections()) {
       List<Call> overdue = connection.takeOverdue(loop.nowNanos());
-      if (!overdue.isEmpty() && connection.unansweredTicks >= TIMEOUT.dividedBy(Nodes.TICK) / 2) {
+      boolean failsCallers = overdue.stream().anyMatch(call -> !(call instanceof Poll));
+      if (failsCallers && connection.unansweredTicks >= TIMEOUT.dividedBy(Nodes.TICK) / 2) {
         // A node that can speak but not hear goes on sending news, and would get the next call too.
         connection.close();
       }
@@ -216,6 +220,8 @@ public final class Dispatcher {
         if (!watch.cancelled) {
           sendOrBlock(watch);
         }
+      } else if (call instanceof FreshCall question && question.hasEnded()) {
+        settle(call);
       } else if (nowNanos - call.deadlineNanos >= 0) {
         refuseSoon(call);
       } else {
@@ -228,6 +234,10 @@ public final class Dispatcher {
   private void sendOrBlock(Call call) {
     if (call instanceof FreshCall question) {
       question.closed = true;
+      if (poll(question)) {
+        blocked.add(question);
+        return;
+      }
     }
     boolean sent =
         nodes.layout() != null
@@ -235,6 +245,25 @@ public final class Dispatcher {
     if (!sent) {
       blocked.add(call);
     }
+  }
+
+  private boolean poll(FreshCall question) {
+    if (question.polled || question.skipPast > 0 || nodes.layout() == null) {
+      return false;
+    }
+    question.polled = true;
+    Connection leader = nodes.leaderOf(nextLane);
+    Connection witness = nodes.otherReplicaOf(nextLane, leader);
+    if (leader == null || witness == null) {
+      return false;
+    }
+    int term = leader.news.leaderTerms().get(nextLane);
+    for (Connection connection : List.of(leader, witness)) {
+      Poll poll = new Poll(question, nextLane, term, connection == leader);
+      charge(poll);
+      connection.send(poll);
+    }
+    return true;
   }
 
   private boolean sendToReplica(PartitionCall call) {

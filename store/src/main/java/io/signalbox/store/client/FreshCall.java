@@ -9,12 +9,23 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 
-/** One question for a fresh version, shared by all who asked before it was first considered. */
+/**
+ * One question for a fresh version, shared by all who asked before it was first considered.
+ *
+ * <p>A leader's version is fresh if one other replica is still in its term after the question was
+ * asked. The short way is to {@link Poll} both at once, which takes one round trip. If that has not
+ * worked by the next tick, the leader is asked to get a peer's word itself.
+ */
 public final class FreshCall extends Call {
   private final List<Consumer<OptionalLong>> callers = new ArrayList<>();
 
   /** Set once it may have been sent. */
   boolean closed;
+
+  boolean polled;
+
+  private OptionalLong claimed = OptionalLong.empty();
+  private boolean witnessed;
 
   /** The stamp that the lane is to skip past first, or zero. */
   final long skipPast;
@@ -26,6 +37,30 @@ public final class FreshCall extends Call {
 
   boolean tryJoin(Consumer<OptionalLong> done) {
     return !closed && callers.add(done);
+  }
+
+  boolean hasEnded() {
+    return callers.isEmpty();
+  }
+
+  void onLeader(long version) {
+    claimed = OptionalLong.of(version);
+    if (witnessed) {
+      end(claimed);
+    }
+  }
+
+  void onWitness() {
+    witnessed = true;
+    if (claimed.isPresent()) {
+      end(claimed);
+    }
+  }
+
+  /** It may stay queued until the tick after it has ended, so its poll is counted instead. */
+  @Override
+  int requests() {
+    return 0;
   }
 
   @Override
@@ -46,5 +81,6 @@ public final class FreshCall extends Call {
   private void end(OptionalLong version) {
     closed = true;
     callers.forEach(done -> done.accept(version));
+    callers.clear();
   }
 }

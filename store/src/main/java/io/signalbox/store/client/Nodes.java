@@ -130,12 +130,23 @@ final class Nodes {
 
   /** A usable replica, or null. */
   Connection replicaOf(int partition) {
-    int[] replicas = partitionReplicas[partition];
+    return choose(partitionReplicas[partition], null);
+  }
+
+  /** A usable replica of the lane but the given one, or null. */
+  Connection otherReplicaOf(int lane, Connection except) {
+    return choose(laneReplicas[lane], except);
+  }
+
+  private Connection choose(int[] replicas, Connection except) {
+
     int first = Math.floorMod(rotation - replicas[0], replicas.length);
     Connection best = null;
     for (int i = 0; i < replicas.length; i++) {
       Connection connection = connections[replicas[(first + i) % replicas.length]];
-      if (isUsable(connection) && (best == null || connection.shunnedTicks < best.shunnedTicks)) {
+      if (connection != except
+          && isUsable(connection)
+          && (best == null || connection.shunnedTicks < best.shunnedTicks)) {
         best = connection;
       }
     }

@@ -4,8 +4,6 @@ import io.signalbox.store.protocol.Calls;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.Ticket;
 import io.signalbox.store.replica.Sequencer;
-import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,90 +14,86 @@ import java.util.List;
  * a later one. If a peer is still in this term <i>after</i> a call arrived, then no later leader
  * had committed anything by then, and this leader's last committed round covers it all.
  *
- * <p>This is Raft's read index. MicroRaft has one, but it travels with appends, one at a time, so
- * reads would wait for syncs and writes for reads.
+ * <p>This is Raft's read index. A client usually gets the peer's word itself, side by side with the
+ * leader's {@linkplain #claim claim}, which saves a round trip. Otherwise the leader asks, once for
+ * all who are waiting.
  */
 final class Freshness {
-  /** A few questions overlap, so that a call need not wait for the answer to an earlier one. */
-  private static final int MAX_OPEN_QUESTIONS = 3;
-
-  /** On a faster network than this, waiting for the open question costs less than a new one. */
-  private static final Duration MIN_OVERLAP = Duration.ofNanos(500_000);
-
   private final Replica replica;
+  private final LaneLog log;
   private final int term;
   private final Sequencer sequencer;
 
-  /** The calls that wait for each open question. The last is {@link #lastQuestion}. */
-  private final ArrayDeque<List<Ticket>> asked = new ArrayDeque<>();
+  /** The calls that came before the open question was asked, and those that came since. */
+  private List<Ticket> asked = List.of();
 
   private List<Ticket> waiting = new ArrayList<>();
-  private long lastQuestion;
-  private long lastQuestionNanos;
+  private long question;
 
   Freshness(Replica replica, int term, Sequencer sequencer) {
     this.replica = replica;
+    this.log = replica.log();
     this.term = term;
     this.sequencer = sequencer;
+  }
+
+  /** Answers with a version that is fresh only to a client that has a peer's word too. */
+  void claim(Ticket ticket) {
+    if (knowsAllCommitted()) {
+      answer(List.of(ticket));
+    } else {
+      ticket.answerAll(Calls.ELSEWHERE);
+    }
   }
 
   /** Tells whether it is time to {@link #advance}. */
   boolean offer(Ticket ticket) {
     waiting.add(ticket);
-    return mayAsk();
+    return asked.isEmpty();
   }
 
   void advance() {
-    if (waiting.isEmpty() || !mayAsk()) {
-      return;
-    }
-    lastQuestionNanos = replica.loop().nowNanos();
-
-    asked.add(waiting);
-    waiting = new ArrayList<>();
-    lastQuestion++;
-    if (replica.peers().isEmpty()) {
-      release(lastQuestion);
-    } else {
-      ask();
+    if (asked.isEmpty() && !waiting.isEmpty() && knowsAllCommitted()) {
+      asked = waiting;
+      waiting = new ArrayList<>();
+      question++;
+      if (replica.peers().isEmpty()) {
+        release();
+      } else {
+        tick();
+      }
     }
   }
 
   void tick() {
     if (!asked.isEmpty()) {
-      ask();
+      replica.sendToPeers(new Message.AskTerm(replica.lane(), term, question));
     }
   }
 
   /** One peer is enough: with this replica, that makes a majority of three. */
   void receive(Message.SameTerm answer) {
-    if (answer.term() == term) {
-      release(answer.question());
+    if (answer.term() == term && answer.question() == question && !asked.isEmpty()) {
+      release();
     }
   }
 
   void stepDown() {
-    asked.add(waiting);
-    asked.forEach(tickets -> tickets.forEach(ticket -> ticket.answerAll(Calls.ELSEWHERE)));
+    waiting.addAll(asked);
+    waiting.forEach(ticket -> ticket.answerAll(Calls.ELSEWHERE));
   }
 
-  private boolean mayAsk() {
-    LaneLog log = replica.log();
-    // Until it has committed an entry of its own, a leader may not know all that is committed.
-    return log.position(log.commitIndex()).term() == term
-        && asked.size() < MAX_OPEN_QUESTIONS
-        && (asked.isEmpty()
-            || replica.loop().nowNanos() - lastQuestionNanos >= MIN_OVERLAP.toNanos());
+  /** Not until it has committed an entry of its own. */
+  private boolean knowsAllCommitted() {
+    return log.position(log.commitIndex()).term() == term;
   }
 
-  private void ask() {
-    replica.sendToPeers(new Message.AskTerm(replica.lane(), term, lastQuestion));
+  private void release() {
+    answer(asked);
+    asked = List.of();
   }
 
-  private void release(long question) {
-    while (asked.size() > lastQuestion - question) {
-      sequencer.answerWhenComplete(
-          replica.log().round(replica.log().commitIndex()), asked.remove());
-    }
+  private void answer(List<Ticket> tickets) {
+    sequencer.answerWhenComplete(log.round(log.commitIndex()), tickets);
   }
 }

@@ -84,6 +84,20 @@ public final class Lane {
     lead(ticket, leading -> leading.freshness.offer(ticket));
   }
 
+  /** See {@link Freshness}. */
+  public void poll(Ticket ticket, int term) {
+    loop.executeEagerly(
+        () -> {
+          if (consensus == null || consensus.term() != term) {
+            ticket.answerAll(Calls.ELSEWHERE);
+          } else if (leader == null) {
+            ticket.answerAll(Calls.SAME_TERM);
+          } else {
+            leader.freshness.claim(ticket);
+          }
+        });
+  }
+
   /** Acts as if another lane had used the round. The others hear of it as they do of any. */
   public void skipTo(long round) {
     loop.execute(() -> turn(() -> clock.hear(round)));

@@ -10,6 +10,7 @@ package io.signalbox.store.protocol;
  *         | id, partition, CANCEL)*
  * COMMITS  lane, (id, transaction)*
  * FRESH    lane, id
+ * POLL     id, lane, term
  * SKIP     lane, a stamp to skip past (it has no id, and gets no answer)
  *
  * NEWS     {@link Message.News}
@@ -33,6 +34,9 @@ public final class Calls {
   public static final byte ANSWERS = 5;
   public static final byte SKIP = 6;
 
+  /** As FRESH to the term's leader, which asks no peer. The client must poll one itself. */
+  public static final byte POLL = 7;
+
   public static final byte READ = 1;
   public static final byte WATCH = 2;
   public static final byte CANCEL = 3;
@@ -53,6 +57,9 @@ public final class Calls {
 
   /** Nothing was done, since the node is overloaded. */
   public static final byte BUSY = 9;
+
+  /** A polled replica is in that term, but has no version to give. */
+  public static final byte SAME_TERM = 10;
 
   private Calls() {}
 
