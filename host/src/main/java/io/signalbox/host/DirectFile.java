@@ -30,7 +30,7 @@ final class DirectFile implements Disk.File {
   /** Past this an append writes what has been kept, though it does not sync it. */
   private static final int MAX_KEPT_BYTES = 16 << 20;
 
-  private final Path path;
+  private volatile Path path;
   private final FileChannel channel;
   private final Queue<ByteBuffer> spareBuffers;
   private final Consumer<DirectFile> onClose;
@@ -122,6 +122,12 @@ final class DirectFile implements Disk.File {
           }
           channel.close();
         });
+  }
+
+  void onRenamed(Path from, Path to) {
+    if (path.equals(from)) {
+      path = to;
+    }
   }
 
   /** Closes it as the end of the process would. */

@@ -131,6 +131,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         path,
         () -> {
           Files.move(path, directory.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+          files.forEach(file -> file.onRenamed(path, directory.resolve(to)));
           return syncNames(directory);
         });
   }

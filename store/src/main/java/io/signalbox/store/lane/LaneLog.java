@@ -94,7 +94,7 @@ final class LaneLog {
   void recover(boolean expected, Consumer<Damage> onDamage) {
     if (!segments.isEmpty()) {
       // Its old handle is closed later, and must by then have nothing to write or to cut off.
-      finishLastSegment();
+      segments.getLast().finish();
     }
     segments.forEach(this::closeLater);
     segments.clear();
@@ -241,12 +241,7 @@ final class LaneLog {
 
   void append(Batch batch) {
     Invariant.check(batch.round() > lastRound(), "rounds rise within a lane");
-    if (weight(segments.getLast().baseIndex, lastIndex()) >= tuning.segmentBytes()) {
-      // Only the last segment may end in junk.
-      finishLastSegment();
-      syncedIndex = lastIndex();
-      startSegment(last(), lastRound());
-    }
+
     Segment segment = segments.getLast();
     long offset = segment.append(new Stored(batch, commitIndex, syncedIndex));
     entries.add(new Entry(batch, segment, offset, entries.getLast().endWeight));
@@ -254,6 +249,9 @@ final class LaneLog {
     firstCachedIndex = Math.clamp(firstCachedIndex, baseIndex() + 1, lastIndex());
     while (weight(firstCachedIndex, lastIndex()) > tuning.cacheBytes()) {
       entry(firstCachedIndex++).cached = null;
+    }
+    if (weight(segment.baseIndex, lastIndex()) >= tuning.segmentBytes()) {
+      startSegment(last(), lastRound(), segment);
     }
   }
 
@@ -308,6 +306,7 @@ final class LaneLog {
     while (segments.getLast() != first.segment) {
       delete(segments.removeLast());
     }
+    first.segment.publish();
     first.segment.file.truncate(first.offset);
     entries.subList((int) (index - baseIndex()), entries.size()).clear();
     syncedIndex = lastIndex();
@@ -318,7 +317,8 @@ final class LaneLog {
   void trim(long round) {
     while (segments.size() > 1) {
       long newBase = segments.get(1).baseIndex;
-      if (newBase > commitIndex || round(newBase) > round) {
+      // Until something after its base is synced, the next segment may be only a draft.
+      if (newBase > commitIndex || newBase >= syncedIndex || round(newBase) > round) {
         return;
       }
       entries.subList(0, (int) (newBase - baseIndex())).clear();
@@ -337,24 +337,20 @@ final class LaneLog {
     commitIndex = base.index();
     syncedIndex = base.index();
     rewrites++;
-    startSegment(base, round);
+    startSegment(base, round, null);
+    segments.getLast().publish();
     entries.clear();
     entries.add(new Entry(new Batch(base.term(), round, EMPTY), segments.getFirst(), 0, 0));
   }
 
-  /** Syncs it, and cuts off whatever the disk keeps after its last record. */
-  private void finishLastSegment() {
-    Disk.File file = segments.getLast().file;
-    file.truncate(file.size());
-  }
-
-  private void startSegment(Position base, long round) {
+  private void startSegment(Position base, long round, Segment previous) {
     String name = prefix + "%019d".formatted(base.index());
     Stored record = new Stored(new Batch(base.term(), round, EMPTY), commitIndex, syncedIndex);
-    segments.add(Segment.create(disk, name, base.index(), record));
+    segments.add(Segment.create(disk, name, base.index(), record, previous));
   }
 
   private void delete(Segment segment) {
+    segment.publish();
     disk.delete(segment.name);
     closeLater(segment);
   }
@@ -366,7 +362,7 @@ final class LaneLog {
 
   private long timedSync(Segment segment) {
     long startNanos = loop.nowNanos();
-    segment.file.sync();
+    segment.sync();
     return (loop.nowNanos() - startNanos) / 1000;
   }
 

@@ -29,20 +29,57 @@ final class Segment {
   final long baseIndex;
   final Disk.File file;
 
+  /** Null unless it is still a draft. */
+  private Runnable publication;
+
   Segment(String name, long baseIndex, Disk.File file) {
     this.name = name;
     this.baseIndex = baseIndex;
     this.file = file;
   }
 
-  /** Makes a segment that appears whole or not at all. */
-  static Segment create(Disk disk, String name, long baseIndex, Stored base) {
-    Segment draft = new Segment(name, baseIndex, disk.create(name + BlockFile.DRAFT));
-    draft.append(base);
-    draft.file.sync();
-    draft.file.close();
-    disk.rename(name + BlockFile.DRAFT, name);
-    return new Segment(name, baseIndex, disk.open(name));
+  /**
+   * Makes a segment that takes records at once, but is a draft until it is first synced. That takes
+   * four waits for the disk, which the lane's loop cannot spare.
+   *
+   * @param previous null for a log's first
+   */
+  static Segment create(Disk disk, String name, long baseIndex, Stored base, Segment previous) {
+    Segment segment = new Segment(name, baseIndex, disk.create(name + BlockFile.DRAFT));
+    segment.append(base);
+    segment.publication =
+        () -> {
+          // Only the last segment may end in junk.
+          if (previous != null) {
+            previous.finish();
+          }
+          segment.file.sync();
+          disk.rename(name + BlockFile.DRAFT, name);
+        };
+    return segment;
+  }
+
+  /** Makes it and all before it durable. Any loop may call it. */
+  void sync() {
+    if (!publish()) {
+      file.sync();
+    }
+  }
+
+  /** Syncs it, and cuts off whatever the disk keeps after its last record. */
+  void finish() {
+    publish();
+    file.truncate(file.size());
+  }
+
+  /** Ends its time as a draft, or waits for the loop that is doing so. Tells whether it did. */
+  synchronized boolean publish() {
+    if (publication == null) {
+      return false;
+    }
+    publication.run();
+    publication = null;
+    return true;
   }
 
   /** Appends a record, and tells its offset. */
