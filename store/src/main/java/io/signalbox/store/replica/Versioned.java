@@ -11,7 +11,10 @@ abstract sealed class Versioned permits Group, Group.Page {
   /** Bounds what one change moves. A single row may be larger, and then has a page to itself. */
   static final int MAX_PAGE_BYTES = 1024;
 
-  private static final int CACHE_LINE_BYTES = 64;
+  /** Rows are often cleared and then set again, which should not take a new array each time. */
+private static final int MAX_SPARE_BYTES = 3 * MAX_PAGE_BYTES / 4;
+
+private static final int CACHE_LINE_BYTES = 64;
 
   /** A label that never changes, the rows, and room to grow. */
   private byte[] space;
@@ -59,7 +62,7 @@ abstract sealed class Versioned permits Group, Group.Page {
     }
     int newEnd = end - (to - from) + gap;
     byte[] old = space;
-    if (newEnd > old.length || newEnd < old.length / 2) {
+    if (newEnd > old.length || old.length - newEnd > MAX_SPARE_BYTES) {
       // A page's first rows may well be all that it ever has.
       space = new byte[newEnd + (end == start ? 0 : Math.min(newEnd, MAX_PAGE_BYTES) / 4)];
       System.arraycopy(old, 0, space, 0, from);
