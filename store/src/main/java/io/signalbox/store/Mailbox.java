@@ -33,6 +33,11 @@ final class Mailbox implements Post {
   private final Consumer<Message> toSelf;
   private final Route[] routes;
 
+/** A leader sends the same append to both its followers, and packing it is half of its work. */
+private Message lastMessage;
+
+private ByteBuffer lastFrame;
+
   Mailbox(
       Loop loop,
       Network network,
@@ -81,17 +86,23 @@ final class Mailbox implements Post {
         });
   }
 
-  private boolean hasPassed(long sinceNanos, Duration duration) {
+  private ByteBuffer pack(Message message) {
+ if (!message.equals(lastMessage)) { lastMessage = message; lastFrame = Packing.pack(RecordCodec.encode(message)); }
+ return lastFrame;
+}
+
+private boolean hasPassed(long sinceNanos, Duration duration) {
     return loop.nowNanos() - sinceNanos >= duration.toNanos();
   }
 
   private final class Route implements Link.Receiver {
     final long openedNanos = loop.nowNanos();
     final Link link;
+final boolean isLocal;
     long writableNanos = openedNanos;
     boolean closed;
 
-    Route(Address address) {
+    Route(Address address) { isLocal = address.host().equals(addresses.get(hello.node()).host());
       link = network.connect(loop, address, Calls.MAX_FRAME_BYTES, this);
       link.send(RecordCodec.encode(hello));
     }
@@ -103,7 +114,7 @@ final class Mailbox implements Post {
         link.close();
       }
       if (!closed) {
-        link.send(Packing.pack(RecordCodec.encode(message)));
+        link.send(isLocal ? RecordCodec.encode(message) : pack(message));
       }
     }
 

@@ -26,10 +26,13 @@ final class Replication {
   private final LaneLog log;
   private final int term;
 
-  /** Rises with each fresh start, since every append that was on its way is refused too. */
-  private long flow = 1;
+  /** Counts ticks, and is repeated in answers. */
+private long flow = 1;
 
-  private long sentIndex;
+/** When it last went back. Every append that was on its way then is refused too. */
+private long rewoundFlow;
+
+private long sentIndex;
   private long answeredIndex;
   private long matchIndex;
   private long toldCommitIndex;
@@ -54,15 +57,14 @@ final class Replication {
       matchIndex = Math.max(matchIndex, appended.lastIndex());
       answeredIndex = Math.max(answeredIndex, matchIndex);
       sentIndex = Math.max(sentIndex, matchIndex);
-    } else if (answer instanceof Message.AppendRefused refused && refused.flow() == flow) {
-      flow++;
+    } else if (answer instanceof Message.AppendRefused refused && refused.flow() > rewoundFlow) { rewoundFlow = flow;
       sentIndex = Math.clamp(refused.nextIndex() - 1, 0, log.lastIndex());
       answeredIndex = sentIndex;
     }
   }
 
   /** An empty append is the heartbeat, and its answer makes up for whatever was lost. */
-  void tick() {
+  void tick() { flow++;
     if (sentIndex < log.baseIndex()) {
       replica
           .post()
