@@ -33,10 +33,10 @@ final class Mailbox implements Post {
   private final Consumer<Message> toSelf;
   private final Route[] routes;
 
-/** A leader sends the same append to both its followers, and packing it is half of its work. */
-private Message lastMessage;
+  /** A leader sends the same append to both its followers, and packing it is half of its work. */
+  private Message lastMessage;
 
-private ByteBuffer lastFrame;
+  private ByteBuffer lastFrame;
 
   Mailbox(
       Loop loop,
@@ -87,22 +87,26 @@ private ByteBuffer lastFrame;
   }
 
   private ByteBuffer pack(Message message) {
- if (!message.equals(lastMessage)) { lastMessage = message; lastFrame = Packing.pack(RecordCodec.encode(message)); }
- return lastFrame;
-}
+    if (!message.equals(lastMessage)) {
+      lastMessage = message;
+      lastFrame = Packing.pack(RecordCodec.encode(message));
+    }
+    return lastFrame;
+  }
 
-private boolean hasPassed(long sinceNanos, Duration duration) {
+  private boolean hasPassed(long sinceNanos, Duration duration) {
     return loop.nowNanos() - sinceNanos >= duration.toNanos();
   }
 
   private final class Route implements Link.Receiver {
     final long openedNanos = loop.nowNanos();
     final Link link;
-final boolean isLocal;
+    final boolean isLocal;
     long writableNanos = openedNanos;
     boolean closed;
 
-    Route(Address address) { isLocal = address.host().equals(addresses.get(hello.node()).host());
+    Route(Address address) {
+      isLocal = address.host().equals(addresses.get(hello.node()).host());
       link = network.connect(loop, address, Calls.MAX_FRAME_BYTES, this);
       link.send(RecordCodec.encode(hello));
     }

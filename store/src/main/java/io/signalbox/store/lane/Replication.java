@@ -27,12 +27,12 @@ final class Replication {
   private final int term;
 
   /** Counts ticks, and is repeated in answers. */
-private long flow = 1;
+  private long flow = 1;
 
-/** When it last went back. Every append that was on its way then is refused too. */
-private long rewoundFlow;
+  /** When it last went back. Every append that was on its way then is refused too. */
+  private long rewoundFlow;
 
-private long sentIndex;
+  private long sentIndex;
   private long answeredIndex;
   private long matchIndex;
   private long toldCommitIndex;
@@ -57,14 +57,16 @@ private long sentIndex;
       matchIndex = Math.max(matchIndex, appended.lastIndex());
       answeredIndex = Math.max(answeredIndex, matchIndex);
       sentIndex = Math.max(sentIndex, matchIndex);
-    } else if (answer instanceof Message.AppendRefused refused && refused.flow() > rewoundFlow) { rewoundFlow = flow;
+    } else if (answer instanceof Message.AppendRefused refused && refused.flow() > rewoundFlow) {
+      rewoundFlow = flow;
       sentIndex = Math.clamp(refused.nextIndex() - 1, 0, log.lastIndex());
       answeredIndex = sentIndex;
     }
   }
 
   /** An empty append is the heartbeat, and its answer makes up for whatever was lost. */
-  void tick() { flow++;
+  void tick() {
+    flow++;
     if (sentIndex < log.baseIndex()) {
       replica
           .post()

@@ -12,9 +12,9 @@ abstract sealed class Versioned permits Group, Group.Page {
   static final int MAX_PAGE_BYTES = 1024;
 
   /** Rows are often cleared and then set again, which should not take a new array each time. */
-private static final int MAX_SPARE_BYTES = 3 * MAX_PAGE_BYTES / 4;
+  private static final int MAX_SPARE_BYTES = 3 * MAX_PAGE_BYTES / 4;
 
-private static final int CACHE_LINE_BYTES = 64;
+  private static final int CACHE_LINE_BYTES = 64;
 
   /** A label that never changes, the rows, and room to grow. */
   private byte[] space;
