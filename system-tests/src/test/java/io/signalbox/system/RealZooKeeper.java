@@ -10,6 +10,11 @@ import java.util.concurrent.TimeUnit;
 
 /** A standalone Apache ZooKeeper in a process of its own: the reference for what clients expect. */
 public final class RealZooKeeper implements AutoCloseable {
+  /** The login that passes every ACL, and its digest. */
+  public static final String SUPER = "super:secret";
+
+  public static final String SUPER_DIGEST = "super:lK75jTNcA+U9vtVEw5vB51mj/w4=";
+
   private static final Duration START_PATIENCE = Duration.ofSeconds(90);
 
   private final Process process;
@@ -43,11 +48,15 @@ public final class RealZooKeeper implements AutoCloseable {
         maxClientCnxns=0
         admin.enableServer=false
         extendedTypesEnabled=true
+        DigestAuthenticationProvider.superDigest=%s
+        authProvider.1=org.apache.zookeeper.server.auth.SASLAuthenticationProvider
+        authProvider.2=org.apache.zookeeper.server.auth.X509AuthenticationProvider
         # Nothing here crashes ZooKeeper, so it need not wait for its disk.
         forceSync=no
         preAllocSize=1024
         """
-            .formatted(directory, address.getAddress().getHostAddress(), address.getPort()));
+            .formatted(
+                directory, address.getAddress().getHostAddress(), address.getPort(), SUPER_DIGEST));
     Path log = directory.resolve("log");
     ProcessBuilder java =
         Java.running("org.apache.zookeeper.server.ZooKeeperServerMain", configuration.toString());

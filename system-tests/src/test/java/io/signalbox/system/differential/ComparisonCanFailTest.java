@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  */
 class ComparisonCanFailTest {
   /** No moves: ZooKeeper itself loses and reorders events across one. */
-  private static final Run.Shape SHAPE = new Run.Shape(4, 400, Integer.MAX_VALUE, false);
+  private static final Run.Shape SHAPE = new Run.Shape(4, 400, Integer.MAX_VALUE, false, false);
 
   private static final long SEED = 1;
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -56,7 +57,7 @@ class DifferentialTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void theOfficialClientSeesNoDifference(long seed) throws Exception {
-    var shape = new Run.Shape(5, 1000, 60, false);
+    var shape = new Run.Shape(5, 1000, 60, false, false);
     assertThat(compare(seed, shape, OfficialSession::new).keySet()).containsAll(OUTCOMES);
   }
 
@@ -64,10 +65,28 @@ class DifferentialTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void theWireShowsNoDifference(long seed) throws Exception {
-    var shape = new Run.Shape(12, 1000, 8, true);
+    var shape = new Run.Shape(12, 1000, 8, true, false);
     assertThat(compare(seed, shape, WireSession::new).keySet())
         .containsAll(OUTCOMES)
         .contains("empty multi OK", "checkWatches OK", "checkWatches NOWATCHER");
+  }
+
+  /**
+   * Nobody moves here. An event that an ACL withholds spends the watch at the server alone, so in
+   * both systems a client that moves gets the watch back, and its twin would not.
+   */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aclsAdmitAndRefuseAlike(long seed) throws Exception {
+    var shape = new Run.Shape(12, 1000, Integer.MAX_VALUE, true, true);
+    String guarded =
+        "create create2 createContainer createTTL delete setData setACL multi getACL exists getData"
+            + " getChildren getChildren2 getAllChildrenNumber multiRead";
+    assertThat(compare(seed, shape, WireSession::new).keySet())
+        .containsAll(Stream.of(guarded.split(" ")).map(name -> name + " NOAUTH").toList())
+        .containsAll(Stream.of(guarded.split(" ")).map(name -> name + " OK").toList())
+        .contains(
+            "whoAmI OK", "NodeCreated", "NodeDeleted", "NodeDataChanged", "NodeChildrenChanged");
   }
 
   private Map<String, Integer> compare(long seed, Run.Shape shape, Session.Opener client)
@@ -75,7 +94,12 @@ class DifferentialTest {
     long startMillis = System.currentTimeMillis();
     try (var zooKeeper = RealZooKeeper.start(directory.resolve("zookeeper"));
         var cluster =
-            LocalCluster.up(directory.resolve("signalbox"), 1, SERVERS, "container.grace=3600s")) {
+            LocalCluster.up(
+                directory.resolve("signalbox"),
+                1,
+                SERVERS,
+                "container.grace=3600s",
+                "auth.super-digest=" + RealZooKeeper.SUPER_DIGEST)) {
       var servers = IntStream.rangeClosed(1, SERVERS).mapToObj(cluster::address).toList();
       var reference = new Run.Side(List.of(zooKeeper.address()), client);
       var candidate = new Run.Side(servers, client);

@@ -90,6 +90,7 @@ final class Generator {
   private final NavigableMap<String, Stat> tree;
   private final List<String> standing;
   private final boolean bare;
+  private final boolean guarded;
   private final List<String> touched = new ArrayList<>();
 
   /** How much rarer than usual an operation is aimed to fail. A long multi needs that. */
@@ -98,11 +99,12 @@ final class Generator {
   /**
    * @param standing the paths at which the session has added watches, which this adds to; or null
    *     if it is to add none
-   * @param bare whether to send what the official client does not
    */
-  Generator(Random random, NavigableMap<String, Stat> tree, List<String> standing, boolean bare) {
+  Generator(
+      Random random, NavigableMap<String, Stat> tree, List<String> standing, Run.Shape shape) {
     this.standing = standing;
-    this.bare = bare;
+    this.bare = shape.bare();
+    this.guarded = shape.guarded();
     this.random = random;
     this.tree = tree;
   }
@@ -186,7 +188,7 @@ final class Generator {
 
   private Operation setAcl() {
     String path = writablePath();
-    List<ACL> acl = random.nextBoolean() ? acl(OPEN) : pick(ODD_ACLS);
+    List<ACL> acl = random.nextBoolean() ? acl(OPEN) : oddAcl();
     return Operation.setAcl(path, acl, version(guess(path).getAversion()));
   }
 
@@ -333,7 +335,11 @@ final class Generator {
   }
 
   private List<ACL> anyAcl() {
-    return mischief(6) ? pick(ODD_ACLS) : acl(OPEN);
+    return mischief(guarded ? 2 : 6) ? oddAcl() : acl(OPEN);
+  }
+
+  private List<ACL> oddAcl() {
+    return guarded ? Guards.acl(random) : pick(ODD_ACLS);
   }
 
   private boolean watch() {

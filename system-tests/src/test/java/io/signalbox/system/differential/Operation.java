@@ -1,5 +1,7 @@
 package io.signalbox.system.differential;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.signalbox.system.RawClient.Frame;
 import java.io.IOException;
 import java.util.Arrays;
@@ -25,6 +27,7 @@ import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.proto.*;
 import org.apache.zookeeper.proto.AddWatchRequest;
+import org.apache.zookeeper.proto.AuthPacket;
 import org.apache.zookeeper.proto.CheckWatchesRequest;
 import org.apache.zookeeper.proto.CreateTTLRequest;
 import org.apache.zookeeper.proto.ErrorResponse;
@@ -33,6 +36,7 @@ import org.apache.zookeeper.proto.GetAllChildrenNumberResponse;
 import org.apache.zookeeper.proto.GetEphemeralsRequest;
 import org.apache.zookeeper.proto.GetEphemeralsResponse;
 import org.apache.zookeeper.proto.RemoveWatchesRequest;
+import org.apache.zookeeper.proto.WhoAmIResponse;
 
 /**
  * One request, in the two forms in which a session can send it: as a call on the official client,
@@ -237,6 +241,26 @@ record Operation(String text, Call call, int opCode, Record request, Decoder dec
     return named("checkWatches", path, type)
         .sent(OpCode.checkWatches, new CheckWatchesRequest(path, type.getIntValue()))
         .answeredWithoutBody();
+  }
+
+  /** The official client has no callback for this or the next, so they have no call. */
+  static Operation auth(String scheme, String secret) {
+    return named("auth", scheme, secret)
+        .sent(OpCode.auth, new AuthPacket(0, scheme, secret.getBytes(UTF_8)))
+        .answeredWithoutBody();
+  }
+
+  static Operation whoAmI() {
+    return named("whoAmI")
+        .sent(OpCode.whoAmI, null)
+        .answered(
+            WhoAmIResponse::new,
+            reply ->
+                values(
+                    sorted(
+                        reply.getClientInfo().stream()
+                            .map(id -> id.getAuthScheme() + ":" + id.getUser())
+                            .toList())));
   }
 
   static Operation multi(List<Op> steps) {

@@ -1,6 +1,7 @@
 package io.signalbox.system.differential;
 
 import io.signalbox.system.RawClient;
+import io.signalbox.system.RealZooKeeper;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -24,6 +25,7 @@ final class ReferenceTree implements AutoCloseable {
   ReferenceTree(InetSocketAddress zooKeeper) throws IOException {
     client = RawClient.connect(zooKeeper);
     client.openSession(Session.TIMEOUT);
+    client.call(OpCode.auth, Operation.auth("digest", RealZooKeeper.SUPER).request());
   }
 
   NavigableMap<String, Stat> read() throws IOException {

@@ -25,8 +25,9 @@ final class Run {
   /**
    * @param stepsPerMove a move takes the official client up to a second, so it makes fewer
    * @param bare whether to send what the official client does not, such as an empty multi
+   * @param guarded whether sessions log in, and ACLs keep some of them out
    */
-  record Shape(int sessions, int steps, int stepsPerMove, boolean bare) {}
+  record Shape(int sessions, int steps, int stepsPerMove, boolean bare, boolean guarded) {}
 
   private static final int STEPS_PER_CLOSE = 25;
   private static final int STEPS_PER_LISTEN = 8;
@@ -106,11 +107,11 @@ final class Run {
       int count = random.nextBoolean() ? 1 : 2 + random.nextInt(MAX_BURST - 1);
       var burst =
           new ArrayList<>(
-              new Generator(random, tree.read(), twins.standing, shape.bare).operations(count));
+              new Generator(random, tree.read(), twins.standing, shape).operations(count));
       if (shape.bare && random.nextInt(40) == 0) {
         burst.add(random.nextInt(count), Operation.multi(List.of()));
       }
-      perform(twins, burst);
+      perform(twins, shape.guarded ? Guards.throughFirstSetAcl(burst) : burst);
     }
   }
 
@@ -123,6 +124,9 @@ final class Run {
     twins.reference = reference.opener.open(reference.servers.getFirst());
     twins.candidate = candidate.opener.open(candidate.servers.get(twins.server));
     correspondence.pairSessions(twins.reference.id(), twins.candidate.id());
+    if (shape.guarded) {
+      perform(twins, Guards.logIn(opened - 1));
+    }
     return twins;
   }
 

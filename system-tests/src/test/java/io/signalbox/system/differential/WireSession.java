@@ -50,7 +50,8 @@ final class WireSession implements Session {
     int xid = lastXid;
     var requests = new ArrayList<byte[]>();
     for (Operation operation : operations) {
-      byte[] body = RawClient.encode(operation.request());
+      byte[] body =
+          operation.request() == null ? new byte[0] : RawClient.encode(operation.request());
       requests.add(RawClient.request(++lastXid, operation.opCode(), body));
     }
     client.sendBytes(RawClient.concatenate(requests.toArray(byte[][]::new)));
@@ -165,7 +166,7 @@ final class WireSession implements Session {
       case RemoveWatchesRequest remove ->
           watchesOf(WatcherType.fromInt(remove.getType()))
               .forEach(paths -> paths.remove(remove.getPath()));
-      default -> {}
+      case null, default -> {}
     }
     return reply;
   }
