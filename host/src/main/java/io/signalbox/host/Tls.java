@@ -92,7 +92,7 @@ public final class Tls {
             handshake -> {
               Throwable cause = handshake.cause();
               // Whoever only connects and leaves is a health check.
-              if (cause instanceof SSLException && complaints.isDue()) {
+              if (cause instanceof SSLException && !neverConnected(cause) && complaints.isDue()) {
                 LOG.warn(
                     "No TLS with {}: {}. Each end needs a tls.crt that the other's ca.crt signed",
                     peer,
@@ -102,6 +102,11 @@ public final class Tls {
               }
             });
     return handler;
+  }
+
+  /** Netty blames the handshake when nothing listens, and tells that apart only in its words. */
+  private static boolean neverConnected(Throwable cause) {
+    return String.valueOf(cause.getMessage()).startsWith("SslHandler removed");
   }
 
   /** Lets a link's first byte decide whether it has TLS. */

@@ -72,6 +72,25 @@ class DrainTest {
   }
 
   @Test
+  void anEventForASilentClientHoldsNobodyUpAndIsNotLost() {
+    Client silent = rig.connect(0);
+    silent.call(exists("/a", true));
+    silent.pinging = false;
+    rig.runFor(ofSeconds(6));
+    rig.connect(1).must(create("/a", PERSISTENT));
+    rig.runFor(ofMillis(100));
+
+    CompletableFuture<Boolean> clean = drain(ofSeconds(1));
+    rig.runFor(ofMillis(400));
+    assertThat(clean).isCompletedWithValue(true);
+    assertThat(silent.events()).isEmpty();
+
+    silent.connect(1);
+    silent.must(silent.setWatches(List.of(), List.of("/a"), List.of()));
+    assertThat(silent.events()).containsExactly("CREATED /a");
+  }
+
+  @Test
   void aDrainEndsOnTimeThoughTheStoreNeverAnswers() {
     Client client = rig.connect(0);
     client.must(create("/a", PERSISTENT));

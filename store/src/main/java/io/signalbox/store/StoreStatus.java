@@ -224,16 +224,15 @@ public final class StoreStatus {
         : "~" + Rounds.PERIOD.multipliedBy(periods).toSeconds() + " s";
   }
 
-  /** In a few words, how a node stands, with the first of its lanes that it takes no part in. */
+  /** In a few words, the first thing that keeps a node from taking part, or else "serving". */
   public String describe(int node) {
-    return state(node)
-        + lanes()
-            .filter(lane -> !takesPart(node, lane))
-            .boxed()
-            .flatMap(lane -> view.replica(node, lane).stream())
-            .map(replica -> "; in lane " + replica.lane() + ", " + state(node, replica))
-            .findFirst()
-            .orElse("");
+    return lanes()
+        .boxed()
+        .flatMap(lane -> view.replica(node, lane).stream())
+        .filter(replica -> !replica.isJoined())
+        .map(replica -> "rejoining lane " + replica.lane() + ": " + replica.obstacle())
+        .findFirst()
+        .orElse(isServing(node) && !hasCaughtUp(node) ? "behind in a lane" : state(node));
   }
 
   /** How far a round is behind the newest. It is told in whole periods, so less reads as zero. */

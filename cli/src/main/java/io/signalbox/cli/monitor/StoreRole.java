@@ -60,13 +60,14 @@ public record StoreRole(StoreNode node, int self) implements Role {
             .filter(other -> !status.view().reports().containsKey(other))
             .mapToObj(other -> other + 1)
             .toList();
-    String text = "The store node is " + status.describe(self);
+    String text =
+        status.hasCaughtUp(self) && status.health() == Health.UNAVAILABLE
+            ? "The store node is waiting for the rest of the store"
+            : "The store node is " + status.describe(self);
     if (!unheard.isEmpty()) {
-      text += ". It does not hear nodes " + unheard + ": start them, and stop no other";
+      return text + ". It does not hear nodes " + unheard + ": see to them, and stop no other";
     }
-    return status.health() == Health.UNAVAILABLE
-        ? text + ". As far as it can tell the store does not serve: see 'signalbox status'"
-        : text;
+    return isReady(status) ? text : text + ". If this lasts, see 'signalbox status'";
   }
 
   private List<MetricSnapshot> metrics(StoreStatus status) {

@@ -253,11 +253,18 @@ final class Connection implements Link.Receiver {
     if (lease.allowsFrameAt(loop.nowNanos())) {
       sendCovered();
     }
-    if (retiring && inbox.isEmpty() && outbox.isEmpty()) {
+    if (retiring && !owesReply()) {
       close();
     }
     throttle();
     onChange.run();
+  }
+
+  /**
+   * Events that wait for a silent client's lease are no reason to stay: its next server has them.
+   */
+  private boolean owesReply() {
+    return !inbox.isEmpty() || outbox.stream().anyMatch(it -> it.answersNanos != openedNanos);
   }
 
   private void sendCovered() {
