@@ -11,15 +11,12 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
-import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -86,12 +83,7 @@ public abstract class Workload implements Callable<Integer> {
 
   private void chooseSizes() {
     int sessions = plan();
-    require(options.machines >= 1, "--machines must be at least 1");
-    require(
-        options.machines == 1
-            ? options.join == null
-            : (options.listen == null) != (options.join == null),
-        "With --machines, give one machine --listen and all the others --join");
+    options.validate(spec);
     if (options.processes == null) {
       options.processes =
           Math.max(1, Math.ceilDiv(sessions, options.machines * MAX_SESSIONS_A_PROCESS));
@@ -108,7 +100,7 @@ public abstract class Workload implements Callable<Integer> {
   }
 
   private Party gather(List<Process> workers) throws IOException, InterruptedException {
-    String settings = spec.name() + settings();
+    String settings = spec.name() + CommonOptions.settings(spec);
     if (options.worker != null) {
       return Party.join(options.worker, settings);
     }
@@ -116,15 +108,11 @@ public abstract class Workload implements Callable<Integer> {
       startWorkers(options.join, workers);
       return Party.join(options.join, settings);
     }
-    Address listen = options.listen != null ? options.listen : new Address("127.0.0.1", 0);
     int others = options.machines * options.processes - 1;
-    try (ServerSocket door =
-        new ServerSocket(listen.port(), others, InetAddress.getByName(listen.host()))) {
-      startWorkers(new Address(listen.host(), door.getLocalPort()), workers);
+    try (ServerSocket door = options.openDoor(others)) {
+      startWorkers(new Address(options.door().host(), door.getLocalPort()), workers);
       workers.forEach(worker -> worker.onExit().thenRun(() -> stopWaiting(door)));
-      SplittableRandom fresh = new SplittableRandom();
-      long seed = options.seed != null ? options.seed : fresh.nextInt(Integer.MAX_VALUE);
-      return Party.lead(door, others, settings, seed, fresh.nextLong());
+      return options.lead(door, others, settings);
     }
   }
 
@@ -157,7 +145,7 @@ public abstract class Workload implements Callable<Integer> {
   }
 
   private int perform(Host host, Party party) throws IOException {
-    Map<String, String> settings = settings();
+    Map<String, String> settings = CommonOptions.settings(spec);
     settings.put("seed", Long.toString(party.seed()));
     Report report = new Report(spec.name(), settings);
     PrintWriter out = spec.commandLine().getOut();
@@ -195,16 +183,5 @@ public abstract class Workload implements Callable<Integer> {
     return loopback && System.getProperty("os.name").equals("Linux")
         ? network.from("127.0.0." + (1 + party.index() % 250))
         : network;
-  }
-
-  private Map<String, String> settings() {
-    Map<String, String> settings = new TreeMap<>();
-    spec.options().stream()
-        .filter(option -> !RunOptions.LOCAL.contains(option.longestName()))
-        .forEach(
-            option ->
-                settings.put(
-                    option.longestName().substring(2), String.valueOf(option.<Object>getValue())));
-    return settings;
   }
 }

@@ -1,5 +1,7 @@
 package io.signalbox.bench.store;
 
+import io.signalbox.bench.run.CommonOptions;
+import io.signalbox.bench.run.CommonOptions.ToAddress;
 import io.signalbox.bench.run.Party;
 import io.signalbox.bench.run.Workload;
 import io.signalbox.checker.Client;
@@ -12,17 +14,13 @@ import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
 import io.signalbox.store.StoreClient;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -36,10 +34,6 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     usageHelpAutoWidth = true)
 public final class StoreCommand implements Callable<Integer> {
-  /** Options that may differ between the machines of one run. */
-  private static final Set<String> LOCAL =
-      Set.of("--listen", "--join", "--output", "--seed", "--help");
-
   @Option(
       names = "--connect",
       required = true,
@@ -98,43 +92,7 @@ public final class StoreCommand implements Callable<Integer> {
       description = "Threads on each machine, each with its own connections.")
   int threads = 6;
 
-  @Option(
-      names = "--machines",
-      description = "Machines that share the run: one has --listen and the others --join.")
-  int machines = 1;
-
-  @Option(
-      names = "--listen",
-      paramLabel = "HOST:PORT",
-      converter = ToAddress.class,
-      description = "Where this machine waits for the others. It prints the results.")
-  Address listen;
-
-  @Option(
-      names = "--join",
-      paramLabel = "HOST:PORT",
-      converter = ToAddress.class,
-      description = "The machine that has --listen. Give both the same other options.")
-  Address join;
-
-  @Option(names = "--seed", description = "Seeds data and choices. By default it is random.")
-  Long seed;
-
-  @Option(names = "--keep", description = "Leave the run's keys behind.")
-  boolean keep;
-
-  @Option(
-      names = "--output",
-      paramLabel = "FILE",
-      description = "Also write the JSON here, with a timeline.")
-  Path output;
-
-  @Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      description = "Show this help.")
-  boolean help;
-
+  @Mixin final CommonOptions common = new CommonOptions();
   @Spec private CommandSpec spec;
 
   @Override
@@ -151,31 +109,20 @@ public final class StoreCommand implements Callable<Integer> {
   }
 
   Map<String, String> settings() {
-    Map<String, String> settings = new TreeMap<>();
-    spec.options().stream()
-        .filter(option -> !LOCAL.contains(option.longestName()))
-        .forEach(
-            option ->
-                settings.put(
-                    option.longestName().substring(2), String.valueOf(option.<Object>getValue())));
-    return settings;
+    return CommonOptions.settings(spec);
   }
 
   private void validate() {
-    require(
-        threads > 0 && machines > 0 && seconds > 0,
-        "--threads, --machines and --seconds must be positive");
+    common.validate(spec);
+    require(threads > 0 && seconds > 0, "--threads and --seconds must be positive");
     require(rates.stream().allMatch(rate -> rate > 0), "--rate must be positive");
     require(
-        Math.min(sessions, inFlight) >= threads * machines,
+        Math.min(sessions, inFlight) >= threads * common.machines,
         "Each thread needs one of --sessions and of --in-flight");
     require(dataNodes >= 2L * sessions, "--nodes must be at least twice --sessions");
     require(
         valueBytes >= 0 && valueBytes <= Limits.MAX_VALUE_BYTES - Limits.MAX_STAMP_BYTES,
         "--value-bytes is beyond what a store holds");
-    require(
-        machines == 1 ? join == null : (listen == null) != (join == null),
-        "With --machines, give one machine --listen and all the others --join");
   }
 
   private void require(boolean condition, String otherwise) {
@@ -186,15 +133,11 @@ public final class StoreCommand implements Callable<Integer> {
 
   private Party gather() throws IOException, InterruptedException {
     String settings = spec.name() + settings();
-    if (join != null) {
-      return Party.join(join, settings);
+    if (common.join != null) {
+      return Party.join(common.join, settings);
     }
-    Address address = listen != null ? listen : new Address("127.0.0.1", 0);
-    try (ServerSocket door =
-        new ServerSocket(address.port(), machines, InetAddress.getByName(address.host()))) {
-      SplittableRandom fresh = new SplittableRandom();
-      long chosen = seed != null ? seed : fresh.nextInt(Integer.MAX_VALUE);
-      return Party.lead(door, machines - 1, settings, chosen, fresh.nextLong());
+    try (ServerSocket door = common.openDoor(common.machines - 1)) {
+      return common.lead(door, common.machines - 1, settings);
     }
   }
 
@@ -203,12 +146,5 @@ public final class StoreCommand implements Callable<Integer> {
     Network network =
         tls == null ? host.network() : host.network().securedBy(Tls.mutual(TlsFiles.read(tls)));
     return new Client(loop, new StoreClient(loop, network, clusterName, nodes));
-  }
-
-  static final class ToAddress implements ITypeConverter<Address> {
-    @Override
-    public Address convert(String text) {
-      return Address.parse(text.strip());
-    }
   }
 }

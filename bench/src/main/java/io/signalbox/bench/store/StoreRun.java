@@ -89,7 +89,7 @@ final class StoreRun {
               random.nextLong(),
               System::nanoTime);
     }
-    int allThreads = options.machines * options.threads;
+    int allThreads = options.common.machines * options.threads;
     for (int rate : options.rates) {
       measure(
           String.format(Locale.ROOT, "%,d/s", rate),
@@ -103,10 +103,10 @@ final class StoreRun {
     }
     if (party.index() == 0) {
       report.print(out, whole);
-      if (options.output != null) {
-        Files.writeString(options.output, report.json(whole, true) + "\n");
+      if (options.common.output != null) {
+        Files.writeString(options.common.output, report.json(whole, true) + "\n");
       }
-      if (!options.keep && whole.wrongAnswers() == 0) {
+      if (!options.common.keep && whole.wrongAnswers() == 0) {
         removeKeys();
       }
     }
@@ -114,7 +114,7 @@ final class StoreRun {
   }
 
   private void startDrivers(SplittableRandom seeds) throws IOException, InterruptedException {
-    int allThreads = options.machines * options.threads;
+    int allThreads = options.common.machines * options.threads;
     for (int thread = 0; thread < options.threads; thread++) {
       Client client = connect.apply("bench-" + thread);
       SplittableRandom random = seeds.split();
