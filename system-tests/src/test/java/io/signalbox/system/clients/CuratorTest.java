@@ -6,8 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.system.Eventually;
-import io.signalbox.system.LocalCluster;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -27,29 +25,12 @@ import org.apache.curator.framework.recipes.locks.InterProcessReadWriteLock;
 import org.apache.curator.framework.recipes.locks.InterProcessSemaphoreV2;
 import org.apache.curator.retry.RetryNTimes;
 import org.apache.zookeeper.Watcher;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Curator's recipes as they ship, with its defaults, between clients of two servers. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class CuratorTest {
-  private LocalCluster cluster;
-
-  @BeforeAll
-  void startCluster(@TempDir Path directory) {
-    cluster = LocalCluster.up(directory, 1, 2);
-  }
-
-  @AfterAll
-  void stopCluster() {
-    cluster.close();
-  }
-
+class CuratorTest extends OnOneCluster {
   @Test
   void aLockLosesNoUpdate() throws Exception {
     try (CuratorFramework observer = curator(1);

@@ -2,33 +2,15 @@ package io.signalbox.system.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.signalbox.system.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** kazoo's recipes as they ship, between clients of two servers. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class KazooTest {
-  private LocalCluster cluster;
-
-  @BeforeAll
-  void startCluster(@TempDir Path directory) {
-    cluster = LocalCluster.up(directory, 1, 2);
-  }
-
-  @AfterAll
-  void stopCluster() {
-    cluster.close();
-  }
-
+class KazooTest extends OnOneCluster {
   @ParameterizedTest(name = "{0}")
   @CsvSource(
       delimiter = '|',

@@ -5,17 +5,13 @@ import static io.signalbox.system.clients.Programs.command;
 import static io.signalbox.system.clients.Programs.need;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.signalbox.system.LocalCluster;
 import io.signalbox.system.Transcript;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,9 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
  * differ most in how they come back, so its heart is a server's death: a holder of a lock and of a
  * watch on a node that only it may read must resume, sign in again, and hear of what it missed.
  */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class ToursTest {
+class ToursTest extends OnOneCluster {
   private static final String KILL = "kill the first server";
   private static final String START = "start the first server";
 
@@ -41,18 +36,6 @@ class ToursTest {
           "woken to read new",
           "lock still held",
           "lock released by close");
-
-  private LocalCluster cluster;
-
-  @BeforeAll
-  void startCluster(@TempDir Path directory) {
-    cluster = LocalCluster.up(directory, 1, 2);
-  }
-
-  @AfterAll
-  void stopCluster() {
-    cluster.close();
-  }
 
   @Test
   void kazoo() throws IOException {
