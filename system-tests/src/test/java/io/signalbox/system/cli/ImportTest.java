@@ -22,6 +22,7 @@ import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.framework.recipes.locks.InterProcessSemaphoreMutex;
 import org.apache.curator.retry.RetryForever;
+import org.apache.zookeeper.AddWatchMode;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.WatchedEvent;
@@ -82,6 +83,7 @@ class ImportTest {
       awaitChildren(client, "/locks/route-66/leases", 2);
       BlockingQueue<WatchedEvent> events = new LinkedBlockingQueue<>();
       client.getData("/plain", events::add, null);
+      client.addWatch("/queue", events::add, AddWatchMode.PERSISTENT_RECURSIVE);
       Map<String, String> before = Trees.dump(client);
 
       zooKeeper.close();
@@ -95,6 +97,8 @@ class ImportTest {
       assertThat(checksums()).isEqualTo(files);
       assertThat(client.setData("/plain", NOTHING, 1).getMzxid()).isGreaterThan(OLD_ZXID + 100);
       assertThat(eventOtherThanOfTheLink(events)).isEqualTo(EventType.NodeDataChanged);
+      client.delete("/queue/0000000000", 0);
+      assertThat(eventOtherThanOfTheLink(events)).isEqualTo(EventType.NodeDeleted);
       assertThat(waited).isNotDone();
       held.release();
       waited.get();
