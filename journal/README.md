@@ -28,6 +28,7 @@ wrong. "Measured before the project began" marks a figure that we did not measur
 **Evidence**, with the bugs that each tool found
 - [Comparing with a real ZooKeeper](comparing-with-zookeeper.md)
 - [Every bug, and what found it](bugs.md), and [one wrong answer that was very likely not one](a-false-wrong-answer.md)
+- [Measuring overload, greed and memory](measuring-overload-and-memory.md)
 - [Checking the store](checking-the-store.md)
 - [Checking the promises from outside](checking-the-promises.md)
 - [The simulator, planted defects and fuzzing](simulator.md)
