@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
 
 /**
  * Sessions that read and write unrelated nodes in an open loop, to show what a disturbance costs
- * others.
+ * others. They have a loop to themselves, or they would wait in the generator behind the disturbed.
  */
 public final class Bystanders {
   private static final String PREFIX = "bystander ";
@@ -35,7 +35,7 @@ public final class Bystanders {
 
   public void start(Run run) {
     data = new DataNodes(run, "bystanders", NODES, DataNodes.USUAL_MEDIAN_BYTES);
-    team = run.team("opening %,d bystanders".formatted(sessions), Part::new);
+    team = run.aside("opening %,d bystanders".formatted(sessions), Part::new);
     team.tell(part -> part.arrivals.start());
   }
 
