@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 
 /**
@@ -36,6 +37,9 @@ final class SharedLog {
    * Even with no news the tail must move, or a trimmed feed would look as if it had been missed.
    */
   private static final Duration KEEP_UP = Duration.ofSeconds(2);
+
+  /** A herd is told a millisecond's worth at a time, so that other sessions get their turns. */
+  private static final int MAX_TOLD_AT_ONCE = 64;
 
   interface Listener {
     /** Takes a change to a watch, and tells whether it wants to hear of the next one too. */
@@ -63,6 +67,7 @@ final class SharedLog {
   private final Bell sharedBell;
   private final Map<Fence, Listener> sessions = new LinkedHashMap<>();
   private final Map<Watch, Set<Listener>> listeners = new HashMap<>();
+  private final SequencedSet<Listener> untold = new LinkedHashSet<>();
   private final Deque<Stretch> reads = new ArrayDeque<>();
 
   /** Bounded by the sessions: each takes one step at a time, and has one heartbeat under way. */
@@ -204,7 +209,20 @@ final class SharedLog {
     List<Waiter> waiting = waiters;
     waiters = new ArrayList<>();
     waiting.forEach(waiter -> whenThrough(waiter.version, waiter.then));
-    told.forEach(listener -> listener.offeredThrough(tail));
+    boolean telling = !untold.isEmpty();
+    untold.addAll(told);
+    if (!telling) {
+      tellSome();
+    }
+  }
+
+  private void tellSome() {
+    for (int i = 0; i < MAX_TOLD_AT_ONCE && !untold.isEmpty(); i++) {
+      untold.removeFirst().offeredThrough(tail);
+    }
+    if (!untold.isEmpty()) {
+      access.loop().execute(this::tellSome);
+    }
   }
 
   private void offer(News news, Set<Listener> told) {
