@@ -1,5 +1,6 @@
 package io.signalbox.layer.data;
 
+import io.signalbox.layer.auth.Caller;
 import io.signalbox.layer.auth.Credentials;
 import io.signalbox.layer.auth.Permission;
 import io.signalbox.layer.auth.Schemes;
@@ -28,7 +29,8 @@ public final class Acls {
   /** Bounds what the scheme "auth" makes of a few bytes, in each step of a multi. */
   private static final int MAX_EXPANDED_CHARS = 2 * Credentials.MAX_CHARS;
 
-  private static final List<ACL> OPEN_ENTRIES = anyone(31);
+  private static final int ALL_PERMISSIONS = 31;
+  private static final List<ACL> OPEN_ENTRIES = anyone(ALL_PERMISSIONS);
 
   private Acls() {}
 
@@ -81,15 +83,24 @@ public final class Acls {
   }
 
   public static boolean allow(byte[] acl, Permission permission, Credentials asker) {
-    if (acl.length == 0 || asker.isSuper()) {
-      return true;
+    return acl.length == 0 || permission.isIn(granted(acl, asker));
+  }
+
+  static boolean allow(byte[] acl, Permission permission, Caller caller) {
+    return acl.length == 0 || permission.isIn(caller.granted(acl, Acls::granted));
+  }
+
+  private static int granted(byte[] acl, Credentials asker) {
+    if (asker.isSuper()) {
+      return ALL_PERMISSIONS;
     }
+    int granted = 0;
     for (ACL entry : decode(acl)) {
-      if (permission.isIn(entry.getPerms()) && asker.areNamedBy(entry.getId())) {
-        return true;
+      if ((entry.getPerms() & ~granted) != 0 && asker.areNamedBy(entry.getId())) {
+        granted |= entry.getPerms();
       }
     }
-    return false;
+    return granted;
   }
 
   /** The list as the asker may see it: only the node's administrators get the digests. */

@@ -105,7 +105,7 @@ public record Node(Identity identity, Content content, Children children, Mark m
 
   /** For a node that exists. The answer rests on its identity. */
   public boolean allows(Permission permission, Caller caller) {
-    return Acls.allow(identity.acl, permission, caller.credentials());
+    return Acls.allow(identity.acl, permission, caller);
   }
 
   public long pzxid() {

@@ -3,6 +3,7 @@ package io.signalbox.layer.job;
 import io.signalbox.layer.access.Access;
 import io.signalbox.layer.access.Committer;
 import io.signalbox.layer.access.Work;
+import io.signalbox.layer.auth.Caller;
 import io.signalbox.layer.data.Bulletin;
 import io.signalbox.layer.data.JobId;
 import io.signalbox.layer.data.Logs.Follower;
@@ -220,6 +221,7 @@ final class Job implements Work {
 
   private List<Reply> execute(Draft draft) {
     List<Reply> replies = new ArrayList<>(placement.calls());
+    Caller caller = order.caller();
     int replyBytes = 0;
     for (Call call : order.calls().subList(0, placement.calls())) {
       Request request = call.request();
@@ -229,7 +231,7 @@ final class Job implements Work {
       Reply reply =
           tooBig
               ? Reply.refusal(ErrorCode.BAD_ARGUMENTS)
-              : Operation.of(request).apply(draft, order.caller());
+              : Operation.of(request).apply(draft, caller);
       replies.add(reply);
       replyBytes += reply.body().length;
       boolean sizeUnknown = request instanceof Request.Read && draft.snapshot().misses() != misses;

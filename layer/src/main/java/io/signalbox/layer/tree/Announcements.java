@@ -1,5 +1,6 @@
 package io.signalbox.layer.tree;
 
+import io.signalbox.contract.Limits;
 import io.signalbox.layer.data.Change;
 import io.signalbox.layer.data.Effects;
 import io.signalbox.layer.data.Feeds;
@@ -28,6 +29,9 @@ import java.util.function.Consumer;
 final class Announcements {
   /** A change that fires more standing watches than this goes to the shared log for the rest. */
   private static final int MAX_PRIVATE_STANDING = 3;
+
+  /** A longer ACL is not copied for each follower, so that any one change fits in a transaction. */
+  private static final int MAX_PRIVATE_ACL_BYTES = 4096;
 
   private final Snapshot snapshot;
   private final Logs logs;
@@ -110,7 +114,12 @@ final class Announcements {
     announceToStanding(into);
     Feeds feeds = snapshot.tables().feeds();
     BitSet told = new BitSet(0);
+    long aclBytes = 0;
     for (Announcement announcement : announcements) {
+      if (aclBytes > Limits.MAX_TRANSACTION_BYTES) {
+        // No store will take the transaction now, and the rest of it could fill the heap.
+        break;
+      }
       Watch watch = announcement.watch();
       Change change = announcement.change();
       List<Follower> followers = new ArrayList<>(snapshot.get(logs.followers(watch, crowd + 1)));
@@ -118,16 +127,19 @@ final class Announcements {
       if (!shareAll && !followers.isEmpty()) {
         heard.accept(change.path());
       }
-      if (shareAll || announcement.mustShare() || followers.size() > crowd) {
+      boolean heavy = change.acl().length > MAX_PRIVATE_ACL_BYTES && !followers.isEmpty();
+      if (shareAll || heavy || announcement.mustShare() || followers.size() > crowd) {
         logs.appendToHistory(watch, change, into);
         feeds.append(Feeds.SHARED, watch, change, into);
         told.set(Feeds.SHARED);
+        aclBytes += change.acl().length;
       } else {
         logs.dependOnFollowers(watch, into);
         for (Follower follower : followers) {
           logs.append(follower.session(), change, into);
           feeds.append(follower.feed(), watch, change, into);
           told.set(follower.feed());
+          aclBytes += change.acl().length;
         }
       }
     }
