@@ -22,6 +22,7 @@
     <module>store-checker</module>
     <module>store-suite</module>
     <module>store</module>
+    <module>foundationdb</module>
     <module>wire</module>
     <module>layer</module>
     <module>bench</module>
@@ -76,6 +77,11 @@
       <dependency>
         <groupId>io.signalbox</groupId>
         <artifactId>signalbox-store</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.signalbox</groupId>
+        <artifactId>signalbox-foundationdb</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -147,6 +153,11 @@
         <artifactId>microraft</artifactId>
         <!-- Never older: 0.7 let a deposed leader answer reads. -->
         <version>0.9</version>
+      </dependency>
+      <dependency>
+        <groupId>org.foundationdb</groupId>
+        <artifactId>fdb-java</artifactId>
+        <version>7.3.79</version>
       </dependency>
       <dependency>
         <groupId>com.dynatrace.hash4j</groupId>

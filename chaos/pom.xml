@@ -17,6 +17,10 @@
     </dependency>
     <dependency>
       <groupId>io.signalbox</groupId>
+      <artifactId>signalbox-foundationdb</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.signalbox</groupId>
       <artifactId>signalbox-host</artifactId>
     </dependency>
     <dependency>

@@ -21,6 +21,10 @@
     </dependency>
     <dependency>
       <groupId>io.signalbox</groupId>
+      <artifactId>signalbox-foundationdb</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.signalbox</groupId>
       <artifactId>signalbox-layer</artifactId>
     </dependency>
     <dependency>

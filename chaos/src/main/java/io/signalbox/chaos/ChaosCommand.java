@@ -1,5 +1,7 @@
 package io.signalbox.chaos;
 
+import io.signalbox.foundationdb.FoundationDbException;
+import io.signalbox.foundationdb.LocalFoundationDb;
 import io.signalbox.history.Entry;
 import io.signalbox.history.HistoryFile;
 import io.signalbox.history.Trace;
@@ -60,6 +62,11 @@ public final class ChaosCommand implements Callable<Integer> {
 
   @Option(names = "--stores", description = "Store nodes.")
   private int stores = 3;
+
+  @Option(
+      names = "--foundationdb",
+      description = "The store nodes are FoundationDB's: fdbserver and fdbcli must be on the PATH.")
+  private boolean onFoundationDb;
 
   @Option(names = "--servers", description = "Servers.")
   private int servers = 3;
@@ -124,6 +131,9 @@ public final class ChaosCommand implements Callable<Integer> {
   private final List<String> complaints = new ArrayList<>();
   private long startNanos;
 
+  /** Null on the built-in store. */
+  private LocalFoundationDb foundationDb;
+
   public static void main(String[] arguments) {
     System.exit(
         new CommandLine(new ChaosCommand())
@@ -152,17 +162,35 @@ public final class ChaosCommand implements Callable<Integer> {
     System.out.println("Seed " + seed + ", recording to " + history);
     if (outsideServers != null) {
       record(history, outsideServers, null);
-    } else {
-      try (Cluster cluster = Cluster.up(directory, clusterOptions())) {
-        record(history, cluster.servers(), cluster);
+    } else if (onFoundationDb) {
+      faults.removeIf(Fault::needsBuiltInStore);
+      // The servers have the first ports, three each.
+      try (var running =
+          LocalFoundationDb.up(directory.resolve("foundationdb"), port + 3 * servers, stores)) {
+        foundationDb = running;
+        recordOnOwnCluster(history);
       }
+    } else {
+      recordOnOwnCluster(history);
     }
     return check(history);
   }
 
+  private void recordOnOwnCluster(Path history) throws IOException, InterruptedException {
+    try (Cluster cluster = Cluster.up(directory, clusterOptions())) {
+      record(history, cluster.servers(), cluster);
+    }
+  }
+
   private List<String> clusterOptions() {
-    List<String> options =
-        new ArrayList<>(List.of("--stores=" + stores, "--servers=" + servers, "--port=" + port));
+    List<String> options = new ArrayList<>(List.of("--servers=" + servers, "--port=" + port));
+    if (foundationDb == null) {
+      options.add("--stores=" + stores);
+    } else {
+      options.add("--foundationdb=" + foundationDb.clusterFile());
+      // A server may be restarted in the middle of an outage.
+      options.add("--set=foundationdb.connect-timeout=2m");
+    }
     if (settings != null) {
       settings.forEach(setting -> options.add("--set=" + setting));
     }
@@ -227,17 +255,22 @@ public final class ChaosCommand implements Callable<Integer> {
       boolean onServers,
       SplittableRandom random,
       long endNanos) {
+    boolean ours = onServers || foundationDb == null;
+    Processes processes = ours ? cluster : new FoundationDbProcesses(foundationDb);
     List<String> nodes =
-        IntStream.rangeClosed(1, onServers ? servers : stores)
-            .mapToObj(number -> (onServers ? "server-" : "store-") + number)
-            .toList();
+        !ours
+            ? foundationDb.names()
+            : IntStream.rangeClosed(1, onServers ? servers : stores)
+                .mapToObj(number -> (onServers ? "server-" : "store-") + number)
+                .toList();
     List<Fault> own =
         faults.stream()
             .filter(
                 fault -> fault.hitsServers() == onServers && (stores >= 3 || !fault.losesDisk()))
             .toList();
     Duration maxLength = Duration.ofSeconds(2L * sessionSeconds);
-    Nemesis nemesis = new Nemesis(cluster, recording, nodes, maxLength, random, this::progress);
+    Nemesis nemesis =
+        new Nemesis(cluster, processes, recording, nodes, maxLength, random, this::progress);
     return () -> nemesis.run(own, endNanos);
   }
 
@@ -292,12 +325,14 @@ public final class ChaosCommand implements Callable<Integer> {
 
   private static int report(Exception failure) throws Exception {
     if (!(failure instanceof ChaosFailure
+        || failure instanceof FoundationDbException
         || failure instanceof IOException
         || failure instanceof UncheckedIOException)) {
       throw failure;
     }
-    System.err.println(
-        "signalbox: " + (failure instanceof ChaosFailure ? failure.getMessage() : failure));
+    boolean isExplained =
+        failure instanceof ChaosFailure || failure instanceof FoundationDbException;
+    System.err.println("signalbox: " + (isExplained ? failure.getMessage() : failure));
     return BROKEN;
   }
 }

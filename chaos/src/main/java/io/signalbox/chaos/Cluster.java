@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** A cluster on this machine, driven through {@code signalbox local} as an operator would. */
-final class Cluster implements AutoCloseable {
+final class Cluster implements Processes, AutoCloseable {
   private final Path directory;
   private final Thread stopOnExit = new Thread(() -> local("down"));
 
@@ -32,7 +32,28 @@ final class Cluster implements AutoCloseable {
     return Arrays.stream(connectString.split(",")).map(Address::parse).toList();
   }
 
-  List<String> stoppedNodes() {
+  @Override
+  public void kill(String node) {
+    local("kill", node);
+  }
+
+  @Override
+  public void start(String node) {
+    local("start", node);
+  }
+
+  @Override
+  public void pause(String node) {
+    local("pause", node);
+  }
+
+  @Override
+  public void resume(String node) {
+    local("resume", node);
+  }
+
+  @Override
+  public List<String> stoppedNodes() {
     return local("status")
         .lines()
         .map(line -> line.split(" +"))
@@ -47,7 +68,8 @@ final class Cluster implements AutoCloseable {
         == 0;
   }
 
-  Path log(String node) {
+  @Override
+  public Path log(String node) {
     return directory.resolve(node + ".log");
   }
 

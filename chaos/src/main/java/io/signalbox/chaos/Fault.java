@@ -24,6 +24,11 @@ enum Fault {
     return this == EMPTY_DISK || this == OLD_DISK;
   }
 
+  /** FoundationDB's processes can be killed and frozen. Their links and disks are not ours. */
+  boolean needsBuiltInStore() {
+    return this == CUT_STORE || losesDisk();
+  }
+
   @Override
   public String toString() {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');

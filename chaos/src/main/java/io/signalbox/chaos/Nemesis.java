@@ -20,6 +20,7 @@ final class Nemesis {
   private static final List<String> DIRECTIONS = List.of("both", "both", "incoming", "outgoing");
 
   private final Cluster cluster;
+  private final Processes processes;
   private final Recording recording;
   private final List<String> nodes;
   private final Duration maxLength;
@@ -29,12 +30,14 @@ final class Nemesis {
 
   Nemesis(
       Cluster cluster,
+      Processes processes,
       Recording recording,
       List<String> nodes,
       Duration maxLength,
       RandomGenerator random,
       Consumer<String> progress) {
     this.cluster = cluster;
+    this.processes = processes;
     this.recording = recording;
     this.nodes = nodes;
     this.maxLength = maxLength;
@@ -78,9 +81,9 @@ final class Nemesis {
     switch (fault) {
       case PAUSE_SERVER, PAUSE_STORE -> {
         recording.faultBegan(what, FaultBegan.UNTIL_IT_ENDS);
-        cluster.local("pause", node);
+        processes.pause(node);
         Thread.sleep(length);
-        cluster.local("resume", node);
+        processes.resume(node);
       }
       case CUT_SERVER, CUT_STORE -> {
         recording.faultBegan(what, FaultBegan.UNTIL_IT_ENDS);
@@ -102,23 +105,23 @@ final class Nemesis {
   private void saveDiskAndLetItAge(String node) throws InterruptedException {
     String what = "pause to copy the disk of " + node;
     recording.faultBegan(what, FaultBegan.UNTIL_IT_ENDS);
-    cluster.local("pause", node);
+    processes.pause(node);
     cluster.saveDisk(node);
-    cluster.local("resume", node);
+    processes.resume(node);
     recording.faultEnded(what);
     Thread.sleep(MIN_GAP.plus(upTo(MAX_EXTRA_GAP)));
   }
 
   private void crash(Fault fault, List<String> victims, Duration length)
       throws InterruptedException {
-    victims.parallelStream().forEach(node -> cluster.local("kill", node));
+    victims.parallelStream().forEach(node -> processes.kill(node));
     if (fault == Fault.EMPTY_DISK) {
       cluster.local("wipe", victims.getFirst());
     } else if (fault == Fault.OLD_DISK) {
       cluster.restoreDisk(victims.getFirst());
     }
     Thread.sleep(length);
-    victims.parallelStream().forEach(node -> cluster.local("start", node));
+    victims.parallelStream().forEach(node -> processes.start(node));
   }
 
   /** Losing a disk while the last one is still being refilled could lose every copy. */
@@ -134,10 +137,10 @@ final class Nemesis {
   }
 
   private void restartCrashedNodes() {
-    for (String node : cluster.stoppedNodes()) {
+    for (String node : processes.stoppedNodes()) {
       if (nodes.contains(node)) {
-        complain(node + " stopped by itself: see " + cluster.log(node));
-        cluster.local("start", node);
+        complain(node + " stopped by itself: see " + processes.log(node));
+        processes.start(node);
       }
     }
   }

@@ -11,6 +11,7 @@ import io.signalbox.cli.node.StoreCommand;
 import io.signalbox.cli.tls.CertificatesCommand;
 import io.signalbox.cli.transfer.BackupCommand;
 import io.signalbox.cli.transfer.RestoreCommand;
+import io.signalbox.foundationdb.FoundationDbException;
 import io.signalbox.layer.transfer.TransferFailure;
 import io.signalbox.runtime.DiskException;
 import io.signalbox.simulator.SimulateCommand;
@@ -75,6 +76,7 @@ public final class Signalbox {
     if (!(failure instanceof CommandFailure
         || failure instanceof TransferFailure
         || failure instanceof DiskException
+        || failure instanceof FoundationDbException
         || failure instanceof UncheckedIOException)) {
       throw failure;
     }

@@ -28,6 +28,7 @@ class ArchitectureTest {
   private static final String LAYER = "io.signalbox.layer..";
   private static final String FAKES = "io.signalbox.fakes..";
   private static final String HOST = "io.signalbox.host..";
+  private static final String FOUNDATIONDB = "io.signalbox.foundationdb..";
   private static final String HISTORY = "io.signalbox.history..";
 
   private static final JavaClasses ALL =
@@ -59,6 +60,18 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("org.apache.zookeeper..", "org.apache.jute..")
+        .check(ALL);
+  }
+
+  @Test
+  void oneModuleKnowsFoundationDbAndNothingOfTheLayer() {
+    checkSeesOnly(FOUNDATIONDB, CONTRACT, RUNTIME);
+    noClasses()
+        .that()
+        .resideOutsideOfPackage(FOUNDATIONDB)
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("com.apple.foundationdb..")
         .check(ALL);
   }
 

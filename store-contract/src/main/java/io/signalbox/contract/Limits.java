@@ -2,13 +2,16 @@ package io.signalbox.contract;
 
 import java.time.Duration;
 
-/** The limits of every store. They are FoundationDB's. */
+/**
+ * The limits of every store. They are FoundationDB's, less a hundredth for what a store adds: a
+ * prefix to each key, and the place of a stamp.
+ */
 public final class Limits {
-  public static final int MAX_KEY_BYTES = 10_000;
-  public static final int MAX_VALUE_BYTES = 100_000;
+  public static final int MAX_KEY_BYTES = 9_900;
+  public static final int MAX_VALUE_BYTES = 99_000;
 
   /** As {@link Transaction#sizeBytes} counts them. */
-  public static final int MAX_TRANSACTION_BYTES = 10_000_000;
+  public static final int MAX_TRANSACTION_BYTES = 9_900_000;
 
   /** What a stamp counts for against these limits. No store's stamp is longer. */
   public static final int MAX_STAMP_BYTES = 12;
@@ -18,6 +21,9 @@ public final class Limits {
 
   /** How long a version can be read at, and committed from. */
   public static final Duration VERSION_LIFETIME = Duration.ofSeconds(5);
+
+  /** How much of its lifetime the newest version of an idle store may have behind it. */
+  public static final Duration MAX_IDLE_AGE = Duration.ofMillis(2500);
 
   private Limits() {}
 

@@ -16,7 +16,12 @@ public sealed interface Outcome {
     /** Its read version is too old to be checked. */
     TOO_OLD,
     /** The store could not be reached, or is too busy. */
-    REFUSED
+    REFUSED,
+    /**
+     * With what the store itself adds for each key, it is more than the store takes. Never the
+     * outcome of one that has at most a million bytes and 10,000 reads and mutations.
+     */
+    TOO_LARGE
   }
 
   /** The transaction may have committed, or may yet, or may never. */

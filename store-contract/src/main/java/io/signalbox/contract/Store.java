@@ -12,7 +12,8 @@ import java.util.function.LongConsumer;
  * never go back. A version is a point on the same line, and a read at version V sees exactly the
  * transactions whose stamps are at most V. Only a number that the store gave out as a version may
  * be read at, since it never falls inside a transaction. It stays readable for about {@link
- * Limits#VERSION_LIFETIME} after the last moment at which it was the newest.
+ * Limits#VERSION_LIFETIME} after the last moment at which it was the newest, or for up to {@link
+ * Limits#MAX_IDLE_AGE} less if nothing was being committed then.
  *
  * <p><b>Threads.</b> A handle belongs to one loop, which makes all calls and gets all callbacks. No
  * callback runs inside a call, and calls complete in any order. Calls made close together travel

@@ -15,6 +15,11 @@ public interface StoreUnderTest extends AutoCloseable {
   /** A monotonic clock that any thread may read. */
   long nowNanos();
 
+  /** How old it lets its newest version grow when idle: at most {@code Limits.MAX_IDLE_AGE}. */
+  default Duration idleAge() {
+    return Duration.ZERO;
+  }
+
   /** Takes the whole store down, as rudely as can be. */
   void crash();
 

@@ -1,5 +1,6 @@
 package io.signalbox.system;
 
+import io.signalbox.foundationdb.LocalFoundationDb;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -13,10 +14,14 @@ import java.util.List;
  * named {@code store-1}, {@code server-2} and so on. Each fault is in force when its call returns.
  */
 public final class LocalCluster implements AutoCloseable {
+  /** Where in the block they begin: past any that the nodes take. */
+  private static final int FOUNDATIONDB_PORTS = 90;
+
   private final PortBlock ports = PortBlock.reserve();
   private final Thread stopOnExit = new Thread(() -> local("down"));
   private final List<Object> upOptions = new ArrayList<>();
   private final Path directory;
+  private LocalFoundationDb foundationDb;
 
   private LocalCluster(Path directory) {
     this.directory = directory;
@@ -24,7 +29,21 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns once the cluster serves. Each setting is {@code key=value}, or an option. */
   public static LocalCluster up(Path directory, int stores, int servers, String... settings) {
+    return up(new LocalCluster(directory), stores, servers, settings);
+  }
+
+  /** The same, in front of three processes of FoundationDB that last until it is closed. */
+  public static LocalCluster onFoundationDb(Path directory, int servers, String... settings) {
     LocalCluster cluster = new LocalCluster(directory);
+    cluster.foundationDb =
+        LocalFoundationDb.up(
+            directory.resolve("foundationdb"), cluster.ports.first() + FOUNDATIONDB_PORTS, 3);
+    cluster.upOptions.add("--foundationdb=" + cluster.foundationDb.clusterFile());
+    return up(cluster, 0, servers, settings);
+  }
+
+  private static LocalCluster up(
+      LocalCluster cluster, int stores, int servers, String... settings) {
     cluster.upOptions.addAll(
         List.of("--stores", stores, "--servers", servers, "--port", cluster.ports.first()));
     cluster.upOptions.add("--set=server.loops=2");
@@ -39,6 +58,11 @@ public final class LocalCluster implements AutoCloseable {
 
   public Path directory() {
     return directory;
+  }
+
+  /** Null on the built-in store. */
+  public LocalFoundationDb foundationDb() {
+    return foundationDb;
   }
 
   /** Every server, as a ZooKeeper client takes them. */
@@ -137,6 +161,9 @@ public final class LocalCluster implements AutoCloseable {
   public void close() {
     down();
     Runtime.getRuntime().removeShutdownHook(stopOnExit);
+    if (foundationDb != null) {
+      foundationDb.close();
+    }
     ports.close();
   }
 

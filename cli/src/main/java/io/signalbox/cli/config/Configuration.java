@@ -29,6 +29,9 @@ public final class Configuration {
     this.given = Map.copyOf(given);
     given.keySet().forEach(Configuration::checkKnown);
     Settings.all().forEach(this::get);
+    if (usesFoundationDb() && isGiven(Settings.STORE_NODES)) {
+      throw new CommandFailure("both FoundationDB and store.nodes are given: choose one store");
+    }
     if (get(Settings.SESSION_MIN_TIMEOUT).compareTo(get(Settings.SESSION_MAX_TIMEOUT)) > 0) {
       throw new CommandFailure("session.min-timeout is longer than session.max-timeout");
     }
@@ -71,6 +74,18 @@ public final class Configuration {
   /** This configuration with another default for one setting. */
   public Configuration withDefault(Setting<?> setting, Object value) {
     return isGiven(setting) ? this : with(setting, value);
+  }
+
+  public boolean usesFoundationDb() {
+    return get(Settings.FOUNDATIONDB_CLUSTER_FILE).isPresent();
+  }
+
+  /** This configuration, for a command that knows only the built-in store. */
+  public Configuration forBuiltInStore(String otherwise) {
+    if (usesFoundationDb()) {
+      throw new CommandFailure("this is for the built-in store. With FoundationDB, " + otherwise);
+    }
+    return this;
   }
 
   public boolean isGiven(Setting<?> setting) {

@@ -16,6 +16,12 @@ public final class ConfigurationOptions {
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Overrides one setting.")
   private Map<String, String> overrides = new HashMap<>();
 
+  @Option(
+      names = "--foundationdb",
+      paramLabel = "CLUSTER_FILE",
+      description = "Short for --set foundationdb.cluster-file=CLUSTER_FILE.")
+  private Path clusterFile;
+
   public Configuration load() {
     return load(null);
   }
@@ -25,6 +31,9 @@ public final class ConfigurationOptions {
     Path chosen = file == null ? defaultFile : file;
     Map<String, String> values = chosen == null ? new HashMap<>() : Configuration.read(chosen);
     values.putAll(overrides);
-    return new Configuration(values);
+    return new Configuration(values)
+        .with(
+            Settings.FOUNDATIONDB_CLUSTER_FILE,
+            clusterFile == null ? null : clusterFile.toAbsolutePath());
   }
 }

@@ -1,7 +1,9 @@
 package io.signalbox.cli.config;
 
+import io.signalbox.foundationdb.FoundationDbSettings;
 import io.signalbox.layer.ClientLimits;
 import io.signalbox.runtime.Address;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -78,6 +80,41 @@ public final class Settings {
           Values.between(1, 12),
           "4",
           "Threads of a store node that hold data. Best if it divides 12.");
+
+  public static final Setting<Optional<Path>> FOUNDATIONDB_CLUSTER_FILE =
+      new Setting<>(
+          "foundationdb.cluster-file",
+          Values.optional(Path::of),
+          "",
+          "Keeps the data in this FoundationDB cluster, and not in the built-in store.");
+
+  public static final Setting<String> FOUNDATIONDB_PREFIX =
+      new Setting<>(
+          "foundationdb.prefix",
+          FoundationDbSettings::checkPrefix,
+          "signalbox",
+          "All keys in FoundationDB lie under this name. Servers with the same one serve one tree.");
+
+  public static final Setting<Optional<Path>> FOUNDATIONDB_LIBRARY =
+      new Setting<>(
+          "foundationdb.library",
+          Values.optional(Path::of),
+          "",
+          "FoundationDB's libfdb_c, if it is not in LD_LIBRARY_PATH or the system's folders.");
+
+  public static final Setting<Integer> FOUNDATIONDB_THREADS =
+      new Setting<>(
+          "foundationdb.threads",
+          Values.between(0, 64),
+          "0",
+          "Network threads of FoundationDB's client. 0 means one for each of server.loops.");
+
+  public static final Setting<Duration> FOUNDATIONDB_CONNECT_TIMEOUT =
+      new Setting<>(
+          "foundationdb.connect-timeout",
+          Values::duration,
+          "15s",
+          "How long a process that is starting waits for FoundationDB. Once up, it waits for ever.");
 
   public static final Setting<String> SERVER_HOST =
       new Setting<>(

@@ -63,6 +63,12 @@ final class Cluster {
         throw new CommandFailure(setting.key() + " follows from --dir and --port: leave it out");
       }
     }
+    if (given.usesFoundationDb() && (plan.stores() > 0 || plan.servers() == 0)) {
+      throw new CommandFailure("a cluster on FoundationDB needs --stores 0, and a server");
+    }
+    if (!given.usesFoundationDb() && plan.stores() == 0) {
+      throw new CommandFailure("a local cluster needs a store node, or --foundationdb");
+    }
     String name = "local-" + HexFormat.of().toHexDigits(RandomGenerator.getDefault().nextInt());
     if (Files.exists(directory.resolve(PLAN_FILE))) {
       Cluster earlier = open(directory);
@@ -78,7 +84,7 @@ final class Cluster {
             .withDefault(Settings.SERVER_LOOPS, Math.clamp(coresEach, 1, 8))
             // These nodes share their cores and disk, so a lane for each would add only delay.
             .withDefault(Settings.STORE_LANES, Math.clamp(plan.stores() / 3, 1, 8))
-            .with(Settings.STORE_NODES, join(plan.storeAddresses())));
+            .with(Settings.STORE_NODES, plan.stores() == 0 ? null : join(plan.storeAddresses())));
     cluster.nodes.forEach(node -> node.cutFile().set(Cut.NONE));
     return cluster;
   }

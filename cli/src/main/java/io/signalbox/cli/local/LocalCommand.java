@@ -34,9 +34,8 @@ public final class LocalCommand {
       @Option(
               names = "--stores",
               paramLabel = "N",
-              defaultValue = "1",
-              description = "Store nodes. Default: 1.")
-          int stores,
+              description = "Store nodes. Default: 1, or 0 with --foundationdb.")
+          Integer givenStores,
       @Option(
               names = "--servers",
               paramLabel = "M",
@@ -54,8 +53,10 @@ public final class LocalCommand {
               description = "Makes certificates in D/tls. Nodes then use TLS, and clients may.")
           boolean tls,
       @Mixin ConfigurationOptions options) {
+    Configuration configuration = options.load();
+    int stores = givenStores != null ? givenStores : configuration.usesFoundationDb() ? 0 : 1;
     Plan plan = new Plan(stores, servers, port, javaOptions(stores + servers));
-    Configuration given = tls ? withTls(options.load(), in.directory) : options.load();
+    Configuration given = tls ? withTls(configuration, in.directory) : configuration;
     Cluster cluster = Cluster.create(in.directory, plan, given);
     new Startup(cluster).startAll();
     cluster.publishConnectString();

@@ -22,9 +22,8 @@ record Plan(int stores, int servers, int firstPort, String javaOptions) {
   static final String HOST = "127.0.0.1";
 
   Plan {
-    if (stores < 1 || servers < 0 || 2L * stores + 3L * servers > PORTS) {
-      throw new CommandFailure(
-          "a local cluster needs a store node, and has 100 ports: two a store node, three a server");
+    if (stores < 0 || servers < 0 || 2L * stores + 3L * servers > PORTS) {
+      throw new CommandFailure("a local cluster has 100 ports: two a store node, three a server");
     }
     if (firstPort < 1 || firstPort > 0x10000 - PORTS) {
       throw new CommandFailure("--port must be from 1 to " + (0x10000 - PORTS));

@@ -57,7 +57,8 @@ final class Startup {
         _ -> node.isUnharmed() && stores.stream().allMatch(Node::isUnharmed);
     await(node, faultless.negate().or(this::serves), MAX_CATCH_UP_DELAY);
     return node.isUnharmed()
-        && stores.stream().filter(Node::isUnharmed).count() > stores.size() / 2
+        && (stores.isEmpty()
+            || stores.stream().filter(Node::isUnharmed).count() > stores.size() / 2)
         && await(node, this::serves, MAX_DELAY_WITH_FAULTS);
   }
 

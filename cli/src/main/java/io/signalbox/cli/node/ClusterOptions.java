@@ -25,6 +25,6 @@ public final class ClusterOptions {
   }
 
   StoreStatus ask(StoreQuestion question) {
-    return StoreQuestion.ask(question, configuration());
+    return StoreQuestion.ask(question, configuration().forBuiltInStore("use fdbcli"));
   }
 }

@@ -36,6 +36,7 @@ public final class DevCommand implements Runnable {
     Configuration configuration =
         options
             .load()
+            .forBuiltInStore("use 'server'")
             .with(Settings.SERVER_PORT, port)
             .with(Settings.STORE_DIR, directory)
             .withDefault(Settings.SERVER_PEER_HOST, "127.0.0.1")

@@ -5,6 +5,7 @@ import ch.qos.logback.classic.Logger;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.signalbox.cli.CommandFailure;
+import io.signalbox.cli.Stores;
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.Setting;
 import io.signalbox.cli.config.Settings;
@@ -56,9 +57,6 @@ final class NodeProcess {
   /** Half of it is added to each step of a request on a busy server. */
   private static final Duration SERVING_BEAT = Duration.ofNanos(500_000);
 
-  /** Talking to the store is under an eighth of a server's work. */
-  private static final int LOOPS_PER_STORE_CLIENT = 8;
-
   private final Configuration configuration;
   private final Supervision supervision;
   private final Host host;
@@ -89,14 +87,11 @@ final class NodeProcess {
 
   /** Starts a server, and tells where it listens for clients. */
   Address startServer(List<Address> storeNodes) {
+    Stores stores = Stores.open(configuration, host, betweenNodes, storeNodes, loopCount());
     List<Server.Seat> serving = new ArrayList<>();
-    StoreClient shared = null;
-    for (int i = 0; i < loopCount(); i++) {
-      if (i % LOOPS_PER_STORE_CLIENT == 0) {
-        shared = newStoreClient(host.newLoop("to-store-" + i), storeNodes);
-      }
-      Loop loop = host.newLoop("server-" + (i + 1), SERVING_BEAT);
-      serving.add(new Server.Seat(loop, shared.sharedWith(loop), new SecureRandom()));
+    for (int number = 1; number <= loopCount(); number++) {
+      Loop loop = host.newLoop("server-" + number, SERVING_BEAT);
+      serving.add(new Server.Seat(loop, stores.newSharingStore(loop), new SecureRandom()));
     }
     String listenHost = configuration.get(Settings.SERVER_HOST);
     String peerHost = configuration.get(Settings.SERVER_PEER_HOST).orElse(listenHost);
@@ -104,7 +99,7 @@ final class NodeProcess {
     Server server =
         Server.start(
             serving,
-            newSeat("timekeeper", storeNodes),
+            newSeat("timekeeper", stores),
             new Server.Peering(betweenNodes, peerAddress, advertisedHost(peerHost)),
             layerSettings(),
             InstantSource.system(),
@@ -167,9 +162,9 @@ final class NodeProcess {
     }
   }
 
-  private Server.Seat newSeat(String name, List<Address> storeNodes) {
+  private Server.Seat newSeat(String name, Stores stores) {
     Loop loop = host.newLoop(name);
-    return new Server.Seat(loop, newStoreClient(loop, storeNodes), new SecureRandom());
+    return new Server.Seat(loop, stores.newStore(loop), new SecureRandom());
   }
 
   private String advertisedHost(String listenHost) {

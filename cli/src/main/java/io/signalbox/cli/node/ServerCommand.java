@@ -27,8 +27,12 @@ public final class ServerCommand implements Runnable {
     List<Address> store = configuration.get(Settings.STORE_NODES);
     NodeProcess process = new NodeProcess(configuration, supervision);
     Address address = process.startServer(store);
+    String where =
+        configuration
+            .get(Settings.FOUNDATIONDB_CLUSTER_FILE)
+            .map(file -> "the FoundationDB of " + file)
+            .orElse("the store at " + store);
     process.run(
-        "The server is listening on " + address + ", with the store at " + store,
-        Settings.SERVER_HTTP_PORT);
+        "The server is listening on " + address + ", with " + where, Settings.SERVER_HTTP_PORT);
   }
 }

@@ -34,7 +34,11 @@ public final class StoreCommand implements Runnable {
 
   @Override
   public void run() {
-    Configuration configuration = options.load().with(Settings.STORE_DIR, directory);
+    Configuration configuration =
+        options
+            .load()
+            .forBuiltInStore("only servers are needed")
+            .with(Settings.STORE_DIR, directory);
     List<Address> nodes = configuration.get(Settings.STORE_NODES);
     int number = id == null ? findSelf(nodes) : id;
     if (number < 1 || number > nodes.size()) {

@@ -1,5 +1,6 @@
 package io.signalbox.cli.transfer;
 
+import io.signalbox.cli.Stores;
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.Settings;
 import io.signalbox.cli.tls.Networks;
@@ -9,7 +10,6 @@ import io.signalbox.layer.transfer.Inventory;
 import io.signalbox.layer.transfer.Item;
 import io.signalbox.layer.transfer.Load;
 import io.signalbox.runtime.Loop;
-import io.signalbox.store.StoreClient;
 import java.security.SecureRandom;
 import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
@@ -27,11 +27,8 @@ public final class Target implements AutoCloseable {
     host = new Host();
     loop = host.newLoop("transfer");
     store =
-        new StoreClient(
-            loop,
-            Networks.betweenNodes(host, configuration),
-            configuration.get(Settings.CLUSTER_NAME),
-            nodes);
+        Stores.open(configuration, host, Networks.betweenNodes(host, configuration), nodes, 1)
+            .newStore(loop);
   }
 
   /** An id for a load or a backup. */

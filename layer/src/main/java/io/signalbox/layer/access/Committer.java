@@ -233,6 +233,8 @@ public final class Committer {
               finish(version);
             } else if (outcome == Outcome.Aborted.CONFLICT) {
               onConflict();
+            } else if (outcome == Outcome.Aborted.TOO_LARGE) {
+              split(fold);
             } else {
               retry();
             }

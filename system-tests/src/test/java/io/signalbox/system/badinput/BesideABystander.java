@@ -28,7 +28,11 @@ abstract class BesideABystander {
 
   @BeforeAll
   void startCluster(@TempDir Path directory) {
-    cluster = LocalCluster.up(directory, 1, 2, "server.loops=1");
+    cluster = up(directory, 2, "server.loops=1");
+  }
+
+  LocalCluster up(Path directory, int servers, String... settings) {
+    return LocalCluster.up(directory, 1, servers, settings);
   }
 
   @AfterAll

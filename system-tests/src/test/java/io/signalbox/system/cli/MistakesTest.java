@@ -32,6 +32,11 @@ class MistakesTest {
           local status --dir /no/such/cluster              | there is no cluster in /no/such/cluster
           local up --dir /dev/null/d --set log.levle=debug | Did you mean 'log.level'?
           local up --dir /dev/null/d --stores 0            | needs a store node
+          local up --dir /dev/null/d --stores 3 --foundationdb f | needs --stores 0
+          server --foundationdb /no/such/file              | cannot read the cluster file /no/such/file
+          server --foundationdb f --set store.nodes=a:1    | choose one store
+          server --foundationdb pom.xml --set foundationdb.library=/no/libfdb_c.so | cannot load /no/libfdb_c.so
+          status --foundationdb f                          | use fdbcli
           """)
   void aMistakeIsExplainedInOneLine(String command, String explanation) {
     Launcher.Result result = Launcher.run((Object[]) command.split(" "));

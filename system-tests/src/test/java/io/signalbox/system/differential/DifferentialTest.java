@@ -89,14 +89,17 @@ class DifferentialTest {
             "whoAmI OK", "NodeCreated", "NodeDeleted", "NodeDataChanged", "NodeChildrenChanged");
   }
 
+  LocalCluster startCluster(Path directory, int servers, String... settings) {
+    return LocalCluster.up(directory, 1, servers, settings);
+  }
+
   private Map<String, Integer> compare(long seed, Run.Shape shape, Session.Opener client)
       throws Exception {
     long startMillis = System.currentTimeMillis();
     try (var zooKeeper = RealZooKeeper.start(directory.resolve("zookeeper"));
         var cluster =
-            LocalCluster.up(
+            startCluster(
                 directory.resolve("signalbox"),
-                1,
                 SERVERS,
                 "container.grace=3600s",
                 "auth.super-digest=" + RealZooKeeper.SUPER_DIGEST)) {

@@ -1,0 +1,83 @@
+package io.signalbox.cli;
+
+import io.signalbox.cli.config.Configuration;
+import io.signalbox.cli.config.Settings;
+import io.signalbox.contract.Store;
+import io.signalbox.foundationdb.FoundationDb;
+import io.signalbox.foundationdb.FoundationDbSettings;
+import io.signalbox.host.Host;
+import io.signalbox.runtime.Address;
+import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Network;
+import io.signalbox.store.StoreClient;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Where a process gets its handles, from one thread. Only this chooses between the stores. */
+public interface Stores {
+  /** A handle that belongs to the loop. */
+  Store newStore(Loop loop);
+
+  /** The same for one of many busy loops, whose calls may travel together. */
+  default Store newSharingStore(Loop loop) {
+    return newStore(loop);
+  }
+
+  /**
+   * The configured store. For FoundationDB it blocks until the cluster has served.
+   *
+   * @param nodes the built-in store's, if that is the one
+   * @param loops how many busy loops will have a handle
+   */
+  static Stores open(
+      Configuration configuration, Host host, Network network, List<Address> nodes, int loops) {
+    Path clusterFile = configuration.get(Settings.FOUNDATIONDB_CLUSTER_FILE).orElse(null);
+    if (clusterFile == null) {
+      return new BuiltIn(host, network, configuration.get(Settings.CLUSTER_NAME), nodes);
+    }
+    int threads = configuration.get(Settings.FOUNDATIONDB_THREADS);
+    FoundationDb foundationDb =
+        FoundationDb.open(
+            new FoundationDbSettings(
+                clusterFile,
+                configuration.get(Settings.FOUNDATIONDB_PREFIX),
+                configuration.get(Settings.FOUNDATIONDB_LIBRARY),
+                threads > 0 ? threads : loops,
+                configuration.get(Settings.FOUNDATIONDB_CONNECT_TIMEOUT)));
+    return foundationDb::newStore;
+  }
+
+  /** Handles on the built-in store. */
+  final class BuiltIn implements Stores {
+    /** Talking to the store is under an eighth of a server's work. */
+    private static final int LOOPS_PER_CLIENT = 8;
+
+    private final Host host;
+    private final Network network;
+    private final String cluster;
+    private final List<Address> nodes;
+    private StoreClient shared;
+    private int sharing;
+
+    private BuiltIn(Host host, Network network, String cluster, List<Address> nodes) {
+      this.host = host;
+      this.network = network;
+      this.cluster = cluster;
+      this.nodes = nodes;
+    }
+
+    @Override
+    public StoreClient newStore(Loop loop) {
+      return new StoreClient(loop, network, cluster, nodes);
+    }
+
+    @Override
+    public Store newSharingStore(Loop loop) {
+      if (sharing % LOOPS_PER_CLIENT == 0) {
+        shared = newStore(host.newLoop("to-store-" + sharing));
+      }
+      sharing++;
+      return shared.sharedWith(loop);
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package io.signalbox.foundationdb;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Checks that no process was started with knobs that let a commit batch outgrow the {@link
+ * NumberLine}. The defaults do not: a proxy closes a batch at 100,000 bytes, and counts more than
+ * 400 for any transaction.
+ */
+final class BatchKnobs {
+  private static final String BYTES = "commit_transaction_batch_bytes_max";
+  private static final String COUNT = "commit_transaction_batch_count_max";
+  private static final double DEFAULT_BYTES = 100_000;
+  private static final double DEFAULT_COUNT = 32_768;
+
+  private BatchKnobs() {}
+
+  /** Takes the {@code processes} of FoundationDB's status. */
+  static void check(JsonObject processes) {
+    for (Map.Entry<String, JsonElement> entry : processes.entrySet()) {
+      JsonObject process = entry.getValue().getAsJsonObject();
+      String command = process.has("command_line") ? process.get("command_line").getAsString() : "";
+      if (knob(command, BYTES, DEFAULT_BYTES) > DEFAULT_BYTES
+          && knob(command, COUNT, DEFAULT_COUNT) > NumberLine.MAX_BATCH) {
+        throw new FoundationDbException(
+            "FoundationDB's process %s has %s raised, so zxids could overflow: also give it"
+                    .formatted(process.get("address").getAsString(), BYTES)
+                + " --knob_%s=%d".formatted(COUNT, NumberLine.MAX_BATCH));
+      }
+    }
+  }
+
+  private static double knob(String command, String name, double byDefault) {
+    Matcher given =
+        Pattern.compile("knob_" + name + "[= ]+([0-9]+(\\.[0-9]+)?(e[0-9]+)?)")
+            .matcher(command.toLowerCase(Locale.ROOT).replace('-', '_'));
+    double value = byDefault;
+    while (given.find()) {
+      value = Double.parseDouble(given.group(1));
+    }
+    return value;
+  }
+}

@@ -1,0 +1,122 @@
+package io.signalbox.foundationdb;
+
+import com.apple.foundationdb.FDBException;
+import com.apple.foundationdb.MutationType;
+import com.apple.foundationdb.tuple.ByteArrayUtil;
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Outcome;
+import io.signalbox.contract.Range;
+import io.signalbox.contract.Transaction;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** One commit. It is sent at most once, and called aborted only if FoundationDB vouches for it. */
+final class Commit {
+  private final Context context;
+  private final Prefix prefix;
+  private final FreshVersions versions;
+  private final Transaction transaction;
+  private final Consumer<Outcome> done;
+
+  Commit(Context context, FreshVersions versions, Transaction transaction, Consumer<Outcome> done) {
+    this.context = context;
+    this.prefix = context.prefix();
+    this.versions = versions;
+    this.transaction = transaction;
+    this.done = done;
+  }
+
+  void run() {
+    if (!transaction.isBlind()) {
+      send(transaction.readVersion());
+      return;
+    }
+    // An old version would do, but FoundationDB throttles by withholding fresh ones. If pulses got
+    // past that, sessions would grow older while their clients could not reconnect.
+    versions.get(
+        version -> version.ifPresentOrElse(this::send, () -> done.accept(Outcome.Aborted.REFUSED)));
+  }
+
+  private void send(long readVersion) {
+    com.apple.foundationdb.Transaction sent = context.beginAt(readVersion);
+    for (Key key : transaction.readKeys()) {
+      sent.addReadConflictKey(prefix.wrap(key));
+    }
+    for (Range range : transaction.readRanges()) {
+      sent.addReadConflictRange(prefix.wrap(range.begin()), prefix.wrap(range.end()));
+    }
+    transaction.mutations().forEach(mutation -> apply(mutation, sent));
+    long newestBefore = versions.newest();
+    CompletableFuture<byte[]> versionstamp = sent.getVersionstamp();
+    context.when(
+        sent.commit().thenCompose(_ -> versionstamp),
+        spelling -> {
+          sent.close();
+          NumberLine line = context.line();
+          long firstStamp = line.firstStamp(spelling);
+          long version = line.through(line.versionOf(firstStamp));
+          versions.learn(version, newestBefore + 1);
+          done.accept(new Outcome.Committed(firstStamp, version));
+        },
+        error -> {
+          sent.close();
+          fail(error);
+        });
+  }
+
+  private void fail(FDBException error) {
+    // To FoundationDB no transaction is blind: it gives each a key to conflict with itself on.
+    boolean hasRead = !transaction.isBlind();
+    if (error.getCode() == Errors.NOT_COMMITTED && hasRead) {
+      done.accept(Outcome.Aborted.CONFLICT);
+    } else if (error.getCode() == Errors.TOO_OLD && hasRead) {
+      done.accept(Outcome.Aborted.TOO_OLD);
+    } else if (error.getCode() == Errors.TOO_LARGE) {
+      done.accept(Outcome.Aborted.TOO_LARGE);
+    } else {
+      // A timeout is as unknown as commit_unknown_result, and may even be followed by the commit.
+      Outcome outcome =
+          error.isRetryableNotCommitted() ? Outcome.Aborted.REFUSED : new Outcome.Unknown();
+      context.afterPause(() -> done.accept(outcome));
+    }
+  }
+
+  private void apply(Mutation mutation, com.apple.foundationdb.Transaction sent) {
+    switch (mutation) {
+      case Mutation.Set(Key key, byte[] value) -> sent.set(prefix.wrap(key), value);
+      case Mutation.Clear(Key key) -> sent.clear(prefix.wrap(key));
+      // FoundationDB drops an empty clear, and gives no stamp to a transaction without writes.
+      case Mutation.ClearRange(Range range) when range.begin().equals(range.end()) ->
+          sent.addWriteConflictKey(prefix.everything().begin);
+      case Mutation.ClearRange(Range range) ->
+          sent.clear(prefix.wrap(range.begin()), prefix.wrap(range.end()));
+      case Mutation.Add(Key key, long delta) ->
+          sent.mutate(MutationType.ADD, prefix.wrap(key), ByteArrayUtil.encodeInt(delta));
+      case Mutation.SetStampedKey(Key before, int slot, byte[] suffix, byte[] value) ->
+          sent.mutate(
+              MutationType.SET_VERSIONSTAMPED_KEY,
+              aroundStamp(prefix.wrap(before), slot, suffix),
+              value);
+      case Mutation.SetStampedValue(Key key, int slot, byte[] suffix) ->
+          sent.mutate(
+              MutationType.SET_VERSIONSTAMPED_VALUE,
+              prefix.wrap(key),
+              aroundStamp(new byte[0], slot, suffix));
+    }
+  }
+
+  /** The last four bytes tell FoundationDB where the versionstamp goes, and are then dropped. */
+  private static byte[] aroundStamp(byte[] before, int slot, byte[] after) {
+    byte[] stamp = NumberLine.incomplete(slot);
+    return ByteBuffer.allocate(before.length + stamp.length + after.length + Integer.BYTES)
+        .put(before)
+        .put(stamp)
+        .put(after)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putInt(before.length)
+        .array();
+  }
+}

@@ -1,0 +1,77 @@
+package io.signalbox.foundationdb;
+
+import com.apple.foundationdb.Database;
+import com.apple.foundationdb.FDB;
+import com.apple.foundationdb.FDBException;
+import io.signalbox.contract.Limits;
+import io.signalbox.contract.Store;
+import io.signalbox.runtime.Loop;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * A process's connections to one FoundationDB cluster: one for each network thread, which its loops
+ * share. Any thread may call it.
+ */
+public final class FoundationDb implements AutoCloseable {
+  /** The most that FoundationDB allows. Each session has a watch, and the default is 10,000. */
+  private static final int MAX_WATCHES = 1_000_000;
+
+  private final List<Database> databases;
+  private final Prefix prefix;
+  private final NumberLine line;
+  private final AtomicInteger handles = new AtomicInteger();
+
+  private FoundationDb(List<Database> databases, Prefix prefix, NumberLine line) {
+    this.databases = databases;
+    this.prefix = prefix;
+    this.line = line;
+  }
+
+  /** Returns once the cluster has served, or throws {@link FoundationDbException}. */
+  public static FoundationDb open(FoundationDbSettings settings) {
+    if (!Files.isReadable(settings.clusterFile())) {
+      throw new FoundationDbException("cannot read the cluster file " + settings.clusterFile());
+    }
+    FDB client = ClientLibrary.load(settings.library(), settings.threads());
+    List<Database> databases = new ArrayList<>();
+    try {
+      while (databases.size() < settings.threads()) {
+        databases.add(connect(client, settings));
+      }
+      Prefix prefix = new Prefix(settings.prefix());
+      NumberLine line = new Introduction(databases.getFirst(), settings, prefix).run();
+      return new FoundationDb(databases, prefix, line);
+    } catch (FoundationDbException failure) {
+      databases.forEach(Database::close);
+      throw failure;
+    }
+  }
+
+  /** A handle that belongs to the loop. */
+  public Store newStore(Loop loop) {
+    Database database = databases.get(handles.getAndIncrement() % databases.size());
+    return new FoundationDbStore(new Context(loop, database, prefix, line));
+  }
+
+  /** The handles' loops must have stopped. */
+  @Override
+  public void close() {
+    databases.forEach(Database::close);
+  }
+
+  private static Database connect(FDB client, FoundationDbSettings settings) {
+    try {
+      Database database = client.open(settings.clusterFile().toString());
+      database.options().setMaxWatches(MAX_WATCHES);
+      // By default a call waits out any outage. After this long its version is useless anyway.
+      database.options().setTransactionTimeout(Limits.VERSION_LIFETIME.toMillis());
+      return database;
+    } catch (FDBException failure) {
+      throw new FoundationDbException(
+          "cannot use the FoundationDB of " + settings.clusterFile() + ": " + failure.getMessage());
+    }
+  }
+}

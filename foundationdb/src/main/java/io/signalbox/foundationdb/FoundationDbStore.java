@@ -1,0 +1,75 @@
+package io.signalbox.foundationdb;
+
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Limits;
+import io.signalbox.contract.Outcome;
+import io.signalbox.contract.Query;
+import io.signalbox.contract.ReadResult;
+import io.signalbox.contract.StampFormat;
+import io.signalbox.contract.Store;
+import io.signalbox.contract.Transaction;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** One loop's handle on FoundationDB. It never uses the binding's retry loops: callers retry. */
+final class FoundationDbStore implements Store {
+  private final Context context;
+  private final FreshVersions versions;
+  private final Watches watches;
+
+  FoundationDbStore(Context context) {
+    this.context = context;
+    versions = new FreshVersions(context);
+    watches = new Watches(context, versions);
+  }
+
+  @Override
+  public void freshVersion(Consumer<OptionalLong> done) {
+    versions.get(done);
+  }
+
+  @Override
+  public void skipPast(long stamp, Consumer<OptionalLong> done) {
+    if (stamp > Limits.MAX_SKIPPED_STAMP) {
+      throw new IllegalArgumentException("the stamp " + stamp + " is too far to skip past");
+    }
+    versions.get(
+        fresh -> {
+          if (fresh.isEmpty() || fresh.getAsLong() > stamp) {
+            done.accept(fresh);
+          } else {
+            Skip.past(stamp, fresh.getAsLong(), context, done);
+          }
+        });
+  }
+
+  @Override
+  public void read(long version, List<Query> queries, Consumer<ReadResult> done) {
+    new Read(context, version).run(queries, done);
+  }
+
+  @Override
+  public void commit(Transaction transaction, Consumer<Outcome> done) {
+    if (transaction.slots() > stamps().maxSlots()) {
+      throw new IllegalArgumentException(
+          transaction.slots() + " slots; the limit is " + stamps().maxSlots());
+    }
+    new Commit(context, versions, transaction, done).run();
+  }
+
+  @Override
+  public Watch watch(Key key, byte[] value, long version, LongConsumer fired) {
+    if (key.length() > Limits.MAX_KEY_BYTES) {
+      throw new IllegalArgumentException(
+          "a key of " + key.length() + " bytes; the limit is " + Limits.MAX_KEY_BYTES);
+    }
+    return watches.add(key, value, fired);
+  }
+
+  @Override
+  public StampFormat stamps() {
+    return context.line();
+  }
+}

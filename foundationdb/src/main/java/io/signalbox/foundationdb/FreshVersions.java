@@ -1,0 +1,58 @@
+package io.signalbox.foundationdb;
+
+import com.apple.foundationdb.Transaction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/** One handle's fresh versions. All who ask in one turn of the loop share a question. */
+final class FreshVersions {
+  private final Context context;
+  private List<Consumer<OptionalLong>> asking = new ArrayList<>();
+  private long newest;
+
+  FreshVersions(Context context) {
+    this.context = context;
+  }
+
+  void get(Consumer<OptionalLong> done) {
+    if (asking.isEmpty()) {
+      context.loop().execute(this::ask);
+    }
+    asking.add(done);
+  }
+
+  /** The highest version that this handle has been given. */
+  long newest() {
+    return newest;
+  }
+
+  /** Notes an answer to a call, which cannot be below what was the newest before the call. */
+  void learn(long version, long newestBefore) {
+    if (version < newestBefore) {
+      throw new FoundationDbException(
+          "FoundationDB's version has gone back: was the cluster replaced or rolled back?");
+    }
+    newest = Math.max(newest, version);
+  }
+
+  private void ask() {
+    List<Consumer<OptionalLong>> waiting = asking;
+    asking = new ArrayList<>();
+    long newestBefore = newest;
+    Transaction transaction = context.begin();
+    context.when(
+        transaction.getReadVersion(),
+        readVersion -> {
+          transaction.close();
+          long version = context.line().through(readVersion);
+          learn(version, newestBefore);
+          waiting.forEach(done -> done.accept(OptionalLong.of(version)));
+        },
+        _ -> {
+          transaction.close();
+          context.afterPause(() -> waiting.forEach(done -> done.accept(OptionalLong.empty())));
+        });
+  }
+}

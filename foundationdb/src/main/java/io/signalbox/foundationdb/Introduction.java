@@ -1,0 +1,129 @@
+package io.signalbox.foundationdb;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.apple.foundationdb.Database;
+import com.apple.foundationdb.FDBException;
+import com.apple.foundationdb.Transaction;
+import com.apple.foundationdb.tuple.Tuple;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A process's first dealings with a cluster: it checks what the {@link NumberLine} assumes, and
+ * claims the prefix if nobody has. It blocks its caller.
+ */
+final class Introduction {
+  private static final Logger LOG = LoggerFactory.getLogger(Introduction.class);
+
+  /** Of the prefix's layout and the packing of numbers. */
+  private static final long FORMAT = 1;
+
+  private static final byte[] STATUS = "\u00ff\u00ff/status/json".getBytes(ISO_8859_1);
+
+  private final Database database;
+  private final FoundationDbSettings settings;
+  private final Prefix prefix;
+
+  Introduction(Database database, FoundationDbSettings settings, Prefix prefix) {
+    this.database = database;
+    this.settings = settings;
+    this.prefix = prefix;
+  }
+
+  NumberLine run() {
+    NumberLine line = new NumberLine(patiently(this::readOrSetBase));
+    line.through(patiently(transaction -> transaction.getReadVersion().join()));
+    JsonObject cluster =
+        parse(patiently(transaction -> transaction.get(STATUS).join())).getAsJsonObject("cluster");
+    if (cluster != null && cluster.has("processes")) {
+      BatchKnobs.check(cluster.getAsJsonObject("processes"));
+    } else {
+      // A cluster in trouble may have no status, and that is when servers are restarted.
+      LOG.warn("FoundationDB gave no status, so its knobs are unchecked. Each commit still is.");
+    }
+    return line;
+  }
+
+  private long readOrSetBase(Transaction transaction) {
+    byte[] header = transaction.get(prefix.header()).join();
+    if (header != null) {
+      return base(header);
+    }
+    if (!transaction.getRange(prefix.everything(), 1).asList().join().isEmpty()) {
+      throw notOurs();
+    }
+    long base = transaction.getReadVersion().join();
+    transaction.set(prefix.header(), Tuple.from(FORMAT, base).pack());
+    return base;
+  }
+
+  private long base(byte[] header) {
+    try {
+      Tuple fields = Tuple.fromBytes(header);
+      if (fields.size() == 2 && fields.get(0).equals(FORMAT)) {
+        return fields.getLong(1);
+      }
+    } catch (IllegalArgumentException | ClassCastException _) {
+      // It is somebody else's value.
+    }
+    throw notOurs();
+  }
+
+  private FoundationDbException notOurs() {
+    return new FoundationDbException(
+        "FoundationDB has keys under the prefix '%s' that this version of Signalbox did not write:"
+                .formatted(prefix)
+            + " set foundationdb.prefix");
+  }
+
+  private <T> T patiently(Function<Transaction, T> work) {
+    try {
+      return database.run(
+          transaction -> {
+            transaction.options().setTimeout(settings.patience().toMillis());
+            return work.apply(transaction);
+          });
+    } catch (FDBException | CompletionException failure) {
+      if (Errors.cause(failure) instanceof FoundationDbException ours) {
+        throw ours;
+      }
+      FDBException error = Errors.of(failure);
+      throw new FoundationDbException(
+          "cannot use the FoundationDB of %s: %s"
+              .formatted(
+                  settings.clusterFile(),
+                  error.getCode() == Errors.TIMED_OUT ? explainSilence() : error.getMessage()));
+    }
+  }
+
+  private String explainSilence() {
+    JsonObject client = parse(database.getClientStatus().join());
+    boolean reached = false;
+    if (client.has("DatabaseStatus")) {
+      for (JsonElement each :
+          client.getAsJsonObject("DatabaseStatus").getAsJsonArray("Connections")) {
+        JsonObject connection = each.getAsJsonObject();
+        if (!connection.get("Compatible").getAsBoolean()) {
+          return connection.get("Address").getAsString()
+              + " runs another version than the client library";
+        }
+        reached |= connection.get("Status").getAsString().equals("connected");
+      }
+    }
+    String waited = " within " + settings.patience().toSeconds() + " s";
+    return reached
+        ? "it answers, but did not serve" + waited + ". See 'fdbcli --exec status'"
+        : "no coordinator answered" + waited + ". Is it running, at the client library's version?";
+  }
+
+  private static JsonObject parse(byte[] json) {
+    return JsonParser.parseString(new String(json, UTF_8)).getAsJsonObject();
+  }
+}

@@ -1,0 +1,160 @@
+package io.signalbox.foundationdb;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * A real FoundationDB on loopback, for tests and {@code signalbox chaos} to harm. It needs {@code
+ * fdbserver} and {@code fdbcli} on the PATH. From three processes up it keeps two copies of
+ * everything, and survives the loss of any one. Any thread may call it.
+ */
+public final class LocalFoundationDb implements AutoCloseable {
+  private static final int COORDINATORS = 3;
+  private static final int MAX_COMMAND_SECONDS = 60;
+
+  private final Path directory;
+  private final int firstPort;
+  private final List<String> names;
+  private final List<String> options;
+  private final Map<String, Process> processes = new ConcurrentHashMap<>();
+  private final Thread stopOnExit = new Thread(this::killAll);
+
+  private LocalFoundationDb(Path directory, int firstPort, int count, List<String> options) {
+    this.directory = directory.toAbsolutePath();
+    this.firstPort = firstPort;
+    this.options = options;
+    names = IntStream.rangeClosed(1, count).mapToObj(number -> "fdbserver-" + number).toList();
+  }
+
+  public static boolean isInstalled() {
+    return Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
+        .anyMatch(folder -> Files.isExecutable(Path.of(folder, "fdbserver")));
+  }
+
+  /** Makes a new database with a port for each process, and gives each process the options. */
+  public static LocalFoundationDb up(Path directory, int firstPort, int count, String... options) {
+    if (!isInstalled()) {
+      throw new FoundationDbException("FoundationDB's fdbserver is not on the PATH");
+    }
+    LocalFoundationDb cluster =
+        new LocalFoundationDb(directory, firstPort, count, List.of(options));
+    Runtime.getRuntime().addShutdownHook(cluster.stopOnExit);
+    try {
+      boolean redundant = count >= COORDINATORS;
+      cluster.writeClusterFile(redundant ? COORDINATORS : 1);
+      cluster.names.forEach(cluster::start);
+      cluster.command("configure new " + (redundant ? "double" : "single") + " ssd");
+      return cluster;
+    } catch (RuntimeException failure) {
+      cluster.close();
+      throw failure;
+    }
+  }
+
+  public Path clusterFile() {
+    return directory.resolve("fdb.cluster");
+  }
+
+  public List<String> names() {
+    return names;
+  }
+
+  public Path log(String name) {
+    return directory.resolve(name + ".log");
+  }
+
+  public boolean isRunning(String name) {
+    return processes.get(name).isAlive();
+  }
+
+  /** Starts a stopped process, on the disk that it had. */
+  public void start(String name, String... moreOptions) {
+    try {
+      Path own = Files.createDirectories(directory.resolve(name));
+      List<String> command = new ArrayList<>(List.of("fdbserver"));
+      command.addAll(List.of("--cluster-file", clusterFile().toString()));
+      command.addAll(List.of("--public-address", address(names.indexOf(name))));
+      command.addAll(List.of("--datadir", own.resolve("data").toString()));
+      command.addAll(List.of("--logdir", own.toString(), "--locality-zoneid", name));
+      command.addAll(List.of("--locality-machineid", name, "--cache-memory", "512MiB"));
+      command.addAll(options);
+      command.addAll(List.of(moreOptions));
+      processes.put(
+          name,
+          new ProcessBuilder(command)
+              .redirectErrorStream(true)
+              .redirectOutput(Redirect.appendTo(log(name).toFile()))
+              .start());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** As {@code kill -9}. */
+  public void kill(String name) {
+    processes.get(name).destroyForcibly().onExit().join();
+  }
+
+  public void pause(String name) {
+    run("sh", "-c", "kill -s STOP " + processes.get(name).pid());
+  }
+
+  public void resume(String name) {
+    run("sh", "-c", "kill -s CONT " + processes.get(name).pid());
+  }
+
+  /** What {@code fdbcli} prints for a command that must succeed. */
+  public String command(String command) {
+    String timeout = Integer.toString(MAX_COMMAND_SECONDS);
+    return run("fdbcli", "-C", clusterFile().toString(), "--timeout", timeout, "--exec", command);
+  }
+
+  @Override
+  public void close() {
+    killAll();
+    Runtime.getRuntime().removeShutdownHook(stopOnExit);
+  }
+
+  private void killAll() {
+    processes.keySet().forEach(this::kill);
+  }
+
+  private void writeClusterFile(int coordinators) {
+    String addresses =
+        IntStream.range(0, coordinators).mapToObj(this::address).collect(Collectors.joining(","));
+    try {
+      Files.createDirectories(directory);
+      Files.writeString(clusterFile(), "local:signalbox@" + addresses + "\n");
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private String address(int index) {
+    return "127.0.0.1:" + (firstPort + index);
+  }
+
+  private static String run(String... command) {
+    try {
+      Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+      String output = process.inputReader().readAllAsString().strip();
+      if (process.onExit().join().exitValue() != 0) {
+        throw new FoundationDbException(String.join(" ", command) + " failed: " + output);
+      }
+      return output;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}

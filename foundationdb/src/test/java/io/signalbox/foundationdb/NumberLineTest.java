@@ -1,0 +1,52 @@
+package io.signalbox.foundationdb;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.ByteBuffer;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.LongRange;
+import org.junit.jupiter.api.Test;
+
+class NumberLineTest {
+  private static final long BASE = 7_000_000_000_000_000L;
+  private static final long LAST = BASE + (1L << 50) - 1;
+
+  private final NumberLine line = new NumberLine(BASE);
+
+  @Property
+  void aStampLiesInItsVersionAndIsSpeltAsFoundationDbWroteIt(
+      @ForAll @LongRange(min = BASE + 1, max = LAST) long version,
+      @ForAll @IntRange(max = 255) int place,
+      @ForAll @IntRange(max = 31) int slot) {
+    byte[] written = NumberLine.incomplete(slot);
+    ByteBuffer.wrap(written).put(versionstamp(version, place));
+
+    long stamp = line.firstStamp(versionstamp(version, place)) + slot;
+
+    assertThat(stamp)
+        .isGreaterThan(line.through(version - 1))
+        .isLessThanOrEqualTo(line.through(version));
+    assertThat(line.versionOf(stamp)).isEqualTo(version);
+    assertThat(line.decode(written, 0)).isEqualTo(stamp);
+    assertThat(line.encode(stamp)).isEqualTo(written);
+  }
+
+  @Test
+  void whatDoesNotFitIsNeverGivenANumber() {
+    assertThat(line.through(LAST)).isEqualTo(Long.MAX_VALUE);
+    assertThatThrownBy(() -> line.through(LAST + 1)).isInstanceOf(FoundationDbException.class);
+    assertThatThrownBy(() -> line.through(BASE - 1)).isInstanceOf(FoundationDbException.class);
+    for (int place : new int[] {256, 0x8000}) {
+      byte[] written = ByteBuffer.allocate(12).put(versionstamp(BASE + 1, place)).array();
+      assertThatThrownBy(() -> line.firstStamp(written)).isInstanceOf(FoundationDbException.class);
+      assertThatThrownBy(() -> line.decode(written, 0)).isInstanceOf(FoundationDbException.class);
+    }
+  }
+
+  private static byte[] versionstamp(long version, int place) {
+    return ByteBuffer.allocate(10).putLong(version).putShort((short) place).array();
+  }
+}

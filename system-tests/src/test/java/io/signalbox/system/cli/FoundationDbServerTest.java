@@ -1,0 +1,97 @@
+package io.signalbox.system.cli;
+
+import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.foundationdb.LocalFoundationDb;
+import io.signalbox.system.Launcher;
+import io.signalbox.system.LocalCluster;
+import io.signalbox.system.NeedsFoundationDb;
+import io.signalbox.system.PortBlock;
+import io.signalbox.system.RawClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.ZooDefs.OpCode;
+import org.apache.zookeeper.proto.ConnectResponse;
+import org.apache.zookeeper.proto.CreateRequest;
+import org.apache.zookeeper.proto.ExistsRequest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Servers on FoundationDB, as an operator and a client meet them. */
+@NeedsFoundationDb
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class FoundationDbServerTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(4);
+
+  @TempDir Path directory;
+
+  /** The recovery also moves FoundationDB's version on by a hundred seconds' worth. */
+  @Test
+  void anOutageOfThreeSessionTimeoutsExpiresNoSession() throws Exception {
+    try (var cluster = LocalCluster.onFoundationDb(directory, 2);
+        var before = RawClient.connect(cluster.address(1))) {
+      ConnectResponse session = before.openSession(TIMEOUT);
+      var lock = new CreateRequest("/lock", null, OPEN_ACL_UNSAFE, CreateMode.EPHEMERAL.toFlag());
+      long zxid = before.call(OpCode.create, lock).zxid();
+      LocalFoundationDb store = cluster.foundationDb();
+
+      store.names().forEach(store::kill);
+      Thread.sleep(TIMEOUT.multipliedBy(3));
+      store.names().forEach(store::start);
+
+      RawClient.Frame reply = null;
+      while (reply == null) {
+        try (var after = RawClient.connect(cluster.address(2))) {
+          var resumed = after.handshake(RawClient.resume(session, zxid));
+          if (resumed.isPresent()) {
+            assertThat(resumed.get().getSessionId()).isEqualTo(session.getSessionId());
+            reply = after.call(OpCode.exists, new ExistsRequest("/lock", false));
+          }
+        }
+      }
+      assertThat(reply.error()).isZero();
+      assertThat(reply.zxid()).isGreaterThan(zxid);
+    }
+  }
+
+  @Test
+  void theTreeOutlastsEveryServer() throws Exception {
+    try (var cluster = LocalCluster.onFoundationDb(directory, 1)) {
+      Clients.create(cluster.connectString(), "/kept");
+      cluster.kill("server-1");
+      assertThat(cluster.local("start", "server-1").orThrow()).isEmpty();
+      cluster.down();
+      cluster.up();
+
+      assertThat(Clients.exists(cluster.connectString(), "/kept")).isTrue();
+    }
+  }
+
+  @Test
+  void anUnreachableClusterIsExplainedInOneLine() throws IOException {
+    try (PortBlock ports = PortBlock.reserve()) {
+      assertThat(serverSays("a:b@127.0.0.1:" + ports.first()))
+          .contains("no coordinator answered within 2 s");
+    }
+  }
+
+  @Test
+  void aDamagedClusterFileIsExplainedInOneLine() throws IOException {
+    assertThat(serverSays("nonsense")).contains("fdb.cluster", "Connection string invalid");
+  }
+
+  private String serverSays(String clusterFile) throws IOException {
+    Launcher.run("--help").orThrow();
+    Path file = Files.writeString(directory.resolve("fdb.cluster"), clusterFile);
+    Launcher.Result result =
+        Launcher.run("server", "--foundationdb", file, "--set=foundationdb.connect-timeout=2s");
+    assertThat(result.output()).hasLineCount(1).startsWith("signalbox: ");
+    assertThat(result.status()).isEqualTo(1);
+    return result.output();
+  }
+}

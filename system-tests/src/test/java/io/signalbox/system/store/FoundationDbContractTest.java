@@ -1,0 +1,45 @@
+package io.signalbox.system.store;
+
+import io.signalbox.foundationdb.LocalFoundationDb;
+import io.signalbox.suite.StoreSuite;
+import io.signalbox.suite.StoreUnderTest;
+import io.signalbox.system.NeedsFoundationDb;
+import io.signalbox.system.PortBlock;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import net.jqwik.api.lifecycle.AfterContainer;
+import net.jqwik.api.lifecycle.BeforeContainer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+
+/** The contract, on three processes of FoundationDB. Each test has a prefix of its own. */
+@NeedsFoundationDb
+class FoundationDbContractTest extends StoreSuite {
+  private static PortBlock ports;
+  private static Path directory;
+  private static LocalFoundationDb cluster;
+
+  @BeforeAll
+  @BeforeContainer
+  static void startCluster() throws IOException {
+    ports = PortBlock.reserve();
+    directory = Files.createTempDirectory("signalbox-foundationdb");
+    cluster = LocalFoundationDb.up(directory, ports.first(), 3);
+  }
+
+  @AfterAll
+  @AfterContainer
+  static void stopCluster() {
+    cluster.close();
+    ports.close();
+    Directories.delete(directory);
+  }
+
+  /** The prefix is as long as one may be, since it counts against FoundationDB's limits. */
+  @Override
+  protected StoreUnderTest startEmptyStore() {
+    return new HostedFoundationDb(cluster, UUID.randomUUID().toString().substring(0, 24));
+  }
+}

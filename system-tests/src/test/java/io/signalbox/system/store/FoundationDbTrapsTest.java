@@ -1,0 +1,262 @@
+package io.signalbox.system.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.signalbox.checker.Client;
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Outcome;
+import io.signalbox.contract.Range;
+import io.signalbox.contract.Store;
+import io.signalbox.contract.Transaction;
+import io.signalbox.foundationdb.FoundationDbException;
+import io.signalbox.foundationdb.LocalFoundationDb;
+import io.signalbox.system.NeedsFoundationDb;
+import io.signalbox.system.PortBlock;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What is peculiar to FoundationDB, and so not in the contract's suite. */
+@NeedsFoundationDb
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class FoundationDbTrapsTest {
+  private static final String NODE = "fdbserver-1";
+
+  /** With these only its size closes a batch, as under a load that no test could make. */
+  private static final String[] SLOW_BATCHES = {
+    "--knob_commit_transaction_batch_interval_from_idle=0.3",
+    "--knob_commit_transaction_batch_interval_min=0.3",
+    "--knob_commit_transaction_batch_interval_max=0.3"
+  };
+
+  private static final String BIG_BATCHES = "--knob_commit_transaction_batch_bytes_max=5000000";
+  private static final String BIG_FROM_THE_START =
+      "--knob_commit_transaction_batch_bytes_min=5000000";
+
+  private final PortBlock ports = PortBlock.reserve();
+  @TempDir Path directory;
+  private LocalFoundationDb cluster;
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+    ports.close();
+  }
+
+  @Test
+  void itKeepsToItsPrefixAndLeavesAnothersKeysAlone() {
+    up();
+    cluster.command("writemode on; set a theirs; set \\x02taken\\x00\\x01 theirs; set z theirs");
+    Range all = new Range(new Key(new byte[0]), new Key(new byte[] {-1, -1}));
+    try (var one = new HostedFoundationDb(cluster, "one");
+        var longer = new HostedFoundationDb(cluster, "one-more")) {
+      write(longer.connect(), new Mutation.Set(key("k"), "kept".getBytes(UTF_8)));
+      write(one.connect(), new Mutation.ClearRange(all));
+    }
+
+    assertThat(cluster.command("getrange \"\" \\xff").lines().filter(line -> line.startsWith("`")))
+        .map(line -> line.replaceFirst("' is .*", "").substring(1))
+        .containsExactly(
+            "\\x02one\\x00\\x14",
+            "\\x02one-more\\x00\\x14",
+            "\\x02one-more\\x00\\x15\\x01k",
+            "\\x02taken\\x00\\x01",
+            "a",
+            "z");
+    assertThatThrownBy(() -> new HostedFoundationDb(cluster, "taken"))
+        .isInstanceOf(FoundationDbException.class)
+        .hasMessageContaining("foundationdb.prefix");
+  }
+
+  @Test
+  void withDefaultSizesTheFullestBatchFitsInAZxid() {
+    up(SLOW_BATCHES);
+    try (var store = new HostedFoundationDb(cluster, "p")) {
+      List<Long> places =
+          flood(store.connect()).stream()
+              .map(outcome -> (((Outcome.Committed) outcome.join()).firstStamp() >> 5) & 0xff)
+              .toList();
+
+      long fullest = places.stream().max(Long::compare).orElseThrow() + 1;
+      System.out.println("The fullest batch had " + fullest + " transactions");
+      assertThat(fullest).as("the batches were full").isGreaterThan(100);
+    }
+  }
+
+  @Test
+  void knobsThatAllowLargerBatchesAreRefusedAtTheStartAndCaughtAtACommit() {
+    up();
+    try (var store = new HostedFoundationDb(cluster, "p")) {
+      cluster.kill(NODE);
+      cluster.start(
+          NODE,
+          Stream.concat(Stream.of(SLOW_BATCHES), Stream.of(BIG_BATCHES, BIG_FROM_THE_START))
+              .toArray(String[]::new));
+      assertThatThrownBy(() -> new HostedFoundationDb(cluster, "p"))
+          .isInstanceOf(FoundationDbException.class)
+          .hasMessageContaining("--knob_commit_transaction_batch_count_max=256");
+
+      Client client = store.connect();
+      freshVersion(client);
+      flood(client);
+
+      assertThat(store.awaitStop()).hasMessageContaining("more than 256 transactions");
+    }
+  }
+
+  @Test
+  void aVersionTooFarOnStopsHandlesAndIsRefusedAtTheStart() {
+    up();
+    try (var store = new HostedFoundationDb(cluster, "p")) {
+      Client client = store.connect();
+      cluster.command("advanceversion " + (1L << 51));
+      client.loop().execute(() -> askForEver(client.store()));
+
+      assertThat(store.awaitStop()).hasMessageContaining("versionepoch");
+    }
+    assertThatThrownBy(() -> new HostedFoundationDb(cluster, "p"))
+        .hasMessageContaining("versionepoch");
+    try (var later = new HostedFoundationDb(cluster, "begun-later")) {
+      assertThat(freshVersion(later.connect())).isBetween(0L, 1L << 45);
+    }
+  }
+
+  @Test
+  void keysCopiedFromAnOlderClusterAreRefused() {
+    up();
+    // The header of a tree that began at version 2^56.
+    cluster.command("writemode on; set \\x02p\\x00\\x14 \\x15\\x01\\x1c\\x01" + "\\x00".repeat(7));
+
+    assertThatThrownBy(() -> new HostedFoundationDb(cluster, "p"))
+        .hasMessageContaining("copied from another cluster");
+  }
+
+  /** A watch that FoundationDB refused would be tried again and again, and so still fire. */
+  @Test
+  void moreWatchesWaitInTheClusterThanItsClientAllowsByDefault() throws IOException {
+    up();
+    int count = 12_000;
+    try (var store = new HostedFoundationDb(cluster, "p")) {
+      Client client = store.connect();
+      long version = freshVersion(client);
+      List<CompletableFuture<Long>> watches =
+          IntStream.range(0, count)
+              .mapToObj(
+                  i ->
+                      FoundationDbTrapsTest.<Long>call(
+                          client, (s, done) -> s.watch(key("" + i), null, version, done::accept)))
+              .toList();
+      while (mostWatchesHeld() < count) {
+        store.runUntil(new CompletableFuture<>(), Duration.ofMillis(500));
+      }
+      assertThat(watches).noneMatch(CompletableFuture::isDone);
+
+      write(
+          client,
+          IntStream.range(0, count)
+              .mapToObj(i -> new Mutation.SetStampedValue(key("" + i), 0, new byte[0]))
+              .toArray(Mutation[]::new));
+
+      watches.forEach(fired -> assertThat(fired.join()).isGreaterThan(version));
+    }
+  }
+
+  @Test
+  void aCommitThatAFrozenClusterHoldsIsUnknownAndNotAborted() {
+    up();
+    try (var store = new HostedFoundationDb(cluster, "p")) {
+      Client client = store.connect();
+      long version = write(client, new Mutation.Clear(key("warm"))).version();
+      var add = List.<Mutation>of(new Mutation.Add(key("n"), 1));
+      cluster.pause(NODE);
+
+      Outcome outcome =
+          commit(client, new Transaction(version, List.of(key("r")), List.of(), add, 1)).join();
+      cluster.resume(NODE);
+
+      assertThat(outcome).isEqualTo(new Outcome.Unknown());
+    }
+  }
+
+  @Test
+  void veryManySmallKeysAreTooLargeLongBeforeTheContractsLimit() {
+    up();
+    try (var store = new HostedFoundationDb(cluster, "p")) {
+      List<Mutation> clears =
+          IntStream.range(0, 200_000)
+              .<Mutation>mapToObj(i -> new Mutation.Clear(key("" + i)))
+              .toList();
+
+      assertThat(commit(store.connect(), Transaction.blind(clears)).join())
+          .isEqualTo(Outcome.Aborted.TOO_LARGE);
+    }
+  }
+
+  private void up(String... options) {
+    cluster = LocalFoundationDb.up(directory, ports.first(), 1, options);
+  }
+
+  /** Only its trace, every five seconds, says how many watches a storage server has. */
+  private int mostWatchesHeld() throws IOException {
+    Path trace = Directories.list(directory.resolve(NODE), "trace.*xml").getLast();
+    return Pattern.compile("ActiveWatches=\"([0-9]+)")
+        .matcher(Files.readString(trace))
+        .results()
+        .mapToInt(found -> Integer.parseInt(found.group(1)))
+        .max()
+        .orElse(0);
+  }
+
+  /** The smallest transactions there can be, all at once. */
+  private static List<CompletableFuture<Outcome>> flood(Client client) {
+    Transaction tiny = Transaction.blind(List.of(new Mutation.Clear(key(""))));
+    return IntStream.range(0, 3000).mapToObj(_ -> commit(client, tiny)).toList();
+  }
+
+  private static void askForEver(Store store) {
+    store.freshVersion(_ -> askForEver(store));
+  }
+
+  private static long freshVersion(Client client) {
+    return Stream.generate(
+            () -> FoundationDbTrapsTest.<OptionalLong>call(client, Store::freshVersion).join())
+        .flatMapToLong(OptionalLong::stream)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static Outcome.Committed write(Client client, Mutation... mutations) {
+    freshVersion(client);
+    return (Outcome.Committed) commit(client, Transaction.blind(List.of(mutations))).join();
+  }
+
+  private static CompletableFuture<Outcome> commit(Client client, Transaction transaction) {
+    return call(client, (store, done) -> store.commit(transaction, done));
+  }
+
+  private static <T> CompletableFuture<T> call(Client client, BiConsumer<Store, Consumer<T>> call) {
+    CompletableFuture<T> answer = new CompletableFuture<>();
+    client.loop().execute(() -> call.accept(client.store(), answer::complete));
+    return answer;
+  }
+
+  private static Key key(String text) {
+    return new Key(text.getBytes(UTF_8));
+  }
+}
