@@ -49,6 +49,7 @@ public final class ImportCommand implements Runnable {
     Report report = new Report();
     try (Target target = new Target(cluster.configuration())) {
       var files = DataFiles.in(dataDirectory, logDirectory == null ? dataDirectory : logDirectory);
+      target.requireEmpty();
       report.say("Reading the snapshot in " + dataDirectory);
       ZooKeeperData data = ZooKeeperData.read(files, mayBeIncomplete, report);
       Inventory inventory = Inventory.of(data.zxid(), data.items().iterator());

@@ -1,6 +1,5 @@
 package io.signalbox.importer;
 
-import org.apache.zookeeper.server.ZooKeeperServer;
 import io.signalbox.cli.CommandFailure;
 import io.signalbox.layer.transfer.Progress;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.persistence.SnapshotInfo;
 import org.apache.zookeeper.server.util.ZxidUtils;

@@ -44,6 +44,7 @@ public final class RestoreCommand implements Runnable {
     Report report = new Report();
     try (Target target = new Target(cluster.configuration());
         FileChannel in = FileChannel.open(file)) {
+      target.requireEmpty();
       report.say("Checking " + file);
       BackupReader check = fromTheStart(in);
       Inventory inventory = Inventory.of(check.zxid(), check);

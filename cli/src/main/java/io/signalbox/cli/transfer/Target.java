@@ -9,6 +9,7 @@ import io.signalbox.host.Host;
 import io.signalbox.layer.transfer.Inventory;
 import io.signalbox.layer.transfer.Item;
 import io.signalbox.layer.transfer.Load;
+import io.signalbox.layer.transfer.Occupancy;
 import io.signalbox.runtime.Loop;
 import java.security.SecureRandom;
 import java.util.Iterator;
@@ -43,7 +44,12 @@ public final class Target implements AutoCloseable {
 
   /** Whether an import or a restore has begun, and not finished. */
   public boolean isHalfLoaded() {
-    return await(Load::isUnfinished);
+    return await(Occupancy::ask).gate().isShut();
+  }
+
+  /** A load checks this itself. Asking first spares the operator the wait for its source. */
+  public void requireEmpty() {
+    await(Occupancy::ask).requireEmpty();
   }
 
   /** Starts something on the loop, and waits for its outcome. */

@@ -163,7 +163,9 @@ final class Desk {
 
     private void retry(Runnable attempt) {
       if (loop.nowNanos() - startNanos > PATIENCE.toNanos()) {
-        throw new TransferFailure("the store has not served for " + PATIENCE.toSeconds() + " s");
+        throw new TransferFailure(
+            "the store has not served for %d s: check that it runs, and that --config or --dir names it"
+                .formatted(PATIENCE.toSeconds()));
       }
       attempt.run();
     }

@@ -4,9 +4,6 @@ import io.signalbox.contract.Store;
 import io.signalbox.layer.data.Effects;
 import io.signalbox.layer.data.Expiry;
 import io.signalbox.layer.data.Gate;
-import io.signalbox.layer.data.Node;
-import io.signalbox.layer.data.Nodes;
-import io.signalbox.layer.data.Snapshot;
 import io.signalbox.layer.data.Subject;
 import io.signalbox.layer.data.Tables;
 import io.signalbox.layer.tree.Draft;
@@ -22,9 +19,9 @@ import java.util.function.ToIntFunction;
  * Fills an empty store with items, whether or not its servers are running.
  *
  * <p>It shuts the {@link Gate}, moves the number line past the items' zxids, writes them, reads
- * them all back, starts the sessions' clocks, and only then opens the gate. Behind a shut gate a
- * store counts as empty, so another load can begin afresh. Every transaction checks that the gate
- * is still this load's, so one that was only paused can do no harm.
+ * them all back, starts the sessions' clocks, and only then opens the gate. Another load may take
+ * over at any point. Every transaction checks that the gate is still this load's, so one that was
+ * only paused can do no harm.
  */
 public final class Load {
   /** Transactions in flight. Each stream counts its own, which makes them happen exactly once. */
@@ -34,8 +31,6 @@ public final class Load {
   private static final int BATCH_BYTES = 512 * 1024;
 
   private static final int SESSION_BYTES = 128;
-
-  private record Occupancy(Gate.State gate, boolean hasNodes, int sessions) {}
 
   private record Turn(Gate.State gate, long batches) {}
 
@@ -68,42 +63,17 @@ public final class Load {
    */
   public CompletableFuture<Void> start(Iterator<Item> items, long aboveZxid) {
     long zxid = Math.max(aboveZxid, expected.zxid());
-    desk.transact(this::occupancy, this::shutGate, () -> desk.skipPast(zxid, () -> write(items)));
+    desk.transact(Occupancy::of, this::shutGate, () -> desk.skipPast(zxid, () -> write(items)));
     return outcome;
-  }
-
-  /** Tells whether a load has begun and not finished. Call it on the loop. */
-  public static CompletableFuture<Boolean> isUnfinished(Loop loop, Store store) {
-    CompletableFuture<Boolean> shut = new CompletableFuture<>();
-    Desk desk = new Desk(loop, store, shut);
-    var gate = desk.tables().gate().state();
-    desk.refresh(() -> desk.look(snapshot -> snapshot.get(gate).isShut(), shut::complete));
-    return shut;
-  }
-
-  private Occupancy occupancy(Snapshot snapshot) {
-    boolean hasNodes = false;
-    for (String path : Nodes.builtInPaths()) {
-      Node node = snapshot.get(tables.nodes().node(path));
-      hasNodes |=
-          node.children().count() > node.children().builtIn()
-              || node.content().mzxid() != 0
-              || node.identity().aversion() != Nodes.blank(path).identity().aversion();
-    }
-    int sessions = 0;
-    for (int slice = 0; slice < Expiry.SLICES; slice++) {
-      sessions += snapshot.get(tables.expiry().slice(slice)).size();
-    }
-    return new Occupancy(snapshot.get(tables.gate().state()), hasNodes, sessions);
   }
 
   private Effects shutGate(Occupancy store) {
     Effects effects = new Effects();
-    if (store.gate.loader() == id) {
+    if (store.gate().loader() == id) {
       return effects;
     }
-    if (!store.gate.isShut()) {
-      requireEmpty(store);
+    store.requireEmpty();
+    if (!store.gate().isShut()) {
       // Nothing changes a tree that is empty but a session, and each has a heartbeat.
       for (int slice = 0; slice < Expiry.SLICES; slice++) {
         tables.expiry().dependOnSlice(slice, effects);
@@ -112,17 +82,6 @@ public final class Load {
     tables.gate().dependOn(effects);
     tables.gate().emptyAndShut(id, expected.zxid(), effects);
     return effects;
-  }
-
-  private static void requireEmpty(Occupancy store) {
-    if (store.hasNodes) {
-      throw new TransferFailure("the store is not empty, and was left as it is");
-    }
-    if (store.sessions > 0) {
-      throw new TransferFailure(
-          "the store is not empty: it has %,d sessions. Close them, or let a server expire them"
-              .formatted(store.sessions));
-    }
   }
 
   private void write(Iterator<Item> items) {
