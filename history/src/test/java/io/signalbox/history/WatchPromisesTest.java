@@ -27,6 +27,59 @@ class WatchPromisesTest {
   }
 
   @Test
+  void aRecursiveWatchLosesAChangeWhileAway() {
+    assertCaught(
+        RESUMABLE,
+        (script, lie) -> {
+          Peer watcher = script.open();
+          Peer writer = script.open();
+          writer.create("/n", "a", 1);
+          watcher.answer(watcher.send(Step.addWatch(new StandingWatch("/n", true))), 1);
+          writer.create("/n/x", "b", 2);
+          watcher.hears(CREATED, "/n/x", 2);
+          writer.create("/n/y", "c", 3);
+          watcher.reconnect(1);
+          watcher.hears(CREATED, "/n/x", 2);
+          if (!lie) {
+            watcher.hears(CREATED, "/n/y", 3);
+          }
+          watcher.miss("/other", 3);
+        });
+  }
+
+  @Test
+  void aPersistentWatchIsToldTwiceOnOneConnection() {
+    assertCaught(
+        ORDERED,
+        (script, lie) -> {
+          Peer watcher = script.open();
+          watcher.answer(watcher.send(Step.addWatch(new StandingWatch("/n", false))), 1);
+          script.open().create("/n", "a", 2);
+          watcher.hears(CREATED, "/n", 2);
+          if (!lie) {
+            watcher.reconnect(1);
+          }
+          watcher.hears(CREATED, "/n", 2);
+        });
+  }
+
+  @Test
+  void aRemovedWatchFires() {
+    assertCaught(
+        EVENT_FIRST,
+        (script, lie) -> {
+          Peer watcher = script.open();
+          StandingWatch watch = new StandingWatch("/n", false);
+          watcher.answer(watcher.send(Step.addWatch(watch)), 1);
+          watcher.answer(watcher.send(Step.removeWatch(watch)), 1);
+          script.open().create("/n", "a", 2);
+          if (lie) {
+            watcher.hears(CREATED, "/n", 2);
+          }
+        });
+  }
+
+  @Test
   void eventsOvertakeEachOther() {
     assertCaught(
         ORDERED,

@@ -15,6 +15,7 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.ModelStore;
 import io.signalbox.wire.ErrorCode;
 import java.time.Duration;
 import java.util.List;
@@ -66,6 +67,34 @@ class ReapingTest {
     rig.runFor(ofSeconds(5));
 
     assertThat(isThere("/c")).isFalse();
+  }
+
+  @Test
+  void aReaperWhoseCommitIsLateSparesAContainerThatHasANewChild() {
+    client.must(container("/c"), create("/c/a", PERSISTENT), delete("/c/a"));
+    ModelStore.Hold reaping = rig.store.holdNext(Rig.touching("/c"));
+    rig.await(reaping::hasCaught);
+    client.must(create("/c/b", PERSISTENT));
+
+    reaping.release();
+    rig.runFor(ofSeconds(10));
+
+    assertThat(client.call(list("/c", false)).children()).containsExactly("b");
+  }
+
+  @Test
+  void aReaperWhoseCommitIsLateSparesATtlNodeThatHasBeenSet() {
+    client.must(withTtl("/t", ofSeconds(5)));
+    ModelStore.Hold reaping = rig.store.holdNext(Rig.touching("/t"));
+    rig.await(reaping::hasCaught);
+    client.must(set("/t", "alive"));
+
+    reaping.release();
+    rig.runFor(ofMillis(4900));
+    assertThat(isThere("/t")).isTrue();
+    rig.runFor(ofSeconds(2));
+
+    assertThat(isThere("/t")).isFalse();
   }
 
   @Test

@@ -74,7 +74,43 @@ class StandingWatchTest {
   }
 
   @Test
-  void aWriteThatWasDecidedBeforeTheWatchAndCommitsAfterItFiresIt() {
+  void onlyTheFirstOfManyNewWatchesAbortsWritersElsewhere() {
+    double conflictsBefore = rig.count("commit.conflicts");
+    for (int i = 0; i < 5; i++) {
+      ModelStore.Hold hold = rig.store.holdNext(Rig.touching("/ab"));
+      int write = writer.send(set("/ab", "elsewhere"));
+      rig.await(hold::hasCaught);
+      watcher.must(addWatch("/a/" + i, true));
+      hold.release();
+      writer.reply(write);
+    }
+
+    assertThat(rig.count("commit.conflicts") - conflictsBefore).isEqualTo(1);
+  }
+
+  @Test
+  void aLateListDoesNotBringBackAWatchThatWasRemoved() {
+    watcher.likeGo = true;
+    watcher.must(addWatch("/a", true));
+    watcher.cut();
+    watcher.connect(2);
+    Client.Op list = watcher.setStandingWatches(List.of(), List.of("/a"));
+    watcher.must(removeWatches("/a"));
+    writer.must(set("/a/b", "before the new watch"));
+    watcher.must(exists("/a/b", true));
+
+    watcher.must(list);
+    writer.must(set("/a", "unwatched"));
+    watcher.must(exists("/", false));
+
+    assertThat(watcher.events()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriteThatWasDecidedBeforeTheWatchAndCommitsAfterItFiresIt(boolean afterAnotherNotice) {
+    crowd(afterAnotherNotice ? 1 : 0, "/ab");
+    rig.runFor(ofMillis(100));
     ModelStore.Hold hold = rig.store.holdNext(Rig.touching("/a/b"));
     int write = writer.send(set("/a/b", "late"));
     rig.await(hold::hasCaught);

@@ -80,7 +80,7 @@ public final class Committer {
     this.versions = versions;
     this.wallClock = wallClock;
     this.tuning = tuning;
-    this.standing = new StandingWatches(store, tables);
+    this.standing = new StandingWatches(loop, store, tables);
     this.attempts = meters.counter("signalbox.commit.attempts");
     this.conflicted = meters.counter("signalbox.commit.conflicts");
     this.folded = meters.counter("signalbox.commit.folded");

@@ -67,7 +67,7 @@ final class Fold {
   }
 
   private Draft newDraft() {
-    Draft fresh = new Draft(snapshot, wallClock.millis(), crowd, standing.all());
+    Draft fresh = new Draft(snapshot, wallClock.millis(), crowd, standing.copy());
     fresh.comeAfter(previous);
     return fresh;
   }

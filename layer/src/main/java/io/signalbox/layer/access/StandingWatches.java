@@ -5,6 +5,8 @@ import io.signalbox.layer.data.Notices;
 import io.signalbox.layer.data.Snapshot;
 import io.signalbox.layer.data.Tables;
 import io.signalbox.layer.data.Watch;
+import io.signalbox.runtime.Loop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -19,8 +21,12 @@ final class StandingWatches {
   /** Reads in flight: a transaction seldom waits for a turn, and few loads of all can overlap. */
   private static final int MAX_READS = 4;
 
+  /** A notice aborts every write under way only if it is the first for this long. */
+  private static final Duration WARY = Duration.ofSeconds(10);
+
   private record Waiter(long version, Runnable then, Runnable failed) {}
 
+  private final Loop loop;
   private final Store store;
   private final Tables tables;
   private final Set<Watch> watches = new HashSet<>();
@@ -36,18 +42,21 @@ final class StandingWatches {
   private long asked;
   private int reads;
   private long lapsedAtLoad;
+  private long waryUntilNanos;
 
   /** Whether the next read is to replace the copy. */
   private boolean isOutworn = true;
 
-  StandingWatches(Store store, Tables tables) {
+  StandingWatches(Loop loop, Store store, Tables tables) {
+    this.loop = loop;
+    this.waryUntilNanos = loop.nowNanos();
     this.store = store;
     this.tables = tables;
   }
 
-  /** The copy as it is at each moment. A later one serves an earlier version just as well. */
-  Set<Watch> all() {
-    return view;
+  /** The copy, which goes on changing. A later one serves an earlier version just as well. */
+  Notices.Copy copy() {
+    return new Notices.Copy(view, loop.nowNanos() - waryUntilNanos < 0);
   }
 
   /** Starts to bring the copy up to the version. */
@@ -90,6 +99,9 @@ final class StandingWatches {
     if (isAll) {
       watches.clear();
       lapsedAtLoad = latest.lapsed();
+    }
+    if (!latest.notices().isEmpty()) {
+      waryUntilNanos = loop.nowNanos() + WARY.toNanos();
     }
     latest.notices().forEach(notice -> watches.add(notice.watch()));
     // Loading all again only once half of it is stale costs a constant for each notice.

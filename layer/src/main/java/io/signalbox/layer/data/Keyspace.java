@@ -38,7 +38,7 @@ import java.util.HexFormat;
  *                 r number           a chunk of its last job's receipt
  * w               l stamp kind path  (a standing watch got a follower)     Notices
  *                 n                  how many of those have lapsed
- * W     hash                         (never there: a path's tripwire)
+ * W     hash, or none                (never there: a tripwire)
  * z     feed      l stamp ordinal w  a change to a watch: type, path, ACL  Feeds
  *                 l stamp session    the epoch that is fenced
  *                 m                  its bell: the last stamp to ring it
@@ -120,6 +120,10 @@ final class Keyspace {
 
   static Key notices(char item) {
     return key('w', "", item);
+  }
+
+  static Key commonTripwire() {
+    return key('W', "", MEMBER);
   }
 
   static Key tripwire(int pathHash) {

@@ -23,11 +23,18 @@ import java.util.Set;
  * posting, so a loop that has a copy of them keeps it up by reading the end.
  *
  * <p>A copy shows only what was posted up to a transaction's read version. So posting also writes
- * the path's <i>tripwire</i>, and a writer conflicts on the tripwires of all that it changes and
- * their ancestors. That aborts the writers below one path, once, however many come to follow it.
+ * two <i>tripwires</i>, the common one and its path's, and a writer conflicts on either kind. The
+ * common one is cheap, but any notice trips it. Those of all the changed nodes' ancestors cost
+ * more, and are tripped only by a notice that concerns the writer.
  */
 public final class Notices {
   private final Stamps stamps;
+
+  /**
+   * Tripwires are depended on as whole groups, which takes half the room in the built-in store's
+   * log.
+   */
+  private final Range commonTripwire = Range.startingWith(Keyspace.commonTripwire());
 
   Notices(Stamps stamps) {
     this.stamps = stamps;
@@ -42,14 +49,34 @@ public final class Notices {
    */
   public record Latest(List<Notice> notices, long lapsed) {}
 
+  /**
+   * What a writer knows of the notices.
+   *
+   * @param watches includes every standing watch that has followers
+   * @param expectsMore whether notices have come lately
+   */
+  public record Copy(Set<Watch> watches, boolean expectsMore) {
+    public static final Copy NONE = new Copy(Set.of(), false);
+  }
+
   /** Of those who post for one path from the same version, only one commits. */
   public void post(Watch watch, Effects into) {
     into.add(new Mutation.SetStampedKey(Keyspace.notices(LOG), 0, suffix(watch), PRESENT));
     into.takeTurn(Keyspace.tripwire(watch.path().hashCode()));
+    into.add(new Mutation.Clear(commonTripwire.begin()));
   }
 
   /** Makes a transaction fail if a notice is posted for a watch that one of its changes fires. */
-  public void dependOnThoseOf(Collection<Change> changes, Effects into) {
+  public void dependOnThoseOf(Collection<Change> changes, Copy copy, Effects into) {
+    if (copy.expectsMore) {
+      ancestry(changes).forEach(hash -> into.dependOn(Range.startingWith(Keyspace.tripwire(hash))));
+    } else if (!changes.isEmpty()) {
+      into.dependOn(commonTripwire);
+    }
+  }
+
+  /** The hash codes of the paths at which a watch could be fired by the changes. */
+  private static Set<Integer> ancestry(Collection<Change> changes) {
     Set<Integer> hashes = new LinkedHashSet<>();
     for (Change change : changes) {
       String path = change.path();
@@ -66,7 +93,7 @@ public final class Notices {
         hash = 31 * hash + path.charAt(i);
       }
     }
-    hashes.forEach(hash -> into.dependOn(Keyspace.tripwire(hash)));
+    return hashes;
   }
 
   public Part<Latest> after(long stamp) {

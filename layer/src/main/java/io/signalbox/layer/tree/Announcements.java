@@ -40,7 +40,7 @@ final class Announcements {
   private final Map<Watch, List<Follower>> newFollowers = new HashMap<>();
   private final int crowd;
   private final List<Change> changes = new ArrayList<>();
-  private final Set<Watch> standing;
+  private final Notices.Copy notices;
 
   /** The standing watches that this transaction posts a notice for. */
   private final Set<Watch> posted = new HashSet<>();
@@ -50,8 +50,8 @@ final class Announcements {
 
   private record Announcement(Change change, Watch watch, boolean mustShare) {}
 
-  Announcements(Snapshot snapshot, int crowd, Set<Watch> standing) {
-    this.standing = standing;
+  Announcements(Snapshot snapshot, int crowd, Notices.Copy notices) {
+    this.notices = notices;
     this.crowd = crowd;
     this.snapshot = snapshot;
     this.logs = snapshot.tables().logs();
@@ -149,7 +149,7 @@ final class Announcements {
   }
 
   private void announceToStanding(Effects into) {
-    snapshot.tables().notices().dependOnThoseOf(changes, into);
+    snapshot.tables().notices().dependOnThoseOf(changes, notices, into);
     for (Change change : changes) {
       int fired = 0;
       for (Watch watch : standingFiredBy(change.type(), change.path())) {
@@ -160,6 +160,7 @@ final class Announcements {
 
   /** Those that may have followers. */
   private List<Watch> standingFiredBy(EventType type, String path) {
+    Set<Watch> standing = notices.watches();
     if (standing.isEmpty() && posted.isEmpty()) {
       return List.of();
     }

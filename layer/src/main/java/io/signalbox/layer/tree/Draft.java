@@ -8,6 +8,7 @@ import io.signalbox.layer.data.Logs;
 import io.signalbox.layer.data.Node;
 import io.signalbox.layer.data.Nodes;
 import io.signalbox.layer.data.Nodes.Aspect;
+import io.signalbox.layer.data.Notices;
 import io.signalbox.layer.data.Paths;
 import io.signalbox.layer.data.Snapshot;
 import io.signalbox.layer.data.Stamps;
@@ -48,17 +49,17 @@ public final class Draft {
   /**
    * @param nowMillis goes into Stats, and decides nothing
    * @param crowd how many followers of a watch get entries of their own
-   * @param standing includes every standing watch that has followers, by the time of the finish
+   * @param notices must have reached the snapshot's version, if the draft is to be finished
    */
-  public Draft(Snapshot snapshot, long nowMillis, int crowd, Set<Watch> standing) {
+  public Draft(Snapshot snapshot, long nowMillis, int crowd, Notices.Copy notices) {
     this.snapshot = snapshot;
     this.nowMillis = nowMillis;
-    this.announcements = new Announcements(snapshot, crowd, standing);
+    this.announcements = new Announcements(snapshot, crowd, notices);
   }
 
   /** A draft that will only be read from. */
   public static Draft toRead(Snapshot snapshot) {
-    return new Draft(snapshot, 0, 0, Set.of());
+    return new Draft(snapshot, 0, 0, Notices.Copy.NONE);
   }
 
   /** About what a create or a delete adds to a transaction: the path is in some ten keys. */
