@@ -14,6 +14,7 @@ public abstract sealed class Call permits FreshCall, Poll, CommitCall, Partition
   Connection connection;
 
   long id;
+  long sentNanos;
 
   /** Writes what follows the id in its frame. */
   abstract void put(Writer out);

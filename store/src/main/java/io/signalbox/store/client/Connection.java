@@ -30,11 +30,15 @@ final class Connection implements Link.Receiver {
   /** By id, in the order sent. */
   private final LinkedHashMap<Long, Call> calls = new LinkedHashMap<>();
 
+  /** The same for reads, which are kept apart because their age tells how prompt the node is. */
+  private final LinkedHashMap<Long, Call> reads = new LinkedHashMap<>();
+
   private final Map<Long, Call> watches = new HashMap<>();
   private Writer lookups;
   private Writer commits;
   private int commitsLane;
   private long lastId;
+  private long sendNanos;
 
   /** Null until the node has spoken, and again once the link is closed. */
   Message.News news;
@@ -53,6 +57,9 @@ final class Connection implements Link.Receiver {
 
   int commitsUnderWay;
 
+  /** How long its oldest unanswered read had waited when the present send began. */
+  long owedNanos;
+
   boolean closed;
 
   Connection(Dispatcher dispatcher, Function<Link.Receiver, Link> connect, String cluster) {
@@ -66,7 +73,12 @@ final class Connection implements Link.Receiver {
   }
 
   boolean isIdle() {
-    return calls.isEmpty() && watches.isEmpty();
+    return calls.isEmpty() && reads.isEmpty() && watches.isEmpty();
+  }
+
+  void beginSend(long nowNanos) {
+    sendNanos = nowNanos;
+    owedNanos = reads.isEmpty() ? 0 : nowNanos - reads.firstEntry().getValue().sentNanos;
   }
 
   void send(PartitionCall call) {
@@ -105,7 +117,7 @@ final class Connection implements Link.Receiver {
   }
 
   void cancel(WatchCall watch) {
-    remove(watch.id);
+    remove(watch);
     lookups().putLong(watch.id).putShort(watch.partition).putByte(Calls.CANCEL);
   }
 
@@ -123,8 +135,10 @@ final class Connection implements Link.Receiver {
   /** Takes the calls whose time is up. A call that was resent may wait behind a younger one. */
   List<Call> takeOverdue(long nowNanos) {
     List<Call> overdue = new ArrayList<>();
-    while (!calls.isEmpty() && nowNanos - calls.firstEntry().getValue().deadlineNanos >= 0) {
-      overdue.add(remove(calls.firstEntry().getKey()));
+    for (var sent : List.of(calls, reads)) {
+    while (!sent.isEmpty() && nowNanos - sent.firstEntry().getValue().deadlineNanos >= 0) {
+      overdue.add(remove(sent.firstEntry().getValue()));
+    }
     }
     return overdue;
   }
@@ -158,8 +172,9 @@ final class Connection implements Link.Receiver {
     closed = true;
     news = null;
     List<Call> lost = new ArrayList<>(calls.values());
+    lost.addAll(reads.values());
     lost.addAll(watches.values());
-    lost.forEach(call -> remove(call.id));
+    lost.forEach(this::remove);
     dispatcher.onLost(lost);
   }
 
@@ -193,7 +208,10 @@ final class Connection implements Link.Receiver {
   private Runnable answer(ByteBuffer in) {
     long id = in.getLong();
     byte answer = in.get();
-    Call call = calls.get(id);
+    Call call = reads.get(id);
+    if (call == null) {
+      call = calls.get(id);
+    }
     if (call == null) {
       call = watches.get(id);
     }
@@ -203,11 +221,11 @@ final class Connection implements Link.Receiver {
     }
     Call answered = call;
     if (answer == Calls.ELSEWHERE || answer == Calls.BUSY) {
-      remove(id);
+      remove(call);
       return () -> dispatcher.onTurnedAway(this, answered, answer);
     }
     Runnable tell = call.answer(answer, in);
-    dispatcher.settle(remove(id));
+    dispatcher.settle(remove(call));
     return tell;
   }
 
@@ -234,15 +252,18 @@ final class Connection implements Link.Receiver {
   private long register(Call call) {
     call.connection = this;
     call.id = ++lastId;
-    (call instanceof WatchCall ? watches : calls).put(call.id, call);
+    call.sentNanos = sendNanos;
+    tableOf(call).put(call.id, call);
     return call.id;
   }
 
-  private Call remove(long id) {
-    Call call = calls.remove(id);
-    if (call == null) {
-      call = watches.remove(id);
-    } else if (call instanceof CommitCall) {
+  private Map<Long, Call> tableOf(Call call) {
+    return call instanceof ReadCall ? reads : call instanceof WatchCall ? watches : calls;
+  }
+
+  private Call remove(Call call) {
+    tableOf(call).remove(call.id);
+    if (call instanceof CommitCall) {
       commitsUnderWay--;
     }
     call.connection = null;

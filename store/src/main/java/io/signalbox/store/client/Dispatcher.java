@@ -211,6 +211,7 @@ public final class Dispatcher {
     List<Call> calls = ready;
     ready = new ArrayList<>();
     long nowNanos = loop.nowNanos();
+    nodes.connections().forEach(connection -> connection.beginSend(nowNanos));
     chooseLane();
     if (calls.stream().anyMatch(PartitionCall.class::isInstance)) {
       nodes.rotate();

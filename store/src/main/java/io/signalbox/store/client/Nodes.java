@@ -121,14 +121,14 @@ final class Nodes {
   }
 
   /**
-   * Every third node of the ring together hold all partitions. A turn's lookups go to one such set,
-   * so that they make few frames, and the three sets take turns.
+   * Every third node of the ring together hold all partitions. Among equally prompt nodes, a send's
+   * lookups go to one such set, so that they make few frames, and the three sets take turns.
    */
   void rotate() {
     rotation = (rotation + 1) % 3;
   }
 
-  /** A usable replica, or null. */
+  /** The usable replica that has kept a read waiting least long, or null. So one that is slow, or behind a stalled network, holds up a few reads and not a third of them. */
   Connection replicaOf(int partition) {
     return choose(partitionReplicas[partition], null);
   }
@@ -146,7 +146,7 @@ final class Nodes {
       Connection connection = connections[replicas[(first + i) % replicas.length]];
       if (connection != except
           && isUsable(connection)
-          && (best == null || connection.shunnedTicks < best.shunnedTicks)) {
+          && (best == null || isPrompter(connection, best))) {
         best = connection;
       }
     }
@@ -155,6 +155,12 @@ final class Nodes {
 
   void shun(Connection connection) {
     connection.shunnedTicks = SHUN_TICKS;
+  }
+
+  private static boolean isPrompter(Connection one, Connection other) {
+    return one.shunnedTicks != other.shunnedTicks
+        ? one.shunnedTicks < other.shunnedTicks
+        : one.owedNanos < other.owedNanos;
   }
 
   private boolean isUsable(Connection connection) {
