@@ -136,9 +136,9 @@ final class Connection implements Link.Receiver {
   List<Call> takeOverdue(long nowNanos) {
     List<Call> overdue = new ArrayList<>();
     for (var sent : List.of(calls, reads)) {
-    while (!sent.isEmpty() && nowNanos - sent.firstEntry().getValue().deadlineNanos >= 0) {
-      overdue.add(remove(sent.firstEntry().getValue()));
-    }
+      while (!sent.isEmpty() && nowNanos - sent.firstEntry().getValue().deadlineNanos >= 0) {
+        overdue.add(remove(sent.firstEntry().getValue()));
+      }
     }
     return overdue;
   }

@@ -128,7 +128,10 @@ final class Nodes {
     rotation = (rotation + 1) % 3;
   }
 
-  /** The usable replica that has kept a read waiting least long, or null. So one that is slow, or behind a stalled network, holds up a few reads and not a third of them. */
+  /**
+   * The usable replica that has kept a read waiting least long, or null. So one that is slow, or
+   * behind a stalled network, holds up a few reads and not a third of them.
+   */
   Connection replicaOf(int partition) {
     return choose(partitionReplicas[partition], null);
   }
