@@ -16,7 +16,8 @@ wrong. "Measured before the project began" marks a figure that we did not measur
 **The layer**
 - [The key layout](key-layout.md)
 - [Exactly once, by receipts](exactly-once.md)
-- [Watches](watches.md)
+- [Watches](watches.md), and [persistent and recursive ones](standing-watches.md)
+- [Containers and TTL nodes](containers-and-ttl.md)
 - [Time and expiry](time-and-expiry.md)
 
 **What bites at scale**

@@ -26,6 +26,7 @@ entries on speed.
 | | A client that pinged but never read grew its log without end. | 559e7b0 |
 | | A busy session's unused follows were never all dropped. | d660bfb |
 | | A multi of 16,000 paths with one hash held a loop for 10 s. | 60f0454 |
+| | A late watch list could bring back a watch that had been removed. | [standing watches](standing-watches.md#after-a-reconnect) |
 | reading the store | A late close could **cut synced entries** off a log that was being repaired. | 6e4556f |
 | | A node that came back unwiped after a lossy `force-rejoin` **served diverged reads**. | 68c33f6 |
 | | A lane whose three disks were wiped passed for new, and was **served without its writes**. | a238f54 |

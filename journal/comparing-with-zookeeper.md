@@ -48,7 +48,15 @@ Most bad-input tests were tried on ZooKeeper first. Apart from the limit on path
 wrong password costs the real session its connection. And a client that never reads had all of
 100,000 pipelined writes applied, each followed by a read of 1 MB; the test allows Signalbox 64.
 
+The rest of the protocol was added later, and agreed at its first run. Reaping is put off on both sides
+in the random runs, and [compared apart](containers-and-ttl.md). A session with persistent watches syncs
+before it loses its connection, so that it has nothing to be [told again](standing-watches.md).
+
 ## Known differences
+
+`getAllChildrenNumber` walks the subtree at one version, since a kept count would make every create add
+to all its ancestors. 99,099 nodes took 195 to 275 ms, and held up the server's other sessions for about
+as long. So more than 100,000 nodes are refused, and so is a read-only multi whose answer passes 16 MB.
 
 A path is limited to about 8 kB and an ACL list to 64 kB. ACLs are not enforced yet, so the runs use
 only lists that allow anyone anything.
