@@ -21,6 +21,12 @@ final class Commit {
   private final Transaction transaction;
   private final Consumer<Outcome> done;
 
+  /**
+   * Whether it claims to write every key, in place of naming each a second and third time. That
+   * aborts all that is under way, so it is only for what would not fit otherwise.
+   */
+  private boolean sweeping;
+
   Commit(Context context, FreshVersions versions, Transaction transaction, Consumer<Outcome> done) {
     this.context = context;
     this.prefix = context.prefix();
@@ -48,7 +54,15 @@ final class Commit {
     for (Range range : transaction.readRanges()) {
       sent.addReadConflictRange(prefix.wrap(range.begin()), prefix.wrap(range.end()));
     }
-    transaction.mutations().forEach(mutation -> apply(mutation, sent));
+    if (sweeping) {
+      sent.addWriteConflictRange(prefix.everything().begin, prefix.everything().end);
+    }
+    for (Mutation mutation : transaction.mutations()) {
+      if (sweeping) {
+        sent.options().setNextWriteNoWriteConflictRange();
+      }
+      apply(mutation, sent);
+    }
     long newestBefore = versions.newest();
     CompletableFuture<byte[]> versionstamp = sent.getVersionstamp();
     context.when(
@@ -63,7 +77,12 @@ final class Commit {
         },
         error -> {
           sent.close();
-          fail(error);
+          if (error.getCode() == Errors.TOO_LARGE && !sweeping) {
+            sweeping = true;
+            send(readVersion);
+          } else {
+            fail(error);
+          }
         });
   }
 

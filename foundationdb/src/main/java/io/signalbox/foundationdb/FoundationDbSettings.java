@@ -16,8 +16,8 @@ import java.util.Optional;
  */
 public record FoundationDbSettings(
     Path clusterFile, String prefix, Optional<Path> library, int threads, Duration patience) {
-  /** Each key that is written counts it three times against a transaction's limit. */
-  private static final int MAX_PREFIX_BYTES = 24;
+  /** The contract's limit on keys leaves room for this. */
+  private static final int MAX_PREFIX_BYTES = 64;
 
   public FoundationDbSettings {
     checkPrefix(prefix);

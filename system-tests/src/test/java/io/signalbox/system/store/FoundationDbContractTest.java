@@ -40,6 +40,6 @@ class FoundationDbContractTest extends StoreSuite {
   /** The prefix is as long as one may be, since it counts against FoundationDB's limits. */
   @Override
   protected StoreUnderTest startEmptyStore() {
-    return new HostedFoundationDb(cluster, UUID.randomUUID().toString().substring(0, 24));
+    return new HostedFoundationDb(cluster, UUID.randomUUID().toString().repeat(2).substring(0, 64));
   }
 }

@@ -195,17 +195,26 @@ class FoundationDbTrapsTest {
   }
 
   @Test
-  void veryManySmallKeysAreTooLargeLongBeforeTheContractsLimit() {
+  void veryManyKeysStillConflictAndYetMoreAreTooLarge() {
     up();
     try (var store = new HostedFoundationDb(cluster, "p")) {
-      List<Mutation> clears =
-          IntStream.range(0, 200_000)
-              .<Mutation>mapToObj(i -> new Mutation.Clear(key("" + i)))
-              .toList();
+      Client client = store.connect();
+      long version = freshVersion(client);
+      // Too many for FoundationDB to be told of a conflict on each.
+      assertThat(commit(client, clears(130_000)).join()).isInstanceOf(Outcome.Committed.class);
+      var stale = new Transaction(version, List.of(key("7")), List.of(), clears(1).mutations(), 1);
 
-      assertThat(commit(store.connect(), Transaction.blind(clears)).join())
-          .isEqualTo(Outcome.Aborted.TOO_LARGE);
+      assertThat(commit(client, stale).join())
+          .isIn(Outcome.Aborted.CONFLICT, Outcome.Aborted.TOO_OLD);
+      assertThat(commit(client, clears(400_000)).join()).isEqualTo(Outcome.Aborted.TOO_LARGE);
     }
+  }
+
+  private static Transaction clears(int count) {
+    return Transaction.blind(
+        IntStream.range(0, count)
+            .<Mutation>mapToObj(i -> new Mutation.Clear(key("" + i)))
+            .toList());
   }
 
   private void up(String... options) {
