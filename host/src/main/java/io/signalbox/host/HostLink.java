@@ -230,7 +230,9 @@ final class HostLink implements Link {
   private void drain() {
     flush();
     socket.config().setAutoRead(true);
-    socket.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> endOutput());
+    socket
+        .writeAndFlush(Unpooled.EMPTY_BUFFER)
+        .addListener(_ -> Tls.endOutput(socket, this::endOutput));
     Loop.Timer giveUp = loop.schedule(MAX_LINGER, socket::close);
     socket.closeFuture().addListener(_ -> giveUp.cancel());
   }

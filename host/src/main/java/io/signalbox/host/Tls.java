@@ -85,6 +85,19 @@ public final class Tls {
     }
   }
 
+  /**
+   * Says that nothing more will come, if the socket has TLS: OpenSSL takes a bare end for an
+   * attack.
+   */
+  static void endOutput(Channel socket, Runnable then) {
+    SslHandler handler = socket.pipeline().get(SslHandler.class);
+    if (handler == null) {
+      then.run();
+    } else {
+      handler.closeOutbound().addListener(_ -> then.run());
+    }
+  }
+
   private SslHandler reporting(SslHandler handler, Address peer) {
     handler
         .handshakeFuture()

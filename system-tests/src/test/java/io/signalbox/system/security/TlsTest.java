@@ -1,5 +1,6 @@
 package io.signalbox.system.security;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.apache.zookeeper.CreateMode.EPHEMERAL_SEQUENTIAL;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
@@ -75,6 +76,16 @@ class TlsTest {
     assertThat(grantsSession(SocketFactory.getDefault())).isFalse();
     assertThat(grantsSession(showing(theirs.resolve("client-local"), "server"))).isFalse();
     assertThat(cluster.log("server-1")).contains("No TLS with 127.0.0.1");
+  }
+
+  @Test
+  void aWordOfFourLettersIsAnsweredOverTls() throws IOException {
+    SocketFactory sockets = showing(ours.resolve("client-local"), "server");
+    try (var socket = sockets.createSocket("127.0.0.1", cluster.address(1).getPort())) {
+      socket.getOutputStream().write("ruok".getBytes(US_ASCII));
+
+      assertThat(socket.getInputStream()).hasContent("imok");
+    }
   }
 
   @Test

@@ -1,0 +1,111 @@
+package io.signalbox.layer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.layer.Client.Frame;
+import io.signalbox.layer.Client.Op;
+import io.signalbox.layer.auth.Secrets;
+import io.signalbox.wire.ErrorCode;
+import io.signalbox.wire.OpCode;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import javax.security.auth.callback.Callback;
+import javax.security.auth.callback.NameCallback;
+import javax.security.auth.callback.PasswordCallback;
+import javax.security.sasl.RealmCallback;
+import javax.security.sasl.Sasl;
+import javax.security.sasl.SaslException;
+import org.apache.zookeeper.data.ClientInfo;
+import org.apache.zookeeper.proto.GetSASLRequest;
+import org.apache.zookeeper.proto.SetSASLResponse;
+import org.apache.zookeeper.proto.WhoAmIResponse;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What no stock client would try. */
+class SaslTest {
+  private static final LayerSettings USUAL = LayerSettings.DEFAULTS;
+
+  private final Rig rig =
+      new Rig(
+          1,
+          1,
+          new LayerSettings(
+              USUAL.minSessionTimeout(),
+              USUAL.maxSessionTimeout(),
+              USUAL.containerGrace(),
+              new Secrets(Optional.empty(), Map.of("sam", "secret", "sue", "another")),
+              USUAL.limits(),
+              USUAL.tuning()));
+  private final Client client = rig.connect(0);
+
+  @Test
+  void aUserWhoAsksToActAsAnotherStaysWhoTheyAre() throws SaslException {
+    assertThat(send(client, samsAnswer("sue")).error()).isEqualTo(ErrorCode.OK);
+
+    assertThat(users()).contains("sam").doesNotContain("sue");
+  }
+
+  @Test
+  void anExchangeThatIsNotFinishedProvesNothing() throws SaslException {
+    samsAnswer("sam");
+
+    assertThat(users()).doesNotContain("sam");
+  }
+
+  @Test
+  void anOverheardAnswerIsNoUseOnAnotherConnection() throws SaslException {
+    Client listener = rig.connect(0);
+    send(listener, new byte[0]);
+
+    assertThat(send(listener, samsAnswer("sam")).error()).isEqualTo(ErrorCode.AUTH_FAILED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"", "=", "username=\"sam", "maxbuf=x,nc=y", "username=\"sam\",nonce=\"\""})
+  void nonsenseCostsOnlyItsOwnConnection(String token) {
+    send(client, new byte[0]);
+
+    assertThat(send(client, token.getBytes(UTF_8)).error()).isEqualTo(ErrorCode.AUTH_FAILED);
+    rig.await(() -> !client.isConnected());
+    rig.connect(0).must(Client.exists("/", false));
+  }
+
+  /** Asks for a challenge, and works out the right answer. */
+  private byte[] samsAnswer(String actingAs) throws SaslException {
+    byte[] challenge = send(client, new byte[0]).read(new SetSASLResponse()).getToken();
+    return Sasl.createSaslClient(
+            new String[] {"DIGEST-MD5"},
+            actingAs,
+            "zookeeper",
+            "zk-sasl-md5",
+            null,
+            SaslTest::asSam)
+        .evaluateChallenge(challenge);
+  }
+
+  private static void asSam(Callback[] questions) {
+    for (Callback question : questions) {
+      switch (question) {
+        case NameCallback name -> name.setName("sam");
+        case PasswordCallback password -> password.setPassword("secret".toCharArray());
+        case RealmCallback realm -> realm.setText(realm.getDefaultText());
+        default -> throw new AssertionError(question);
+      }
+    }
+  }
+
+  private static Frame send(Client from, byte[] token) {
+    return from.call(new Op(OpCode.SASL, new GetSASLRequest(token)));
+  }
+
+  private List<String> users() {
+    return client.call(new Op(OpCode.WHO_AM_I)).read(new WhoAmIResponse()).getClientInfo().stream()
+        .map(ClientInfo::getUser)
+        .toList();
+  }
+}
