@@ -101,7 +101,7 @@ final class Subscription {
 
   /**
    * A replica on this node costs no traffic. Otherwise the followers share the work: the leader is
-   * a little sooner, but it already sends each batch twice, and its network limits the lane's rate.
+   * a little sooner, but it already sends each batch twice, and its network limits the lane's rate. Only a node that leads another lane goes to the leader, since its commits wait for this one.
    */
   private int bestSource(View view) {
     int self = context.self();
@@ -111,7 +111,8 @@ final class Subscription {
     int leader = view.leader(lane).orElse(replicas.getFirst());
     List<Integer> followers =
         replicas.stream().filter(node -> node != leader && canFeed(view, node)).toList();
-    return followers.isEmpty() || replicas.contains(self)
+    boolean leads = view.reports().get(self).lanes().stream().anyMatch(Message.LaneReport::leading);
+return followers.isEmpty() || leads || replicas.contains(self)
         ? leader
         : followers.get(self % followers.size());
   }
