@@ -9,9 +9,11 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
@@ -30,6 +32,14 @@ final class DirectFile implements Disk.File {
   /** Past this an append writes what has been kept, though it does not sync it. */
   private static final int MAX_KEPT_BYTES = 16 << 20;
 
+  /**
+   * Freeing 64 MB at once held up every sync on the disk for 16 ms, while the file system discarded
+   * the blocks. So a file that is gone shrinks by steps, with room for a few syncs between them.
+   */
+  private static final int FREED_BYTES = 2 << 20;
+
+  private static final Duration FREEING_PAUSE = Duration.ofMillis(3);
+
   private volatile Path path;
   private final FileChannel channel;
   private final Queue<ByteBuffer> spareBuffers;
@@ -38,6 +48,8 @@ final class DirectFile implements Disk.File {
   /** Its own lock, which is never held while waiting for the disk. */
   private final List<ByteBuffer> kept = new ArrayList<>();
 
+  private volatile boolean unlinked;
+  private volatile boolean freesOnClose;
   private volatile long size;
   private volatile long writtenSize;
 
@@ -113,6 +125,11 @@ final class DirectFile implements Disk.File {
   public synchronized void close() {
     write();
     onClose.accept(this);
+    while (freesOnClose && size > FREED_BYTES) {
+      size -= FREED_BYTES;
+      attempt("free", path, () -> channel.truncate(size));
+      LockSupport.parkNanos(FREEING_PAUSE.toNanos());
+    }
     FileDisk.perform(
         "close",
         path,
@@ -124,10 +141,19 @@ final class DirectFile implements Disk.File {
         });
   }
 
+  boolean isNamed(Path name) {
+    return !unlinked && path.equals(name);
+  }
+
   void onRenamed(Path from, Path to) {
-    if (path.equals(from)) {
+    if (isNamed(from)) {
       path = to;
     }
+  }
+
+  void onUnlinked(boolean isLastHandle) {
+    unlinked = true;
+    freesOnClose = isLastHandle;
   }
 
   /** Closes it as the end of the process would. */

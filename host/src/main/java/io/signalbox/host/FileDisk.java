@@ -126,20 +126,29 @@ public final class FileDisk implements Disk, AutoCloseable {
   @Override
   public void rename(String from, String to) {
     Path path = directory.resolve(from);
+    Path target = directory.resolve(to);
+    DirectFile replaced = Files.exists(target) ? (DirectFile) open(to) : null;
+    List<DirectFile> handles = handlesOf(target);
     attempt(
         "rename",
         path,
         () -> {
-          Files.move(path, directory.resolve(to), StandardCopyOption.ATOMIC_MOVE);
-          files.forEach(file -> file.onRenamed(path, directory.resolve(to)));
+          Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
           return syncNames(directory);
         });
+    onUnlinked(handles);
+    files.forEach(file -> file.onRenamed(path, target));
+    if (replaced != null) {
+      replaced.close();
+    }
   }
 
   @Override
   public void delete(String name) {
     Path path = directory.resolve(name);
+    List<DirectFile> handles = handlesOf(path);
     attempt("delete", path, () -> Files.deleteIfExists(path) ? syncNames(directory) : null);
+    onUnlinked(handles);
   }
 
   /** Closes every file that is still open, and lets go of the directory. */
@@ -155,6 +164,15 @@ public final class FileDisk implements Disk, AutoCloseable {
           lock.close();
           return null;
         });
+  }
+
+  private List<DirectFile> handlesOf(Path path) {
+    return files.stream().filter(file -> file.isNamed(path)).toList();
+  }
+
+  /** If one handle is all that is left of a file, closing that frees it. */
+  private static void onUnlinked(List<DirectFile> handles) {
+    handles.forEach(file -> file.onUnlinked(handles.size() == 1));
   }
 
   private DirectFile openFile(Path path) throws IOException {

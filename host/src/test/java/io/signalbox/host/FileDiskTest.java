@@ -7,6 +7,8 @@ import io.signalbox.runtime.Disk;
 import io.signalbox.runtime.DiskException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,6 +45,32 @@ class FileDiskTest {
       assertThatThrownBy(() -> disk.open("final").read(1, 5)).isInstanceOf(DiskException.class);
       disk.delete("final");
       assertThat(file.read(0, 1)).isEqualTo(bytes(1));
+    }
+  }
+
+  @Test
+  void freeingALargeFileByStepsHarmsNeitherItsReadersNorItsSuccessor() {
+    int size = 8 << 20;
+    try (FileDisk disk = FileDisk.open(directory)) {
+      List<Disk.File> readers = new ArrayList<>();
+      for (int version = 0; version < 3; version++) {
+        Disk.File draft = disk.create("draft");
+        draft.append(ByteBuffer.allocate(size - 1), bytes(version));
+        draft.sync();
+        disk.rename("draft", "file");
+        draft.close();
+        if (version > 0) {
+          readers.add(disk.open("file"));
+        }
+      }
+      disk.open("file").close();
+      Disk.File other = disk.open("file");
+      disk.delete("file");
+      other.close();
+
+      assertThat(readers)
+          .extracting(file -> file.read(size - 1, 1))
+          .containsExactly(bytes(1), bytes(2));
     }
   }
 
