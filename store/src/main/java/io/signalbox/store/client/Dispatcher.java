@@ -27,6 +27,9 @@ public final class Dispatcher {
   /** With fewer than this waiting in some lane, one frame a send is cheaper than one a lane. */
   private static final int MIN_COMMITS_TO_SORT = 64;
 
+  /** A lane that is ahead must wait for the others to complete its round, and a lane may stall. */
+  private static final int MAX_POLLED_LANES = 3;
+
   private final Loop loop;
   private final Nodes nodes;
   private final Pacer pacer;
@@ -253,18 +256,24 @@ public final class Dispatcher {
       return false;
     }
     question.polled = true;
-    Connection leader = nodes.leaderOf(nextLane);
-    Connection witness = nodes.otherReplicaOf(nextLane, leader);
-    if (leader == null || witness == null) {
-      return false;
+    boolean sent = false;
+    int lanes = nodes.layout().lanes();
+    for (int i = 0; i < Math.min(lanes, MAX_POLLED_LANES); i++) {
+      int lane = (nextLane + i) % lanes;
+      if (nodes.leaderOf(lane) instanceof Connection leader
+          && nodes.otherReplicaOf(lane, leader) instanceof Connection witness) {
+        var agreement = new Poll.Agreement(question, lane, leader.news.leaderTerms().get(lane));
+        send(new Poll(agreement, true, !sent), leader);
+        send(new Poll(agreement, false, false), witness);
+        sent = true;
+      }
     }
-    int term = leader.news.leaderTerms().get(nextLane);
-    for (Connection connection : List.of(leader, witness)) {
-      Poll poll = new Poll(question, nextLane, term, connection == leader);
-      charge(poll);
-      connection.send(poll);
-    }
-    return true;
+    return sent;
+  }
+
+  private void send(Poll poll, Connection connection) {
+    charge(poll);
+    connection.send(poll);
   }
 
   private boolean sendToReplica(PartitionCall call) {

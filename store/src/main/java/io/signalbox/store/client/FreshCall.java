@@ -13,8 +13,9 @@ import java.util.function.Consumer;
  * One question for a fresh version, shared by all who asked before it was first considered.
  *
  * <p>A leader's version is fresh if one other replica is still in its term after the question was
- * asked. The short way is to {@link Poll} both at once, which takes one round trip. If that has not
- * worked by the next tick, the leader is asked to get a peer's word itself.
+ * asked. The short way is to {@link Poll} both at once, which takes one round trip. A few lanes are
+ * polled, and the first to agree wins. If that has not worked by the next tick, the leader is asked
+ * to get a peer's word itself.
  */
 public final class FreshCall extends Call {
   private final List<Consumer<OptionalLong>> callers = new ArrayList<>();
@@ -23,9 +24,6 @@ public final class FreshCall extends Call {
   boolean closed;
 
   boolean polled;
-
-  private OptionalLong claimed = OptionalLong.empty();
-  private boolean witnessed;
 
   /** The stamp that the lane is to skip past first, or zero. */
   final long skipPast;
@@ -41,20 +39,6 @@ public final class FreshCall extends Call {
 
   boolean hasEnded() {
     return callers.isEmpty();
-  }
-
-  void onLeader(long version) {
-    claimed = OptionalLong.of(version);
-    if (witnessed) {
-      end(claimed);
-    }
-  }
-
-  void onWitness() {
-    witnessed = true;
-    if (claimed.isPresent()) {
-      end(claimed);
-    }
   }
 
   /** It may stay queued until the tick after it has ended, so its poll is counted instead. */
@@ -78,7 +62,7 @@ public final class FreshCall extends Call {
     end(OptionalLong.empty());
   }
 
-  private void end(OptionalLong version) {
+  void end(OptionalLong version) {
     closed = true;
     callers.forEach(done -> done.accept(version));
     callers.clear();
