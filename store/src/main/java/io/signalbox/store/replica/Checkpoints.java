@@ -9,11 +9,13 @@ import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.View;
 import io.signalbox.store.replica.Sequencer.Snapshot;
 import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -207,7 +209,10 @@ public final class Checkpoints {
   private Snapshot readResolver() {
     try (BlockFile.Reader file = new BlockFile.Reader(disk, RESOLVER_FILE)) {
       Snapshot snapshot = new Snapshot(file.next().getLong(), empty().resolverState());
-      file.next().asLongBuffer().get(snapshot.resolverState());
+      LongBuffer state = LongBuffer.wrap(snapshot.resolverState());
+      for (ByteBuffer block = file.next(); block.hasRemaining(); block = file.next()) {
+        state.put(block.asLongBuffer());
+      }
       return snapshot;
     }
   }
@@ -222,7 +227,8 @@ public final class Checkpoints {
       for (Shard shard : shards) {
         shard.numbers().forEach(number -> remaining.add(() -> begin(shard, number)));
       }
-      remaining.add(this::finish);
+      remaining.add(this::beginResolver);
+      remaining.add(() -> settle(snapshot.round()));
     }
 
     void next() {
@@ -232,17 +238,32 @@ public final class Checkpoints {
     private void begin(Shard shard, int number) {
       BlockFile.Draft draft = new BlockFile.Draft(disk, PartitionFile.name(number));
       shard.beginCheckpoint(
-          number, context.tuning().pieceBytes(), source -> step(shard, source, draft));
+          number, context.tuning().pieceBytes(), source -> step(shard.loop(), source::next, draft));
     }
 
-    /** On the shard's loop. */
-    private void step(Shard shard, PartitionFile source, BlockFile.Draft draft) {
-      ByteBuffer block = source.next();
+    private void beginResolver() {
+      BlockFile.Draft draft = new BlockFile.Draft(disk, RESOLVER_FILE);
+      draft.add(ByteBuffer.allocate(Long.BYTES).putLong(0, snapshot.round()));
+      LongBuffer state = LongBuffer.wrap(snapshot.resolverState());
+      step(loop, () -> nextBlock(state), draft);
+    }
+
+    private ByteBuffer nextBlock(LongBuffer state) {
+      int longs = Math.min(state.remaining(), context.tuning().pieceBytes() / Long.BYTES);
+      ByteBuffer block = ByteBuffer.allocate(longs * Long.BYTES);
+      block.asLongBuffer().put(state.array(), state.position(), longs);
+      state.position(state.position() + longs);
+      return block;
+    }
+
+    /** On the loop that makes the blocks, of which an empty one is the last. */
+    private void step(Loop maker, Supplier<ByteBuffer> source, BlockFile.Draft draft) {
+      ByteBuffer block = source.get();
       loop.execute(
           () -> {
             if (block.hasRemaining()) {
               Duration pause = Duration.ofSeconds(block.remaining()).dividedBy(bytesPerSecond);
-              loop.schedule(pause, () -> shard.loop().execute(() -> step(shard, source, draft)));
+              loop.schedule(pause, () -> maker.execute(() -> step(maker, source, draft)));
               draft.add(block);
             } else {
               draft.finish();
@@ -250,14 +271,6 @@ public final class Checkpoints {
               next();
             }
           });
-    }
-
-    private void finish() {
-      ByteBuffer head = ByteBuffer.allocate(Long.BYTES).putLong(0, snapshot.round());
-      ByteBuffer state = ByteBuffer.allocate(snapshot.resolverState().length * Long.BYTES);
-      state.asLongBuffer().put(snapshot.resolverState());
-      BlockFile.write(disk, RESOLVER_FILE, List.of(head, state));
-      settle(snapshot.round());
     }
   }
 }

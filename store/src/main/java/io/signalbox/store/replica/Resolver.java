@@ -20,6 +20,14 @@ final class Resolver {
   private static final int TAG_BITS = 18;
   private static final long TAG_MASK = (1L << TAG_BITS) - 1;
 
+  /** Where the state holds the rounds of the last write, and of the last clear across groups. */
+  private static final int LAST_WRITE = 0;
+
+  private static final int LAST_WIDE_CLEAR = 1;
+
+  /** A large array begins a page with a header of two longs, so each bucket is one cache line. */
+  private static final int FIRST_BUCKET = BUCKET_LONGS - 2;
+
   /** Changes only the tag, so that a group's sweeps lie in the same cache line as its writes. */
   private static final long SWEEP_MARK = 1;
 
@@ -32,11 +40,6 @@ final class Resolver {
   private final long[] state;
   private final int bucketMask;
 
-  /** Where the state holds the rounds of the last write, and of the last clear across groups. */
-  private final int lastWrite;
-
-  private final int lastWideClear;
-
   /** Keeps the compiler from dropping loads whose results nobody wants. */
   long sink;
 
@@ -44,12 +47,10 @@ final class Resolver {
   Resolver(long[] state) {
     this.state = state;
     this.bucketMask = state.length / BUCKET_LONGS - 1;
-    this.lastWrite = state.length - 2;
-    this.lastWideClear = state.length - 1;
   }
 
   static long[] emptyState(int buckets) {
-    return new long[buckets * BUCKET_LONGS + 2];
+    return new long[FIRST_BUCKET + buckets * BUCKET_LONGS];
   }
 
   long[] copyState() {
@@ -83,8 +84,7 @@ final class Resolver {
     }
     long sum = 0;
     for (int i = 0; i < count; i++) {
-      // The array need not begin at a cache line, so a bucket may lie in two.
-      sum += state[prefetched[i]] + state[prefetched[i] + BUCKET_LONGS - 1];
+      sum += state[prefetched[i]];
     }
     sink = sum;
   }
@@ -98,7 +98,7 @@ final class Resolver {
     if (readRound < Rounds.oldestAlive(round) || readRound >= round) {
       return Calls.TOO_OLD;
     }
-    if (state[transaction.readsWide() ? lastWrite : lastWideClear] > readRound) {
+    if (state[transaction.readsWide() ? LAST_WRITE : LAST_WIDE_CLEAR] > readRound) {
       return Calls.CONFLICT;
     }
     for (int i = 0; i < transaction.footprintCount(); i++) {
@@ -114,9 +114,9 @@ final class Resolver {
   }
 
   private void remember(BatchFormat.Cursor transaction, long round) {
-    state[lastWrite] = round;
+    state[LAST_WRITE] = round;
     if (transaction.clearsWide()) {
-      state[lastWideClear] = round;
+      state[LAST_WIDE_CLEAR] = round;
     }
     for (int i = 0; i < transaction.footprintCount(); i++) {
       long footprint = transaction.footprint(i);
@@ -163,6 +163,6 @@ final class Resolver {
   }
 
   private int bucketOf(long hash) {
-    return ((int) (hash >>> TAG_BITS) & bucketMask) * BUCKET_LONGS;
+    return FIRST_BUCKET + ((int) (hash >>> TAG_BITS) & bucketMask) * BUCKET_LONGS;
   }
 }

@@ -101,7 +101,8 @@ final class Subscription {
 
   /**
    * A replica on this node costs no traffic. Otherwise the followers share the work: the leader is
-   * a little sooner, but it already sends each batch twice, and its network limits the lane's rate. Only a node that leads another lane goes to the leader, since its commits wait for this one.
+   * a little sooner, but it already sends each batch twice, and its network limits the lane's rate.
+   * Only a node that leads another lane goes to the leader, since its commits wait for this one.
    */
   private int bestSource(View view) {
     int self = context.self();
@@ -112,7 +113,7 @@ final class Subscription {
     List<Integer> followers =
         replicas.stream().filter(node -> node != leader && canFeed(view, node)).toList();
     boolean leads = view.reports().get(self).lanes().stream().anyMatch(Message.LaneReport::leading);
-return followers.isEmpty() || leads || replicas.contains(self)
+    return followers.isEmpty() || leads || replicas.contains(self)
         ? leader
         : followers.get(self % followers.size());
   }
