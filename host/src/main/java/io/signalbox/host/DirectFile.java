@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
@@ -34,15 +35,17 @@ final class DirectFile implements Disk.File {
 
   /**
    * Freeing 64 MB at once held up every sync on the disk for 16 ms, while the file system discarded
-   * the blocks. So a file that is gone shrinks by steps, with room for a few syncs between them.
+   * the blocks. So a file that is gone shrinks by steps, with room for syncs between them, though
+   * always twice as fast as the disk is being written.
    */
-  private static final int FREED_BYTES = 2 << 20;
+  private static final int FREED_BYTES = 1 << 20;
 
-  private static final Duration FREEING_PAUSE = Duration.ofMillis(3);
+  private static final Duration FREEING_PAUSE = Duration.ofMillis(5);
 
   private volatile Path path;
   private final FileChannel channel;
   private final Queue<ByteBuffer> spareBuffers;
+  private final AtomicLong diskWrittenBytes;
   private final Consumer<DirectFile> onClose;
 
   /** Its own lock, which is never held while waiting for the disk. */
@@ -59,11 +62,16 @@ final class DirectFile implements Disk.File {
   private long readAheadOffset;
 
   DirectFile(
-      Path path, FileChannel channel, Queue<ByteBuffer> spareBuffers, Consumer<DirectFile> onClose)
+      Path path,
+      FileChannel channel,
+      Queue<ByteBuffer> spareBuffers,
+      AtomicLong diskWrittenBytes,
+      Consumer<DirectFile> onClose)
       throws IOException {
     this.path = path;
     this.channel = channel;
     this.spareBuffers = spareBuffers;
+    this.diskWrittenBytes = diskWrittenBytes;
     this.onClose = onClose;
     this.size = channel.size();
     this.writtenSize = size;
@@ -125,11 +133,10 @@ final class DirectFile implements Disk.File {
   public synchronized void close() {
     write();
     onClose.accept(this);
-    while (freesOnClose && size > FREED_BYTES) {
-      size -= FREED_BYTES;
-      attempt("free", path, () -> channel.truncate(size));
-      LockSupport.parkNanos(FREEING_PAUSE.toNanos());
+    if (freesOnClose) {
+      free();
     }
+
     FileDisk.perform(
         "close",
         path,
@@ -161,6 +168,17 @@ final class DirectFile implements Disk.File {
     channel.close();
   }
 
+  private void free() {
+    long writtenBefore = diskWrittenBytes.get();
+    for (long freed = FREED_BYTES; size > FREED_BYTES; freed += FREED_BYTES) {
+      size -= FREED_BYTES;
+      attempt("free", path, () -> channel.truncate(size));
+      if (freed > 2 * (diskWrittenBytes.get() - writtenBefore)) {
+        LockSupport.parkNanos(FREEING_PAUSE.toNanos());
+      }
+    }
+  }
+
   private synchronized void write() {
     List<ByteBuffer> parts;
     synchronized (kept) {
@@ -190,6 +208,7 @@ final class DirectFile implements Disk.File {
     int lastStart = (int) blockStart(end);
     lastBlock = ByteBuffer.allocate(end - lastStart).put(0, buffer, lastStart, end - lastStart);
     writeFully(buffer.put(new byte[Math.floorMod(-end, BLOCK_BYTES)]).flip(), offset);
+    diskWrittenBytes.addAndGet(offset + end - writtenSize);
     writtenSize = offset + end;
   }
 

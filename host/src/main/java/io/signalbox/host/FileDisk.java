@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +42,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final Set<DirectFile> files = ConcurrentHashMap.newKeySet();
   private final Queue<ByteBuffer> spareBuffers = new ConcurrentLinkedQueue<>();
 
+  private final AtomicLong writtenBytes = new AtomicLong();
   private final boolean isDirect;
 
   private FileDisk(Path directory, FileChannel lock) throws IOException {
@@ -176,7 +178,8 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   private DirectFile openFile(Path path) throws IOException {
-    DirectFile file = new DirectFile(path, openChannel(path), spareBuffers, files::remove);
+    DirectFile file =
+        new DirectFile(path, openChannel(path), spareBuffers, writtenBytes, files::remove);
     files.add(file);
     return file;
   }
