@@ -30,10 +30,12 @@ wrong. "Measured before the project began" marks a figure that we did not measur
 - [Comparing with a real ZooKeeper](comparing-with-zookeeper.md)
 - [Every bug, and what found it](bugs.md), and [one wrong answer that was very likely not one](a-false-wrong-answer.md)
 - [Measuring overload, greed and memory](measuring-overload-and-memory.md)
+- [Stock clients, and other people's tests](other-peoples-tests.md)
 - [Checking the store](checking-the-store.md)
 - [Checking the promises from outside](checking-the-promises.md)
 - [The simulator, planted defects and fuzzing](simulator.md)
 
 **Running it**
 - [What `bin/signalbox` builds, and when](launcher.md)
+- [Monitoring that costs a write nothing](monitoring.md), and [stopping a node](stopping-a-node.md)
 - [Knowing that a node is alive](knowing-a-node-is-alive.md), and [cutting one off](cutting-a-node-off.md)

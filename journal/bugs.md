@@ -30,6 +30,8 @@ entries on speed.
 | reading the store | A late close could **cut synced entries** off a log that was being repaired. | 6e4556f |
 | | A node that came back unwiped after a lossy `force-rejoin` **served diverged reads**. | 68c33f6 |
 | | A lane whose three disks were wiped passed for new, and was **served without its writes**. | a238f54 |
+| ZooKeeper's own tests | A `check` outside a multi was served. ZooKeeper refuses it. | [their tests](other-peoples-tests.md) |
+| following the guide to deploying | A dead client could hold a drain to its limit. A port where nothing listened was blamed on certificates. | [stopping](stopping-a-node.md) |
 | the fuzzer | Nothing. | [simulator](simulator.md#fuzzing) |
 
 The last three bugs survived 10,000 seeds. One needs real files, and the simulator never forces a rejoin
