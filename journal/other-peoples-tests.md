@@ -1,0 +1,46 @@
+# Stock clients, and other people's tests
+
+**The problem.** Our tests share our reading of the protocol, and the differential test knows only the Java client and a bare
+socket. Applications use other clients, and lean on things that we would not think to ask about.
+
+## In `bin/test`
+
+kazoo, Go, Node and C each implement the protocol anew, and they differ most in how they reconnect. So in place of a test for each
+call, all four take the same short tour and must print the same lines. Its heart is a server's death under a client that holds a
+lock, and a watch on a node that only it may read: it must resume, sign in again, and hear what it missed. Curator's and kazoo's
+recipes run between two servers, and Patroni fails a real PostgreSQL over.
+
+We expected the tours to find a bug in the order of auth and watch lists. They found nothing.
+
+Debian starts what it installs, and gives PostgreSQL a database that starts at every boot. `bin/install-test-clients` holds both off.
+
+## The peers' own suites
+
+We ran these once, by hand. In each we replaced only the helper that starts a server with one that starts Signalbox. Those helpers
+are changed copies of the peers' code, so they are not in this repository. Each test got a new process, on a machine with five
+times more work than cores. Some that passed never reach Signalbox: they test the client alone, or start a ZooKeeper in another way.
+
+| suite | passed | failed |
+|---|---|---|
+| ZooKeeper 3.9.6: 41 classes that use a client | 376 | 48 |
+| Curator 5.9.0: client, framework and recipes (one class would not load) | 536 | 32 |
+| kazoo 2.11.0, without SASL | 481 | 5 |
+| samuel/go-zookeeper, until a test of its own decoder panicked | 24 | 5 |
+
+| why they failed | ZooKeeper | Curator | kazoo | Go |
+|---|---|---|---|---|
+| They reach into the server's objects, or need what our helper or machine lacked. | 36 | 4 | 1 | 1 |
+| We lack it: reconfig, read-only mode, some words, `jute.maxbuffer`, SASL super users and wildcards, turning TTLs off. | 8 | 10 | 4 | |
+| They expect the next write's zxid to be one more. | 4 | | | |
+| They give a container or TTL node from 20 ms to 1.5 s to go. | | 9 | | |
+| They expect a lone server of three to stop serving. | | 1 | | 1 |
+| They expect ZooKeeper 3.4's open `getACL`. | | | | 1 |
+| Timing, as far as we can tell. | | 8 | | 2 |
+
+The last row is a judgement. Most of its tests race within the client, or expect a server to restart at once. We ran six again, and
+they passed. Two deserved more. Go's `TestSetWatchers` leaves one second for a list of 1,000 watches in pieces of 1 kB: we took 0.2
+to 0.7 s in three more runs, since each piece costs trips to the store. And Curator's `TestLongNetworkPartition` once waited in vain for a queue's
+item, which is how a lost watch would look. It passed 13 times afterwards, and **we do not know why it failed**.
+
+**What they found.** A `check` outside a multi was served, where ZooKeeper refuses it. And `cons` was missing, which is how an operator
+finds the machine that owns an ephemeral node. Both are put right, and the counts for ZooKeeper are from after that.
