@@ -17,7 +17,7 @@ Debian starts what it installs, and gives PostgreSQL a database that starts at e
 ## The peers' own suites
 
 We ran these once, by hand. In each we replaced only the helper that starts a server with one that starts Signalbox. Those helpers
-are changed copies of the peers' code, so they are not in this repository. Each test got a new process, on a machine with five
+are changed copies of the peers' code, so they are not in this repository. The machine had five
 times more work than cores. Some that passed never reach Signalbox: they test the client alone, or start a ZooKeeper in another way.
 
 | suite | passed | failed |
