@@ -19,6 +19,7 @@ wrong. "Measured before the project began" marks a figure that we did not measur
 - [Watches](watches.md), and [persistent and recursive ones](standing-watches.md)
 - [Containers and TTL nodes](containers-and-ttl.md)
 - [Time and expiry](time-and-expiry.md)
+- [Access control](access-control.md), and [what TLS costs](tls.md)
 
 **What bites at scale**
 - [Losing a rack](rack-loss.md), [the herd](herd.md), [the sequential storm](sequential-storm.md),

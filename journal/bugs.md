@@ -32,6 +32,9 @@ entries on speed.
 | | A lane whose three disks were wiped passed for new, and was **served without its writes**. | a238f54 |
 | ZooKeeper's own tests | A `check` outside a multi was served. ZooKeeper refuses it. | [their tests](other-peoples-tests.md) |
 | following the guide to deploying | A dead client could hold a drain to its limit. A port where nothing listened was blamed on certificates. | [stopping](stopping-a-node.md) |
+| work on ACLs | A stream of `setACL` starved the writes that it guards, and **kept a dead session's lock alive**. | [access control](access-control.md#a-stream-of-setacl-starved-others) |
+| | With a long ACL, one multi could hold a loop for minutes and fill its heap. | [access control](access-control.md#events) |
+| | After a wrong SASL password the Java client reconnected for ever. | [access control](access-control.md#compared-with-zookeeper) |
 | the fuzzer | Nothing. | [simulator](simulator.md#fuzzing) |
 
 The last three bugs survived 10,000 seeds. One needs real files, and the simulator never forces a rejoin

@@ -1,0 +1,46 @@
+# TLS, and what it costs
+
+**The problem.** A store node takes any well-formed commit, and a server takes any forwarded order with whatever
+ids it claims. ACLs are worth nothing while those ports are open.
+
+TLS is a handler at the head of a socket's pipeline, in `host`. Logic sees only `Link.certifiedName`, so the
+simulator runs as before, and does not cover it. Real processes do: 90 s of `chaos` with TLS between all nodes
+kept every promise.
+
+| choice | instead of | why |
+|---|---|---|
+| Two authorities, one for nodes and one for clients. | One, and a check of the name. | With one, a single missed check makes every client a node. A server refuses to trust one for both. |
+| One certificate for all nodes, and no check of host names. | One for each machine. | Every node can do everything anyway, and servers come and go. The price: one node cannot be revoked alone. |
+| Refusing to listen, in a wrapper of the network. | A check of the settings. | It covers every internal port, also one added later. `ArchitectureTest` keeps commands from going round it. |
+| One port, whose first byte tells TLS from plaintext. | ZooKeeper's second port. | Netty's own handler for this waits for five bytes, and `ruok` has four. |
+| Bouncy Castle, to make certificates. | `keytool`, or `openssl`. | The JDK has no public way to sign one, and a command should need nothing but the JDK. |
+
+## The cost
+
+`fleet` at 5,000 writes and 10,000 reads a second, with 2,000 sessions, three store nodes and two servers, all on
+14 cores that other work kept several times oversubscribed. Every link had TLS.
+
+**Comparing runs failed.** I expected CPU time for each write to survive a busy machine. It does not: the same
+plaintext build used from 287 to 395 us in the store, and an earlier one 218. Starved loops do more in each turn, so
+they are cheaper. One run made TLS look like +65%, and the next made the JDK look better than BoringSSL.
+
+So these are shares of the CPU samples *within* a run, in TLS's own code. Each cell has two runs.
+
+| | servers | store nodes | one full handshake, with certificates both ways |
+|---|---|---|---|
+| BoringSSL | 15.7%, 16.0% | 8.4%, 8.5% | 0.8 ms |
+| the JDK | 17.7%, 17.9% | 7.8%, 7.7% | 5 ms |
+
+That is **13% more CPU in all**: 45 to 51 us in the servers and 29 to 35 us in the store, for a write and its two
+reads. It leaves out the kernel's work on 22 more bytes a record. It was not measured at a high rate, where more
+frames share a record and the share should be smaller, nor between machines.
+
+I had guessed that BoringSSL would be far cheaper for each byte. With frames this small the two are level. It stays
+for the handshakes, which run on the serving loops: when a server with 20,000 clients dies, they cost its peers 16 s
+of CPU and not 100. (Those are single runs of `openssl s_time` after 12 s of warming up, less the idle CPU, and may
+be unkind to the JDK.) It is bundled for Linux, and elsewhere the JDK's is used.
+
+One server took 18,000 sessions from one address, with TLS and without, under the default limits.
+
+**A mistake.** A link used to end by shutting its socket's output. The Java client did not mind, but OpenSSL reported
+a truncation. Now TLS says goodbye first.
