@@ -155,14 +155,17 @@ public final class FourLetterWords {
   private List<String> ownMeters() {
     List<String> lines = new ArrayList<>();
     for (Meter meter : meters.getMeters()) {
+      // A line has no labels, so they go into its name.
+      StringBuilder name = new StringBuilder(meter.getId().getName());
+      meter.getId().getTags().forEach(tag -> name.append('_').append(tag.getValue()));
+      String prefix = name.toString().replaceAll("\\W", "_") + "_";
       for (Measurement measurement : meter.measure()) {
-        String name =
-            meter.getId().getName() + "_" + measurement.getStatistic().getTagValueRepresentation();
-        lines.add(name.replace('.', '_') + "\t" + Math.round(measurement.getValue()));
+        String statistic = measurement.getStatistic().getTagValueRepresentation();
+        lines.add(prefix + statistic + "\t" + Math.round(measurement.getValue()));
       }
       // Prometheus's summaries leave it out of their measurements.
       if (meter instanceof DistributionSummary summary) {
-        lines.add(meter.getId().getName().replace('.', '_') + "_max\t" + Math.round(summary.max()));
+        lines.add(prefix + "max\t" + Math.round(summary.max()));
       }
     }
     return lines.stream()
