@@ -122,6 +122,7 @@ public final class Backup {
     Walk walk =
         new Walk(
             desk,
+            1,
             (_, item) -> {
               item.ifPresent(sink::add);
               progress.accept(new Progress("Copying", ++itemsRead, 0));
@@ -210,9 +211,11 @@ public final class Backup {
     private void readAgain() {
       String stage = "Catching up, round " + rounds;
       itemsRead = 0;
+      // It gives way to clients, but less with each round, since it must outrun them in the end.
       Walk walk =
           new Walk(
               desk,
+              1 << rounds,
               (subject, item) -> {
                 sink.revise(subject, item);
                 progress.accept(new Progress(stage, ++itemsRead, changed.size()));

@@ -45,6 +45,10 @@ final class Desk {
     return version;
   }
 
+  long nowNanos() {
+    return loop.nowNanos();
+  }
+
   void later(Duration delay, Runnable task) {
     loop.schedule(delay, () -> guard(task));
   }

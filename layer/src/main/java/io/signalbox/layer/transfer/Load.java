@@ -104,6 +104,7 @@ public final class Load {
     Walk walk =
         new Walk(
             desk,
+            Walk.MAX_BATCHES,
             (_, item) -> {
               item.ifPresent(found::add);
               progress.accept(new Progress("Verifying", found.size(), expected.size()));

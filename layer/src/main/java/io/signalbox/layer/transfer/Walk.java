@@ -6,6 +6,7 @@ import io.signalbox.layer.data.Nodes;
 import io.signalbox.layer.data.Paths;
 import io.signalbox.layer.data.Snapshot;
 import io.signalbox.layer.data.Subject;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -25,8 +26,11 @@ final class Walk {
   /** What a read of up to a megabyte counts for. */
   private static final int BIG_WEIGHT = 64;
 
-  /** Batches in flight: enough to hide the round trips, too few to crowd clients out. */
-  private static final int MAX_BATCHES = 12;
+  /** Batches in flight: enough to keep the reading thread busy. */
+  static final int MAX_BATCHES = 12;
+
+  /** A batch that takes longer has waited in a queue, where clients' reads wait too. */
+  private static final Duration SLOW = Duration.ofMillis(25);
 
   /** Names read at once. A directory of any size is read in such pages, across versions. */
   private static final int PAGE_NAMES = 4096;
@@ -45,12 +49,19 @@ final class Walk {
   /** Depth first, so it holds a few pages of names for each level, and not the whole tree. */
   private final Deque<Weighed> tasks = new ArrayDeque<>();
 
+  private final int minBatches;
+  private int allowedBatches;
   private int batches;
 
-  /** The listener is told of each subject that is looked for, with nothing if it is not there. */
-  Walk(Desk desk, BiConsumer<Subject, Optional<Item>> found) {
+  /**
+   * @param minBatches how many it keeps in flight even if the store is slow to answer
+   * @param found is told of each subject that is looked for, with nothing if it is not there
+   */
+  Walk(Desk desk, int minBatches, BiConsumer<Subject, Optional<Item>> found) {
     this.desk = desk;
     this.nodes = desk.tables().nodes();
+    this.minBatches = Math.min(minBatches, MAX_BATCHES);
+    this.allowedBatches = this.minBatches;
     this.found = found;
   }
 
@@ -88,16 +99,19 @@ final class Walk {
     if (batches == 0 && tasks.isEmpty()) {
       done.run();
     }
-    while (batches < MAX_BATCHES && !tasks.isEmpty()) {
+    while (batches < allowedBatches && !tasks.isEmpty()) {
       List<Task> batch = new ArrayList<>();
       for (int weight = 0; weight < BATCH_WEIGHT && !tasks.isEmpty(); ) {
         weight += tasks.peek().weight;
         batch.add(tasks.pop().task);
       }
       batches++;
+      long startNanos = desk.nowNanos();
       desk.look(
           snapshot -> batch.stream().map(task -> task.look(snapshot)).toList(),
           sequels -> {
+            int step = desk.nowNanos() - startNanos > SLOW.toNanos() ? -1 : 1;
+            allowedBatches = Math.clamp(allowedBatches + step, minBatches, MAX_BATCHES);
             sequels.forEach(Runnable::run);
             batches--;
             run(done);
