@@ -10,7 +10,7 @@ at most 5%.
 
 | option | fault |
 |---|---|
-| Read every ancestor's followers. | Four or five more reads for each change, where a whole write had about seven. |
+| Read every ancestor's followers. | Four or five more reads for each change: about as many as a whole write had. |
 | Mark every node of the subtree, where writers read anyway. | Free for writers, but a watch on `/` rewrites 3 million nodes, racing every create. |
 | Log every change, and let servers filter. | One more entry for every write, read by every loop. |
 | A cached table that is trusted for 100 ms, which `addWatch` waits out. | No read at all. But a suspended machine would lose events, and each `addWatch` takes that long. |
