@@ -9,7 +9,9 @@ import static io.signalbox.wire.EventType.CREATED;
 import static io.signalbox.wire.EventType.DELETED;
 
 import io.signalbox.history.Script.Peer;
+import io.signalbox.wire.EventType;
 import io.signalbox.wire.OpCode;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class WatchPromisesTest {
@@ -60,6 +62,27 @@ class WatchPromisesTest {
             watcher.reconnect(1);
           }
           watcher.hears(CREATED, "/n", 2);
+        });
+  }
+
+  @Test
+  void anUnansweredMultiIsToldMoreOftenThanItHasSteps() {
+    assertCaught(
+        ORDERED,
+        (script, lie) -> {
+          Peer watcher = script.open();
+          Peer writer = script.open();
+          writer.create("/n", "a", 1);
+          watcher.answer(watcher.send(Step.addWatch(new StandingWatch("/n", false))), 1);
+          writer.send(
+              Request.multi(
+                  List.of(
+                      Step.create("/n/x", "b", Step.PERSISTENT),
+                      Step.create("/n/s-", "c", Step.SEQUENTIAL))));
+          for (int times = lie ? 3 : 2; times > 0; times--) {
+            watcher.hears(EventType.CHILDREN_CHANGED, "/n", 2);
+          }
+          watcher.read("/n/x", 2, "b", stat(2, 2, 0));
         });
   }
 

@@ -56,7 +56,8 @@ final class StandingDeliveries {
           Promise.EVENT_FIRST, notice.nanos(), notice + " is for no change that was made");
     } else if (now.times > causes.size()
         && !isGoResumed
-        && causes.stream().allMatch(cause -> cause.step() != null)) {
+        && causes.stream().allMatch(cause -> cause.step() != null)
+        && now.times > causes.size() + tree.unnamedChangesBehind(event)) {
       verdict.violated(Promise.ORDERED, notice.nanos(), notice + " came twice on one connection");
     }
     return now.isRepeat();

@@ -97,6 +97,18 @@ final class Tree {
         .toList();
   }
 
+  /**
+   * How many more there are: creates of children, by an unanswered multi, whose names nobody saw.
+   */
+  long unnamedChangesBehind(Event event) {
+    return event.type() != EventType.CHILDREN_CHANGED
+        ? 0
+        : node(event.path()).possibleChildChanges.stream()
+            .filter(
+                doubt -> doubt.step() != null && doubt.isExact() && doubt.zxid() == event.zxid())
+            .count();
+  }
+
   /** The number that ends a sequential name, or -1. */
   static long suffixOf(String path) {
     String suffix = path.substring(Math.max(0, path.length() - SUFFIX_DIGITS));
