@@ -76,6 +76,13 @@ The comparison with ZooKeeper agreed at its first run. So did the simulator, wit
 watches in 500 seeds. That says little unless it can fail: five planted defects were each caught within 13
 seeds. Two thousand followers who join under a busy writer each get exactly the changes after their reply.
 
+Of 1,200 further seeds one failed, and the new check was at fault. It counted only the children whose
+names it knew, and so took the second event of an unanswered multi for a repeat.
+
+The bad-input test found a real bug. A loop's transactions all waited for the read of notices at the
+highest version that any had asked for. One order with an impossible version thus starved the rest. Now
+each waits only for its own.
+
 Not done: a backlog is read whole, up to a million changes for a watch. A recursive watch with more than
 eight followers puts every change below it in the shared feed, which all loops read. On `/` at the full
 rate that would be the limit of the cluster.

@@ -38,9 +38,11 @@ final class StandingWatches {
   /** The copy has every notice through here. */
   private long through;
 
-  private long wanted;
-  private long asked;
-  private int reads;
+  /**
+   * The versions being read at. A transaction waits only for its own, so a bad one harms no other.
+   */
+  private final Set<Long> reading = new HashSet<>();
+
   private long lapsedAtLoad;
   private long waryUntilNanos;
 
@@ -61,11 +63,8 @@ final class StandingWatches {
 
   /** Starts to bring the copy up to the version. */
   void want(long version) {
-    wanted = Math.max(wanted, version);
-    if (wanted > Math.max(asked, through) && reads < MAX_READS) {
-      asked = wanted;
-      reads++;
-      read(new Snapshot(store, tables, asked), isOutworn ? 0 : through);
+    if (version > through && reading.size() < MAX_READS && reading.add(version)) {
+      read(new Snapshot(store, tables, version), isOutworn ? 0 : through);
       isOutworn = false;
     }
   }
@@ -84,15 +83,14 @@ final class StandingWatches {
     long misses = snapshot.misses();
     Notices.Latest latest = snapshot.get(tables.notices().after(after));
     if (snapshot.misses() != misses) {
-      snapshot.load(() -> read(snapshot, after), this::fail);
+      snapshot.load(() -> read(snapshot, after), () -> endRead(snapshot.version()));
       return;
     }
-    reads--;
     if (snapshot.version() > through) {
       through = snapshot.version();
       takeIn(latest, after == 0);
     }
-    takeWaiters().forEach(waiter -> whenThrough(waiter.version, waiter.then, waiter.failed));
+    endRead(snapshot.version());
   }
 
   private void takeIn(Notices.Latest latest, boolean isAll) {
@@ -108,16 +106,22 @@ final class StandingWatches {
     isOutworn = 2 * Math.abs(latest.lapsed() - lapsedAtLoad) > watches.size();
   }
 
-  private void fail() {
-    reads--;
-    asked = 0;
-    wanted = 0;
-    takeWaiters().forEach(waiter -> waiter.failed.run());
-  }
-
-  private List<Waiter> takeWaiters() {
+  private void endRead(long version) {
+    reading.remove(version);
     List<Waiter> waiting = waiters;
     waiters = new ArrayList<>();
-    return waiting;
+    // The newest goes first, since its read will do for all.
+    waiting.stream()
+        .mapToLong(Waiter::version)
+        .filter(other -> other != version)
+        .max()
+        .ifPresent(this::want);
+    for (Waiter waiter : waiting) {
+      if (waiter.version == version && version > through) {
+        waiter.failed.run();
+      } else {
+        whenThrough(waiter.version, waiter.then, waiter.failed);
+      }
+    }
   }
 }
