@@ -81,7 +81,8 @@ names it knew, and so took the second event of an unanswered multi for a repeat.
 
 The bad-input test found a real bug. A loop's transactions all waited for the read of notices at the
 highest version that any had asked for. One order with an impossible version thus starved the rest. Now
-each waits only for its own.
+each waits only for its own. Fixing that showed a second fault: a slow load of the whole copy was
+thrown away if a later read of the end had overtaken it, and so under load would have been repeated for ever.
 
 Not done: a backlog is read whole, up to a million changes for a watch. A recursive watch with more than
 eight followers puts every change below it in the shared feed, which all loops read. On `/` at the full

@@ -12,14 +12,18 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * One loop's copy of the {@link Notices}: every standing watch that has followers, and some that no
  * longer do. It costs a read for each version that transactions start from, which they all share.
  */
 final class StandingWatches {
-  /** Reads in flight: a transaction seldom waits for a turn, and few loads of all can overlap. */
-  private static final int MAX_READS = 4;
+  /** Reads overlap, so that no transaction waits for one that began before it. */
+  private static final int MAX_READS = 32;
+
+  /** Until there is a copy, each read brings all the notices. */
+  private static final int MAX_FIRST_READS = 2;
 
   /** A notice aborts every write under way only if it is the first for this long. */
   private static final Duration WARY = Duration.ofSeconds(10);
@@ -32,28 +36,26 @@ final class StandingWatches {
   private final Set<Watch> watches = new HashSet<>();
   private final Set<Watch> view = Collections.unmodifiableSet(watches);
 
+  /** The versions being read at. A transaction needs only its own, so a bad one harms no other. */
+  private final Set<Long> reading = new HashSet<>();
+
   /** Bounded by the transactions under way. */
   private List<Waiter> waiters = new ArrayList<>();
 
   /** The copy has every notice through here. */
   private long through;
 
-  /**
-   * The versions being read at. A transaction waits only for its own, so a bad one harms no other.
-   */
-  private final Set<Long> reading = new HashSet<>();
-
   private long lapsedAtLoad;
   private long waryUntilNanos;
 
-  /** Whether the next read is to replace the copy. */
-  private boolean isOutworn = true;
+  /** While the copy is being loaded anew, what has been posted since that began. Otherwise null. */
+  private Set<Watch> postedDuringLoad;
 
   StandingWatches(Loop loop, Store store, Tables tables) {
     this.loop = loop;
-    this.waryUntilNanos = loop.nowNanos();
     this.store = store;
     this.tables = tables;
+    this.waryUntilNanos = loop.nowNanos();
   }
 
   /** The copy, which goes on changing. A later one serves an earlier version just as well. */
@@ -63,9 +65,19 @@ final class StandingWatches {
 
   /** Starts to bring the copy up to the version. */
   void want(long version) {
-    if (version > through && reading.size() < MAX_READS && reading.add(version)) {
-      read(new Snapshot(store, tables, version), isOutworn ? 0 : through);
-      isOutworn = false;
+    if (version > through
+        && reading.size() < (through == 0 ? MAX_FIRST_READS : MAX_READS)
+        && reading.add(version)) {
+      read(
+          new Snapshot(store, tables, version),
+          through,
+          latest -> {
+            if (version > through) {
+              takeIn(latest, version);
+            }
+            endRead(version);
+          },
+          () -> endRead(version));
     }
   }
 
@@ -79,31 +91,46 @@ final class StandingWatches {
     }
   }
 
-  private void read(Snapshot snapshot, long after) {
+  private void read(Snapshot snapshot, long after, Consumer<Notices.Latest> then, Runnable failed) {
     long misses = snapshot.misses();
     Notices.Latest latest = snapshot.get(tables.notices().after(after));
-    if (snapshot.misses() != misses) {
-      snapshot.load(() -> read(snapshot, after), () -> endRead(snapshot.version()));
-      return;
+    if (snapshot.misses() == misses) {
+      then.accept(latest);
+    } else {
+      snapshot.load(() -> read(snapshot, after, then, failed), failed);
     }
-    if (snapshot.version() > through) {
-      through = snapshot.version();
-      takeIn(latest, after == 0);
-    }
-    endRead(snapshot.version());
   }
 
-  private void takeIn(Notices.Latest latest, boolean isAll) {
-    if (isAll) {
-      watches.clear();
-      lapsedAtLoad = latest.lapsed();
-    }
-    if (!latest.notices().isEmpty()) {
+  private void takeIn(Notices.Latest latest, long version) {
+    for (Notices.Notice notice : latest.notices()) {
       waryUntilNanos = loop.nowNanos() + WARY.toNanos();
+      watches.add(notice.watch());
+      if (postedDuringLoad != null) {
+        postedDuringLoad.add(notice.watch());
+      }
     }
-    latest.notices().forEach(notice -> watches.add(notice.watch()));
+    lapsedAtLoad = through == 0 ? latest.lapsed() : lapsedAtLoad;
+    through = version;
     // Loading all again only once half of it is stale costs a constant for each notice.
-    isOutworn = 2 * Math.abs(latest.lapsed() - lapsedAtLoad) > watches.size();
+    if (postedDuringLoad == null && 2 * Math.abs(latest.lapsed() - lapsedAtLoad) > watches.size()) {
+      loadAnew();
+    }
+  }
+
+  /** Nobody waits for this. */
+  private void loadAnew() {
+    postedDuringLoad = new HashSet<>();
+    read(
+        new Snapshot(store, tables, through),
+        0,
+        all -> {
+          watches.clear();
+          watches.addAll(postedDuringLoad);
+          all.notices().forEach(notice -> watches.add(notice.watch()));
+          lapsedAtLoad = all.lapsed();
+          postedDuringLoad = null;
+        },
+        () -> postedDuringLoad = null);
   }
 
   private void endRead(long version) {
