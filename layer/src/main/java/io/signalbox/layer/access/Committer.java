@@ -39,9 +39,6 @@ public final class Committer {
   /** Unrelated pieces of work in one transaction. One conflict costs each of them an attempt. */
   private static final int MAX_COMPANIONS = 32;
 
-  /** Work between read and commit, a named track counting as one. It is 50 ms of a loop's time. */
-  private static final int MAX_UNDER_WAY = 512;
-
   private final Loop loop;
   private final Store store;
   private final Tables tables;
@@ -63,7 +60,7 @@ public final class Committer {
   /** The track in the queue that companions may still join, or null. */
   private Track company;
 
-  private int underWay;
+  private final Window window = new Window();
   private boolean startScheduled;
 
   Committer(
@@ -120,7 +117,7 @@ public final class Committer {
 
   private void startQueued() {
     startScheduled = false;
-    while (!queue.isEmpty() && underWay < MAX_UNDER_WAY) {
+    while (!queue.isEmpty() && window.hasRoom()) {
       Track track = queue.remove();
       company = track == company ? null : company;
       track.start();
@@ -146,6 +143,7 @@ public final class Committer {
     /** Its share of what is under way. */
     private int share;
 
+    private long startedNanos;
     private int conflicts;
 
     /** Halved when folds keep failing, since all that waits meanwhile would make them riskier. */
@@ -166,7 +164,8 @@ public final class Committer {
 
     void start() {
       share = name == null ? waiting.size() : 1;
-      underWay += share;
+      window.enter(share);
+      startedNanos = loop.nowNanos();
       // Work on a named track would conflict with its predecessor unless it had the newest version.
       versions.recent(name == null, this::begin, this::retry);
     }
@@ -278,7 +277,7 @@ public final class Committer {
       // Companions part, so that only the one at fault is delayed again.
       while (name == null && waiting.size() > 1) {
         share--;
-        new Track(null).retryAlone(waiting.removeLast());
+        new Track(null).retryAlone(waiting.removeLast(), startedNanos);
       }
       if (++conflicts > MAX_CONFLICTS_IN_FULL) {
         maxWorks = Math.max(1, size / 2);
@@ -286,7 +285,8 @@ public final class Committer {
       retry();
     }
 
-    private void retryAlone(Work work) {
+    private void retryAlone(Work work, long sinceNanos) {
+      startedNanos = sinceNanos;
       active = true;
       share = 1;
       conflicts = 1;
@@ -331,7 +331,7 @@ public final class Committer {
 
     /** With more to do, it goes to the back of the queue. */
     private void makeRoom() {
-      underWay -= share;
+      window.leave(share, loop.nowNanos() - startedNanos);
       if (waiting.isEmpty()) {
         tracks.remove(name);
       } else {

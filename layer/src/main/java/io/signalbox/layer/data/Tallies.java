@@ -47,11 +47,11 @@ public final class Tallies {
     into.add(new Mutation.Set(stamps.at(stripe, throughZxid), PRESENT));
   }
 
-  /** What {@link #between} needs, for a transaction that read at this version. */
-  public Part<List<Row>> since(String path, long readVersion) {
+  /** What {@link #between} needs, for a transaction that read at one version and is in another. */
+  public Part<List<Row>> since(String path, long readVersion, long throughVersion) {
     Key stripe = stripe(path);
     return new Part<>(
-        new Range(stamps.after(stripe, readVersion), Range.startingWith(stripe).end()),
+        new Range(stamps.after(stripe, readVersion), stamps.after(stripe, throughVersion)),
         Part.ALL,
         rows -> rows);
   }

@@ -278,13 +278,13 @@ final class Session implements SharedLog.Listener {
     observe(
         done.version(),
         snapshot -> {
-          Corrections.prefetch(run, done.readVersion(), snapshot);
+          Corrections.prefetch(run, done.readVersion(), done.version(), snapshot);
           Receipt receipt = done.receiptOf(lastJob(), snapshot);
 
           return new Collected(
               receipt,
               receipt.covers(lastJob())
-                  ? Corrections.apply(run, receipt, snapshot)
+                  ? Corrections.apply(run, receipt, done.version(), snapshot)
                   : Optional.empty());
         },
         collected -> {

@@ -19,19 +19,21 @@ import java.util.OptionalInt;
 public final class Corrections {
   private Corrections() {}
 
-  /** Asks for what {@link #apply} will read, if the calls' transaction read at this version. */
-  public static void prefetch(List<Call> calls, long readVersion, Snapshot snapshot) {
+  /** Asks for what {@link #apply} will read, given the versions around the calls' transaction. */
+  public static void prefetch(
+      List<Call> calls, long readVersion, long doneVersion, Snapshot snapshot) {
     for (Call call : calls) {
       for (Request.Step step : steps(call.request())) {
         if (needsCorrection(step) && Paths.isValid(step.path())) {
-          snapshot.want(snapshot.tables().tallies().since(step.path(), readVersion));
+          snapshot.want(snapshot.tables().tallies().since(step.path(), readVersion, doneVersion));
         }
       }
     }
   }
 
   /** The receipt's replies, corrected. The result is empty if it is too late to tell. */
-  public static Optional<List<Reply>> apply(List<Call> calls, Receipt receipt, Snapshot snapshot) {
+  public static Optional<List<Reply>> apply(
+      List<Call> calls, Receipt receipt, long doneVersion, Snapshot snapshot) {
     Tallies tallies = snapshot.tables().tallies();
     List<Reply> corrected = new ArrayList<>(receipt.replies().size());
     boolean known = true;
@@ -43,7 +45,7 @@ public final class Corrections {
         String path = steps.get(step).path();
         // A node that the transaction itself created has had no other writer.
         if (needsCorrection(steps.get(step)) && reply.czxid(stat) <= receipt.readVersion()) {
-          var since = snapshot.get(tallies.since(path, receipt.readVersion()));
+          var since = snapshot.get(tallies.since(path, receipt.readVersion(), doneVersion));
           OptionalInt sets = tallies.between(path, since, receipt.firstStamp());
           known &= sets.isPresent();
           missed[stat] = sets.orElse(0);
