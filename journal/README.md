@@ -37,6 +37,7 @@ wrong. "Measured before the project began" marks a figure that we did not measur
 - [The simulator, planted defects and fuzzing](simulator.md)
 
 **Running it**
+- [Import and restore](import.md), and [a backup of one version](backup.md)
 - [What `bin/signalbox` builds, and when](launcher.md)
 - [Monitoring that costs a write nothing](monitoring.md), and [stopping a node](stopping-a-node.md)
 - [Knowing that a node is alive](knowing-a-node-is-alive.md), and [cutting one off](cutting-a-node-off.md)

@@ -36,6 +36,7 @@ entries on speed.
 | | With a long ACL, one multi could hold a loop for minutes and fill its heap. | [access control](access-control.md#events) |
 | | After a wrong SASL password the Java client reconnected for ever. | [access control](access-control.md#compared-with-zookeeper) |
 | the fuzzer's examples, a byte changed | A forwarded order with an impossible version starved all writes of its loop. | [standing watches](standing-watches.md#evidence) |
+| a backup of FoundationDB under `fleet` | Its reads crowded the clients' out. | [backup](backup.md) |
 | the fuzzer | Nothing. | [simulator](simulator.md#fuzzing) |
 
 The last three bugs survived 10,000 seeds. One needs real files, and the simulator never forces a rejoin

@@ -1,0 +1,67 @@
+# Import and restore
+
+Both are one `Load` of *items*: nodes and sessions that know nothing of keys. They differ only in where
+the items come from.
+
+## New zxids must lie above the old
+
+A client refuses a server whose zxid is below the last that it saw, and a czxid is a fencing token. But
+a zxid is the store's stamp, and a new store starts at zero. Ours would need a week to pass a ZooKeeper
+in its millionth epoch, and a year to pass a year-old backup.
+
+| option | |
+|---|---|
+| Renumber the old zxids. | The Stats change, and running clients still hold the old numbers. |
+| An offset in the layer. | Our first plan, since it asks nothing of a store. It died on paper: the offset is set while servers run, and one that is paused meanwhile wakes with the old offset, compares its stamps with the ages that others publish, and expires live sessions. Old zxids also fall below the store's zero, where no stamp can be spelt. |
+| **The store's own line jumps.** | Chosen: `Store.skipPast`. The contract already allows jumps, so the layer did not change at all. Ours is ten lines, since a lane joins any higher round that it hears of. FoundationDB has `advanceversion`, which its own restore uses. |
+
+## Never served unless whole
+
+A key, the *gate*, is shut in the transaction that finds the store empty, and opened after all has been
+read back and its hashes summed. Only attaching a session reads it, so it is off the path of requests. A
+client that comes meanwhile is hung up on: "expired" would cost it its locks.
+
+Behind a shut gate a store counts as empty, so recovery is running the command again. Every batch
+checks that the gate is still its own, and counts itself, since counters are written by atomic add and
+an unknown outcome must not add twice. Heartbeats are written last, so no session ages during the load.
+
+Two traps turned up on the way. `local up` waited for a session, and so killed a half-loaded cluster
+that was needed to finish the load. And the reaper would have removed an empty container between its
+writing and its verifying.
+
+## A restored session can be a lie
+
+Sessions carry over, or a move would lose every lock. But from last night's backup, a client could
+resume its session and believe in a lock that it took this morning. We thought of a flag to keep or drop
+sessions, which an operator would get wrong on the worst day. The client already says the last zxid
+that it saw. If that is beyond what was loaded, its first attach is told that it has expired. The same
+rule covers an import from a follower that lagged.
+
+## ZooKeeper's reader
+
+It runs on a classpath of its own, so no node has ZooKeeper's server. It needed more care than we
+guessed:
+
+- It writes to the directory that it reads. It gets a scratch one, of links.
+- It is content with a missing log, or a gap in it, and silently gives older data. We refuse both.
+- Our first real snapshot was "not valid". One ends in two optional parts, and the reader must be set
+  as the writer was. Set to expect neither, it reads both kinds that we tried.
+- After an election clients have seen the new epoch's zxid 0, which is in no log. So we read the epoch.
+- On disk `cversion` is the count of creates, not what clients see. That is our counter exactly.
+
+## Speed
+
+A real ZooKeeper's directory after `fleet`: 3,038,079 nodes and 15,016 sessions, all in 1 GB of log. Three
+store nodes and the import shared 14 cores with other work, which left almost none idle.
+
+| seconds | replay | to items, and summing them | write | verify | in all |
+|---|---|---|---|---|---|
+| 12 batches of 256 kB in flight | 12 | 4 | 29 | 10 | 58 |
+| 24 of 512 kB, at the machine's busiest | 12 | 6 | 38 | 13 | 70 |
+| the same, at its calmest | 9 | 4 | 15 | 11 | **40** |
+| the same, into a small FoundationDB | 10 | 5 | 106 | 168 | 290 |
+
+The goal was a minute. The rows differ more by the neighbours than by the batches. All but the writing is
+one thread's work, so a quiet machine would not get much below 30 s. That is longer than the fleet's
+18 s timeout. Sessions survive it in the store, but a client that gives up by itself does not. Doing
+better means importing a snapshot early and only the log's tail at the cut-over, which is not built.
