@@ -33,8 +33,7 @@ import java.util.function.Consumer;
 /**
  * One run of MicroRaft over a {@link LaneLog}. Raft elects leaders and decides which entries are
  * committed, and that is all: its members never change, its snapshots are empty and never travel,
- * {@link Replication} sends its appends, and a replica that those cannot bring up to date is left
- * to {@link Rejoin}.
+ * and {@link Replication} sends its appends.
  *
  * <p>It never waits for the log's syncs, which happen on another loop. A leader counts its own
  * copy, and a follower acknowledges, as far as those have come. To Raft that is only a slow
@@ -102,8 +101,8 @@ final class Consensus {
   void receive(int node, Message.Raft message) {
     switch (message) {
       case Message.Append it when !log.contains(it.previous()) ->
-          refuse(node, it.term(), it.flow());
-      case Message.FellBehind it -> refuse(node, it.term(), it.flow());
+          refuse(node, it.term(), it.flow(), 0);
+      case Message.FellBehind it -> refuse(node, it.term(), it.flow(), it.base().index());
       default -> call(() -> raft.handle(messages.toRaft(node, message)));
     }
   }
@@ -150,14 +149,15 @@ final class Consensus {
    * Raft hears only of the leader and its term. The leader goes on from the commit index, where
    * Raft would have it search backwards by one entry a round trip.
    */
-  private void refuse(int node, int term, long flow) {
+  private void refuse(int node, int term, long flow, long sharedIndex) {
     int lane = replica.lane();
     var heartbeat =
         new Message.Append(
             lane, term, Replication.NO_ANSWER, new Message.Position(0, 0), 0, List.of());
     call(() -> raft.handle(messages.toRaft(node, heartbeat)));
     if (term == term()) {
-      replica.post().send(node, new Message.AppendRefused(lane, term, flow, log.commitIndex() + 1));
+      long next = Math.max(sharedIndex, log.commitIndex()) + 1;
+      replica.post().send(node, new Message.AppendRefused(lane, term, flow, next));
     }
   }
 

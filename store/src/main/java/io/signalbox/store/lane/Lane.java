@@ -216,19 +216,18 @@ public final class Lane {
 
   private void onRaft(int node, Message.Raft message) {
     if (consensus == null) {
-      if (message instanceof Message.AskVote) {
-        rejoin.onElection();
-      }
       return;
     }
-    if (message instanceof Message.FellBehind behind
-        && behind.term() >= consensus.term()
-        && behind.neededIndex() > log.commitIndex()) {
+    if (message instanceof Message.FellBehind it
+        && it.term() >= consensus.term()
+        && it.base().index() > log.commitIndex()
+        && !log.contains(it.base())) {
+      // What this log holds has been trimmed by the leader, or else was never committed.
       stopRaft();
-      rejoin = Rejoin.afterFallingBehind(replica, node);
-
-      return;
+      log.reset(it.base(), it.baseRound());
+      consensus = new Consensus(replica, this::turn);
     }
+
     if (leader != null && message.term() == leader.term) {
       leader.receive(node, message);
     }
@@ -268,7 +267,7 @@ public final class Lane {
 
   private void recover() {
     log.recover(replica.termFile().isWhole(), this::onDamage);
-    rejoin = Rejoin.afterRestart(replica);
+    rejoin = new Rejoin(replica);
   }
 
   private void onDamage(Damage damage) {

@@ -18,22 +18,16 @@ import java.util.stream.Collectors;
  * peers, adopts their highest term and copies the most complete log. Whatever it once acknowledged
  * was in the leader's log too, and whoever it voted for has that term, so it then keeps every
  * promise that it has forgotten. An empty or a damaged disk is just a very old one.
- *
- * <p>A replica that has only fallen behind has forgotten nothing. It copies the leader's log, and
- * may stop at any point.
  */
 final class Rejoin {
   /** Ticks without an answer after which a donor is given up. */
   private static final int PATIENCE_TICKS = 20;
 
-  /** Fewer will do once a peer is calling an election, since the donor was the leader. */
-  private static final int ELECTION_PATIENCE_TICKS = 4;
-
   private static final int NOBODY = -1;
 
   private final Replica replica;
   private final LaneLog log;
-  private final boolean mayHaveForgotten;
+
   private final Map<Integer, LogPiece> states = new TreeMap<>();
   private long question;
   private int term;
@@ -45,23 +39,11 @@ final class Rejoin {
   private boolean forced;
   private boolean done;
 
-  private Rejoin(Replica replica, boolean mayHaveForgotten) {
+  Rejoin(Replica replica) {
     this.replica = replica;
     this.log = replica.log();
-    this.mayHaveForgotten = mayHaveForgotten;
     this.term = replica.term();
-  }
-
-  static Rejoin afterRestart(Replica replica) {
-    Rejoin rejoin = new Rejoin(replica, true);
-    rejoin.survey();
-    return rejoin;
-  }
-
-  static Rejoin afterFallingBehind(Replica replica, int leader) {
-    Rejoin rejoin = new Rejoin(replica, false);
-    rejoin.copyFrom(leader, replica.log().last());
-    return rejoin;
+    survey();
   }
 
   /** Answers a peer that is rejoining. Every replica does so, even while it is itself. */
@@ -82,13 +64,6 @@ final class Rejoin {
 
   boolean isDone() {
     return done;
-  }
-
-  /** A peer needs this replica's vote, which one that has forgotten nothing is free to give. */
-  void onElection() {
-    if (!mayHaveForgotten && silentTicks >= ELECTION_PATIENCE_TICKS) {
-      giveUpDonor();
-    }
   }
 
   /** What it is waiting for, in the operator's words. */
@@ -122,7 +97,7 @@ final class Rejoin {
     if (donor == NOBODY) {
       replica.sendToPeers(new Message.AskLogState(replica.lane(), question));
     } else if (++silentTicks > PATIENCE_TICKS) {
-      giveUpDonor();
+      survey();
     }
   }
 
@@ -172,14 +147,10 @@ final class Rejoin {
     if (best == NOBODY) {
       finish();
     } else {
-      copyFrom(best, bestLast);
+      donor = best;
+      goal = bestLast;
+      ask(log.commitIndex());
     }
-  }
-
-  private void copyFrom(int node, Position atLeast) {
-    donor = node;
-    goal = atLeast;
-    ask(log.commitIndex());
   }
 
   private void ask(long afterIndex) {
@@ -191,11 +162,11 @@ final class Rejoin {
 
   private void take(LogPiece piece) {
     if (piece.last().compareTo(goal) < 0 || piece.last().compareTo(log.last()) < 0) {
-      giveUpDonor();
+      survey();
       return;
     }
     if (!log.contains(piece.previous())) {
-      if (mayHaveForgotten && !forced && piece.previous().index() <= log.commitIndex()) {
+      if (!forced && piece.previous().index() <= log.commitIndex()) {
         // The most complete of all logs has every committed entry, unless some were given up.
         throw new DiskException(
             "this disk has writes to lane %d that its peers have lost, as after force-rejoin: wipe it"
@@ -203,7 +174,7 @@ final class Rejoin {
       }
       if (piece.previous().index() <= askedIndex) {
         // The donor has replaced entries that it sent earlier.
-        giveUpDonor();
+        survey();
         return;
       }
       log.reset(piece.previous(), piece.previousRound());
@@ -224,15 +195,6 @@ final class Rejoin {
       ask(index);
       // Unsynced bytes that pile up would stall this disk later, once the replica counts.
       log.sync();
-    }
-  }
-
-  private void giveUpDonor() {
-    if (mayHaveForgotten) {
-      survey();
-    } else {
-
-      finish();
     }
   }
 

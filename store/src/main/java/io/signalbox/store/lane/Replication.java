@@ -68,9 +68,12 @@ final class Replication {
   void tick() {
     flow++;
     if (sentIndex < log.baseIndex()) {
+      var base = log.position(log.baseIndex());
       replica
           .post()
-          .send(node, new Message.FellBehind(replica.lane(), term, flow, log.baseIndex()));
+          .send(
+              node,
+              new Message.FellBehind(replica.lane(), term, flow, base, log.round(base.index())));
     } else if (!sentLately) {
       send(flow, List.of());
     }

@@ -19,7 +19,7 @@ public sealed interface Message {
   record Hello(int protocol, Role role, String cluster, String shape, long clusterId, int node)
       implements Message {
     /** Changes whenever any frame's layout does. */
-    public static final int PROTOCOL = 0x53420005;
+    public static final int PROTOCOL = 0x53420006;
 
     public static Hello fromOutside(Role role, String cluster) {
       return new Hello(PROTOCOL, role, cluster, "", 0, -1);
@@ -107,8 +107,8 @@ public sealed interface Message {
       int lane, int term, long flow, Position previous, long commitIndex, List<Batch> batches)
       implements Raft {}
 
-  /** In place of a Raft snapshot: the leader can go on only from after this index. */
-  record FellBehind(int lane, int term, long flow, long neededIndex) implements Raft {}
+  /** In place of a Raft snapshot: the leader's log begins after this entry, which is committed. */
+  record FellBehind(int lane, int term, long flow, Position base, long baseRound) implements Raft {}
 
   record Appended(int lane, int term, long flow, long lastIndex) implements Raft {}
 
