@@ -18,9 +18,11 @@ import io.signalbox.store.protocol.Tuning;
 import io.signalbox.store.protocol.Writer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,6 +59,30 @@ class TrapsTest {
     story.letPass(1000);
     story.forceRejoin();
     story.awaitCaughtUp();
+    story.assertNothingLost();
+  }
+
+  @Test
+  void aNodeThatWasBrieflyAwayFindsTheLogStillThereAndCopiesItFromTheFollower() {
+    Story story = new Story(3, 1, SimulatedCluster.TINY);
+    story.write(100);
+    int leader = story.leader();
+    int away = (leader + 1) % 3;
+    story.cluster.losePower(away);
+    // What its last report allows is trimmed first.
+    story.letPass(600);
+    List<String> logBefore = logFiles(story.cluster.disks[leader]);
+    story.write(100);
+    story.letPass(1000);
+    assertThat(logFiles(story.cluster.disks[leader])).containsAll(logBefore);
+
+    story.cluster.network.setDelay(Duration.ofMillis(10), Duration.ofMillis(11));
+    story.cluster.start(away);
+    Set<String> states = new HashSet<>();
+    for (int i = 0; i < 30; i++) {
+      story.status().view().replica(away, 0).ifPresent(it -> states.add(it.obstacle()));
+    }
+    assertThat(states).contains("copying the log from node " + ((leader + 2) % 3 + 1), "");
     story.assertNothingLost();
   }
 

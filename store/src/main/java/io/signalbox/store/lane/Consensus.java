@@ -103,6 +103,8 @@ final class Consensus {
       case Message.Append it when !log.contains(it.previous()) ->
           refuse(node, it.term(), it.flow(), 0);
       case Message.FellBehind it -> refuse(node, it.term(), it.flow(), it.base().index());
+      // Raft would begin its own search for the place to go on from.
+      case Message.AppendRefused it when it.term() <= term() -> {}
       default -> call(() -> raft.handle(messages.toRaft(node, message)));
     }
   }

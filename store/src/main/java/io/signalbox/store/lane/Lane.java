@@ -240,7 +240,7 @@ public final class Lane {
     clock.hear(log.lastRound());
     feeds.tick();
     if (rejoin != null) {
-      rejoin.tick(view);
+      rejoin.tick();
     }
     if (leader != null) {
       leader.tick();
@@ -251,10 +251,13 @@ public final class Lane {
 
   /**
    * Entries may go once a majority of every partition's replicas no longer need them. While there
-   * is room they are kept for the others too, which spares those a copy of all their data.
+   * is room they are kept for the others too, which spares those a copy of all their data. Less is
+   * kept for a node that is away, since it may never come back.
    */
   private void trim() {
-    if (view != null) {
+    if (view != null
+        && (view.reports().size() == replica.layout().nodes()
+            || log.weight() >= replica.tuning().awayLogBytes())) {
       long round = view.reachedByMajority(Report::checkpointRound);
       if (log.weight() < replica.tuning().maxLogBytes()) {
         for (Report report : view.reports().values()) {
@@ -267,7 +270,7 @@ public final class Lane {
 
   private void recover() {
     log.recover(replica.termFile().isWhole(), this::onDamage);
-    rejoin = new Rejoin(replica);
+    rejoin = new Rejoin(replica, () -> view);
   }
 
   private void onDamage(Damage damage) {

@@ -7,7 +7,9 @@ import io.signalbox.store.protocol.Message.LogPiece;
 import io.signalbox.store.protocol.Message.Position;
 import io.signalbox.store.protocol.View;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -28,6 +30,9 @@ final class Rejoin {
   private final Replica replica;
   private final LaneLog log;
 
+  /** Gives null until there is one. */
+  private final Supplier<View> views;
+
   private final Map<Integer, LogPiece> states = new TreeMap<>();
   private long question;
   private int term;
@@ -35,11 +40,13 @@ final class Rejoin {
   private Position goal;
   private long askedIndex;
   private int silentTicks;
-  private boolean storeIsNew;
+
+  private boolean triedFollower;
   private boolean forced;
   private boolean done;
 
-  Rejoin(Replica replica) {
+  Rejoin(Replica replica, Supplier<View> views) {
+    this.views = views;
     this.replica = replica;
     this.log = replica.log();
     this.term = replica.term();
@@ -69,7 +76,7 @@ final class Rejoin {
   /** What it is waiting for, in the operator's words. */
   String obstacle() {
     if (donor != NOBODY) {
-      return "copying the log from node " + (donor + 1);
+      return Message.LaneReport.COPYING + (donor + 1);
     }
     if (states.size() == replica.peers().size()) {
       return "most replicas have lost their logs";
@@ -88,12 +95,7 @@ final class Rejoin {
     }
   }
 
-  void tick(View view) {
-    storeIsNew = view != null && view.showsNewStore();
-    tick();
-  }
-
-  private void tick() {
+  void tick() {
     if (donor == NOBODY) {
       replica.sendToPeers(new Message.AskLogState(replica.lane(), question));
     } else if (++silentTicks > PATIENCE_TICKS) {
@@ -125,17 +127,19 @@ final class Rejoin {
   }
 
   private void decide() {
+    View view = views.get();
     long whole = states.values().stream().filter(LogPiece::whole).count();
     whole += replica.termFile().isWhole() ? 1 : 0;
     // Three emptied disks look like a new lane too, but not beside nodes that have applied its
     // rounds.
-    boolean laneIsNew = term == 0 && storeIsNew;
+    boolean laneIsNew = term == 0 && view != null && view.showsNewStore();
     boolean safe =
         states.size() == replica.peers().size()
             && (whole >= replica.layout().majority() || laneIsNew || replica.peers().isEmpty());
     if (!safe && !forced) {
       return;
     }
+
     int best = NOBODY;
     Position bestLast = log.last();
     for (Map.Entry<Integer, LogPiece> state : states.entrySet()) {
@@ -147,10 +151,26 @@ final class Rejoin {
     if (best == NOBODY) {
       finish();
     } else {
-      donor = best;
+      donor = spareLeader(best, view);
       goal = bestLast;
       ask(log.commitIndex());
     }
+  }
+
+  /**
+   * A copy would hold up every commit at the leader, whose follower has the same entries a moment
+   * later. If that proves not to have reached the goal, the next try goes to the leader.
+   */
+  private int spareLeader(int best, View view) {
+    int lane = replica.lane();
+    if (!triedFollower && view != null && view.leader(lane).equals(Optional.of(best))) {
+      triedFollower = true;
+      return states.keySet().stream()
+          .filter(peer -> peer != best && view.isKeepingUp(peer) && view.isSound(peer, lane))
+          .findAny()
+          .orElse(best);
+    }
+    return best;
   }
 
   private void ask(long afterIndex) {

@@ -87,6 +87,12 @@ public sealed interface Message {
       long lastRound,
       long syncMicros,
       long logBytes) {
+    public static final String COPYING = "copying the log from node ";
+
+    public boolean isCopying() {
+      return obstacle.startsWith(COPYING);
+    }
+
     public boolean isJoined() {
       return obstacle.isEmpty();
     }

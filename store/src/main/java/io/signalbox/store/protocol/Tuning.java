@@ -31,4 +31,11 @@ public record Tuning(
       throw new IllegalArgumentException(conflictBuckets + " buckets is not a small power of two");
     }
   }
+
+  /**
+   * How much log a lane keeps while some node is away: by default, about a minute's at full speed.
+   */
+  public long awayLogBytes() {
+    return Math.min(maxLogBytes, 8 * checkpointBytes);
+  }
 }

@@ -106,7 +106,13 @@ final class Subscription {
    */
   private int bestSource(View view) {
     int self = context.self();
-    if (canFeed(view, self)) {
+    // A node that is catching up would otherwise be sent everything twice.
+    boolean catchesUp =
+        !view.isKeepingUp(self)
+            && view.replica(self, lane)
+                .filter(own -> own.isCopying() || own.lastRound() > receivedRound)
+                .isPresent();
+    if (catchesUp || canFeed(view, self)) {
       return self;
     }
     int leader = view.leader(lane).orElse(replicas.getFirst());
