@@ -59,6 +59,7 @@ store nodes and the import shared 14 cores with other work, which left almost no
 | 12 batches of 256 kB in flight | 12 | 4 | 29 | 10 | 58 |
 | 24 of 512 kB, at the machine's busiest | 12 | 6 | 38 | 13 | 70 |
 | the same, at its calmest | 9 | 4 | 15 | 11 | **40** |
+| the same, from a Snappy snapshot of it | 6 | 6 | 19 | 11 | 42 |
 | the same, into a small FoundationDB | 10 | 5 | 106 | 168 | 290 |
 
 The goal was a minute. The rows differ more by the neighbours than by the batches. All but the writing is
