@@ -1,12 +1,10 @@
 package io.signalbox.cli.local;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.signalbox.cli.HelpOption;
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.ConfigurationOptions;
 import io.signalbox.cli.config.Settings;
 import io.signalbox.cli.tls.Certificates;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -20,11 +18,6 @@ import picocli.CommandLine.Parameters;
     description = "Runs a cluster on this machine, one process a node, and does harm to it.",
     synopsisSubcommandLabel = "VERB")
 public final class LocalCommand {
-  /** The part of the machine's memory that the nodes' heaps share. Clients need the rest. */
-  private static final double HEAP_SHARE = 0.6;
-
-  private static final long MIN_HEAP_MEBIBYTES = 256;
-  private static final long MAX_HEAP_MEBIBYTES = 16 * 1024;
 
   @Mixin private HelpOption help;
 
@@ -55,7 +48,8 @@ public final class LocalCommand {
       @Mixin ConfigurationOptions options) {
     Configuration configuration = options.load();
     int stores = givenStores != null ? givenStores : configuration.usesFoundationDb() ? 0 : 1;
-    Plan plan = new Plan(stores, servers, port, javaOptions(stores + servers));
+    Plan plan =
+        new Plan(stores, servers, port, System.getenv().getOrDefault("SIGNALBOX_JAVA_OPTS", ""));
     Configuration given = tls ? withTls(configuration, in.directory) : configuration;
     Cluster cluster = Cluster.create(in.directory, plan, given);
     new Startup(cluster).startAll();
@@ -138,17 +132,6 @@ public final class LocalCommand {
         .withDefault(Settings.CLUSTER_TLS_DIR, certificates.clusterDirectory())
         .withDefault(Settings.SERVER_TLS_DIR, certificates.serverDirectory())
         .withDefault(Settings.SERVER_ALLOW_PLAINTEXT, true);
-  }
-
-  /** The user's own options come last, and so prevail. */
-  private static String javaOptions(int nodes) {
-    long memoryBytes =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    long shareMebibytes = (long) (memoryBytes * HEAP_SHARE / nodes) >> 20;
-    return "-XX:ErgoHeapSizeLimit=%dm -XX:MaxRAMPercentage=100 %s"
-        .formatted(
-            Math.clamp(shareMebibytes, MIN_HEAP_MEBIBYTES, MAX_HEAP_MEBIBYTES),
-            System.getenv().getOrDefault("SIGNALBOX_JAVA_OPTS", ""));
   }
 
   static final class InDirectory {

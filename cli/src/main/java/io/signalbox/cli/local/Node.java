@@ -81,7 +81,7 @@ final class Node {
   }
 
   /** Starts the process, in a session of its own so that it outlives the caller's terminal. */
-  Process launch(String javaOptions) {
+  Process launch(Plan plan) {
     List<String> command = new ArrayList<>();
     command.add(isOnPath("setsid") ? "setsid" : "nohup");
     command.add(System.getProperty("signalbox.launcher"));
@@ -92,7 +92,10 @@ final class Node {
             .redirectInput(new File("/dev/null"))
             .redirectOutput(Redirect.appendTo(log().toFile()))
             .redirectErrorStream(true);
-    process.environment().put("SIGNALBOX_JAVA_OPTS", javaOptions);
+    process.environment().put("SIGNALBOX_JAVA_OPTS", plan.javaOptions());
+    process
+        .environment()
+        .put("SIGNALBOX_NODES_HERE", Integer.toString(plan.stores() + plan.servers()));
     try {
       return process.start();
     } catch (IOException failure) {

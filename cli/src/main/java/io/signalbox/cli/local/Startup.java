@@ -63,7 +63,7 @@ final class Startup {
   }
 
   private void launch(Node node) {
-    launched.put(node, node.launch(cluster.plan().javaOptions()));
+    launched.put(node, node.launch(cluster.plan()));
   }
 
   private boolean serves(Node node) {
