@@ -154,6 +154,10 @@ final class Connection implements Link.Receiver {
     silentTicks = 0;
     if (frame.hasRemaining() && frame.get() == Calls.ANSWERS) {
       unansweredTicks = 0;
+      if (frame.remaining() >= Long.BYTES
+          && reads.get(frame.getLong(frame.position())) instanceof Call first) {
+        dispatcher.onReadsAnswered(first.sentNanos);
+      }
       while (frame.hasRemaining() && news != null) {
         parse(frame, this::answer).run();
       }

@@ -116,6 +116,10 @@ public final class Dispatcher {
     return nodes.recognizes(news, address);
   }
 
+  void onReadsAnswered(long sentNanos) {
+    pacer.onAnswer(loop.nowNanos() - sentNanos);
+  }
+
   /** The call is about to end. */
   void settle(Call call) {
     costBytes -= call.costBytes();

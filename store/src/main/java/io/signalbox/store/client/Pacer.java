@@ -8,13 +8,19 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 /**
  * Decides when a client sends. A packet costs both its ends far more than the calls in it, so a
  * busy client leaves a gap between sends, in which calls gather. The gap grows with what is under
- * way, and a caller that is alone never waits.
+ * way, so a caller that is alone never waits, and with the time that answers take, so it is never
+ * more than a small part of that.
  */
 final class Pacer {
   private static final long GAP_PER_REQUEST_NANOS = Duration.ofNanos(50_000).toNanos();
 
-  /** About a sync, or a round trip between machines. Each step of a request may wait this long. */
-  private static final long MAX_GAP_NANOS = Duration.ofMillis(1).toNanos();
+  private static final int GAPS_PER_ANSWER = 3;
+
+  /** Past this the packets are too few to matter. Each step of a request may wait this long. */
+  private static final long MAX_GAP_NANOS = Duration.ofMillis(2).toNanos();
+
+  /** About how many frames of answers the mean looks back over. */
+  private static final int SMOOTHING = 32;
 
   private final Loop loop;
   private final Runnable send;
@@ -26,6 +32,7 @@ final class Pacer {
   private volatile boolean scheduled;
 
   private long sentNanos;
+  private long meanAnswerNanos;
 
   Pacer(Loop loop, Runnable send) {
     this.loop = loop;
@@ -41,13 +48,20 @@ final class Pacer {
     }
   }
 
+  /** Notes how long a node took to answer a read. One stall must not widen the gap for long. */
+  void onAnswer(long tookNanos) {
+    long countedNanos = Math.min(tookNanos, 2 * GAPS_PER_ANSWER * MAX_GAP_NANOS);
+    meanAnswerNanos += (countedNanos - meanAnswerNanos) / SMOOTHING;
+  }
+
   /** Sends once the gap has passed, and never inside this call. */
   void sendSoon(int requestsUnderWay) {
     if (scheduled) {
       return;
     }
     scheduled = true;
-    long gapNanos = Math.min(MAX_GAP_NANOS, (requestsUnderWay - 1) * GAP_PER_REQUEST_NANOS);
+    long widestNanos = Math.min(MAX_GAP_NANOS, meanAnswerNanos / GAPS_PER_ANSWER);
+    long gapNanos = Math.min(widestNanos, (requestsUnderWay - 1) * GAP_PER_REQUEST_NANOS);
     long waitNanos = sentNanos + gapNanos - loop.nowNanos();
     if (waitNanos > 0) {
       loop.schedule(Duration.ofNanos(waitNanos), this::sendNow);
