@@ -27,6 +27,10 @@ wrong. "Measured before the project began" marks a figure that we did not measur
 - Built both ways: [forwarding](forwarding.md), [the bound of a crowd](crowd-bound.md) and
   [heartbeats](heartbeats.md)
 
+**The main job on separate machines**, one bottleneck after another
+- [Packets](packets.md), [bytes between two machines](bytes-between-two-machines.md),
+  [the slowest machine](the-slowest-machine.md) and [a growing heap](taking-the-heap.md)
+
 **Evidence**, with the bugs that each tool found
 - [Comparing with a real ZooKeeper](comparing-with-zookeeper.md)
 - [Every bug, and what found it](bugs.md), and [one wrong answer that was very likely not one](a-false-wrong-answer.md)

@@ -1,0 +1,51 @@
+package io.signalbox.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.checker.Client;
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Query;
+import io.signalbox.store.protocol.Tuning;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Where a client sends its calls, which the contract leaves open. */
+class ClientTest {
+  private final SimulatedCluster cluster = new SimulatedCluster(1, 3, 1, Tuning.DEFAULT);
+  private int answers;
+
+  @Test
+  void loopsThatShareAClientHaveOneLinkToEachNode() {
+    cluster.sharingLinks();
+    for (int loop = 0; loop < 4; loop++) {
+      freshVersion(cluster.connect());
+    }
+    assertThat(cluster.network.linksOf("clients")).hasSize(3);
+  }
+
+  @Test
+  void aStalledReplicaHoldsUpOneReadAndNotAThirdOfThem() {
+    cluster.network.setDelay(Duration.ofNanos(100_000), Duration.ofNanos(200_000));
+    Client client = cluster.connect();
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    long version = freshVersion(client);
+    cluster.simulation.runFor(Duration.ofMillis(100));
+    cluster.process(2).pause();
+    List<Query> query = List.of(new Query.Get(new Key(new byte[] {'k'})));
+    for (int read = 0; read < 60; read++) {
+      client.loop().execute(() -> client.store().read(version, query, _ -> answers++));
+      cluster.simulation.runFor(Duration.ofMillis(4));
+    }
+    assertThat(answers).isEqualTo(59);
+  }
+
+  private long freshVersion(Client client) {
+    CompletableFuture<OptionalLong> version = new CompletableFuture<>();
+    client.loop().execute(() -> client.store().freshVersion(version::complete));
+    cluster.runUntil(version, Duration.ofSeconds(10));
+    return version.getNow(OptionalLong.empty()).orElseThrow();
+  }
+}
