@@ -39,7 +39,7 @@ record Shape(
         storeNodes,
         storeNodes == 0 ? 0 : dice.from(1, 3),
         drawStoreTuning(dice),
-        // The longest timeout decides how much of the shared log is kept.
+        // The longest timeout decides how much of the shared feed is kept.
         new LayerSettings(
             Duration.ofSeconds(1),
             sessionTimeout,

@@ -51,7 +51,7 @@ final class Cleaner {
   private static final Duration LATE = Duration.ofSeconds(1);
 
   /**
-   * A session can stay alive without ever catching up, and the shared log waits for it. But not
+   * A session can stay alive without ever catching up, and the shared feed waits for it. But not
    * past this: the log must be bounded, and the session then gets what ZooKeeper would give it.
    */
   private static final Duration MAX_WAIT_FOR_A_SESSION = Ages.TAIL;
@@ -67,7 +67,7 @@ final class Cleaner {
   private final Lapsing lapsing;
 
   /**
-   * The shared log is kept this long anyway: a client may be deaf for a timeout, and then away for
+   * The shared feed is kept this long anyway: a client may be deaf for a timeout, and then away for
    * one.
    */
   private final Duration retention;

@@ -8,7 +8,7 @@ import io.signalbox.layer.tree.Draft;
 import io.signalbox.runtime.Invariant;
 import java.util.List;
 
-/** Drops the old end of the shared log, and with it of each watch's history, in bounded steps. */
+/** Drops the old end of the shared feed, and with it of each watch's history, in bounded steps. */
 final class Trimming implements Work {
   /** Keeps a step to a few hundred kB. */
   private static final int MAX_STEP_ENTRIES = 2000;

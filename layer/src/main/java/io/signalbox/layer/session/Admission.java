@@ -14,7 +14,7 @@ public final class Admission {
   private final Access access;
   private final Clientele clientele;
   private final Heartbeats heartbeats;
-  private final SharedLog sharedLog;
+  private final FeedReader feedReader;
   private final Router router;
   private final RandomGenerator random;
 
@@ -23,8 +23,8 @@ public final class Admission {
     this.router = router;
     this.access = access;
     this.clientele = new Clientele(access.loop(), maxHandshakes);
-    this.sharedLog = new SharedLog(access, random.nextInt(Feeds.COUNT));
-    this.heartbeats = new Heartbeats(access, sharedLog);
+    this.feedReader = new FeedReader(access, random.nextInt(Feeds.COUNT));
+    this.heartbeats = new Heartbeats(access, feedReader);
     this.random = random;
   }
 
@@ -49,7 +49,7 @@ public final class Admission {
                 // It has seen another store's future. Only "expired" could be said, and is unknown.
                 connection.close();
               } else {
-                sharedLog.begin(fresh);
+                feedReader.begin(fresh);
                 attach(connection, handshake, fresh);
               }
             });
@@ -62,14 +62,14 @@ public final class Admission {
     int timeoutMillis = access.settings().negotiate(handshake.timeoutMillis());
     var claim =
         new Attach.Claim(
-            id, password, timeoutMillis, sharedLog.feed(), isNew, handshake.lastZxidSeen());
+            id, password, timeoutMillis, feedReader.feed(), isNew, handshake.lastZxidSeen());
     Attach.Listener listener =
         new Attach.Listener() {
           @Override
           public void attached(long epoch, long beatNanos, long received, long version) {
             Lease lease =
                 new Lease(heartbeats, connection, id, epoch, timeoutMillis, beatNanos, received);
-            Session session = new Session(access, router, sharedLog, connection, lease, handshake);
+            Session session = new Session(access, router, feedReader, connection, lease, handshake);
             connection.admit(
                 lease, handshake.accept(timeoutMillis, id, password), session::advance);
             session.start(version);

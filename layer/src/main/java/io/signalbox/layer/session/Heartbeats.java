@@ -22,11 +22,11 @@ final class Heartbeats {
   private static final int MAX_BATCH = 2000;
 
   private final Access access;
-  private final SharedLog sharedLog;
+  private final FeedReader feedReader;
   private List<Lease> gathering = new ArrayList<>();
 
-  Heartbeats(Access access, SharedLog sharedLog) {
-    this.sharedLog = sharedLog;
+  Heartbeats(Access access, FeedReader feedReader) {
+    this.feedReader = feedReader;
     this.access = access;
   }
 
@@ -61,7 +61,7 @@ final class Heartbeats {
             beats.toTransaction(0, 1),
             outcome -> {
               if (outcome instanceof Outcome.Committed committed) {
-                sharedLog.whenThrough(
+                feedReader.whenThrough(
                     committed.version(), () -> batch.forEach(lease -> lease.renewed(sentNanos)));
               } else {
                 batch.stream().filter(Lease::isWanted).forEach(this::send);

@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * event through Z, and before any later one. That one rule keeps the promises <i>ordered</i> and
  * <i>event-first</i>, and since the feed also tells of the session's end, it keeps <i>final</i>.
  */
-final class Session implements SharedLog.Listener {
+final class Session implements FeedReader.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
 
   /** Bounds the follows that one job adds or drops. Even short paths then stay under 1 MB. */
@@ -56,7 +56,7 @@ final class Session implements SharedLog.Listener {
   private final Connection connection;
   private final Lease lease;
   private final long id;
-  private final SharedLog sharedLog;
+  private final FeedReader feedReader;
   private final Watches watches;
   private final Relisting relisting;
   private final Runs runs;
@@ -83,13 +83,13 @@ final class Session implements SharedLog.Listener {
   Session(
       Access access,
       Router router,
-      SharedLog sharedLog,
+      FeedReader feedReader,
       Connection connection,
       Lease lease,
       Handshake handshake) {
     this.router = router;
-    this.sharedLog = sharedLog;
-    this.watches = new Watches(sharedLog, this);
+    this.feedReader = feedReader;
+    this.watches = new Watches(feedReader, this);
     this.access = access;
     this.connection = connection;
     connection.countWatchesWith(watches::held);
@@ -103,7 +103,7 @@ final class Session implements SharedLog.Listener {
 
     this.logHasGrown = handshake.sessionId() != 0;
     this.receiptIsSmall = handshake.sessionId() == 0;
-    sharedLog.enrol(fence(), this);
+    feedReader.enrol(fence(), this);
   }
 
   /** Picks up where earlier connections left off, at a version that shows this one attached. */
@@ -114,7 +114,7 @@ final class Session implements SharedLog.Listener {
     access
         .reader()
         .read(
-            Math.max(version, sharedLog.tail()),
+            Math.max(version, feedReader.tail()),
             connection::isOpen,
             at -> new Sight<>(at.version(), new Found(at.get(state), at.get(follows))),
             sight -> {
@@ -357,7 +357,7 @@ final class Session implements SharedLog.Listener {
     upkeepNanos = connection.attendedNanos();
     lease.noteReceived(deliveredAtUpkeep);
     // An idle session's cursor stands still, though the feeds have had nothing for it.
-    deliveredAtUpkeep = watches.hasUndelivered() ? cursor : Math.max(cursor, sharedLog.tail());
+    deliveredAtUpkeep = watches.hasUndelivered() ? cursor : Math.max(cursor, feedReader.tail());
     if (unused.isEmpty() && trimThrough == 0) {
       return false;
     }
@@ -365,7 +365,7 @@ final class Session implements SharedLog.Listener {
     access.meters().counter("signalbox.sessions.upkeeps").increment();
     submitInPieces(
         unused,
-        piece -> new Order.Upkeep(sharedLog.feed(), List.of(), piece, trimThrough),
+        piece -> new Order.Upkeep(feedReader.feed(), List.of(), piece, trimThrough),
         done -> collect(List.of(), done));
     return true;
   }
@@ -449,11 +449,11 @@ final class Session implements SharedLog.Listener {
   }
 
   private long vouchedThrough() {
-    return connection.isServing() && receiptIsSmall ? sharedLog.tail() : -1;
+    return connection.isServing() && receiptIsSmall ? feedReader.tail() : -1;
   }
 
   private Order.Upkeep following(List<Watch> added) {
-    return Order.Upkeep.following(sharedLog.feed(), added);
+    return Order.Upkeep.following(feedReader.feed(), added);
   }
 
   private Feeds.Fence fence() {
@@ -470,7 +470,7 @@ final class Session implements SharedLog.Listener {
   }
 
   private <T> Consumer<Sight<T>> concluding(Consumer<T> then) {
-    return sight -> sharedLog.whenThrough(sight.version, () -> conclude(sight, then));
+    return sight -> feedReader.whenThrough(sight.version, () -> conclude(sight, then));
   }
 
   private <T> void conclude(Sight<T> sight, Consumer<T> then) {
@@ -500,6 +500,6 @@ final class Session implements SharedLog.Listener {
 
   private void stopListening() {
     watches.close();
-    sharedLog.withdraw(fence());
+    feedReader.withdraw(fence());
   }
 }

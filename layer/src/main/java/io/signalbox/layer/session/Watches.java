@@ -61,8 +61,8 @@ final class Watches {
 
   private final Map<Watch, Follow> follows = new LinkedHashMap<>();
   private final PriorityQueue<Change> changes = new PriorityQueue<>(1);
-  private final SharedLog sharedLog;
-  private final SharedLog.Listener listener;
+  private final FeedReader feedReader;
+  private final FeedReader.Listener listener;
 
   /** Changes taken since none was last waiting. */
   private int offered;
@@ -72,8 +72,8 @@ final class Watches {
   private long answeredZxid;
 
   /** The listener is to pass on what it is offered to {@link #offer}. */
-  Watches(SharedLog sharedLog, SharedLog.Listener listener) {
-    this.sharedLog = sharedLog;
+  Watches(FeedReader feedReader, FeedReader.Listener listener) {
+    this.feedReader = feedReader;
     this.listener = listener;
   }
 
@@ -84,13 +84,13 @@ final class Watches {
 
   /** Stops listening, for good. */
   void close() {
-    follows.keySet().forEach(watch -> sharedLog.stopListening(watch, listener));
+    follows.keySet().forEach(watch -> feedReader.stopListening(watch, listener));
     follows.clear();
   }
 
   /**
-   * Takes a change from the shared log, unless nobody is waiting for it. That costs a hot watch's
-   * idle followers nothing until they arm it again.
+   * Takes a change from a feed, unless nobody is waiting for it. That costs a hot watch's idle
+   * followers nothing until they arm it again.
    *
    * @param mayBeArming whether a step that is under way may arm the watch at an earlier version
    */
@@ -101,7 +101,7 @@ final class Watches {
       offered = changes.isEmpty() ? 1 : offered + 1;
       changes.add(change);
       if (offered == MAX_BACKLOG) {
-        sharedLog.giveUpOn(listener);
+        feedReader.giveUpOn(listener);
       }
     }
     return follow.listening;
@@ -111,7 +111,7 @@ final class Watches {
     hasHadStanding |= watch.isStanding();
     if (!follow.listening) {
       follow.listening = true;
-      sharedLog.listen(watch, listener);
+      feedReader.listen(watch, listener);
     }
   }
 
@@ -171,7 +171,7 @@ final class Watches {
       if (follow.state != State.ARMED && !follow.usedLately) {
         each.remove();
         pathChars -= entry.getKey().path().length();
-        sharedLog.stopListening(entry.getKey(), listener);
+        feedReader.stopListening(entry.getKey(), listener);
         dropped.add(entry.getKey());
       }
       follow.usedLately = false;

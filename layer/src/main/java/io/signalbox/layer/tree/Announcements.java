@@ -27,7 +27,7 @@ import java.util.function.Consumer;
  * may have followers. However many follow it, a change writes a bounded number of keys.
  */
 final class Announcements {
-  /** A change that fires more standing watches than this goes to the shared log for the rest. */
+  /** A change that fires more standing watches than this goes to the shared feed for the rest. */
   private static final int MAX_PRIVATE_STANDING = 3;
 
   /** A longer ACL is not copied for each follower, so that any one change fits in a transaction. */

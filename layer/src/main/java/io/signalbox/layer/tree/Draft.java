@@ -147,7 +147,7 @@ public final class Draft {
   /**
    * Everything that the transaction depends on and does. It may miss, as a decision may.
    *
-   * @param shareAll whether to log every change in the shared log, which no follower can abort
+   * @param shareAll whether to log every change in the shared feed, which no follower can abort
    */
   public Effects finish(boolean shareAll) {
     Effects effects = new Effects();

@@ -29,7 +29,7 @@ import java.util.Set;
  * <p>It keeps no entries: a session starts to listen before it asks for the version at which it
  * will arm a watch, so all that it missed is older than that.
  */
-final class SharedLog {
+final class FeedReader {
   /** Reads overlap, so that no step waits for one that began before it. Past this, they merge. */
   private static final int MAX_READS = 32;
 
@@ -79,7 +79,7 @@ final class SharedLog {
   private long asked;
   private long wanted;
 
-  SharedLog(Access access, int feed) {
+  FeedReader(Access access, int feed) {
     this.access = access;
     this.feed = feed;
     this.ownBell = new Bell(feed);
