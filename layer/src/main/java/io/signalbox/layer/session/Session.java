@@ -60,6 +60,7 @@ final class Session implements FeedReader.Listener {
   private final Watches watches;
   private final Relisting relisting;
   private final Runs runs;
+  private final Housekeeping housekeeping;
 
   /** Events have been given out through here. */
   private long cursor;
@@ -67,18 +68,10 @@ final class Session implements FeedReader.Listener {
   private long jobs;
   private boolean stepping = true;
   private boolean wasFull;
-
   private long offeredThrough;
 
   /** Whether a job need not look for chunks that the last receipt would leave behind. */
   private boolean receiptIsSmall;
-
-  /** How long the client had attended at the last upkeep, and how far its log was delivered. */
-  private long upkeepNanos;
-
-  private long deliveredAtUpkeep;
-  private boolean logHadGrown;
-  private boolean logHasGrown;
 
   Session(
       Access access,
@@ -100,15 +93,13 @@ final class Session implements FeedReader.Listener {
             Math.min(access.settings().tuning().runCalls(), access.store().stamps().maxSlots()));
     this.relisting = new Relisting(access.loop(), watches, handshake, this::deliverBacklog);
     this.cursor = Math.max(0, handshake.lastZxidSeen());
-
-    this.logHasGrown = handshake.sessionId() != 0;
+    this.housekeeping = new Housekeeping(connection, lease, watches, handshake.sessionId() != 0);
     this.receiptIsSmall = handshake.sessionId() == 0;
     feedReader.enrol(fence(), this);
   }
 
   /** Picks up where earlier connections left off, at a version that shows this one attached. */
   void start(long version) {
-
     var state = access.tables().sessions().state(id);
     var follows = access.tables().logs().follows(id, Integer.MAX_VALUE);
     access
@@ -167,7 +158,7 @@ final class Session implements FeedReader.Listener {
 
   @Override
   public boolean offer(Watch watch, Change change) {
-    logHasGrown = true;
+    housekeeping.noteLogged();
     return watches.offer(watch, change, stepping);
   }
 
@@ -196,14 +187,13 @@ final class Session implements FeedReader.Listener {
       finishStep();
       return true;
     }
-    if (connection.attendedNanos() - upkeepNanos >= lease.timeoutNanos() * 3 / 2 && beginUpkeep()) {
+    if (housekeeping.isDue(call == null) && keepHouse()) {
       return true;
     }
     switch (request) {
       case null -> {
         return false;
       }
-
       case Request.Read _, Request.Write _ -> serve(runs.next(connection.waiting()));
       case Request.SetWatches piece when hasRoomFor(Relisting.watchesOf(piece)) -> relist(piece);
       // No client heeds an error here, and it must not wait for events that will never come.
@@ -280,7 +270,6 @@ final class Session implements FeedReader.Listener {
         snapshot -> {
           Corrections.prefetch(run, done.readVersion(), done.version(), snapshot);
           Receipt receipt = done.receiptOf(lastJob(), snapshot);
-
           return new Collected(
               receipt,
               receipt.covers(lastJob())
@@ -311,7 +300,7 @@ final class Session implements FeedReader.Listener {
 
   private void relist(Request.SetWatches piece) {
     relisting.keepWaiting(connection.nextCall().xid());
-    postponeUpkeep();
+    housekeeping.postpone();
     List<Watch> unknown = watches.follow(Relisting.watchesOf(piece), MAX_UPKEEP_PATH_CHARS);
     if (!unknown.isEmpty()) {
       submit(
@@ -335,44 +324,28 @@ final class Session implements FeedReader.Listener {
         });
   }
 
-  /**
-   * Drops what the client no longer needs. Even if its latest frames were held up, it has been
-   * sending for a whole timeout since the last upkeep. So it has what was sent before that: without
-   * it, it would have hung up by now.
-   */
-  private boolean beginUpkeep() {
+  private boolean keepHouse() {
     if (relisting.isOpen()) {
       return false;
     }
     for (Connection.Waiting waiting : connection.waiting()) {
       if (waiting.call().request() instanceof Request.SetWatches) {
-        postponeUpkeep();
+        housekeeping.postpone();
         return false;
       }
     }
-    long trimThrough = logHadGrown ? deliveredAtUpkeep : 0;
-    logHadGrown = logHasGrown;
-    logHasGrown = watches.ignoresAny();
-    List<Watch> unused = watches.dropUnused();
-    upkeepNanos = connection.attendedNanos();
-    lease.noteReceived(deliveredAtUpkeep);
     // An idle session's cursor stands still, though the feeds have had nothing for it.
-    deliveredAtUpkeep = watches.hasUndelivered() ? cursor : Math.max(cursor, feedReader.tail());
-    if (unused.isEmpty() && trimThrough == 0) {
+    var chores =
+        housekeeping.begin(watches.hasUndelivered() ? cursor : Math.max(cursor, feedReader.tail()));
+    if (chores.isEmpty()) {
       return false;
     }
-    logHasGrown |= !unused.isEmpty();
     access.meters().counter("signalbox.sessions.upkeeps").increment();
     submitInPieces(
-        unused,
-        piece -> new Order.Upkeep(feedReader.feed(), List.of(), piece, trimThrough),
+        chores.unused(),
+        piece -> new Order.Upkeep(feedReader.feed(), List.of(), piece, chores.trimThrough()),
         done -> collect(List.of(), done));
     return true;
-  }
-
-  /** Go's list may wait long behind its requests, and until it ends no follow is known unused. */
-  private void postponeUpkeep() {
-    upkeepNanos = connection.attendedNanos();
   }
 
   /** Takes as many jobs as it needs, and at least one. */
