@@ -27,8 +27,9 @@ wrong. "Measured before the project began" marks a figure that we did not measur
 - Built both ways: [forwarding](forwarding.md), [the bound of a crowd](crowd-bound.md) and
   [heartbeats](heartbeats.md)
 
-**The main job on separate machines**, one bottleneck after another
-- [Packets](packets.md), [bytes between two machines](bytes-between-two-machines.md),
+**The main job**, one bottleneck after another
+- [One feed for each loop](feeds.md), [what a server's time goes on](a-servers-beat.md) and [overload](overload.md)
+- On separate machines: [packets](packets.md), [bytes between two machines](bytes-between-two-machines.md),
   [the slowest machine](the-slowest-machine.md) and [a growing heap](taking-the-heap.md)
 
 **Evidence**, with the bugs that each tool found

@@ -37,6 +37,7 @@ entries on speed.
 | | After a wrong SASL password the Java client reconnected for ever. | [access control](access-control.md#compared-with-zookeeper) |
 | the fuzzer's examples, a byte changed | A forwarded order with an impossible version starved all writes of its loop. | [standing watches](standing-watches.md#evidence) |
 | a backup of FoundationDB under `fleet` | Its reads crowded the clients' out. | [backup](backup.md) |
+| `fleet` on separate machines | Under overload the rate fell by 30%. | [overload](overload.md) |
 | the fuzzer | Nothing. | [simulator](simulator.md#fuzzing) |
 
 The last three bugs survived 10,000 seeds. One needs real files, and the simulator never forces a rejoin

@@ -23,6 +23,14 @@ if a retry could refuse without committing, the first attempt might still land a
 (`ExactlyOnceTest.anAttemptThatIsStillInFlightCannotFollowItsRetrysRefusal`). It also means that a
 refusal is checked for conflicts like any outcome, so no write needs a fresh version.
 
+## Brief receipts
+
+The paragraph above stopped being true when [feeds](feeds.md) took that scan away, and the bytes came to matter:
+[one pair of machines](bytes-between-two-machines.md) limits a lane, and receipts were 125 of some 700 bytes a
+write in the log. Replies must be in the store only if whoever decided them may not be the one to send them. So
+an order's first attempt, at its origin, writes only (epoch, sequence), and the origin keeps the replies. Every
+other attempt writes them all. There is at most one brief attempt, so a brief receipt can only be that one's.
+
 ## Decisions that never wait
 
 A request's reads depend on each other: a sequential name needs the parent's counter, big data need

@@ -28,6 +28,11 @@ that only re-arm, now wait at a gate of their own, 192 at a time for each loop.
 On 578e80a, in three runs, the last event took 72 to 73 ms (ZooKeeper 91 to 97), the last listing 113 to 125 (219 to
 237), and bystanders saw 50.4 to 67 ms (135 to 155). **That still misses the goal of 50.** No other size of gate was tried.
 
+**Later.** With [feeds](feeds.md) an event needs no read, so a loop told all its watchers in one turn and
+bystanders waited for that. It now tells 64 at a time. But most of what bystanders saw was the benchmark's: they
+shared the generator's threads with the herd. In single runs on a busy machine, a thread of their own took their
+p99 from 78 ms to 31 and 39, with no change to the service. They now have one, against ZooKeeper too.
+
 **What failed.** The shared log was first trimmed by age alone. The simulator found a session that stayed alive
 for longer than that without ever catching up. Trimming now waits for the slowest session, for five minutes at
 most.

@@ -18,7 +18,7 @@ conflicts only on the keys that its decision used (`Nodes.Aspect`).
 | Children created and children deleted are two counters, each changed by atomic add. | One packed counter. | The sequential suffix is the first alone, so deletes do not abort sequential creates, and need not go to their owner. `numChildren` and `cversion` both follow from the two. |
 | A leaf has no counters and no pzxid. | Writing zeros. | A small node is two keys and one in its parent's list. |
 | Data up to 16 kB lie with the Stat; more goes in chunks. | All in chunks, or 100 kB inline. | The fleet's values end at 16 kB, so they take one round trip, and `exists` on a 1 MB node stays cheap. |
-| A session's log, bell, state and receipt are adjacent, in that order. | An "expired" entry at the end of the log. | One scan from the cursor gets the new entries *and* the state. The promise *final* then does not depend on a log that cleanup removes. |
+| A session's log, bell, state and receipt are adjacent, in that order. | An "expired" entry at the end of the log. | One scan from the cursor got the new entries *and* the state. (Since [feeds](feeds.md) no step reads either, and they have separate groups.) The promise *final* then does not depend on a log that cleanup removes. |
 | The heartbeat key is the expiry index. | An index ordered by deadline. | That needs a clear and a set for each heartbeat, and the old key to clear. Scanning all 60,000 rows once a second is cheaper, and a heartbeat stays one blind write. |
 | "/", "/zookeeper" and its two children are defaults in code. | Creating them at first start. | An empty store is a valid tree, and no server has a first-start step to race on. |
 
@@ -37,4 +37,5 @@ expired*. The shared log's trimming had the same flaw. The layer's tests missed 
 store has exact conflicts. Moving the state would have cost every step a second scan. Instead those
 transactions all read and clear a *turn*: a key that is never there, in a group of its own. For the
 same reason a set clears old chunks one by one, not as a range. `BusyNeighbourTest` runs on a store
-with those false conflicts.
+with those false conflicts. Once steps had stopped reading the log it moved to a group of its own, and sessions
+needed their turn no longer.

@@ -17,6 +17,10 @@ the watchers' events [logged once](herd.md) for each transaction, bystanders saw
 **The huge session.** Each step was decided twice, once blindly to find out what to read. It now only asks. Steps
 still follow one another; running several at once would be safe, and is the next thing to try.
 
+**Later.** [Feeds](feeds.md) took the events out of the herd's gate. `Sweep` now has four steps of a huge session under
+way, which is safe because an ended session gets no new ephemerals. Bystanders' p99 had mostly measured
+[the generator](herd.md): 207 to 287 ms became 46 to 94 when they got a thread of their own there.
+
 **Where it stands** (578e80a, three runs). **Three goals are missed.** Bystanders saw 136 to 230 ms, against 100
 (ZooKeeper 762 to 1,188). The last node's event came at timeout + 2,966 to 3,015 ms, against 3,000. The huge session
 took until + 3,277 to 3,686 ms, so deciding once gained nothing that can be told from noise. With a server killed as

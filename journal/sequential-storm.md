@@ -33,7 +33,19 @@ It is used only when 64 orders are waiting, because it adds a commit's wait to a
 With it, 578e80a made **43,900 to 46,700** in three runs, to ZooKeeper's 39,700 to 41,600. That is 1.1 times,
 and **misses the goal of 1.5**. I had expected 55,000. Pausing the owner cost 433 to 497 ms, and killing it 242 to 268.
 
-**The ceiling** is the owner's one thread, at about 13 microseconds a create: three scans and six mutations.
-Its profile is flat. That is an estimate from a busy machine: whether the thread is now full has not been
-measured. Next to try: keep a path's followers in its node's group, which saves one scan of the three; build each
-key once, not for every look; and send a fold's commit before reading for the next.
+**The ceiling.** I had taken it for the owner's thread. That is only 64 to 73% busy. Timing each fold showed
+two stages of about the same length, each 11 to 13 us a create: reading and deciding, and committing. A commit
+passes whole through the client, a front, a lane and the resolver, so its time is the sum of theirs, and the next
+cannot leave until it is back. Single runs, on 18 cores of a busy machine:
+
+| | creates a second |
+|---|---|
+| at first | 41,000 |
+| a fold's commit leaves before the next is read for, and before the last is answered | 45,000 |
+| no compression within one machine, and a pipelined lane | 51,000 to 52,000 |
+| folds of at most 800, or 400, in place of about 1,500 | 50,000, and 40,000 |
+
+Two commits under way would lift it, but conflicts can say only "not if that was written", never "only if". A
+second fold that overtook a failed first would leave a gap in the numbers, which ZooKeeper never does. What is left
+is less work for each create: three scans could be one, if followers lay in their node's group and an origin could
+vouch for its session to an owner.
