@@ -12,6 +12,8 @@ wrong. "Measured before the project began" marks a figure that we did not measur
 - [Log first, decide after](store-design.md), and [the Raft library](raft-library.md)
 - [Coming back with an old or empty disk](rejoin.md)
 - Its speed [on one machine](store-bottlenecks.md) and [on several](store-on-separate-machines.md)
+- Its later bottlenecks: [wake-ups and pages](store-wake-ups.md), [round trips](pipelined-lanes.md) and
+  [freeing files](freeing-files.md)
 
 **The layer**
 - [The key layout](key-layout.md)

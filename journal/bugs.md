@@ -38,6 +38,7 @@ entries on speed.
 | the fuzzer's examples, a byte changed | A forwarded order with an impossible version starved all writes of its loop. | [standing watches](standing-watches.md#evidence) |
 | a backup of FoundationDB under `fleet` | Its reads crowded the clients' out. | [backup](backup.md) |
 | `fleet` on separate machines | Under overload the rate fell by 30%. | [overload](overload.md) |
+| faults at 150,000 writes a second | A store node that had been away for seconds never caught up under load. | [lanes](pipelined-lanes.md#catching-up-under-load) |
 | the fuzzer | Nothing. | [simulator](simulator.md#fuzzing) |
 
 The last three bugs survived 10,000 seeds. One needs real files, and the simulator never forces a rejoin

@@ -61,8 +61,9 @@ Nineteen were caught, and four got past:
   added `FLIPPED_BIT_AT_LOG_END`, which catches it.
 - *Trimming after one checkpoint instead of two.* The logs never outgrew their bound. That added
   `ONLY_CHECKPOINT_LOST`, which catches it.
-- *Matching a proposal by round without its term*, and *voting again after a restart*. **These are
-  still not caught**, by 320 more storms each. Both guard a window that another rule nearly closes.
+- *Matching a proposal by round without its term*, and *voting again after a restart*. Nor did 320 more
+  storms each catch these: both guard a window that another rule nearly closes. `SequencerTest` and
+  `FollowerTest` now play those windows directly, and each fails when its defect is planted.
 
 ## What they found
 

@@ -22,4 +22,7 @@ We use it for exactly those two things (`lane/Consensus`). Reading its source de
 The last is from reading, and we never let it happen to see. The fresh-version question is the one
 piece of Raft that we wrote again. It is short, and both the trap test and the fault simulations aim at it.
 
+Later we took over the sending of appends as well, which replaced the first, third and fourth rows: see
+[pipelined lanes](pipelined-lanes.md).
+
 Members never change: see [rejoin.md](rejoin.md).

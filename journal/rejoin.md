@@ -18,7 +18,7 @@ entries that way. And an old disk looks exactly like an ordinary restart.
 
 We took the third. Whatever the replica once acknowledged was in the leader's log too, and whoever it
 voted for has that term. So afterwards it keeps every promise that it forgot, and Raft never learns
-that anything happened. An empty disk, an old one, a flipped bit and a follower that fell far behind
+that anything happened. An empty disk, an old one and a flipped bit
 are all one path (`lane/Rejoin`), which every ordinary restart exercises. It also relaxes the log:
 nothing that a crash can do to a half-finished repair matters.
 

@@ -44,6 +44,7 @@ keep this clock going, and that turned out to be the best health check we have: 
 stands still is no use, whatever the cause.
 
 **Batches are not on a timer.** A lane has one batch under way, and sends the next when that commits.
+([Later](pipelined-lanes.md) they came to overlap.)
 
 **Three nodes get one lane.** On one busy machine, three lanes carried more (377,000 a second against
 268,000), but a commit took longer: 1.6 ms against 1.0 when nearly idle, and 3.7 against 2.3 at 50,000
