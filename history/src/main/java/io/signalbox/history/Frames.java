@@ -18,10 +18,9 @@ import org.apache.jute.BinaryInputArchive;
 import org.apache.jute.BinaryOutputArchive;
 import org.apache.jute.InputArchive;
 import org.apache.jute.Record;
-import org.apache.zookeeper.data.ACL;
-import org.apache.zookeeper.data.Id;
 import org.apache.zookeeper.data.Stat;
 import org.apache.zookeeper.proto.AddWatchRequest;
+import org.apache.zookeeper.proto.AuthPacket;
 import org.apache.zookeeper.proto.CheckVersionRequest;
 import org.apache.zookeeper.proto.ConnectRequest;
 import org.apache.zookeeper.proto.ConnectResponse;
@@ -37,6 +36,7 @@ import org.apache.zookeeper.proto.GetDataResponse;
 import org.apache.zookeeper.proto.MultiHeader;
 import org.apache.zookeeper.proto.ReplyHeader;
 import org.apache.zookeeper.proto.RequestHeader;
+import org.apache.zookeeper.proto.SetACLRequest;
 import org.apache.zookeeper.proto.SetDataRequest;
 import org.apache.zookeeper.proto.SetWatches;
 import org.apache.zookeeper.proto.SetWatches2;
@@ -55,8 +55,6 @@ public final class Frames {
 
   /** What the Go client accepts, which is more than the others do. */
   public static final int MAX_BYTES = 1536 * 1024;
-
-  private static final List<ACL> OPEN = List.of(new ACL(31, new Id("world", "anyone")));
 
   /** What removeWatches calls a persistent watch. A recursive one is the next. */
   private static final int PERSISTENT_TYPE = 4;
@@ -145,6 +143,18 @@ public final class Frames {
     return op == OpCode.MULTI ? Request.multi(steps) : Request.multiRead(steps);
   }
 
+  public static byte[] logIn(String user) {
+    var proof = new AuthPacket(0, Users.SCHEME, bytes(Users.secretOf(user)));
+    return write(List.of(new RequestHeader(AUTH_XID, OpCode.AUTH), proof));
+  }
+
+  /** The user whom a frame with the {@link #AUTH_XID} logs in. */
+  public static String user(byte[] frame) {
+    InputArchive in = archive(frame);
+    read(in, new RequestHeader());
+    return Users.nameIn(text(read(in, new AuthPacket()).getAuth()));
+  }
+
   public static Event event(byte[] frame) {
     InputArchive in = archive(frame);
     long zxid = read(in, new ReplyHeader()).getZxid();
@@ -208,10 +218,10 @@ public final class Frames {
   private static Record body(Step step) {
     return switch (step.op()) {
       case OpCode.CREATE, OpCode.CREATE2, OpCode.CREATE_CONTAINER ->
-          new CreateRequest(step.path(), bytes(step.data()), OPEN, step.flags());
+          new CreateRequest(step.path(), bytes(step.data()), Users.OPEN, step.flags());
       case OpCode.CREATE_TTL ->
           new CreateTTLRequest(
-              step.path(), bytes(step.data()), OPEN, step.flags(), step.ttlMillis());
+              step.path(), bytes(step.data()), Users.OPEN, step.flags(), step.ttlMillis());
       // Both are a path and a number.
       case OpCode.ADD_WATCH -> new AddWatchRequest(step.path(), step.flags());
       case OpCode.REMOVE_WATCHES ->
@@ -219,6 +229,8 @@ public final class Frames {
       case OpCode.DELETE -> new DeleteRequest(step.path(), step.version());
       case OpCode.CHECK -> new CheckVersionRequest(step.path(), step.version());
       case OpCode.SET_DATA -> new SetDataRequest(step.path(), bytes(step.data()), step.version());
+      case OpCode.SET_ACL ->
+          new SetACLRequest(step.path(), Users.aclFor(step.data()), step.version());
       case OpCode.SYNC -> new SyncRequest(step.path());
       // All four reads are a path and a flag.
       default -> new GetDataRequest(step.path(), step.watch());
@@ -257,6 +269,10 @@ public final class Frames {
         SetDataRequest body = read(in, new SetDataRequest());
         yield Step.setData(body.getPath().intern(), text(body.getData()), body.getVersion());
       }
+      case OpCode.SET_ACL -> {
+        SetACLRequest body = read(in, new SetACLRequest());
+        yield Step.reserve(body.getPath().intern(), Users.namedBy(body.getAcl()));
+      }
       case OpCode.SYNC -> Step.read(op, read(in, new SyncRequest()).getPath(), false);
       case OpCode.EXISTS, OpCode.GET_DATA, OpCode.GET_CHILDREN, OpCode.GET_CHILDREN2 -> {
         GetDataRequest body = read(in, new GetDataRequest());
@@ -274,7 +290,8 @@ public final class Frames {
         Create2Response body = read(in, new Create2Response());
         yield new Result(0, body.getPath(), null, body.getStat(), null);
       }
-      case OpCode.SET_DATA, OpCode.EXISTS -> new Result(0, null, null, read(in, new Stat()), null);
+      case OpCode.SET_DATA, OpCode.SET_ACL, OpCode.EXISTS ->
+          new Result(0, null, null, read(in, new Stat()), null);
       case OpCode.GET_DATA -> {
         GetDataResponse body = read(in, new GetDataResponse());
         yield new Result(0, null, text(body.getData()), body.getStat(), null);

@@ -48,6 +48,11 @@ public record Step(
     return new Step(op, watch.path(), null, ANY_VERSION, watch.recursive() ? RECURSIVE : 0, false);
   }
 
+  /** Gives a node to one user, or to everybody if that is null. Anybody may give it again. */
+  public static Step reserve(String path, String user) {
+    return new Step(OpCode.SET_ACL, path, user, ANY_VERSION, 0, false);
+  }
+
   public static Step delete(String path, int version) {
     return new Step(OpCode.DELETE, path, null, version, 0, false);
   }
@@ -74,8 +79,12 @@ public record Step(
     return op == OpCode.CREATE_CONTAINER || op == OpCode.CREATE_TTL;
   }
 
+  /** Whether its answer says nothing of any node's data or children. */
   public boolean looksAtNoNode() {
-    return op == OpCode.SYNC || op == OpCode.ADD_WATCH || op == OpCode.REMOVE_WATCHES;
+    return op == OpCode.SYNC
+        || op == OpCode.SET_ACL
+        || op == OpCode.ADD_WATCH
+        || op == OpCode.REMOVE_WATCHES;
   }
 
   public boolean carriesData() {
@@ -110,6 +119,7 @@ public record Step(
           case OpCode.REMOVE_WATCHES -> flags == RECURSIVE ? "removeWatch -r" : "removeWatch";
           case OpCode.DELETE -> "delete";
           case OpCode.SET_DATA -> "setData";
+          case OpCode.SET_ACL -> "setACL for " + (data == null ? "anyone" : data);
           case OpCode.CHECK -> "check";
           case OpCode.EXISTS -> "exists";
           case OpCode.GET_DATA -> "getData";

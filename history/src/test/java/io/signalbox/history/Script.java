@@ -168,6 +168,17 @@ final class Script {
       answer(send(Request.setWatches(list)), 0);
     }
 
+    void logIn(String user) {
+      entries.add(new Entry.Sent(++nanos, connection, Frames.logIn(user)));
+      answer(Frames.AUTH_XID, 0);
+    }
+
+    void reserve(String path, String user, long zxid, int aversion) {
+      Stat stat = stat(1, 1, 0);
+      stat.setAversion(aversion);
+      answer(send(Step.reserve(path, user)), zxid, stat);
+    }
+
     void ping() {
       entries.add(
           new Entry.Sent(++nanos, connection, Frames.encode(Frames.PING_XID, Request.PING)));

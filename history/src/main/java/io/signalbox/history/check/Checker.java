@@ -40,6 +40,7 @@ public final class Checker implements Consumer<Entry> {
     }
     new RealTime(transcript, timeline, verdict).check();
     new Locks(transcript, verdict).check();
+    new Guards(transcript, verdict).check();
     return verdict;
   }
 }

@@ -5,7 +5,9 @@ import io.signalbox.history.Event;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.zookeeper.proto.ConnectRequest;
 
 /** One connection's part of a history. */
@@ -15,6 +17,10 @@ final class Connection {
   final List<Arrival> arrivals = new ArrayList<>();
   final Deque<Call> awaitingReply = new ArrayDeque<>();
   final Deque<Call> awaitingPong = new ArrayDeque<>();
+
+  /** When it first logged in as each user. */
+  final Map<String, Long> loginNanos = new HashMap<>();
+
   ConnectRequest handshake;
   long handshakeNanos;
   boolean handshakeAnswered;

@@ -2,7 +2,7 @@ package io.signalbox.history.check;
 
 import java.util.Locale;
 
-/** The ten promises, and two things that follow from them. Each says what exercises it. */
+/** The ten promises, two things that follow from them, and ACLs. Each says what exercises it. */
 public enum Promise {
   DURABLE("writes acknowledged before a node fault"),
   ATOMIC("multis refused or left unanswered"),
@@ -15,7 +15,8 @@ public enum Promise {
   SEQUENTIAL("sequential names"),
   FRESH("reads sent during a node fault"),
   LOCK_EXCLUSION("locks that changed hands"),
-  RECOVERY("clients served after the faults");
+  RECOVERY("clients served after the faults"),
+  ACCESS("requests that an ACL had to refuse");
 
   private final String cases;
 

@@ -70,10 +70,15 @@ final class Transcript {
       return;
     }
     int xid = Frames.xid(sent.frame());
-    Call call = new Call(connection, xid, Frames.request(sent.frame()), sent.nanos(), highestZxid);
-    if (xid == Frames.AUTH_XID || connection.session == null) {
+    if (connection.session == null) {
       return;
     }
+    if (xid == Frames.AUTH_XID) {
+      connection.loginNanos.putIfAbsent(Frames.user(sent.frame()), sent.nanos());
+      connection.session.sentNanos.add(sent.nanos());
+      return;
+    }
+    Call call = new Call(connection, xid, Frames.request(sent.frame()), sent.nanos(), highestZxid);
     calls.add(call);
     connection.calls.add(call);
     (xid == Frames.PING_XID ? connection.awaitingPong : connection.awaitingReply).add(call);

@@ -265,7 +265,7 @@ final class Tree {
     String path = step.path();
     boolean present = error != ErrorCode.NO_NODE.code();
     Condition condition = null;
-    if (step.looksAtNoNode()) {
+    if (step.looksAtNoNode() || error == ErrorCode.NO_AUTH.code()) {
       return;
     } else if (!step.creates()) {
       condition = present ? conditionOf(step, error != ErrorCode.BAD_VERSION.code()) : null;

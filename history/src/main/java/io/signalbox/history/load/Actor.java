@@ -79,6 +79,9 @@ final class Actor implements Client.Owner {
     if (kind != ClientKind.OFFICIAL && random.nextInt(6) == 0) {
       rarerMoves.makeOne();
     }
+    if (kind != ClientKind.OFFICIAL && random.nextInt(8) == 0) {
+      rarerMoves.visitVault();
+    }
   }
 
   void moveBigValue() {

@@ -33,6 +33,7 @@ record Paths(String root, int clients, RandomGenerator random) {
       paths.add(root + "/locks/" + i);
     }
     paths.add(office());
+    paths.add(vault());
     for (int client = 0; client < clients; client++) {
       paths.add(members(client));
       paths.add(slots(client));
@@ -68,6 +69,11 @@ record Paths(String root, int clients, RandomGenerator random) {
   /** One of those that everybody uses. */
   String bin(boolean isContainer) {
     return bins() + (isContainer ? "/container-" : "/ttl-") + random.nextInt(BINS);
+  }
+
+  /** Its ACL keeps changing. It lies beside the root, where no recursive watch reaches it. */
+  String vault() {
+    return root + "-vault";
   }
 
   String queue() {

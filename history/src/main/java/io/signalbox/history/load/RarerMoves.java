@@ -1,5 +1,6 @@
 package io.signalbox.history.load;
 
+import io.signalbox.history.Reply;
 import io.signalbox.history.Request;
 import io.signalbox.history.StandingWatch;
 import io.signalbox.history.Step;
@@ -9,13 +10,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** What one session does with containers, TTL nodes, standing watches and read-only multis. */
+/**
+ * What one session does with containers, TTL nodes, standing watches, read-only multis and ACLs.
+ */
 final class RarerMoves {
   /** Long enough for a reaper that ignored it to be seen to. */
   private static final Duration TTL = Duration.ofMillis(1500);
 
   private static final int MAX_STANDING_WATCHES = 3;
   private static final int MAX_MULTI_READS = 6;
+  private static final int MAX_VAULT_REQUESTS = 4;
+  private static final List<String> USERS = List.of("ann", "bob");
 
   private final Caller caller;
   private final Moves moves;
@@ -48,6 +53,38 @@ final class RarerMoves {
       case 1 -> multiRead();
       default -> useBin();
     }
+  }
+
+  /** Uses a node, and now and then gives it to somebody else, racing the others' requests. */
+  void visitVault() {
+    if (random.nextBoolean() && caller.client() instanceof WireClient client) {
+      client.logIn(anyUser());
+    }
+    String vault = paths.vault();
+    for (int count = 1 + random.nextInt(MAX_VAULT_REQUESTS); count > 0; count--) {
+      Step set = Step.setData(vault, moves.tag(), Step.ANY_VERSION);
+      Step create = Step.create(vault + "/", moves.tag(), Step.EPHEMERAL | Step.SEQUENTIAL);
+      switch (random.nextInt(8)) {
+        case 0 -> caller.send(Step.reserve(vault, null));
+        case 1, 2 -> caller.send(Step.reserve(vault, anyUser()));
+        case 3 -> caller.send(Step.read(OpCode.GET_DATA, vault, false));
+        case 4 -> caller.send(Step.read(OpCode.GET_CHILDREN2, vault, false));
+        case 5 -> caller.send(set);
+        case 6 -> caller.send(Request.multi(List.of(set, create)), _ -> {});
+        default -> caller.send(create, this::deleteAgain);
+      }
+    }
+  }
+
+  /** If that is refused, the node must still go with its session. */
+  private void deleteAgain(Reply created) {
+    if (created.isOk()) {
+      caller.insist(Step.delete(created.first().path(), Step.ANY_VERSION), _ -> {});
+    }
+  }
+
+  private String anyUser() {
+    return USERS.get(random.nextInt(USERS.size()));
   }
 
   private void changeWatches() {

@@ -90,6 +90,14 @@ public final class WireClient implements Client {
     }
   }
 
+  /** Lasts for this connection only, so the next one must not be taken for that user. */
+  void logIn(String user) {
+    if (attempt != null && attempt.welcomed && !attempt.loggedIn) {
+      attempt.loggedIn = true;
+      attempt.link.send(ByteBuffer.wrap(Frames.logIn(user)));
+    }
+  }
+
   @Override
   public void send(Request request, Consumer<Reply> onReply) {
     if (attempt == null || !attempt.welcomed) {
@@ -154,6 +162,7 @@ public final class WireClient implements Client {
     private final Deque<Pending> pending = new ArrayDeque<>();
     private Link link;
     private boolean welcomed;
+    private boolean loggedIn;
     private boolean awaitingPong;
     private long lastSentNanos = loop.nowNanos();
     private long lastReceivedNanos = loop.nowNanos();
@@ -194,6 +203,8 @@ public final class WireClient implements Client {
         }
       } else if (Frames.xid(frame) == Frames.PING_XID) {
         awaitingPong = false;
+      } else if (Frames.xid(frame) == Frames.AUTH_XID) {
+        return;
       } else if (pending.isEmpty() || pending.peek().xid() != Frames.xid(frame)) {
         link.close();
       } else {

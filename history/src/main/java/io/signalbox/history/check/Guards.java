@@ -1,0 +1,101 @@
+package io.signalbox.history.check;
+
+import io.signalbox.history.Step;
+import io.signalbox.wire.ErrorCode;
+import io.signalbox.wire.OpCode;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * The promise <i>access</i>: a request is refused exactly if the ACL at its zxid names a user as
+ * whom its connection has not logged in. It expects a node that is ever {@linkplain Step#reserve
+ * reserved} to be neither watched nor deleted.
+ */
+final class Guards {
+  /** An ACL. The user is null if it admits everybody. */
+  private record Guard(String user, int aversion) {
+    static final Guard FIRST = new Guard(null, 0);
+  }
+
+  private final Transcript transcript;
+  private final Verdict verdict;
+
+  /** The ACLs that were acknowledged, by path and zxid. */
+  private final Map<String, NavigableMap<Long, Guard>> guards = new HashMap<>();
+
+  Guards(Transcript transcript, Verdict verdict) {
+    this.transcript = transcript;
+    this.verdict = verdict;
+  }
+
+  void check() {
+    transcript.calls.stream()
+        .filter(call -> call.request.op() == OpCode.SET_ACL)
+        .forEach(this::add);
+    transcript.calls.stream().filter(Call::isPlaced).forEach(this::checkSteps);
+  }
+
+  private void add(Call call) {
+    Step step = call.request.steps().getFirst();
+    var known = guards.computeIfAbsent(step.path(), _ -> new TreeMap<>(Map.of(0L, Guard.FIRST)));
+    if (call.isPlaced() && call.reply.isOk()) {
+      known.put(call.reply.zxid(), new Guard(step.data(), call.reply.first().stat().getAversion()));
+    }
+  }
+
+  private void checkSteps(Call call) {
+    List<Step> steps = call.request.steps();
+    for (int i = 0; i < Math.min(steps.size(), call.reply.results().size()); i++) {
+      int error = call.reply.results().get(i).error();
+      checkStep(call, steps.get(i), error == ErrorCode.NO_AUTH.code());
+      if (error != 0 && call.request.isMulti()) {
+        return;
+      }
+    }
+  }
+
+  private void checkStep(Call call, Step step, boolean refused) {
+    boolean asksParent = step.creates() || step.op() == OpCode.DELETE;
+    String path = asksParent ? Tree.parentOf(step.path()) : step.path();
+    Guard guard = step.op() == OpCode.SET_ACL ? Guard.FIRST : guardAt(path, call.reply.zxid());
+    if (guard == null) {
+      return;
+    }
+    long loginNanos =
+        guard.user == null
+            ? Long.MIN_VALUE
+            : call.connection.loginNanos.getOrDefault(guard.user, Session.NEVER);
+    // In ZooKeeper a login overtakes the requests that are waiting, so those may go either way.
+    boolean isStranger = loginNanos > call.answeredNanos;
+    if (isStranger) {
+      verdict.exercised(Promise.ACCESS);
+    }
+    if (refused ? loginNanos < call.sentNanos : isStranger) {
+      verdict.violated(
+          Promise.ACCESS,
+          call.answeredNanos,
+          "%s was %s, though %s was then for %s"
+              .formatted(
+                  call,
+                  refused ? "refused" : "admitted",
+                  path,
+                  guard.user == null ? "anyone" : guard.user));
+    }
+  }
+
+  /** Null unless the next ACL's version shows that no unanswered one came between. */
+  private Guard guardAt(String path, long zxid) {
+    NavigableMap<Long, Guard> known = guards.get(path);
+    if (known == null) {
+      return Guard.FIRST;
+    }
+    var last = known.floorEntry(zxid);
+    var next = known.higherEntry(zxid);
+    return last != null && next != null && next.getValue().aversion == last.getValue().aversion + 1
+        ? last.getValue()
+        : null;
+  }
+}
