@@ -12,6 +12,8 @@ import java.time.Duration;
  * @param endingItems the most ephemerals, and follows, that one step of an ending removes
  * @param aheadWorks with this many waiting, a fold of creates is decided while another commits
  * @param markLifetime how long after its last use a contended node keeps its home
+ * @param feedRetention a loop that has been away for longer hangs up, and its sessions catch up
+ *     anew
  */
 public record Tuning(
     int crowd,
@@ -19,9 +21,10 @@ public record Tuning(
     int runCalls,
     int endingItems,
     int aheadWorks,
-    Duration markLifetime) {
+    Duration markLifetime,
+    Duration feedRetention) {
   public static final Tuning DEFAULTS =
-      new Tuning(8, 1_000_000, 1024, 2000, 64, Duration.ofSeconds(10));
+      new Tuning(8, 1_000_000, 1024, 2000, 64, Duration.ofSeconds(10), Duration.ofSeconds(10));
 
   public Tuning {
     if (crowd < 0 || foldBytes < 1 || runCalls < 1 || endingItems < 1 || aheadWorks < 1) {

@@ -55,6 +55,7 @@ final class Cluster {
               "island", () -> network.maroon(dice.among(backend.machines()), dice.among(servers))));
     }
     faults.add(new Fault("held commits", () -> world.dice().among(servers).holdCommits(episodes)));
+    faults.add(new Fault("held reads", () -> world.dice().among(servers).holdReads(episodes)));
     faults.add(
         new Fault("repeated orders", () -> world.dice().among(servers).repeatOrders(episodes)));
     return faults;

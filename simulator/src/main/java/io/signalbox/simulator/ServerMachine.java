@@ -31,7 +31,8 @@ final class ServerMachine extends Machine {
 
   private final Backend backend;
   private final MeterRegistry meters;
-  private int holdOdds;
+  private int commitHoldOdds;
+  private int readHoldOdds;
   private boolean repeating;
   private Instant clockOrigin = Instant.parse("2030-01-01T00:00:00Z");
 
@@ -69,7 +70,12 @@ final class ServerMachine extends Machine {
   private Server.Seat newSeat(Function<Loop, Store> connect, int maxHoldMillis) {
     Loop loop = newLoop();
     Store store =
-        new TappedStore(connect.apply(loop), loop, () -> nextHold(maxHoldMillis), world.counters());
+        new TappedStore(
+            connect.apply(loop),
+            loop,
+            () -> nextHold(commitHoldOdds, maxHoldMillis),
+            () -> nextHold(readHoldOdds, maxHoldMillis),
+            world.counters());
     return new Server.Seat(loop, store, newRandom());
   }
 
@@ -84,15 +90,20 @@ final class ServerMachine extends Machine {
    * opens wide the races that a missing conflict would lose.
    */
   void holdCommits(Episodes episodes) {
-    holdOdds = world.dice().scaled(1, 20);
+    commitHoldOdds = world.dice().scaled(1, 20);
+    beginHolding(episodes, "held commits", () -> commitHoldOdds = 0);
+  }
+
+  /** Keeps some reads back, so that a loop's feed falls behind its heartbeats and its writes. */
+  void holdReads(Episodes episodes) {
+    readHoldOdds = world.dice().scaled(2, 200);
+    beginHolding(episodes, "held reads", () -> readHoldOdds = 0);
+  }
+
+  private void beginHolding(Episodes episodes, String kind, Runnable undo) {
     Duration duration = world.dice().millis(1000, 12_000);
     episodes.begin(
-        "held commits",
-        name,
-        Episodes.HOLDS_HEARTBEATS,
-        duration,
-        Duration.ofMillis(MAX_HOLD_MILLIS),
-        () -> holdOdds = 0);
+        kind, name, Episodes.HOLDS_HEARTBEATS, duration, Duration.ofMillis(MAX_HOLD_MILLIS), undo);
   }
 
   /**
@@ -109,8 +120,8 @@ final class ServerMachine extends Machine {
     }
   }
 
-  private Duration nextHold(int maxMillis) {
-    return holdOdds > 0 && world.dice().oneIn(holdOdds)
+  private Duration nextHold(int odds, int maxMillis) {
+    return odds > 0 && world.dice().oneIn(odds)
         ? world.dice().millis(maxMillis / 50, maxMillis)
         : Duration.ZERO;
   }

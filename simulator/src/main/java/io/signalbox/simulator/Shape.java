@@ -91,7 +91,8 @@ record Shape(
         dice.scaled(8, 200),
         // A simulation has too few clients for more.
         1,
-        dice.millis(200, 10_000));
+        dice.millis(200, 10_000),
+        dice.millis(500, 10_000));
   }
 
   private static io.signalbox.store.protocol.Tuning drawStoreTuning(Dice dice) {

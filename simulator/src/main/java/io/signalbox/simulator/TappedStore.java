@@ -15,8 +15,13 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
-/** Counts the bad news that one loop gets from its store, and can hold its commits back. */
-record TappedStore(Store store, Loop loop, Supplier<Duration> holds, Counters counters)
+/** Counts the bad news that one loop gets from its store, and can hold its calls back. */
+record TappedStore(
+    Store store,
+    Loop loop,
+    Supplier<Duration> commitHolds,
+    Supplier<Duration> readHolds,
+    Counters counters)
     implements Store {
   @Override
   public void freshVersion(Consumer<OptionalLong> done) {
@@ -36,6 +41,10 @@ record TappedStore(Store store, Loop loop, Supplier<Duration> holds, Counters co
 
   @Override
   public void read(long version, List<Query> queries, Consumer<ReadResult> done) {
+    after(readHolds.get(), () -> send(version, queries, done));
+  }
+
+  private void send(long version, List<Query> queries, Consumer<ReadResult> done) {
     store.read(
         version,
         queries,
@@ -49,11 +58,14 @@ record TappedStore(Store store, Loop loop, Supplier<Duration> holds, Counters co
 
   @Override
   public void commit(Transaction transaction, Consumer<Outcome> done) {
-    Duration hold = transaction.isBlind() ? Duration.ZERO : holds.get();
+    after(transaction.isBlind() ? Duration.ZERO : commitHolds.get(), () -> send(transaction, done));
+  }
+
+  private void after(Duration hold, Runnable call) {
     if (hold.isZero()) {
-      send(transaction, done);
+      call.run();
     } else {
-      loop.schedule(hold, () -> send(transaction, done));
+      loop.schedule(hold, call);
     }
   }
 

@@ -56,9 +56,6 @@ final class Cleaner {
    */
   private static final Duration MAX_WAIT_FOR_A_SESSION = Ages.TAIL;
 
-  /** A loop that has been away for longer than this hangs up, and its sessions catch up anew. */
-  private static final Duration FEED_RETENTION = Duration.ofSeconds(10);
-
   private final Access access;
   private final Expiry expiry;
   private final RandomGenerator random;
@@ -71,6 +68,8 @@ final class Cleaner {
    * one.
    */
   private final Duration retention;
+
+  private final Duration feedRetention;
 
   private final List<Slice> slices =
       IntStream.range(0, Expiry.SLICES).mapToObj(Slice::new).toList();
@@ -87,8 +86,9 @@ final class Cleaner {
     this.random = random;
     this.ages = ages;
     this.retention = access.settings().maxSessionTimeout().plus(Expiry.SLACK).multipliedBy(2);
+    this.feedRetention = access.settings().tuning().feedRetention();
     this.expirations = access.meters().counter("signalbox.sessions.expired");
-    ages.extendHorizon(Math.max(retention.toNanos(), FEED_RETENTION.toNanos()));
+    ages.extendHorizon(Math.max(retention.toNanos(), feedRetention.toNanos()));
   }
 
   /** The clock has moved. */
@@ -193,7 +193,7 @@ final class Cleaner {
                   reaper.sweep(number, version);
                   access
                       .committer()
-                      .submit(new FeedTrimming(number, ages.versionAged(FEED_RETENTION), version));
+                      .submit(new FeedTrimming(number, ages.versionAged(feedRetention), version));
                 } else {
                   claiming = false;
                 }
