@@ -7,9 +7,10 @@ import io.signalbox.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** What the parts of one handle share, and their one way from a future back to the loop. */
-record Context(Loop loop, Database database, Prefix prefix, NumberLine line) {
+record Context(Loop loop, Supplier<Database> databases, Prefix prefix, NumberLine line) {
   /** Before "not now" is said, so that callers who try again at once do not spin. */
   private static final Duration PAUSE = Duration.ofMillis(20);
 
@@ -18,7 +19,7 @@ record Context(Loop loop, Database database, Prefix prefix, NumberLine line) {
    * would add a wake-up to every result.
    */
   Transaction begin() {
-    return database.createTransaction(loop);
+    return databases.get().createTransaction(loop);
   }
 
   /**

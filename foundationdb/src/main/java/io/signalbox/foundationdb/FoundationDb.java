@@ -22,7 +22,7 @@ public final class FoundationDb implements AutoCloseable {
   private final List<Database> databases;
   private final Prefix prefix;
   private final NumberLine line;
-  private final AtomicInteger handles = new AtomicInteger();
+  private final AtomicInteger turns = new AtomicInteger();
 
   private FoundationDb(List<Database> databases, Prefix prefix, NumberLine line) {
     this.databases = databases;
@@ -52,14 +52,18 @@ public final class FoundationDb implements AutoCloseable {
 
   /** A handle that belongs to the loop. */
   public Store newStore(Loop loop) {
-    Database database = databases.get(handles.getAndIncrement() % databases.size());
-    return new FoundationDbStore(new Context(loop, database, prefix, line));
+    return new FoundationDbStore(new Context(loop, this::nextDatabase, prefix, line));
   }
 
   /** The handles' loops must have stopped. */
   @Override
   public void close() {
     databases.forEach(Database::close);
+  }
+
+  /** By turns, so that a loop that owns a busy node is not held to what one thread can do. */
+  private Database nextDatabase() {
+    return databases.get(Math.floorMod(turns.getAndIncrement(), databases.size()));
   }
 
   private static Database connect(FDB client, FoundationDbSettings settings) {

@@ -151,7 +151,8 @@ class FoundationDbTrapsTest {
   @Test
   void moreWatchesWaitInTheClusterThanItsClientAllowsByDefault() throws IOException {
     up();
-    int count = 12_000;
+    // The default is 10,000 for each of the two network threads.
+    int count = 22_000;
     try (var store = new HostedFoundationDb(cluster, "p")) {
       Client client = store.connect();
       long version = freshVersion(client);
