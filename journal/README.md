@@ -10,6 +10,7 @@ wrong. "Measured before the project began" marks a figure that we did not measur
 **The store**
 - [The contract](store-contract.md)
 - [Log first, decide after](store-design.md), and [the Raft library](raft-library.md)
+- [The same layer on FoundationDB](foundationdb.md), and [its stamps as zxids](zxids-on-foundationdb.md)
 - [Coming back with an old or empty disk](rejoin.md)
 - Its speed [on one machine](store-bottlenecks.md) and [on several](store-on-separate-machines.md)
 - Its later bottlenecks: [wake-ups and pages](store-wake-ups.md), [round trips](pipelined-lanes.md) and

@@ -52,4 +52,5 @@ client resends a transaction only when a node has said that it had no effect.
 - **Every call ends**, and "not now" comes after a pause. So the layer has no timeouts or back-off.
 - **A watch carries no data** and may miss A-B-A, as FoundationDB's does. It takes the value that was
   seen, so that it can move to another replica without missing a change.
-- **FoundationDB's limits hold on every store**, or we would find out only there.
+- **FoundationDB's limits hold on every store**, or we would find out only there. We did all the same:
+  see [what the real one showed](foundationdb.md#what-the-real-one-showed).

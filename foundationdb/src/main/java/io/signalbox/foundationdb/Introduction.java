@@ -105,12 +105,13 @@ final class Introduction {
 
   private String explainSilence() {
     JsonObject client = parse(database.getClientStatus().join());
+    // With several network threads, the status of the one in use is wrapped in another.
+    client = client.has("DatabaseStatus") ? client.getAsJsonObject("DatabaseStatus") : client;
     boolean reached = false;
-    if (client.has("DatabaseStatus")) {
-      for (JsonElement each :
-          client.getAsJsonObject("DatabaseStatus").getAsJsonArray("Connections")) {
+    if (client.has("Connections")) {
+      for (JsonElement each : client.getAsJsonArray("Connections")) {
         JsonObject connection = each.getAsJsonObject();
-        if (!connection.get("Compatible").getAsBoolean()) {
+        if (connection.has("Compatible") && !connection.get("Compatible").getAsBoolean()) {
           return connection.get("Address").getAsString()
               + " runs another version than the client library";
         }

@@ -21,6 +21,8 @@ import org.apache.zookeeper.proto.ExistsRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Servers on FoundationDB, as an operator and a client meet them. */
 @NeedsFoundationDb
@@ -75,21 +77,39 @@ class FoundationDbServerTest {
   @Test
   void anUnreachableClusterIsExplainedInOneLine() throws IOException {
     try (PortBlock ports = PortBlock.reserve()) {
-      assertThat(serverSays("a:b@127.0.0.1:" + ports.first()))
-          .contains("no coordinator answered within 2 s");
+      assertThat(serverSays("a:b@127.0.0.1:" + ports.first(), 1))
+          .contains("no coordinator answered within 5 s");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aClusterThatCannotServeIsToldFromOneThatIsNotThere(int threads) throws IOException {
+    try (PortBlock ports = PortBlock.reserve();
+        var store = LocalFoundationDb.up(directory.resolve("store"), ports.first(), 3)) {
+      store.kill("fdbserver-2");
+      store.kill("fdbserver-3");
+
+      assertThat(serverSays(Files.readString(store.clusterFile()), threads))
+          .contains("it answers, but did not serve");
     }
   }
 
   @Test
   void aDamagedClusterFileIsExplainedInOneLine() throws IOException {
-    assertThat(serverSays("nonsense")).contains("fdb.cluster", "Connection string invalid");
+    assertThat(serverSays("nonsense", 1)).contains("fdb.cluster", "Connection string invalid");
   }
 
-  private String serverSays(String clusterFile) throws IOException {
+  private String serverSays(String clusterFile, int threads) throws IOException {
     Launcher.run("--help").orThrow();
     Path file = Files.writeString(directory.resolve("fdb.cluster"), clusterFile);
     Launcher.Result result =
-        Launcher.run("server", "--foundationdb", file, "--set=foundationdb.connect-timeout=2s");
+        Launcher.run(
+            "server",
+            "--foundationdb",
+            file,
+            "--set=foundationdb.connect-timeout=5s",
+            "--set=foundationdb.threads=" + threads);
     assertThat(result.output()).hasLineCount(1).startsWith("signalbox: ");
     assertThat(result.status()).isEqualTo(1);
     return result.output();

@@ -57,7 +57,11 @@ class ImportTest {
     Files.delete(file("log.1"));
     Files.move(file("snapshot.0"), file("snapshot." + Long.toHexString(OLD_ZXID)));
     zooKeeper = RealZooKeeper.start(data);
-    cluster = LocalCluster.up(directory.resolve("signalbox"), 3, 1);
+    cluster = up(directory.resolve("signalbox"));
+  }
+
+  LocalCluster up(Path directory) {
+    return LocalCluster.up(directory, 3, 1);
   }
 
   @AfterEach
