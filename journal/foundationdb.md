@@ -45,6 +45,10 @@ A five-minute chaos run on five processes had 44 faults: FoundationDB's processe
 killed at once, and the servers' own. Every promise held over 115,627 requests. Of the writes that got no answer, 1,125
 were found committed and 1,983 lost.
 
+The contract's suite once got `Unknown` where nothing was being harmed. The traces of six new clusters each showed a second
+recovery, 0.3 s after the first, to move roles to better places. So the answer was right, and the fixture now waits for
+FoundationDB to settle after a start.
+
 ## Not tried
 
 FoundationDB on separate machines, with TLS, with its links cut or its disks lost. Any version but 7.3.79: the message

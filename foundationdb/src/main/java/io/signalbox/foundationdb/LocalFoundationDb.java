@@ -1,11 +1,14 @@
 package io.signalbox.foundationdb;
 
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +25,9 @@ import java.util.stream.IntStream;
 public final class LocalFoundationDb implements AutoCloseable {
   private static final int COORDINATORS = 3;
   private static final int MAX_COMMAND_SECONDS = 60;
+
+  /** It looks for a better place within a second of a recovery. */
+  private static final int SETTLED_SECONDS = 3;
 
   private final Path directory;
   private final int firstPort;
@@ -114,6 +120,19 @@ public final class LocalFoundationDb implements AutoCloseable {
     run("sh", "-c", "kill -s CONT " + processes.get(name).pid());
   }
 
+  /**
+   * Waits until it has no recovery of its own left to make. A cluster that has just begun to serve
+   * often finds a better place for its roles, and the move leaves commits unknown.
+   */
+  public void awaitSettled() {
+    long endNanos = System.nanoTime() + Duration.ofSeconds(MAX_COMMAND_SECONDS).toNanos();
+    while (!isSettled()) {
+      if (System.nanoTime() > endNanos) {
+        throw new FoundationDbException("FoundationDB has not settled: " + command("status"));
+      }
+    }
+  }
+
   /** What {@code fdbcli} prints for a command that must succeed. */
   public String command(String command) {
     String timeout = Integer.toString(MAX_COMMAND_SECONDS);
@@ -124,6 +143,19 @@ public final class LocalFoundationDb implements AutoCloseable {
   public void close() {
     killAll();
     Runtime.getRuntime().removeShutdownHook(stopOnExit);
+  }
+
+  private boolean isSettled() {
+    String status = command("sleep 0.5; status json");
+    JsonObject cluster =
+        JsonParser.parseString(status.substring(status.indexOf('{')))
+            .getAsJsonObject()
+            .getAsJsonObject("cluster");
+    JsonObject recovery = cluster == null ? null : cluster.getAsJsonObject("recovery_state");
+    return recovery != null
+        && recovery.get("name").getAsString().equals("fully_recovered")
+        && recovery.has("seconds_since_last_recovered")
+        && recovery.get("seconds_since_last_recovered").getAsDouble() >= SETTLED_SECONDS;
   }
 
   private void killAll() {

@@ -27,6 +27,7 @@ class FoundationDbContractTest extends StoreSuite {
     ports = PortBlock.reserve();
     directory = Files.createTempDirectory("signalbox-foundationdb");
     cluster = LocalFoundationDb.up(directory, ports.first(), 3);
+    cluster.awaitSettled();
   }
 
   @AfterAll

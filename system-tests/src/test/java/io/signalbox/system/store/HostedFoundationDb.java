@@ -70,7 +70,13 @@ final class HostedFoundationDb implements StoreUnderTest {
 
   @Override
   public void restart() {
-    cluster.names().stream().filter(name -> !cluster.isRunning(name)).forEach(cluster::start);
+    List<String> stopped =
+        cluster.names().stream().filter(name -> !cluster.isRunning(name)).toList();
+    if (!stopped.isEmpty()) {
+      stopped.forEach(cluster::start);
+      // The suite expects a definite outcome from a store that it is not harming.
+      cluster.awaitSettled();
+    }
   }
 
   /** Waits for what would have stopped a server, and closes the handles. */
