@@ -182,6 +182,7 @@ public final class FourLetterWords {
     clientPort=%s
     clientPortAddress=%s
     tickTime=%s
+    maxClientCnxns=%s
     minSessionTimeout=%s
     maxSessionTimeout=%s
     serverId=0
@@ -190,6 +191,7 @@ public final class FourLetterWords {
             port,
             configuration.get(Settings.SERVER_HOST),
             minTimeoutMillis / 2,
+            configuration.get(Settings.SERVER_MAX_CONNECTIONS_PER_ADDRESS),
             minTimeoutMillis,
             configuration.get(Settings.SESSION_MAX_TIMEOUT).toMillis());
   }

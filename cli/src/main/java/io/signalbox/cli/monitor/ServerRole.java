@@ -54,7 +54,8 @@ public record ServerRole(Oversight server, Runnable stopListening, Duration drai
       return "The server has not reached the store yet. If this lasts, check that the store runs,"
           + " and that store.nodes and cluster.name are the same as on its nodes";
     }
-    return "The server has lost the store, so requests wait. Run 'signalbox status': if the store"
-        + " serves, look at this machine's network. If not, no session expires meanwhile";
+    return "The server has lost the store, so requests wait. Run 'signalbox status', or for"
+        + " FoundationDB fdbcli's: if the store serves, look at this machine's network. If not, no"
+        + " session expires meanwhile";
   }
 }

@@ -67,10 +67,11 @@ public final class Networks {
       InetSocketAddress local = new InetSocketAddress(address.host(), address.port());
       if (!local.isUnresolved() && !local.getAddress().isLoopbackAddress()) {
         throw new CommandFailure(
-            "whoever reaches "
-                + address
-                + " could read and change everything. Set cluster.tls-dir ('signalbox certificates'"
-                + " makes one), or on a network that you trust cluster.allow-plaintext=true");
+            "refusing to listen for other nodes on "
+                + address.host()
+                + " without TLS: whoever reaches that port could read and change everything. Set"
+                + " cluster.tls-dir ('signalbox certificates' makes one), or on a network that you"
+                + " trust cluster.allow-plaintext=true");
       }
       return plain.listen(address, maxFrameBytes, acceptors);
     }

@@ -40,7 +40,8 @@ public record Occupancy(Gate.State gate, boolean hasNodes, int sessions) {
   /** Behind a shut gate a store counts as empty, so that a load can begin afresh. */
   public void requireEmpty() {
     if (!gate.isShut() && hasNodes) {
-      throw new TransferFailure("the store is not empty, and was left as it is");
+      throw new TransferFailure(
+          "the store is not empty, and was left as it is: load a new one, or delete its nodes");
     }
     if (!gate.isShut() && sessions > 0) {
       throw new TransferFailure(

@@ -71,7 +71,8 @@ class MonitoringTest {
     assertThat(probes.word(1, "cons")).contains("sid=0x" + Long.toHexString(client.getSessionId()));
     assertThat(probes.word(1, "ruok")).isEqualTo("imok");
     assertThat(probes.word(1, "conf").lines())
-        .contains("clientPort=" + cluster.address(1).getPort(), "maxSessionTimeout=40000");
+        .contains("clientPort=" + cluster.address(1).getPort(), "maxSessionTimeout=40000")
+        .contains("maxClientCnxns=30000");
     assertThat(probes.word(1, "envi")).contains("not executed");
     assertThat(probes.word(1, "what")).isEmpty();
   }
