@@ -8,6 +8,7 @@ import static io.signalbox.layer.Client.delete;
 import static io.signalbox.layer.Client.exists;
 import static io.signalbox.layer.Client.get;
 import static io.signalbox.layer.Client.list;
+import static io.signalbox.layer.Client.multi;
 import static io.signalbox.layer.Client.set;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -23,7 +24,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.apache.zookeeper.data.Stat;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The promises <i>no-early-expiry</i>, <i>prompt-cleanup</i> and <i>final</i>. */
 class SessionLifeTest {
@@ -174,6 +178,29 @@ class SessionLifeTest {
     assertThat(observer.call(exists("/lock", false)).stat().getEphemeralOwner())
         .isEqualTo(observer.session);
     assertThat(owner.connect(1)).isFalse();
+  }
+
+  /** Nobody watches the lock, so the cleaner depends on nothing of it but its existence. */
+  @ParameterizedTest
+  @MethodSource
+  void anyDeleteAbortsACleanerThatReliesOnTheNodesExistence(Client.Op overtaking) {
+    owner.must(create("/lock", EPHEMERAL));
+    owner.pinging = false;
+    ModelStore.Hold expiry = rig.store.holdNext(DELETES_LOCK);
+    rig.await(expiry::hasCaught);
+    observer.must(overtaking);
+    Stat parent = observer.call(exists("/", false)).stat();
+    ErrorCode lock = observer.call(exists("/lock", false)).error();
+
+    expiry.release();
+    rig.runFor(ofSeconds(1));
+    assertThat(owner.connect(1)).isFalse();
+    assertThat(observer.call(exists("/", false)).stat()).isEqualTo(parent);
+    assertThat(observer.call(exists("/lock", false)).error()).isEqualTo(lock);
+  }
+
+  static List<Client.Op> anyDeleteAbortsACleanerThatReliesOnTheNodesExistence() {
+    return List.of(delete("/lock"), multi(delete("/lock"), create("/lock", EPHEMERAL)));
   }
 
   @Test
