@@ -1,13 +1,18 @@
 package io.signalbox.layer;
 
 import static io.signalbox.layer.Client.PERSISTENT;
+import static io.signalbox.layer.Client.addWatch;
 import static io.signalbox.layer.Client.create;
 import static io.signalbox.layer.Client.get;
+import static io.signalbox.layer.Client.multi;
 import static io.signalbox.layer.Client.set;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +56,40 @@ class FeedTest {
     assertThat(watcher.connect(1)).isTrue();
     watcher.must(watcher.setWatches(List.of("/a"), List.of(), List.of()));
     rig.await(() -> watcher.events().equals(List.of("DATA_CHANGED /a")));
+  }
+
+  /** Each attempt to read it all would find more, for as long as the writers went on. */
+  @Test
+  void aLoopThatHasMissedMoreThanCanBeReadAtOneVersionServesAgain() {
+    for (int i = 0; i <= Tuning.DEFAULTS.crowd(); i++) {
+      rig.connect(0).must(addWatch("/b", false));
+    }
+    rig.server(1).store().setCut(true);
+    writer.must(set("/a", "v"));
+    Client.Op sets = multi(nCopies(1000, set("/b", "v")).toArray(Client.Op[]::new));
+    IntStream.range(0, 60).forEach(_ -> writer.must(sets));
+    rig.store.setMaxDelay(ofMillis(20));
+    rig.server(1).store().setCut(false);
+    rig.runFor(ofSeconds(20));
+
+    Client newcomer = rig.connect(1);
+    int read = newcomer.send(get("/b", false));
+    rig.runFor(ofSeconds(2));
+    assertThat(newcomer.hasReply(read)).isTrue();
+    assertThat(watcher.isConnected()).isFalse();
+    assertThat(watcher.connect(1)).isTrue();
+    watcher.must(watcher.setWatches(List.of("/a"), List.of(), List.of()));
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  @Test
+  void aLongOutageInWhichNothingWasMissedCostsNoConnection() {
+    rig.store.setOutage(true);
+    rig.runFor(ofSeconds(20));
+    rig.store.setOutage(false);
+
+    watcher.must(set("/a", "v"));
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
   }
 
   @Test

@@ -74,6 +74,11 @@ public final class Feeds {
         new Range(stamps.after(Keyspace.feed(feed, LOG), zxid), end), Part.ALL, this::decode);
   }
 
+  /** Whether {@link #after} would bring at least so many rows. */
+  public Part<Boolean> hasAfter(int feed, long zxid, int count) {
+    return new Part<>(after(feed, zxid).range(), count, rows -> rows.size() == count);
+  }
+
   /** The start of a feed, as far as the zxid. */
   public Part<News> oldest(int feed, long throughZxid, int limit) {
     Key log = Keyspace.feed(feed, LOG);

@@ -38,6 +38,16 @@ final class FeedReader {
    */
   private static final Duration KEEP_UP = Duration.ofSeconds(2);
 
+  /**
+   * A backlog is read at one version, which does not last, and each new attempt finds more. So a
+   * loop that has been stuck for this long skips a backlog that is not small, as if it were
+   * trimmed.
+   */
+  private static final Duration MAX_STUCK = Duration.ofSeconds(10);
+
+  /** One page, and more than gathers while loops come back one by one from a store's outage. */
+  private static final int SMALL_BACKLOG_ROWS = 10_000;
+
   /** A herd is told a millisecond's worth at a time, so that other sessions get their turns. */
   private static final int MAX_TOLD_AT_ONCE = 64;
 
@@ -78,6 +88,8 @@ final class FeedReader {
 
   private long asked;
   private long wanted;
+  private long movedNanos;
+  private long skippedThrough;
 
   FeedReader(Access access, int feed) {
     this.access = access;
@@ -92,6 +104,7 @@ final class FeedReader {
       tail = freshVersion;
       asked = freshVersion;
       wanted = freshVersion;
+      movedNanos = access.loop().nowNanos();
       read();
       // Reading ahead of need saves each step a round trip.
       access.reader().onEachVersion(this::readThrough);
@@ -158,9 +171,7 @@ final class FeedReader {
   }
 
   private void read() {
-    Feeds feeds = access.tables().feeds();
-    var own = feeds.after(feed, asked);
-    var shared = feeds.after(Feeds.SHARED, asked);
+    long after = asked;
     Stretch stretch = new Stretch();
     reads.add(stretch);
     asked = wanted;
@@ -169,11 +180,22 @@ final class FeedReader {
         .read(
             asked,
             () -> true,
-            at -> new Seen(at.version(), at.get(own), at.get(shared)),
+            at -> new Seen(at.version(), news(feed, after, at), news(Feeds.SHARED, after, at)),
             seen -> {
               stretch.seen = seen;
               handOutInOrder();
             });
+  }
+
+  private News news(int of, long after, Snapshot at) {
+    Feeds feeds = at.tables().feeds();
+    long from = Math.max(after, skippedThrough);
+    boolean stuck = access.loop().nowNanos() - movedNanos > MAX_STUCK.toNanos();
+    if (stuck && at.get(feeds.hasAfter(of, from, SMALL_BACKLOG_ROWS))) {
+      return new News(
+          List.of(), List.of(), at.get(feeds.after(of, at.version())).bell(), at.version());
+    }
+    return at.get(feeds.after(of, from));
   }
 
   private void handOutInOrder() {
@@ -192,6 +214,7 @@ final class FeedReader {
     if (Math.max(seen.own.trimmedThrough(), seen.shared.trimmedThrough()) > tail) {
       access.meters().counter("signalbox.shared.missed").increment(sessions.size());
       List.copyOf(sessions.values()).forEach(Listener::dismissed);
+      skippedThrough = seen.version;
     }
     for (Fence fence : seen.own.fences()) {
       if (sessions.get(fence) instanceof Listener listener) {
@@ -203,6 +226,7 @@ final class FeedReader {
     offer(seen.shared, told);
     tail = seen.version;
     asked = Math.max(asked, tail);
+    movedNanos = access.loop().nowNanos();
     ownBell.value = seen.own.bell();
     sharedBell.value = seen.shared.bell();
     access.committer().prefer(tail);
