@@ -47,6 +47,11 @@ public final class ModelStore {
   private static final int MAX_STAMP_GAP = 1000;
   private static final int MAX_PAGE_BYTES = 200_000;
 
+  /** See {@link Outcome.Aborted#TOO_LARGE}. */
+  private static final int NEVER_TOO_MANY_ITEMS = 10_000;
+
+  private static final int NEVER_TOO_MANY_BYTES = 1_000_000;
+
   /** What can go wrong with one call. See {@link #setProbability}. */
   public enum Fault {
     UNKNOWN_BUT_COMMITTED,
@@ -85,6 +90,7 @@ public final class ModelStore {
   private long mutations;
   private long reads;
   private long largestTransactionBytes;
+  private boolean stingy;
 
   public ModelStore(Simulation simulation) {
     this.simulation = simulation;
@@ -124,6 +130,11 @@ public final class ModelStore {
    */
   public void conflictByGroup() {
     groupConflicts = new GroupConflicts();
+  }
+
+  /** From now on, finds every transaction too large that the contract lets a store refuse. */
+  public void refuseWhatMayBeTooLarge() {
+    stingy = true;
   }
 
   /** Stops the next matching commit on its way to the store. */
@@ -192,7 +203,9 @@ public final class ModelStore {
   }
 
   private Outcome.Aborted refusalOf(Transaction transaction) {
-    if (transaction.isBlind()) {
+    if (stingy && mayBeTooLarge(transaction)) {
+      return Outcome.Aborted.TOO_LARGE;
+    } else if (transaction.isBlind()) {
       return null;
     } else if (!isReadable(transaction.readVersion())) {
       return Outcome.Aborted.TOO_OLD;
@@ -202,6 +215,17 @@ public final class ModelStore {
             || data.overlapsClearedRange(transaction)
             || (groupConflicts != null && groupConflicts.abort(transaction));
     return conflict || strikes(Fault.FALSE_CONFLICT) ? Outcome.Aborted.CONFLICT : null;
+  }
+
+  private static boolean mayBeTooLarge(Transaction transaction) {
+    int reads = transaction.readKeys().size() + transaction.readRanges().size();
+    return reads + transaction.mutations().size() > NEVER_TOO_MANY_ITEMS
+        || sizeBytes(transaction) > NEVER_TOO_MANY_BYTES;
+  }
+
+  private static long sizeBytes(Transaction transaction) {
+    return Transaction.sizeBytes(
+        transaction.readKeys(), transaction.readRanges(), transaction.mutations());
   }
 
   private void advanceTo(long version) {
@@ -326,10 +350,7 @@ public final class ModelStore {
     @Override
     public void commit(Transaction transaction, Consumer<Outcome> done) {
       Invariant.check(transaction.slots() <= stamps.maxSlots(), "a transaction's slots fit");
-      long bytes =
-          Transaction.sizeBytes(
-              transaction.readKeys(), transaction.readRanges(), transaction.mutations());
-      largestTransactionBytes = Math.max(largestTransactionBytes, bytes);
+      largestTransactionBytes = Math.max(largestTransactionBytes, sizeBytes(transaction));
       simulation.after(trip(), new Commit(this, transaction, done)::arrive);
     }
 

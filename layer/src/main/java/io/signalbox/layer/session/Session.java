@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
 final class Session implements FeedReader.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
 
-  /** Bounds the follows that one job adds or drops. Even short paths then stay under 1 MB. */
+  /** Bounds the follows that one job adds or drops. No store finds that too large. */
   private static final int MAX_UPKEEP_PATH_CHARS = 64 * 1024;
 
   private record Sight<T>(long version, T seen) {}
@@ -353,7 +353,7 @@ final class Session implements FeedReader.Listener {
       List<Watch> all, Function<List<Watch>, Order.Upkeep> upkeep, Consumer<Answer> last) {
     int count = 0;
     for (int chars = 0; count < all.size() && chars < MAX_UPKEEP_PATH_CHARS; count++) {
-      chars += all.get(count).path().length();
+      chars += Watches.weightChars(all.get(count));
     }
     List<Watch> rest = all.subList(count, all.size());
     submit(

@@ -29,6 +29,9 @@ final class Watches {
   /** The limit on a session's watches allows for paths of this length, on average. */
   private static final int USUAL_PATH_CHARS = 256;
 
+  /** A follow takes up to six keys however short its path, and a store counts keys too. */
+  private static final int MIN_WEIGHT_CHARS = 48;
+
   private enum State {
     /** The client does not hold it. */
     IDLE,
@@ -75,6 +78,11 @@ final class Watches {
   Watches(FeedReader feedReader, FeedReader.Listener listener) {
     this.feedReader = feedReader;
     this.listener = listener;
+  }
+
+  /** What following the watch adds to a job, which cannot be split. */
+  static int weightChars(Watch watch) {
+    return Math.max(MIN_WEIGHT_CHARS, watch.path().length());
   }
 
   /** How many the client holds. */
@@ -155,7 +163,7 @@ final class Watches {
         follows.put(watch, new Follow());
         pathChars += watch.path().length();
         added.add(watch);
-        chars += watch.path().length();
+        chars += weightChars(watch);
       }
       listen(watch, follows.get(watch));
     }
