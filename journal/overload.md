@@ -23,10 +23,14 @@ more loops there are, the more it lets into the store.
 | A smaller constant. | Wrong for some other number of loops. |
 | A hash in each tally, in place of the path. | A third fewer bytes, and a collision would be a wrong version. |
 | **End the scan at the commit.** | It had run on to the present. |
-| **Narrow the bound while most work takes over 50 ms** (`Window`). | Between 64 and 512. |
+| **Narrow the bound while most work takes over 100 ms** (`Window`). | Between 64 and 512. |
 
 The first `Window` also narrowed after an outage, just when there is a backlog to clear. An existing test
 caught that. Work that took over half a second now counts for nothing.
+
+The target was 50 ms at first, which a healthy store on crowded machines needs at 140,000 writes a second. Of
+160,000 offered it acknowledged 141,000 with that target, and 159,000 with 200 ms. Its peak of 183,000 came at
+98 ms, and with 200 ms it kept 85% of that under overload. Hence 100.
 
 **Memory.** A connection could have 2,048 calls or 2 MB waiting, which for 15,000 connections is no bound
 at all. Past 16 MB in one loop, a connection is now read only when it has nothing waiting (`Clientele`).

@@ -17,8 +17,7 @@ virtual machines that is several seconds a GB.
 
 So `store` takes 30% of the free memory, up to 12 GB, and `server` 10%, up to 2 GB. The collector keeps within
 that if it can, and the old limit still stands behind it. A store whose data outgrow the part collects all the
-time, and needs `-Xms` and `-Xmx`; giving either turns all this off. `dev` and `local` share a machine with
-other things, and still start small.
+time, and needs `-Xms` and `-Xmx`; giving either turns all this off.
 
-With huge pages for shared memory the touching takes a fifth of the time, so the launcher asks for them where
+With huge pages for shared memory the touching is several times faster, so the launcher asks for them where
 the kernel has `shmem_enabled` set to `advise`. They made no difference to CPU that we could see.

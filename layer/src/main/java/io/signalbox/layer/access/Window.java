@@ -10,8 +10,8 @@ import java.time.Duration;
  * the target, and widens while most does not.
  */
 final class Window {
-  /** Several times what a healthy store needs, on separate machines too. */
-  private static final Duration TARGET = Duration.ofMillis(50);
+  /** About what a store on a slow network needs at its peak. Less would throttle it early. */
+  private static final Duration TARGET = Duration.ofMillis(100);
 
   /** Work that took longer than this met an outage, after which there is a backlog to clear. */
   private static final Duration STALL = Duration.ofMillis(500);

@@ -11,7 +11,7 @@ class WindowTest {
 
   @Test
   void itSettlesWhereTheStoreKeepsTheTarget() {
-    assertThat(settle(works -> Duration.ofMillis(works / 4))).isBetween(195, 210);
+    assertThat(settle(works -> Duration.ofMillis(works / 2))).isBetween(195, 210);
   }
 
   @Test
