@@ -26,8 +26,7 @@ more loops there are, the more it lets into the store.
 | **Narrow the bound while most work takes over 100 ms** (`Window`). | Between 64 and 512. |
 
 The first `Window` also narrowed after an outage, just when there is a backlog to clear. An existing test
-caught that. Work that took over half a second now counts for nothing. And its target was a plain 50 ms, which
-throttled a cluster whose commits took nearly that long with no load. It is now 40 ms and four times the quickest.
+caught that. Work that took over half a second now counts for nothing.
 
 The target was 50 ms at first, which a healthy store on crowded machines needs at 140,000 writes a second. Of
 160,000 offered it acknowledged 141,000 with that target, and 159,000 with 200 ms. Its peak of 183,000 came at

@@ -226,7 +226,6 @@ public final class Committer {
             committed = outcome instanceof Outcome.Committed ? fold.draft() : null;
             if (outcome instanceof Outcome.Committed(long firstStamp, long version)) {
               fold.works().forEach(work -> work.stamped(firstStamp));
-              window.noteCommit(loop.nowNanos() - startedNanos);
               committedBytes.record(fold.effects().sizeBytes());
               folded.increment(fold.works().size() - 1);
               versions.learn(version);

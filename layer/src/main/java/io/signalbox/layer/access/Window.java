@@ -16,7 +16,7 @@ final class Window {
   /** Work that took longer than this met an outage, after which there is a backlog to clear. */
   private static final Duration STALL = Duration.ofMillis(500);
 
-  /** Keeps a store that has become slow from being starved. */
+  /** Keeps a store that is slow by nature from being starved. */
   private static final int MIN_WORKS = 64;
 
   /** About the target's worth of a loop's own time. */
@@ -24,7 +24,6 @@ final class Window {
 
   private int size = MAX_WORKS;
   private int underWay;
-  private long quickestNanos = STALL.toNanos();
 
   boolean hasRoom() {
     return underWay < size;
@@ -34,15 +33,10 @@ final class Window {
     underWay += works;
   }
 
-  void noteCommit(long tookNanos) {
-    quickestNanos = Math.min(quickestNanos, tookNanos);
-  }
-
   void leave(int works, long tookNanos) {
     underWay -= works;
     if (tookNanos < STALL.toNanos()) {
-      long targetNanos = SLACK.toNanos() + TIMES_THE_QUICKEST * quickestNanos;
-      int change = tookNanos > targetNanos ? -works : works;
+      int change = tookNanos > TARGET.toNanos() ? -works : works;
       size = Math.clamp(size + change, MIN_WORKS, MAX_WORKS);
     }
   }

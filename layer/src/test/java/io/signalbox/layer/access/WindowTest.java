@@ -11,26 +11,17 @@ class WindowTest {
 
   @Test
   void itSettlesWhereTheStoreKeepsTheTarget() {
-    window.noteCommit(2_500_000);
     assertThat(settle(works -> Duration.ofMillis(works / 2))).isBetween(195, 210);
   }
 
   @Test
-  void aStoreThatHasBecomeSlowStillGetsWorkAndOneThatRecoversGetsItAll() {
-    window.noteCommit(2_500_000);
+  void aStoreThatIsAlwaysSlowStillGetsWorkAndOneThatRecoversGetsItAll() {
     assertThat(settle(_ -> Duration.ofMillis(200))).isEqualTo(64);
     assertThat(settle(_ -> Duration.ofMillis(5))).isEqualTo(512);
   }
 
   @Test
-  void aStoreThatIsFarAwayIsNotHeldBack() {
-    window.noteCommit(Duration.ofMillis(40).toNanos());
-    assertThat(settle(_ -> Duration.ofMillis(80))).isEqualTo(512);
-  }
-
-  @Test
   void anOutageDoesNotNarrowIt() {
-    window.noteCommit(2_500_000);
     assertThat(settle(_ -> Duration.ofSeconds(1))).isEqualTo(512);
   }
 
