@@ -153,6 +153,27 @@ class SessionLifeTest {
   }
 
   @Test
+  void aWriteAloneAbortsAnExpiryThatIsOnItsWay() {
+    owner.pinging = false;
+    owner.must(create("/lock", EPHEMERAL));
+    rig.runFor(ofMillis(900));
+    owner.must(get("/lock", false));
+    ModelStore.Hold expiry = rig.store.holdNext(DELETES_LOCK);
+    rig.await(expiry::hasCaught);
+    ModelStore.Hold heartbeat =
+        rig.store.holdNext(
+            txn -> txn.isBlind() && Rig.key(txn.mutations().getFirst()).toString().startsWith("x"));
+    owner.send(create("/late", EPHEMERAL));
+    rig.await(heartbeat::hasCaught);
+    rig.await(() -> !rig.keys(key -> key.startsWith("n/late")).isEmpty());
+    owner.cut();
+    expiry.release();
+    rig.runFor(TIMEOUT.multipliedBy(2));
+
+    assertThat(observer.call(exists("/late", false)).error()).isEqualTo(ErrorCode.NO_NODE);
+  }
+
+  @Test
   void aCloseThatIsOvertakenByAReconnectEndsNothing() {
     owner.must(create("/lock", EPHEMERAL));
     ModelStore.Hold close = rig.store.holdNext(DELETES_LOCK);

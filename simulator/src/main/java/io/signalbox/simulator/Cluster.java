@@ -53,6 +53,8 @@ final class Cluster {
       faults.add(
           new Fault(
               "island", () -> network.maroon(dice.among(backend.machines()), dice.among(servers))));
+      List<StoreMachine> nodes = backend.machines();
+      faults.add(new Fault("deposal", () -> network.depose(dice.among(nodes), nodes, servers)));
     }
     faults.add(new Fault("held commits", () -> world.dice().among(servers).holdCommits(episodes)));
     faults.add(new Fault("held reads", () -> world.dice().among(servers).holdReads(episodes)));

@@ -29,25 +29,48 @@ record NetworkFaults(World world, Episodes episodes, List<String> hosts) {
     cut("isolation", List.of(victim), hosts.subList(1, hosts.size()), false);
   }
 
-  /**
-   * Cuts a store node and a server off from all other nodes. The store node's clock runs slow, so
-   * if it leads a lane it goes on believing so long after the others have replaced it.
-   */
+  /** Cuts a store node and a server off from all other nodes. */
   void maroon(StoreMachine node, ServerMachine server) {
     List<String> island = List.of(node.name, server.name);
     List<String> mainland = hosts.stream().skip(1).filter(host -> !island.contains(host)).toList();
+    island.forEach(one -> mainland.forEach(other -> world.network().cut(one, other)));
+    slowDown(
+        "island",
+        node,
+        island,
+        () -> island.forEach(one -> mainland.forEach(other -> world.network().heal(one, other))));
+  }
+
+  /**
+   * Cuts a store node off from its peers, and each server from one of those. A server may then hear
+   * a deposed leader and a follower, and nothing of the new leader.
+   */
+  void depose(StoreMachine node, List<StoreMachine> all, List<ServerMachine> servers) {
+    List<String> peers = all.stream().filter(each -> each != node).map(each -> each.name).toList();
+    List<List<String>> routes = new ArrayList<>();
+    peers.forEach(peer -> routes.add(List.of(node.name, peer)));
+    servers.forEach(server -> routes.add(List.of(server.name, world.dice().among(peers))));
+    routes.forEach(route -> world.network().cut(route.getFirst(), route.getLast()));
+    slowDown(
+        "deposal",
+        node,
+        routes,
+        () -> routes.forEach(route -> world.network().heal(route.getFirst(), route.getLast())));
+  }
+
+  /** If the node leads a lane, it goes on believing so long after the others have replaced it. */
+  private void slowDown(String kind, StoreMachine node, List<?> victims, Runnable heal) {
     Simulation.Process process = node.process();
     process.setClock(Duration.ZERO, 1.0 / world.dice().scaled(1, 10));
-    island.forEach(one -> mainland.forEach(other -> world.network().cut(one, other)));
     episodes.begin(
-        "island",
-        island.toString(),
+        kind,
+        victims.toString(),
         HOLDS_HEARTBEATS,
         world.dice().millis(500, 4000),
         Duration.ofMillis(500),
         () -> {
           process.setClock(Duration.ZERO, 1);
-          island.forEach(one -> mainland.forEach(other -> world.network().heal(one, other)));
+          heal.run();
         });
   }
 

@@ -6,16 +6,23 @@ import static io.signalbox.simulator.Attack.Move.WAIT;
 
 import io.signalbox.history.Frames;
 import io.signalbox.history.Request;
+import io.signalbox.history.StandingWatch;
 import io.signalbox.history.Step;
 import io.signalbox.runtime.Address;
 import io.signalbox.wire.OpCode;
+import java.time.Duration;
 import java.util.List;
 import org.apache.jute.Record;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
 import org.apache.zookeeper.proto.AuthPacket;
+import org.apache.zookeeper.proto.CheckWatchesRequest;
 import org.apache.zookeeper.proto.ConnectRequest;
 import org.apache.zookeeper.proto.GetACLRequest;
+import org.apache.zookeeper.proto.GetAllChildrenNumberRequest;
+import org.apache.zookeeper.proto.GetEphemeralsRequest;
+import org.apache.zookeeper.proto.GetSASLRequest;
+import org.apache.zookeeper.proto.ReconfigRequest;
 import org.apache.zookeeper.proto.RequestHeader;
 import org.apache.zookeeper.proto.SetACLRequest;
 
@@ -49,6 +56,12 @@ final class ClientPort implements Port {
     var resume = new ConnectRequest(0, Attack.VERSION, 1, Attack.SESSION, Attack.PASSWORD, false);
     var watches = new Request.WatchList(Attack.VERSION, List.of("/a"), List.of("/b"), List.of("/"));
     byte[] relist = Frames.encode(Frames.SET_WATCHES_XID, Request.setWatches(watches));
+    var everything = new StandingWatch("/", true);
+    var standing =
+        new Request.WatchList(Attack.VERSION, List.of(), List.of(), List.of(), List.of(everything));
+    List<Step> reads =
+        List.of(
+            Step.read(OpCode.GET_DATA, "/a", false), Step.read(OpCode.GET_CHILDREN, "/", false));
     List<ACL> acl =
         List.of(new ACL(31, new Id("digest", "me:hash")), new ACL(1, new Id("ip", "10.0.0.0/8")));
     return List.of(
@@ -73,6 +86,20 @@ final class ClientPort implements Port {
                 .then(CREATE)
                 .then(frame(OpCode.SET_ACL, new SetACLRequest("/a", acl, 0)))
                 .then(frame(OpCode.GET_ACL, new GetACLRequest("/a"))),
+            new Attack()
+                .then(frame(Step.addWatch(everything)))
+                .then(frame(Step.createContainer("/a", "")))
+                .then(frame(Step.createWithTtl("/a/b", "", Duration.ofMillis(1))))
+                .then(Frames.encode(1, Request.multiRead(reads)))
+                .then(frame(OpCode.CHECK_WATCHES, new CheckWatchesRequest("/", 3)))
+                .then(frame(Step.removeWatch(everything)))
+                .then(GREET, Frames.encode(Frames.SET_WATCHES_XID, Request.setWatches(standing))),
+            new Attack()
+                .then(frame(OpCode.GET_EPHEMERALS, new GetEphemeralsRequest("/")))
+                .then(frame(OpCode.GET_ALL_CHILDREN_NUMBER, new GetAllChildrenNumberRequest("/")))
+                .then(Frames.write(List.of(new RequestHeader(1, OpCode.WHO_AM_I))))
+                .then(frame(OpCode.RECONFIG, new ReconfigRequest(null, "1", null, -1)))
+                .then(frame(OpCode.SASL, new GetSASLRequest(new byte[0]))),
             new Attack()
                 .then(frame(Step.create("/a", Attack.big(100_000), Step.PERSISTENT)))
                 .then(WATCH)

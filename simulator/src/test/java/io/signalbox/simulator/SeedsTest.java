@@ -24,6 +24,7 @@ class SeedsTest {
           "fault: clock jump",
           "fault: crash",
           "fault: delay",
+          "fault: deposal",
           "fault: empty disk",
           "fault: held commits",
           "fault: held reads",

@@ -58,6 +58,10 @@ final class StorePort implements Port {
                         new Mutation.Clear(KEY),
                         new Mutation.ClearRange(GROUP),
                         new Mutation.ClearRange(GROUPS))),
+            new Attack()
+                .then(bytes(new Writer(16).putByte(Calls.POLL).putLong(1).putByte(0).putInt(1)))
+                .then(bytes(new Writer(16).putByte(Calls.SKIP).putByte(0).putLong(1L << 50)))
+                .then(WAIT, commit(new Mutation.Set(KEY, value))),
             new Attack().then(BARGE_IN, hello(Message.Role.STATUS)),
             new Attack().then(BARGE_IN, hello(Message.Role.FORCE_REJOIN)),
             new Attack()

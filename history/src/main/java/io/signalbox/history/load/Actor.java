@@ -106,6 +106,10 @@ final class Actor implements Client.Owner {
           () -> {
             dozing = false;
             client.setDozing(false);
+            // A read waits for news of the session's end, so half must race it with a write.
+            if (random.nextBoolean()) {
+              createMember();
+            }
             caller.send(moves.anyRead(false));
             move();
           });
@@ -203,8 +207,7 @@ final class Actor implements Client.Owner {
   private void settleIn() {
     int ephemerals = random.nextInt(10) == 0 ? MANY_EPHEMERALS : 1 + random.nextInt(4);
     for (int i = 0; i < ephemerals; i++) {
-      String tag = moves.tag();
-      caller.send(Step.create(paths.members(number) + "/" + tag, tag, Step.EPHEMERAL));
+      createMember();
     }
     if (kind != ClientKind.OFFICIAL) {
       rarerMoves.settleIn();
@@ -213,6 +216,11 @@ final class Actor implements Client.Owner {
         standing.add(new Watch(paths.hoard(i), false));
       }
     }
+  }
+
+  private void createMember() {
+    String tag = moves.tag();
+    caller.send(Step.create(paths.members(number) + "/" + tag, tag, Step.EPHEMERAL));
   }
 
   private void renew(Watch watch) {
