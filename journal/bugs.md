@@ -10,6 +10,7 @@ entries on speed.
 | | The first piece of a Go client's watch list was taken for the whole. | |
 | | Pings that a partition had held up counted as receipts for events. | |
 | | A Go client's watches were dropped while a piece of its list waited. | |
+| | A watch list was taken to have ended while its next piece waited for the lease, so events came out of order. | |
 | the chaos run | A session's backlog starved in one big transaction, with its events behind it. | [promises](checking-the-promises.md#what-it-found-in-signalbox) |
 | the store's simulated faults | A follower that was copying from a dead leader withheld its vote. | [store](checking-the-store.md#what-they-found) |
 | | Commits waited for a node that waited for a dead peer's checkpoint. | |

@@ -159,6 +159,11 @@ final class Rig {
             .anyMatch(mutation -> key(mutation).toString().startsWith("n" + path + "\\x00"));
   }
 
+  static boolean isHeartbeat(Transaction transaction) {
+    return transaction.isBlind()
+        && key(transaction.mutations().getFirst()).toString().startsWith("x");
+  }
+
   static Key key(Mutation mutation) {
     return switch (mutation) {
       case Mutation.Set set -> set.key();

@@ -160,9 +160,7 @@ class SessionLifeTest {
     owner.must(get("/lock", false));
     ModelStore.Hold expiry = rig.store.holdNext(DELETES_LOCK);
     rig.await(expiry::hasCaught);
-    ModelStore.Hold heartbeat =
-        rig.store.holdNext(
-            txn -> txn.isBlind() && Rig.key(txn.mutations().getFirst()).toString().startsWith("x"));
+    ModelStore.Hold heartbeat = rig.store.holdNext(Rig::isHeartbeat);
     owner.send(create("/late", EPHEMERAL));
     rig.await(heartbeat::hasCaught);
     rig.await(() -> !rig.keys(key -> key.startsWith("n/late")).isEmpty());

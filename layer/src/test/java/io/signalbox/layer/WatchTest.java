@@ -170,6 +170,27 @@ class WatchTest {
   }
 
   @Test
+  void aPieceThatWaitsForTheLeaseIsNotTakenForSilence() {
+    watcher.must(get("/a", true), get("/b", true));
+    watcher.cut();
+    writer.must(set("/a", "v"), set("/b", "v"));
+    writer.must(Client.close());
+    watcher.pinging = false;
+    watcher.connect(2);
+    rig.runFor(ofSeconds(2));
+
+    ModelStore.Hold heartbeat = rig.store.holdNext(Rig::isHeartbeat);
+    watcher.send(watcher.setWatches(List.of("/b"), NONE, NONE));
+    int last = watcher.send(watcher.setWatches(List.of("/a"), NONE, NONE));
+    rig.runFor(ofSeconds(1));
+    assertThat(watcher.hasReply(last - 1)).isFalse();
+    heartbeat.release();
+    watcher.reply(last);
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "DATA_CHANGED /b");
+  }
+
+  @Test
   void goGetsItsEventBeforeAReadThatOvertakesItsList() {
     watcher.likeGo = true;
     watcher.must(get("/a", true), get("/b", true));

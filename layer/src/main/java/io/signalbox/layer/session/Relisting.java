@@ -47,6 +47,7 @@ final class Relisting {
   record Findings(long sinceZxid, List<Change> log, List<Listed> listed) {}
 
   private final Loop loop;
+  private final Connection connection;
   private final Watches watches;
 
   private final Runnable ended;
@@ -56,8 +57,10 @@ final class Relisting {
   private Loop.Timer quiet = () -> {};
 
   /** The callback runs if the list is ended by silence. */
-  Relisting(Loop loop, Watches watches, Handshake handshake, Runnable ended) {
+  Relisting(
+      Loop loop, Connection connection, Watches watches, Handshake handshake, Runnable ended) {
     this.loop = loop;
+    this.connection = connection;
     this.watches = watches;
     this.mayListLate = !handshake.hasReadOnlyByte();
     this.ended = ended;
@@ -104,13 +107,17 @@ final class Relisting {
     }
 
     if (open && watches.unlistedPathChars() < PIECE_CHARS) {
-      quiet =
-          loop.schedule(
-              QUIET,
-              () -> {
-                end();
-                ended.run();
-              });
+      quiet = loop.schedule(QUIET, this::onQuiet);
+    }
+  }
+
+  /** A call that has not had its turn may be the next piece. Then the delay is this server's. */
+  private void onQuiet() {
+    if (connection.isServing() && connection.nextCall() != null) {
+      quiet = loop.schedule(QUIET, this::onQuiet);
+    } else {
+      end();
+      ended.run();
     }
   }
 

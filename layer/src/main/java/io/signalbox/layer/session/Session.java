@@ -91,7 +91,8 @@ final class Session implements FeedReader.Listener {
     this.runs =
         new Runs(
             Math.min(access.settings().tuning().runCalls(), access.store().stamps().maxSlots()));
-    this.relisting = new Relisting(access.loop(), watches, handshake, this::deliverBacklog);
+    this.relisting =
+        new Relisting(access.loop(), connection, watches, handshake, this::deliverBacklog);
     this.cursor = Math.max(0, handshake.lastZxidSeen());
     this.housekeeping = new Housekeeping(connection, lease, watches, handshake.sessionId() != 0);
     this.receiptIsSmall = handshake.sessionId() == 0;
