@@ -26,6 +26,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -82,7 +83,21 @@ public final class ChaosCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "FAULT",
       description = "What is done to nodes. Disks are lost only if there are 3 stores or more.")
-  private List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
+  private List<Fault> faults = new ArrayList<>(Stream.of(Fault.values()).filter(Fault::isUsual).toList());
+
+  @Option(
+      names = "--all-faults",
+      description = "Also drain-server and drain-store (SIGTERM), and stall-server (over 11 s).")
+  private boolean withAllFaults;
+
+  @Option(names = "--tls", description = "Nodes use TLS between themselves.")
+  private boolean withTls;
+
+  @Option(
+      names = "--fleet",
+      paramLabel = "OPTIONS",
+      description = "Runs 'bench fleet --strict OPTIONS' beside the recorded clients.")
+  private String fleetOptions;
 
   @Option(names = "--clients", description = "Sessions at a time. One in five is the official's.")
   private int clients = 50;
@@ -158,6 +173,9 @@ public final class ChaosCommand implements Callable<Integer> {
     directory =
         directory == null ? Files.createTempDirectory("chaos") : Files.createDirectories(directory);
     seed = seed == null ? new SplittableRandom().nextInt(1_000_000) : seed;
+    if (withAllFaults) {
+      faults = new ArrayList<>(List.of(Fault.values()));
+    }
     Path history = directory.resolve("history");
     System.out.println("Seed " + seed + ", recording to " + history);
     if (outsideServers != null) {
@@ -191,6 +209,9 @@ public final class ChaosCommand implements Callable<Integer> {
       // A server may be restarted in the middle of an outage.
       options.add("--set=foundationdb.connect-timeout=2m");
     }
+    if (withTls) {
+      options.add("--tls");
+    }
     if (settings != null) {
       settings.forEach(setting -> options.add("--set=" + setting));
     }
@@ -209,8 +230,12 @@ public final class ChaosCommand implements Callable<Integer> {
             movesPerSecond,
             Duration.ofSeconds(sessionSeconds),
             Duration.ofSeconds(cutSeconds));
-    startNanos = System.nanoTime();
-    try (Recording recording = new Recording(history, load, random.split())) {
+    try (Fleet fleet =
+            fleetOptions == null
+                ? null
+                : Fleet.start(directory, addresses, seconds, fleetOptions);
+        Recording recording = new Recording(history, load, random.split())) {
+      startNanos = System.nanoTime();
       if (!recording.start()) {
         throw new ChaosFailure("nothing serves at " + addresses);
       }
@@ -222,6 +247,9 @@ public final class ChaosCommand implements Callable<Integer> {
       progress("waiting for every client to be served");
       if (!recording.finish()) {
         complaints.add("the cluster did not recover, so the final tree was not read");
+      }
+      if (fleet != null) {
+        fleet.awaitComplaint().ifPresent(complaints::add);
       }
     }
   }

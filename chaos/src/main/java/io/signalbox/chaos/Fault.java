@@ -8,12 +8,20 @@ enum Fault {
   PAUSE_SERVER,
   CUT_SERVER,
   KILL_ALL_SERVERS,
+  DRAIN_SERVER,
+  STALL_SERVER,
   KILL_STORE,
   PAUSE_STORE,
   CUT_STORE,
   KILL_ALL_STORES,
   EMPTY_DISK,
-  OLD_DISK;
+  OLD_DISK,
+  DRAIN_STORE;
+
+  /** The others are done only on request, since a short run has no time for them as well. */
+  boolean isUsual() {
+    return this != DRAIN_SERVER && this != STALL_SERVER && this != DRAIN_STORE;
+  }
 
   boolean hitsServers() {
     return compareTo(KILL_STORE) < 0;
@@ -26,7 +34,7 @@ enum Fault {
 
   /** FoundationDB's processes can be killed and frozen. Their links and disks are not ours. */
   boolean needsBuiltInStore() {
-    return this == CUT_STORE || losesDisk();
+    return this == CUT_STORE || this == DRAIN_STORE || losesDisk();
   }
 
   @Override

@@ -17,6 +17,10 @@ final class Nemesis {
   private static final Duration MIN_GAP = Duration.ofSeconds(2);
   private static final Duration MAX_EXTRA_GAP = Duration.ofSeconds(10);
   private static final Duration MAX_CATCH_UP = Duration.ofSeconds(60);
+
+  /** Longer than feeds and tallies are kept for a server that is away. */
+  private static final Duration MIN_STALL = Duration.ofSeconds(11);
+
   private static final List<String> DIRECTIONS = List.of("both", "both", "incoming", "outgoing");
 
   private final Cluster cluster;
@@ -79,17 +83,20 @@ final class Nemesis {
     progress.accept(
         what + (fault == Fault.CUT_SERVER || fault == Fault.CUT_STORE ? " " + way : ""));
     switch (fault) {
-      case PAUSE_SERVER, PAUSE_STORE -> {
-        recording.faultBegan(what, FaultBegan.UNTIL_IT_ENDS);
-        processes.pause(node);
-        Thread.sleep(length);
-        processes.resume(node);
+      case PAUSE_SERVER, PAUSE_STORE -> pause(what, node, length);
+      case CUT_SERVER, CUT_STORE -> cut(what, node, way, length);
+      case STALL_SERVER -> {
+        if (random.nextBoolean()) {
+          pause(what, node, MIN_STALL.plus(length));
+        } else {
+          cut(what, node, way, MIN_STALL.plus(length));
+        }
       }
-      case CUT_SERVER, CUT_STORE -> {
-        recording.faultBegan(what, FaultBegan.UNTIL_IT_ENDS);
-        cluster.local("cut", node, "--direction=" + way);
+      case DRAIN_SERVER, DRAIN_STORE -> {
+        recording.faultBegan(what, 0);
+        cluster.local("stop", node);
         Thread.sleep(length);
-        cluster.local("heal", node);
+        processes.start(node);
       }
       default -> {
         if (fault == Fault.OLD_DISK) {
@@ -100,6 +107,21 @@ final class Nemesis {
       }
     }
     recording.faultEnded(what);
+  }
+
+  private void pause(String what, String node, Duration length) throws InterruptedException {
+    recording.faultBegan(what, FaultBegan.UNTIL_IT_ENDS);
+    processes.pause(node);
+    Thread.sleep(length);
+    processes.resume(node);
+  }
+
+  private void cut(String what, String node, String way, Duration length)
+      throws InterruptedException {
+    recording.faultBegan(what, FaultBegan.UNTIL_IT_ENDS);
+    cluster.local("cut", node, "--direction=" + way);
+    Thread.sleep(length);
+    cluster.local("heal", node);
   }
 
   private void saveDiskAndLetItAge(String node) throws InterruptedException {
