@@ -24,6 +24,11 @@
       <artifactId>signalbox-host</artifactId>
     </dependency>
     <dependency>
+      <!-- Only to read the files of backups. -->
+      <groupId>io.signalbox</groupId>
+      <artifactId>signalbox-layer</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.zookeeper</groupId>
       <artifactId>zookeeper</artifactId>
     </dependency>

@@ -51,6 +51,7 @@ public final class ChaosCommand implements Callable<Integer> {
   private static final int INCOMPLETE = 3;
   private static final Duration FIRST_RACK_LOSS = Duration.ofSeconds(3);
   private static final Duration TIME_BETWEEN_RACK_LOSSES = Duration.ofSeconds(60);
+  private static final Duration TIME_BETWEEN_BACKUPS = Duration.ofSeconds(45);
 
   @Option(
       names = "--dir",
@@ -83,7 +84,8 @@ public final class ChaosCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "FAULT",
       description = "What is done to nodes. Disks are lost only if there are 3 stores or more.")
-  private List<Fault> faults = new ArrayList<>(Stream.of(Fault.values()).filter(Fault::isUsual).toList());
+  private List<Fault> faults =
+      new ArrayList<>(Stream.of(Fault.values()).filter(Fault::isUsual).toList());
 
   @Option(
       names = "--all-faults",
@@ -98,6 +100,9 @@ public final class ChaosCommand implements Callable<Integer> {
       paramLabel = "OPTIONS",
       description = "Runs 'bench fleet --strict OPTIONS' beside the recorded clients.")
   private String fleetOptions;
+
+  @Option(names = "--backups", description = "Takes backups, and checks each against the history.")
+  private boolean withBackups;
 
   @Option(names = "--clients", description = "Sessions at a time. One in five is the official's.")
   private int clients = 50;
@@ -231,9 +236,7 @@ public final class ChaosCommand implements Callable<Integer> {
             Duration.ofSeconds(sessionSeconds),
             Duration.ofSeconds(cutSeconds));
     try (Fleet fleet =
-            fleetOptions == null
-                ? null
-                : Fleet.start(directory, addresses, seconds, fleetOptions);
+            fleetOptions == null ? null : Fleet.start(directory, addresses, seconds, fleetOptions);
         Recording recording = new Recording(history, load, random.split())) {
       startNanos = System.nanoTime();
       if (!recording.start()) {
@@ -263,6 +266,9 @@ public final class ChaosCommand implements Callable<Integer> {
     } else {
       tasks.add(nemesis(cluster, recording, true, random.split(), endNanos));
       tasks.add(nemesis(cluster, recording, false, random.split(), endNanos));
+      if (withBackups) {
+        tasks.add(() -> takeBackups(cluster, recording, endNanos));
+      }
     }
     tasks.add(() -> loseRacks(recording, endNanos));
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
@@ -321,11 +327,29 @@ public final class ChaosCommand implements Callable<Integer> {
     return List.of();
   }
 
+  private List<String> takeBackups(Cluster cluster, Recording recording, long endNanos)
+      throws InterruptedException, IOException {
+    for (int number = 1; System.nanoTime() + TIME_BETWEEN_BACKUPS.toNanos() < endNanos; number++) {
+      Thread.sleep(TIME_BETWEEN_BACKUPS);
+      Path file = BackupsAsReads.file(directory, number);
+      Files.deleteIfExists(file);
+      recording.aroundBackup(number, () -> progress("backup: " + cluster.backUp(file)));
+    }
+    return List.of();
+  }
+
   private int check(Path history) throws IOException {
     Checker checker = new Checker();
-    read(history, checker);
+    BackupsAsReads backups = new BackupsAsReads(history.toAbsolutePath().getParent(), checker);
+    read(history, backups);
     Verdict verdict = checker.verdict();
     System.out.println("\n" + verdict.render() + "\n");
+    if (withBackups || backups.count() > 0) {
+      System.out.println("Backups checked as reads: " + backups.count());
+    }
+    if (withBackups && backups.count() == 0) {
+      complaints.add("no backup was finished");
+    }
     complaints.forEach(complaint -> System.out.println("FAILED: " + complaint));
     if (!verdict.broken().isEmpty()) {
       System.out.println("BROKEN: " + verdict.broken());

@@ -68,6 +68,15 @@ final class Cluster implements Processes, AutoCloseable {
         == 0;
   }
 
+  /** Tells what the command said last. A backup may fail, if it says so and leaves no file. */
+  String backUp(Path file) {
+    Result result = run(List.of("backup", "--dir=" + directory, file.toString()));
+    if (Files.exists(file) != (result.status() == 0)) {
+      throw new ChaosFailure("a backup's file belies its exit status: " + result.output());
+    }
+    return result.output().strip().lines().reduce("", (_, later) -> later);
+  }
+
   @Override
   public Path log(String node) {
     return directory.resolve(node + ".log");

@@ -1,5 +1,6 @@
 package io.signalbox.chaos;
 
+import io.signalbox.history.ClientKind;
 import io.signalbox.history.HistoryFile;
 import io.signalbox.history.Recorder;
 import io.signalbox.history.load.Load;
@@ -25,8 +26,10 @@ final class Recording implements AutoCloseable {
   private final HistoryFile file;
   private final Recorder recorder;
   private final Workload workload;
+  private final String root;
 
   Recording(Path path, Load load, RandomGenerator random) throws IOException {
+    root = load.root();
     file = new HistoryFile(Files.newOutputStream(path));
     recorder = new Recorder(loop, file);
     workload = new Workload(loop, host.network(), recorder, load, random);
@@ -57,6 +60,16 @@ final class Recording implements AutoCloseable {
 
   void faultEnded(String what) {
     loop.execute(() -> recorder.faultEnded(what));
+  }
+
+  /** Notes when a backup begins and ends, for {@link BackupsAsReads}. */
+  void aroundBackup(int number, Runnable backup) {
+    String label = BackupsAsReads.label(number, root);
+    int connection =
+        CompletableFuture.supplyAsync(() -> recorder.opened(0, ClientKind.JAVA, label), loop)
+            .join();
+    backup.run();
+    loop.execute(() -> recorder.closed(connection));
   }
 
   @Override
