@@ -336,6 +336,23 @@ class SessionLifeTest {
     assertThat(rig.now().minus(start)).isGreaterThan(TIMEOUT.plusSeconds(2));
   }
 
+  /** The event waits for a heartbeat, the calls for the event, and the pings behind the calls. */
+  @Test
+  void anEventThatComesAfterAStallDoesNotBlockAFullInbox() {
+    owner.call(exists("/a", true));
+    owner.cut();
+    observer.must(create("/a", PERSISTENT));
+    owner.likeGo = true;
+    assertThat(owner.connect(0)).isTrue();
+    rig.server(0).store().setCut(true);
+    int last = IntStream.range(0, 3000).map(_ -> owner.send(get("/a", false))).max().orElseThrow();
+    rig.runFor(TIMEOUT.dividedBy(2));
+    rig.server(0).store().setCut(false);
+
+    assertThat(owner.reply(last).error()).isEqualTo(ErrorCode.OK);
+    assertThat(owner.events()).containsExactly("CREATED /a");
+  }
+
   /** Each of them is within its own bound, and together they would fill any heap. */
   @Test
   void aLoopStopsReadingWhenAllItsClientsTogetherHaveTooMuchWaiting() {

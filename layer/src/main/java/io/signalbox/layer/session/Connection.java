@@ -218,11 +218,7 @@ final class Connection implements Link.Receiver {
       clientele.noteWaiting(-1, -answered.call.sizeBytes());
     }
     clientele.noteAnswered(answered.call.request(), answered.arrivedNanos);
-    if (throttled) {
-      // Its pings may be stuck behind calls that we have chosen not to read.
-      heardNanos = loop.nowNanos();
-      lease.renewIfDue();
-    }
+    presumeHeardIfThrottled();
     outbox.add(
         new Unsent(Frames.reply(answered.call.xid(), zxid, reply), answered.arrivedNanos, zxid));
   }
@@ -232,8 +228,19 @@ final class Connection implements Link.Receiver {
    */
   void tell(Change change) {
     if (change.isVisibleTo(login.credentials())) {
+      presumeHeardIfThrottled();
       outbox.add(
           new Unsent(Frames.event(change.zxid(), change.type(), change.path()), openedNanos, 0));
+    }
+  }
+
+  /**
+   * The frame will need a lease, and pings may be stuck behind calls that we choose not to read.
+   */
+  private void presumeHeardIfThrottled() {
+    if (throttled) {
+      heardNanos = loop.nowNanos();
+      lease.renewIfDue();
     }
   }
 
