@@ -96,6 +96,38 @@ class BusyNeighbourTest {
     assertThat(observer.events()).containsExactly("DELETED /busy/lock", "CHILDREN_CHANGED /busy");
   }
 
+  /** Anyone may add a watch, to any path, and these paths all have the root's hash code. */
+  @Test
+  void aStreamOfWatchesOnUnrelatedPathsDoesNotKeepALockAlive() {
+    victim.cut();
+    Duration end = rig.now().plus(TIMEOUT).plusSeconds(5);
+    rig.runFor(TIMEOUT);
+    int added = 0;
+    while (observer.events().isEmpty() && rig.now().compareTo(end) < 0) {
+      ModelStore.Hold cleanup = rig.store.holdNext(Rig.touching("/busy/lock"));
+      do {
+        observer.must(Client.addWatch(withHashCodeOfRoot("/" + added++), false));
+      } while (!cleanup.hasCaught() && observer.events().isEmpty());
+      observer.must(Client.addWatch(withHashCodeOfRoot("/" + added++), false));
+      if (cleanup.hasCaught()) {
+        cleanup.release();
+      }
+    }
+
+    assertThat(observer.events()).containsExactly("DELETED /busy/lock");
+  }
+
+  private static String withHashCodeOfRoot(String prefix) {
+    char[] rest = "AAAAAAA".toCharArray();
+    long lacking = Integer.toUnsignedLong("/".hashCode() - (prefix + new String(rest)).hashCode());
+    for (int i = rest.length - 1; i >= 0; i--, lacking /= 31) {
+      rest[i] += (char) (lacking % 31);
+    }
+    String path = prefix + new String(rest);
+    assertThat(path).hasSameHashCodeAs("/");
+    return path;
+  }
+
   static Stream<Op> writesThatAnAclGuards() {
     return Stream.of(
         create("/busy/new", PERSISTENT), Client.delete("/busy/lock"), set("/busy", "v"));

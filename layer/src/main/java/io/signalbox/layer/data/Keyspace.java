@@ -126,8 +126,8 @@ final class Keyspace {
     return key('W', "", MEMBER);
   }
 
-  static Key tripwire(int pathHash) {
-    return key('W', Integer.toUnsignedString(pathHash, 32), MEMBER);
+  static Key tripwire(long pathHash) {
+    return key('W', Long.toUnsignedString(pathHash, 32), MEMBER);
   }
 
   static Key feed(int feed, char item) {

@@ -62,7 +62,7 @@ public final class Notices {
   /** Of those who post for one path from the same version, only one commits. */
   public void post(Watch watch, Effects into) {
     into.add(new Mutation.SetStampedKey(Keyspace.notices(LOG), 0, suffix(watch), PRESENT));
-    into.takeTurn(Keyspace.tripwire(watch.path().hashCode()));
+    into.takeTurn(Keyspace.tripwire(Hashes.of(watch.path())));
     into.add(new Mutation.Clear(commonTripwire.begin()));
   }
 
@@ -75,23 +75,21 @@ public final class Notices {
     }
   }
 
-  /** The hash codes of the paths at which a watch could be fired by the changes. */
-  private static Set<Integer> ancestry(Collection<Change> changes) {
-    Set<Integer> hashes = new LinkedHashSet<>();
+  /** The hashes of the paths at which a watch could be fired by the changes. */
+  private static Set<Long> ancestry(Collection<Change> changes) {
+    Set<Long> hashes = new LinkedHashSet<>();
     for (Change change : changes) {
       String path = change.path();
-      hashes.add(Paths.ROOT.hashCode());
-      hashes.add(path.hashCode());
-      // Each ancestor's hash code, without making a string of it.
-      for (int i = 1, hash = '/', depth = 1;
-          i < path.length() && depth <= Watch.MAX_RECURSIVE_DEPTH;
-          i++) {
-        if (path.charAt(i) == '/') {
+      // Each ancestor's hash, without making a string of it.
+      long hash = Hashes.of(Paths.ROOT);
+      hashes.add(hash);
+      for (int i = 1, depth = 1; i < path.length(); i++) {
+        if (path.charAt(i) == '/' && depth++ <= Watch.MAX_RECURSIVE_DEPTH) {
           hashes.add(hash);
-          depth++;
         }
-        hash = 31 * hash + path.charAt(i);
+        hash = Hashes.extend(hash, path.charAt(i));
       }
+      hashes.add(hash);
     }
     return hashes;
   }

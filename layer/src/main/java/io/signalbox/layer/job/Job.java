@@ -5,6 +5,7 @@ import io.signalbox.layer.access.Committer;
 import io.signalbox.layer.access.Work;
 import io.signalbox.layer.auth.Caller;
 import io.signalbox.layer.data.Bulletin;
+import io.signalbox.layer.data.Hashes;
 import io.signalbox.layer.data.JobId;
 import io.signalbox.layer.data.Logs.Follower;
 import io.signalbox.layer.data.Receipt;

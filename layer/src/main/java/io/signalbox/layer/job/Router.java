@@ -3,6 +3,7 @@ package io.signalbox.layer.job;
 import io.micrometer.core.instrument.Counter;
 import io.signalbox.layer.access.Access;
 import io.signalbox.layer.data.Bulletin;
+import io.signalbox.layer.data.Hashes;
 import io.signalbox.layer.data.Member;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Network;

@@ -2,6 +2,7 @@ package io.signalbox.layer.job;
 
 import io.signalbox.layer.access.Access;
 import io.signalbox.layer.data.Bulletin;
+import io.signalbox.layer.data.Hashes;
 import io.signalbox.runtime.Loop;
 import java.util.List;
 import java.util.function.Consumer;
