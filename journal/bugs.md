@@ -40,6 +40,11 @@ entries on speed.
 | a backup of FoundationDB under `fleet` | Its reads crowded the clients' out. | [backup](backup.md) |
 | `fleet` on separate machines | Under overload the rate fell by 30%. | [overload](overload.md) |
 | faults at 150,000 writes a second | A store node that had been away for seconds never caught up under load. | [lanes](pipelined-lanes.md#catching-up-under-load) |
+| a second reading of the layer | Watches on paths with the root's hash code aborted every write, and **kept a dead session's lock alive**. | [standing watches](standing-watches.md) |
+| | A loop that had missed more of the shared feed than it could read in a version's 5 s never served again. | `FeedTest` |
+| | After a stall, an event held up a connection with a full inbox until its client gave up. | `SessionLifeTest` |
+| | A store could find a job of thousands of short watches too large, and it was tried for ever. | `TooLargeTest` |
+| | **Not fixed:** a session's catch-up that cannot be read in 5 s is tried for ever. | [limits](../docs/guarantees.md#persistent-and-recursive-watches) |
 | the fuzzer | Nothing. | [simulator](simulator.md#fuzzing) |
 
 The last three bugs survived 10,000 seeds. One needs real files, and the simulator never forces a rejoin

@@ -37,6 +37,9 @@ The rest of the time is covered by *tripwires*: keys that a notice writes and wr
 each is 16 bytes in the store's log, and by then bytes between machines had turned out to be the limit.
 That made some 90 bytes a write, or 8%. Now a tripwire is also named as a group, which takes 8.
 
+A tripwire was first named by its path's `hashCode`. Anyone can make up paths that share the root's, and may
+watch them, which aborted every writer each time. It is now a hash of 64 bits that cannot be run backwards.
+
 Counted in a `fleet` of 6,000 sessions at 10,000 writes a second, on two servers of two loops:
 
 | | a second | share |
