@@ -34,9 +34,9 @@ With it, 578e80a made **43,900 to 46,700** in three runs, to ZooKeeper's 39,700 
 and **misses the goal of 1.5**. I had expected 55,000. Pausing the owner cost 433 to 497 ms, and killing it 242 to 268.
 
 **The ceiling.** I had taken it for the owner's thread. That is only 64 to 73% busy. Timing each fold showed
-two stages of about the same length, each 11 to 13 us a create: reading and deciding, and committing. A commit
-passes whole through the client, a front, a lane and the resolver, so its time is the sum of theirs, and the next
-cannot leave until it is back. Single runs, on 18 cores of a busy machine:
+two stages: reading and deciding, at 11 to 17 us a create, and committing, at 9 or more. A fold passes whole through
+each thread on its way, so a stage's time is the sum of theirs, and only one fold is in each stage.
+Single runs, on 18 cores of a busy machine:
 
 | | creates a second |
 |---|---|
@@ -45,7 +45,8 @@ cannot leave until it is back. Single runs, on 18 cores of a busy machine:
 | no compression within one machine, and a pipelined lane | 51,000 to 52,000 |
 | folds of at most 800, or 400, in place of about 1,500 | 50,000, and 40,000 |
 
-Two commits under way would lift it, but conflicts can say only "not if that was written", never "only if". A
-second fold that overtook a failed first would leave a gap in the numbers, which ZooKeeper never does. What is left
-is less work for each create: three scans could be one, if followers lay in their node's group and an origin could
-vouch for its session to an owner.
+Two commits cannot be under way: conflicts can say only "not if that was written", never "only if", so a second
+fold that overtook a failed first would leave a gap in the numbers, which ZooKeeper never does. Two folds could be
+*reading* at once, and that is the next thing to try, though the owner's thread would then stop it near 70,000. After
+that, three scans a create could be one, if followers lay in their node's group and an origin could vouch for its
+session to an owner.
