@@ -44,6 +44,7 @@ Single runs, on 18 cores of a busy machine:
 | a fold's commit leaves before the next is read for, and before the last is answered | 45,000 |
 | no compression within one machine, and a pipelined lane | 51,000 to 52,000 |
 | folds of at most 800, or 400, in place of about 1,500 | 50,000, and 40,000 |
+| later, a fold's reads sent in pieces while it still asks; not kept | 51,000 and 56,000, against 55,000 without |
 
 Two commits cannot be under way: conflicts can say only "not if that was written", never "only if", so a second
 fold that overtook a failed first would leave a gap in the numbers, which ZooKeeper never does. Two folds could be
