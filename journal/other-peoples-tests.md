@@ -40,7 +40,35 @@ times more work than cores. Some that passed never reach Signalbox: they test th
 The last row is a judgement. Most of its tests race within the client, or expect a server to restart at once. We ran six again, and
 they passed. Two deserved more. Go's `TestSetWatchers` leaves one second for a list of 1,000 watches in pieces of 1 kB: we took 0.2
 to 0.7 s in three more runs, since each piece costs trips to the store. And Curator's `TestLongNetworkPartition` once waited in vain for a queue's
-item, which is how a lost watch would look. It passed 13 times afterwards, and **we do not know why it failed**.
+item, which is how a lost watch would look. It passed 13 times afterwards, and **we do not know why it failed**: see [below](#the-item-that-never-came).
 
 **What they found.** A `check` outside a multi was served, where ZooKeeper refuses it. And `cons` was missing, which is how an operator
 finds the machine that owns an ephemeral node. Both are put right, and the counts for ZooKeeper are from after that.
+
+## The item that never came
+
+`TestLongNetworkPartition` starts a queue's consumer, kills the only server for 52 s, and restarts it. By then the consumer's
+client has given up its session. A second client puts one item, and the consumer has 50 s to get it. So no watch has to survive a
+reconnect: the consumer lists the queue anew, with a watch, in a new session. The log of the run that failed was not kept.
+
+| what could fail it | what we know |
+|---|---|
+| Ours: the put races the new watch, and is not logged for it. | A writer conflicts on a watch's followers. `WatchTest` races the two, and the simulator checks every event. |
+| Ours: the key watch that wakes the server is lost in the restart. | That would cost 2 s, since a loop reads its feeds that often anyway. |
+| Ours: the queue's parent, a container, is reaped. | It has a child throughout. |
+| Curator's: the consumer deletes an item before it hands it over. If that reply is lost, the retry finds no node, and drops the item. | From reading its code. We did not see it happen. |
+| Curator's: a listing or a put that fails in the background is dropped in silence. | The same. |
+| The machine's: it was overloaded, and ran out of memory once that hour. | We cannot tell whether that touched this run. |
+
+We then ran that scenario with Curator 5.9.0 and the test's own timeouts, for 25 or 50 pairs of clients at a time, each with its own queue.
+
+| server | restarts | items delivered |
+|---|---|---|
+| `dev`, killed, and away for 52 to 67 s | 28 | 1,400 of 1,400 |
+| the same, drained in place of killed | 14 | 700 of 700 |
+| a build from just after the failure, killed, on one core with its clients and four busy loops | 14 | 350 of 350 |
+| ZooKeeper 3.9.6, killed | 14 | 700 of 700 |
+
+**It was not reproduced, and so is not explained.** That rules out a watch that is lost often in this scenario. It does not rule out a
+rare loss, nor one in the very build that failed, and pairs that share a restart are not independent trials. A reading of the path from
+follow to event found nothing that loses one. It did find [other bugs](bugs.md), none of which this scenario can reach.
