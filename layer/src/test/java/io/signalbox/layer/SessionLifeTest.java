@@ -262,6 +262,22 @@ class SessionLifeTest {
   }
 
   @Test
+  void aServerThatWakesAfterTheSessionHasMovedDropsItsWrite() {
+    owner.must(create("/route", PERSISTENT));
+    for (int from = 0; from < 20; from++) {
+      rig.server(from % 2).pause();
+      owner.send(set("/route", "old"));
+      owner.connect(1 - from % 2);
+      owner.must(set("/route", "new"));
+      rig.runFor(ofMillis(100));
+      rig.server(from % 2).resume();
+      rig.runFor(ofMillis(100));
+
+      assertThat(owner.call(get("/route", false)).text()).isEqualTo("new");
+    }
+  }
+
+  @Test
   void closeIsAnsweredOnlyWhenAllOfManyEphemeralsAreGoneInBoundedSteps() {
     createManyEphemerals();
     owner.must(close());

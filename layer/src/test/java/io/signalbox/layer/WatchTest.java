@@ -342,6 +342,7 @@ class WatchTest {
     rig.store.holdNext(
         txn -> {
           txn.readKeys().forEach(key -> dependedOn.add(group(key)));
+          txn.readRanges().forEach(range -> dependedOn.add(group(range.begin())));
           txn.mutations().stream()
               .filter(Mutation.SetStampedKey.class::isInstance)
               .forEach(append -> appendedTo.add(group(Rig.key(append))));
@@ -385,11 +386,13 @@ class WatchTest {
     rig.connect(2);
     rig.runFor(ofSeconds(1));
     int watches = rig.store.watchCount();
-    for (int i = 0; i < 30; i++) {
-      rig.connect(i % 3).must(get("/b", true));
-    }
+    List<Client> clients = IntStream.range(0, 30).mapToObj(i -> rig.connect(i % 3)).toList();
+    clients.forEach(client -> client.must(get("/a", true), set("/a", "v"), get("/b", true)));
     rig.runFor(ofSeconds(1));
 
     assertThat(rig.store.watchCount()).isEqualTo(watches).isEqualTo(2 * 3);
+    clients.forEach(Client::cut);
+    rig.runFor(ofSeconds(1));
+    assertThat(rig.store.watchCount()).isEqualTo(watches);
   }
 }

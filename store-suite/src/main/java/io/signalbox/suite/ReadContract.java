@@ -190,7 +190,9 @@ public interface ReadContract extends Fixture {
   @Test
   default void aVersionCanBeCommittedFromForAboutItsLifetime() {
     Duration step = Limits.VERSION_LIFETIME.dividedBy(10);
-    alice().write(set("b:k", ""));
+    if (subject().idleAge().isPositive()) {
+      alice().write(set("b:k", ""));
+    }
     long version = alice().freshVersion();
     long bornNanos = subject().nowNanos();
     Transaction transaction =

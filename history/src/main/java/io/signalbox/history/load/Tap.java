@@ -29,6 +29,9 @@ final class Tap implements Network {
     DELAY
   }
 
+  /** A close that follows a client's last requests lets the server drop them without thought. */
+  private static final int LINES_PER_LOST_CLOSE = 4;
+
   private final Network network;
   private final Recorder recorder;
   private final int client;
@@ -160,7 +163,7 @@ final class Tap implements Network {
         closedForClient = true;
         loop.execute(receiver::onClosed);
       }
-      if (harm == null && link != null) {
+      if (harm == null && link != null && number % LINES_PER_LOST_CLOSE != 0) {
         link.close();
       }
     }
