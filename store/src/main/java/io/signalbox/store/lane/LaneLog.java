@@ -12,6 +12,8 @@ import io.signalbox.store.protocol.Tuning;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 
 /**
@@ -19,7 +21,7 @@ import java.util.function.Consumer;
  * files, with an index and the newest batches in memory. Rounds rise strictly along it.
  *
  * <p>It belongs to the lane's loop, but waits for the disk on others where it can: one for syncs,
- * and one for freeing files, which can take tens of milliseconds.
+ * and one for freeing files, which can take seconds.
  */
 final class LaneLog {
   static final ByteBuffer EMPTY = ByteBuffer.allocate(0);
@@ -40,6 +42,9 @@ final class LaneLog {
   private final Tuning tuning;
   private final String prefix;
   private final List<Segment> segments = new ArrayList<>();
+
+  /** The names of trimmed segments that are still on disk, oldest first. */
+  private final Queue<String> trimmed = new ConcurrentLinkedQueue<>();
 
   /** The base, and then every entry. */
   private final List<Entry> entries = new ArrayList<>();
@@ -92,6 +97,7 @@ final class LaneLog {
    * @param expected whether there must be a log
    */
   void recover(boolean expected, Consumer<Damage> onDamage) {
+    deleteTrimmed();
     if (!segments.isEmpty()) {
       // Its old handle is closed later, and must by then have nothing to write or to cut off.
       segments.getLast().finish();
@@ -324,13 +330,15 @@ final class LaneLog {
       entries.subList(0, (int) (newBase - baseIndex())).clear();
       entries.getFirst().cached = null;
       Segment segment = segments.removeFirst();
-      choreLoop.execute(() -> disk.delete(segment.name));
+      trimmed.add(segment.name);
+      choreLoop.execute(this::deleteTrimmed);
       closeLater(segment);
     }
   }
 
   /** Drops everything, to go on from an entry that is committed and that peers have trimmed. */
   void reset(Position base, long round) {
+    deleteTrimmed();
     while (!segments.isEmpty()) {
       delete(segments.removeLast());
     }
@@ -353,6 +361,16 @@ final class LaneLog {
     segment.publish();
     disk.delete(segment.name);
     closeLater(segment);
+  }
+
+  /**
+   * A chore, but a log that starts again cannot wait for that: what is left would pass for a gap,
+   * and a late deletion could hit a new file of the same name.
+   */
+  private synchronized void deleteTrimmed() {
+    while (!trimmed.isEmpty()) {
+      disk.delete(trimmed.remove());
+    }
   }
 
   /** After any sync of it that is under way. */

@@ -10,6 +10,7 @@ import io.signalbox.runtime.Loop;
 import io.signalbox.store.SimulatedCluster;
 import io.signalbox.store.disk.Damage;
 import io.signalbox.store.protocol.Batch;
+import io.signalbox.store.protocol.Message.Position;
 import io.signalbox.store.protocol.Tuning;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -44,6 +45,34 @@ class LaneLogTest {
       restarted.recover(true, Assertions::fail);
       assertThat(restarted.lastRound()).isEqualTo(second.round());
     }
+  }
+
+  @Test
+  void aLogThatStartsAgainLeavesNoTrimmedFileToPassForAGapAfterARestart() {
+    Rig rig = new Rig(1);
+    rig.trimWhileChoresLag();
+    rig.log.reset(new Position(1, 1000), 1000);
+    rig.log.append(new Batch(1, 1001, LaneLog.EMPTY));
+    rig.log.sync();
+
+    rig.reopen();
+    assertThat(rig.damage).isEmpty();
+    assertThat(rig.log.lastIndex()).isEqualTo(1001);
+  }
+
+  @Test
+  void aLateChoreDeletesNoFileOfALogThatWasRepairedMeanwhile() {
+    Rig rig = new Rig(1);
+    rig.trimWhileChoresLag();
+    rig.disk.list().forEach(name -> rig.disk.flipBit(name, 0));
+    rig.log.recover(true, _ -> {});
+    rig.log.append(new Batch(1, 1, LaneLog.EMPTY));
+    rig.log.sync();
+    rig.simulation.runFor(Duration.ofMinutes(1));
+
+    rig.reopen();
+    assertThat(rig.damage).isEmpty();
+    assertThat(rig.log.lastIndex()).isEqualTo(1);
   }
 
   @Property(tries = 300, seed = "1")
@@ -93,6 +122,7 @@ class LaneLogTest {
     final List<Batch> written = new ArrayList<>();
     final List<Damage> damage = new ArrayList<>();
     Simulation.Process process;
+    Simulation.SimulatedLoop choreLoop;
     LaneLog log;
     long synced;
     long round;
@@ -110,7 +140,8 @@ class LaneLogTest {
       }
       process = simulation.newProcess();
       Loop loop = process.newLoop();
-      log = new LaneLog(0, disk, loop, loop, loop, SimulatedCluster.TINY);
+      choreLoop = process.newLoop();
+      log = new LaneLog(0, disk, loop, loop, choreLoop, SimulatedCluster.TINY);
       log.recover(!written.isEmpty(), damage::add);
     }
 
@@ -133,6 +164,17 @@ class LaneLogTest {
           }
         }
         default -> append();
+      }
+    }
+
+    /** Freeing a few files by steps keeps that loop busy for seconds. */
+    void trimWhileChoresLag() {
+      choreLoop.stall(Duration.ofSeconds(5));
+      while (log.baseIndex() == 0) {
+        append();
+        log.sync();
+        log.commit(log.lastIndex());
+        log.trim(round);
       }
     }
 
