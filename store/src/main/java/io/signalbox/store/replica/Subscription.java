@@ -38,6 +38,9 @@ final class Subscription {
   private int ticksOnSource;
   private long bytesSinceRenewal;
 
+  /** The latest batch came after one that was lost, as with a link that broke. */
+  private boolean hasGap;
+
   Subscription(int lane, Context context, long afterRound) {
     this.lane = lane;
     this.context = context;
@@ -52,7 +55,8 @@ final class Subscription {
   }
 
   void receive(Message.Feed feed) {
-    if (feed.previousRound() <= receivedRound && feed.batch().round() > receivedRound) {
+    hasGap = feed.previousRound() > receivedRound;
+    if (!hasGap && feed.batch().round() > receivedRound) {
       batches.add(feed.batch());
       receivedRound = feed.batch().round();
       silentTicks = 0;
@@ -93,6 +97,8 @@ final class Subscription {
     } else if (best != preferred || detourEnds) {
       detours = best != preferred ? 0 : detours;
       subscribe(best);
+    } else if (isTick && hasGap) {
+      subscribe(source);
     } else if (isTick) {
       renew();
     }
@@ -132,6 +138,7 @@ final class Subscription {
 
   private void subscribe(int node) {
     source = node;
+    hasGap = false;
     ticksOnSource = 0;
     id = context.random().nextLong();
     silentTicks = 0;
