@@ -29,6 +29,7 @@ entries on speed.
 | | A multi of 16,000 paths with one hash held a loop for 10 s. | 60f0454 |
 | | A late watch list could bring back a watch that had been removed. | [standing watches](standing-watches.md#after-a-reconnect) |
 | reading the store | A late close could **cut synced entries** off a log that was being repaired. | 6e4556f |
+| | Trimmed segments were deleted late. If a follower started again from its leader's base meanwhile, a restart took them for a gap and **dropped entries that it had acknowledged**, as if its disk had failed. A late deletion could also hit a repaired log's new file. | `LaneLogTest` |
 | | A node that came back unwiped after a lossy `force-rejoin` **served diverged reads**. | 68c33f6 |
 | | A lane whose three disks were wiped passed for new, and was **served without its writes**. | a238f54 |
 | ZooKeeper's own tests | A `check` outside a multi was served. ZooKeeper refuses it. | [their tests](other-peoples-tests.md) |
@@ -40,6 +41,7 @@ entries on speed.
 | a backup of FoundationDB under `fleet` | Its reads crowded the clients' out. | [backup](backup.md) |
 | `fleet` on separate machines | Under overload the rate fell by 30%. | [overload](overload.md) |
 | faults at 150,000 writes a second | A store node that had been away for seconds never caught up under load. | [lanes](pipelined-lanes.md#catching-up-under-load) |
+| messages between store nodes led astray | Each lost batch cost a node's feed 250 ms, so steady loss stopped all commits. It now asks again at the next tick. | `FaultsTest` |
 | a second reading of the layer | Watches on paths with the root's hash code aborted every write, and **kept a dead session's lock alive**. | [standing watches](standing-watches.md) |
 | | A loop that had missed more of the shared feed than it could read in a version's 5 s never served again. | `FeedTest` |
 | | After a stall, an event held up a connection with a full inbox until its client gave up. | `SessionLifeTest` |

@@ -41,6 +41,7 @@ when the power fails. After each strike the cluster must become whole by itself.
 | wrong clocks | `WRONG_CLOCKS`: half to double speed, jumps both ways | | a commit in every 4 s |
 | a foreign node | `FOREIGN_NODE` | the node stops | a commit in every second |
 | (not promised) | `STALLED_THREAD`, `STORM`, `STORM_AT_BIRTH` | | recovery |
+| (not promised) | `STORM_WITH_MESSAGES_ASTRAY`: one in twenty between nodes is lost, late or repeated | | a commit in every 4 s until the storm, then recovery |
 
 `NodeFaultsTest` and `DiskFaultsTest` do most of these to real processes, with production's file
 sizes. `bench store --check-history` records the same history while faults come from outside. Bounds

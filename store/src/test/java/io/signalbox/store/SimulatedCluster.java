@@ -31,6 +31,7 @@ public final class SimulatedCluster implements StoreUnderTest {
 
   private StoreClient shared;
   private int clients;
+  private boolean unruly;
 
   public SimulatedCluster(long seed, int nodes, int lanes, Tuning tuning) {
     simulation = new Simulation(seed);
@@ -62,7 +63,7 @@ public final class SimulatedCluster implements StoreUnderTest {
             settings,
             node,
             name -> named.computeIfAbsent(name, _ -> process.newLoop()),
-            network.host(host(node)),
+            new UnrulyNetwork(network.host(host(node)), simulation.random(), () -> unruly),
             disks[node],
             simulation.random()));
   }
@@ -95,6 +96,11 @@ public final class SimulatedCluster implements StoreUnderTest {
     IntStream.range(0, disks.length)
         .filter(other -> other != node)
         .forEach(other -> network.cut(host(node), host(other)));
+  }
+
+  /** See {@link UnrulyNetwork}. */
+  public void setUnruly(boolean unruly) {
+    this.unruly = unruly;
   }
 
   /** The host is named {@code client-1}, {@code client-2} and so on. */

@@ -29,6 +29,7 @@ enum Fault {
   OLD_DISK(trial -> DiskFaults.forget(trial, true)),
   FOREIGN_NODE(DiskFaults::bringForeignDisk),
   STORM(trial -> new Storm(trial, trial.victim()).rage()),
+  STORM_WITH_MESSAGES_ASTRAY(NetworkFaults::leadMessagesAstray),
   /** It begins while the cluster is still forming, when no node has data that it can spare. */
   STORM_AT_BIRTH(trial -> new Storm(trial, Storm.NOBODY).rage());
 

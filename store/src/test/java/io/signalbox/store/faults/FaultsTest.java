@@ -45,6 +45,10 @@ class FaultsTest {
           new Case(Fault.STALLED_THREAD, 17),
           // After a stall a node kept to a dead feeder.
           new Case(Fault.NO_QUORUM, 3),
+          // A feed with a gap was mended only once it had been silent.
+          new Case(Fault.STORM_WITH_MESSAGES_ASTRAY, 17),
+          // The test's own fault: one storm's flipped bit lay unread until the next wiped a disk.
+          new Case(Fault.STORM_WITH_MESSAGES_ASTRAY, 87),
           // The test's own fault: a round that had its quorum was answered after over 0.5 s.
           new Case(Fault.NO_QUORUM, 194),
           new Case(Fault.NO_QUORUM, 768),

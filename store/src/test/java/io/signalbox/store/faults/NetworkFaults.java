@@ -64,6 +64,20 @@ final class NetworkFaults {
     }
   }
 
+  /** Appends, votes and the rest are lost, repeated and reordered: alone, and then in a storm. */
+  static void leadMessagesAstray(Trial trial) {
+    int unlucky = trial.victim();
+    trial.note("messages between nodes go astray");
+    trial.cluster.setUnruly(true);
+    trial.expectCommitsFor(trial.between(500, 3000), MAX_GAP);
+    new Storm(trial, unlucky).rage();
+    trial.cluster.setUnruly(false);
+    trial.awaitRecovery();
+    // A flipped bit is found only when it is read, and the next storm may harm another disk.
+    trial.kill(unlucky);
+    trial.start(unlucky);
+  }
+
   /** Two replicas of one lane are killed, or cut off each by itself. */
   static void loseQuorum(Trial trial) {
     int lane = trial.random.nextInt(trial.layout.lanes());
@@ -96,7 +110,7 @@ final class NetworkFaults {
     trial.letPass(Trial.ANSWER_TIME);
     List<Long> settledRounds = replicas.stream().map(lastRound).toList();
     trial.letPass(outage);
-    // A leader appends only once its last batch has committed.
+    // By then a leader has all the batches under way that it may, or has stepped down.
     assertThat(replicas.stream().map(lastRound))
         .as("the logs of a lane without a quorum")
         .isEqualTo(settledRounds);
