@@ -23,6 +23,7 @@ wrong. "Measured before the project began" marks a figure that we did not measur
 - [Containers and TTL nodes](containers-and-ttl.md)
 - [Time and expiry](time-and-expiry.md)
 - [Access control](access-control.md), and [what TLS costs](tls.md)
+- [What all of these cost the main job](what-the-features-cost.md)
 
 **What bites at scale**
 - [Losing a rack](rack-loss.md), [the herd](herd.md), [the sequential storm](sequential-storm.md),

@@ -30,7 +30,7 @@ same busy cores. These are us of CPU for each write, in the store and in the ser
 | 2,500 | 659 and 343 | 675 and 351 |
 
 In later profiles the checks and limits together were 1 to 2% of a server. Nodes with other ACLs than the open one
-were not measured: each check decodes the list.
+were not measured: each check decodes the list. [A later measurement](what-the-features-cost.md) covers all the features together.
 
 ## Events
 

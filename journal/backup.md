@@ -46,8 +46,8 @@ would be the cure.
 | 15,000 writes a second | 26 s | one: 266,000 items in 3 s | 38 s | about 90 and 170 ms |
 | 8,000, with nine threads waiting for each core | 50 s | one: 282,000 items in 5 s | 82 s | seconds, either way |
 
-The first and last rows are from before the pacing below. We did not measure the idle cost apart from
-the rest of a write.
+The first and last rows are from before the pacing below. The idle cost was measured only
+[with that of the other features](what-the-features-cost.md).
 
 **A wrong guess: a fixed 3,000 reads in flight.** That is 12 ms of our store's time. A small FoundationDB
 read 10,000 to 20,000 nodes a second, so clients' reads queued behind ours, and 1,000 writes a second

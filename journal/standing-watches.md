@@ -49,7 +49,8 @@ Counted in a `fleet` of 6,000 sessions at 10,000 writes a second, on two servers
 | transactions that waited for the notices | under 2 | 0.02% |
 
 The reads go with loops and round trips, not with writes: when the machine was overloaded they were
-about 0.1%. The difference in throughput was not measured: the machine was too noisy to show 5%.
+about 0.1%. The difference in throughput was [measured later](what-the-features-cost.md), with the other
+features: 1 or 2% in all.
 
 ## Every change, once
 
