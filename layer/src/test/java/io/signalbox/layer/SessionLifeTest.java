@@ -389,6 +389,49 @@ class SessionLifeTest {
     IntStream.range(0, 40).forEach(i -> greedy.get(i).reply(last.get(i)));
   }
 
+  @Test
+  void aDeadClientsBacklogAtASwampedLoopDoesNotKeepItsLock() {
+    holdLockAndFallSilent();
+    swampAndLeaveABacklog();
+
+    assertThat(timeUntilLockIsGone()).isBetween(TIMEOUT, TIMEOUT.plusSeconds(5));
+  }
+
+  @Test
+  void aLiveClientOutlastsItsBacklogAtASwampedLoop() {
+    Duration start = rig.now();
+    int last = swampAndLeaveABacklog();
+
+    assertThat(owner.reply(last).error()).isEqualTo(ErrorCode.OK);
+    assertThat(rig.now().minus(start)).isGreaterThan(TIMEOUT.plusSeconds(5));
+  }
+
+  /** The reply waits for a heartbeat, and the ping that would earn one is not delivered. */
+  @Test
+  void aLatePingAtASwampedLoopIsNoticed() {
+    owner.pinging = false;
+    int last = swampAndLeaveABacklog();
+    rig.runFor(TIMEOUT.minusSeconds(2));
+    owner.pinging = true;
+
+    assertThat(owner.reply(last).error()).isEqualTo(ErrorCode.OK);
+  }
+
+  /** Writes and reads alternate, so that each is a step of its own. Returns the owner's last. */
+  private int swampAndLeaveABacklog() {
+    List<Client> greedy = IntStream.range(0, 10).mapToObj(_ -> rig.connect(0)).toList();
+    rig.store.setMaxDelay(ofMillis(100));
+    Client.Op write = set("/", "v".repeat(10_000));
+    for (Client client : greedy) {
+      IntStream.range(0, 800).forEach(i -> client.send(i % 2 == 0 ? write : exists("/", false)));
+    }
+    rig.runFor(ofMillis(100));
+    return IntStream.range(0, 80)
+        .map(i -> owner.send(i % 2 == 0 ? set("/", "x") : exists("/", false)))
+        .max()
+        .orElseThrow();
+  }
+
   private void createManyEphemerals() {
     owner.must(create("/many", PERSISTENT));
     owner.must(

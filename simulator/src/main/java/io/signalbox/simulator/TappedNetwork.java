@@ -33,6 +33,11 @@ record TappedNetwork(Network network, BiConsumer<Link, ByteBuffer> tap) implemen
     }
 
     @Override
+    public long quietNanos() {
+      return link.quietNanos();
+    }
+
+    @Override
     public void setReading(boolean reading) {
       link.setReading(reading);
     }

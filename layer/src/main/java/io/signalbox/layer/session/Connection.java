@@ -35,6 +35,9 @@ final class Connection implements Link.Receiver {
   /** How long a client has for its handshake, and the store for admitting it. */
   private static final Duration MAX_GREETING = Duration.ofSeconds(20);
 
+  /** Small beside the shortest timeout, and rare enough for every connection to afford. */
+  private static final Duration LISTEN_INTERVAL = Duration.ofMillis(250);
+
   private enum State {
     NEW,
     GREETED,
@@ -66,6 +69,7 @@ final class Connection implements Link.Receiver {
   private long waitingBytes;
   private boolean throttled;
   private boolean attendScheduled;
+  private boolean listenScheduled;
   private long heardNanos;
   private long attendedNanos;
   private long writableNanos;
@@ -99,10 +103,11 @@ final class Connection implements Link.Receiver {
       return;
     }
     receivedFrames++;
+    long arrivedNanos = lastArrivalNanos();
     if (state == State.SERVING) {
-      attendedNanos += Math.min(loop.nowNanos() - heardNanos, lease.timeoutNanos() / 2);
+      attendedNanos += Math.min(arrivedNanos - heardNanos, lease.timeoutNanos() / 2);
     }
-    heardNanos = loop.nowNanos();
+    heardNanos = arrivedNanos;
     switch (state) {
       case NEW -> {
         state = State.GREETED;
@@ -112,6 +117,12 @@ final class Connection implements Link.Receiver {
       case GREETED, SERVING -> Call.decode(frame).ifPresentOrElse(this::receive, this::close);
       case PARTING, CLOSED -> {}
     }
+  }
+
+  /** A frame that the link has held is no sign that the client is still alive. */
+  private long lastArrivalNanos() {
+    long quietNanos = link.quietNanos();
+    return heardNanos + Math.max(0, loop.nowNanos() - quietNanos - heardNanos);
   }
 
   private void receive(Call call) {
@@ -218,7 +229,7 @@ final class Connection implements Link.Receiver {
       clientele.noteWaiting(-1, -answered.call.sizeBytes());
     }
     clientele.noteAnswered(answered.call.request(), answered.arrivedNanos);
-    presumeHeardIfThrottled();
+    listenIfThrottled();
     outbox.add(
         new Unsent(Frames.reply(answered.call.xid(), zxid, reply), answered.arrivedNanos, zxid));
   }
@@ -228,7 +239,7 @@ final class Connection implements Link.Receiver {
    */
   void tell(Change change) {
     if (change.isVisibleTo(login.credentials())) {
-      presumeHeardIfThrottled();
+      listenIfThrottled();
       outbox.add(
           new Unsent(Frames.event(change.zxid(), change.type(), change.path()), openedNanos, 0));
     }
@@ -236,11 +247,28 @@ final class Connection implements Link.Receiver {
 
   /**
    * The frame will need a lease, and pings may be stuck behind calls that we choose not to read.
+   * The link has seen them come, unless it is too full to tell, and then we presume that they have.
    */
-  private void presumeHeardIfThrottled() {
+  private void listenIfThrottled() {
     if (throttled) {
-      heardNanos = loop.nowNanos();
+      heardNanos = lastArrivalNanos();
       lease.renewIfDue();
+    }
+  }
+
+  /** Frames wait for the lease, and a paused link does not say when the next ping comes. */
+  private void listenAgainSoon() {
+    if (throttled && !outbox.isEmpty() && !listenScheduled) {
+      listenScheduled = true;
+      loop.schedule(
+          LISTEN_INTERVAL,
+          () -> {
+            listenScheduled = false;
+            if (isServing()) {
+              listenIfThrottled();
+              listenAgainSoon();
+            }
+          });
     }
   }
 
@@ -264,6 +292,7 @@ final class Connection implements Link.Receiver {
       close();
     }
     throttle();
+    listenAgainSoon();
     onChange.run();
   }
 
