@@ -5,7 +5,8 @@ a write p50 of 18 ms at 2,000 writes a second, 36 at 20,000 and 102 at 60,000. N
 65% busy. On one machine the same code had a *p99* of 13 ms at 20,000.
 
 The figures in this entry and the next three are single runs of 6 to 12 s, most on a million nodes, on
-virtual machines that differed from hour to hour. Trust the large differences only.
+virtual machines that differed from hour to hour. Trust the large differences only. In that first run,
+111 live sessions expired at 120,000 offered; no later overload expired any.
 
 **The network.** Each machine's traffic passes through one thread, which is full at about 65,000 packets
 a second each way, and then takes two cores with its helpers. A small echo program, run beside the load,
