@@ -34,7 +34,7 @@ the scripted test beside each fix that keeps the bug from coming back.
 ## Bugs found
 
 The first 2,500 seeds all passed. The first failures came with the shared log, once its limits and the
-longest timeout were shrunk. Four of the five bugs lost or delayed a watch event, and none touched the tree.
+longest timeout were shrunk. Four of the first five bugs lost or delayed a watch event, and none touched the tree.
 
 | seeds | bug | fix and test |
 |---|---|---|
@@ -43,57 +43,82 @@ longest timeout were shrunk. Four of the five bugs lost or delayed a watch event
 | 72, on a trial branch | A Go client's first piece of a watch list was taken for the whole, if the paths fitted in one. It looked like a fault of our test client, whose pieces are small. But the real one counts four bytes more for each path. | Never take Go's list for complete. `goGetsItsEventBeforeAReadBetweenThePiecesOfItsList` |
 | 12652, 13400 | "Heard from a timeout later" was taken as a receipt for events. A partition delivered old pings after the client had hung up, and the log was trimmed. | A silence counts for half a timeout at most. `aPingThatWasHeldUpDoesNotAcknowledgeAnEvent` |
 | 29620 | A piece of a Go client's list waited four seconds behind its requests, and its watches were dropped as unused meanwhile. | No upkeep while a list may still be coming. `goKeepsItsWatchesWhileItsListWaitsBehindSlowRequests` |
+| 385, much later | A watch list ends after 250 ms of silence. But the silence could be the server's: the next piece sat in its inbox while the first one's reply waited for the lease. Events then came out of order. It showed soon after reads were first held back. | No end while a call is waiting. `aPieceThatWaitsForTheLeaseIsNotTakenForSilence` |
 
 Seeds 6932 and 8034 were **the checker's** mistake. It took the sending of an unanswered request for the
 latest time at which that could have had its effect, and so accused an honest close. Both pass on their
 own commits with only the checker corrected, and a twin test shows that the lie is still caught.
 
-The last two showed about once in 7,000 and in 30,000 seeds, so 10,000 clean seeds are evidence, not proof.
+Seeds 12652 and 29620 were of bugs that showed about once in 7,000 and in 30,000 seeds, so 10,000 clean seeds are evidence, not proof.
 
 ## Can it fail?
 
 `bin/plant-defects` applies each patch of `simulator/defects` to a scratch copy, and counts it as caught
-only under the name that the patch gives. The seeds are those of commit 3c2eb3e.
+only under the name that the patch gives. The seeds are those of commit afd689d.
 
 | caught as | defect | first seed | whose |
 |---|---|---|---|
-| durable | forwarded-copy-does-not-conflict | 20 | fdb-zk |
-| durable | forwarded-twice-into-one-fold | 9 |  |
-| durable | store-forgets-pushed-out-writes | 114 |  |
-| durable | store-never-syncs-its-log | 5 |  |
-| durable | store-trusts-an-old-disk | 49 | Raft libraries |
-| durable | write-retried-without-a-receipt | 1 |  |
-| atomic | multi-keeps-its-first-steps | 2 |  |
-| atomic | version-of-a-blind-set-uncorrected | 7 |  |
-| ordered | later-event-overtakes-reply | 7 |  |
-| ordered | reconnect-does-not-fence | 2 |  |
-| event-first | crowd-misses-what-it-is-arming | 2 |  |
+| durable | forwarded-copy-does-not-conflict | 14 | fdb-zk |
+| durable | forwarded-twice-into-one-fold | 34 |  |
+| durable | reaper-ignores-a-set | 1 |  |
+| durable | reaper-misses-a-new-child | 14 |  |
+| durable | second-attempt-has-a-brief-receipt | 45 |  |
+| durable | store-forgets-pushed-out-writes | 11 |  |
+| durable | store-never-syncs-its-log | 33 |  |
+| durable | store-trusts-an-old-disk | 172 | Raft libraries |
+| durable | write-retried-without-a-receipt | 3 |  |
+| atomic | multi-keeps-its-first-steps | 1 |  |
+| atomic | version-of-a-blind-set-uncorrected | 3 |  |
+| ordered | job-vouched-for-past-the-tail | 2 |  |
+| ordered | later-event-overtakes-reply | 1 |  |
+| ordered | reconnect-does-not-fence | 13 |  |
+| ordered | reconnect-leaves-no-fence | 27 |  |
+| ordered | standing-watch-hears-twice | 1 |  |
+| event-first | crowd-misses-what-it-is-arming | 1 |  |
 | event-first | crowd-reply-ignores-the-shared-log | 2 |  |
-| event-first | events-overwrite-each-other | 7 | fdb-zk |
-| event-first | reply-overtakes-event | 2 | fdb-zk |
-| event-first | writer-misses-a-new-watcher | 5 |  |
-| resumable | crowd-has-no-history | 7 |  |
-| resumable | crowd-trimmed-by-age-alone | 2 | ours |
-| resumable | log-cleared-once-sent | 2 | fdb-zk |
+| event-first | events-overwrite-each-other | 1 | fdb-zk |
+| event-first | reconnect-keeps-the-old-feed | 1 |  |
+| event-first | reply-overtakes-event | 1 | fdb-zk |
+| event-first | trimmed-feed-goes-unnoticed | 28 |  |
+| event-first | writer-misses-a-new-standing-watch | 1 |  |
+| event-first | writer-misses-a-new-watcher | 2 |  |
+| event-first | writer-misses-a-watch-on-an-ancestor | 1 |  |
+| event-first | writer-uses-old-notices | 1 |  |
+| resumable | crowd-has-no-history | 2 |  |
+| resumable | crowd-trimmed-by-age-alone | 5 | ours |
+| resumable | log-cleared-once-sent | 3 | fdb-zk |
+| resumable | standing-watch-catches-up-once | 5 |  |
 | resumable | watch-list-reply-has-a-zxid | 1 | ZooKeeper |
-| no-early-expiry | cleaner-deletes-the-next-owners-node | 11 | fdb-zk |
-| no-early-expiry | cleaner-trusts-its-scan | 2 | fdb-zk |
-| no-early-expiry | expiry-ignores-a-racing-heartbeat | 34 |  |
-| prompt-cleanup | ending-leaves-ephemerals | 7 | fdb-zk |
+| no-early-expiry | cleaner-deletes-the-next-owners-node | 1 | fdb-zk |
+| no-early-expiry | cleaner-trusts-its-scan | 4 | fdb-zk |
+| no-early-expiry | expiry-ignores-a-racing-heartbeat | 581 |  |
+| prompt-cleanup | emptied-container-has-no-reminder | 1 |  |
+| prompt-cleanup | ending-leaves-ephemerals | 1 | fdb-zk |
 | prompt-cleanup | ending-leaves-watches | 1 | fdb-zk |
-| prompt-cleanup | ending-races-a-write | 27 |  |
 | prompt-cleanup | slice-of-a-dead-cleaner-stays-claimed | 10 |  |
-| final | heartbeat-revives-a-session | 24 | fdb-zk |
-| final | reconnect-revives-a-session | 391 | fdb-zk |
+| prompt-cleanup | sweep-stops-early | 1 |  |
+| final | ending-leaves-no-fence | 3 |  |
+| final | heartbeat-counts-without-the-feed | 160 |  |
+| final | heartbeat-revives-a-session | 18 | fdb-zk |
+| final | reconnect-revives-a-session | 131 | fdb-zk |
 | sequential | suffix-counts-living-children | 2 |  |
-| sequential | suffix-read-without-a-conflict | 1 |  |
-| sequential | suffix-run-ahead-past-a-stranger | 67 |  |
-| fresh | read-at-a-recent-version | 4 |  |
-| fresh | store-deposed-leader-gives-versions | 66 | Raft libraries |
-| lock-exclusion | pings-answered-without-a-lease | 232 |  |
-| recovery | forwarded-order-dies-with-its-owner | 25 |  |
+| sequential | suffix-read-without-a-conflict | 3 |  |
+| sequential | suffix-run-ahead-past-a-stranger | 786 |  |
+| fresh | read-at-a-recent-version | 1 |  |
+| fresh | store-deposed-leader-gives-versions | 34 | Raft libraries |
+| fresh | store-version-from-the-leader-alone | 1,492 |  |
+| lock-exclusion | pings-answered-without-a-lease | 143 |  |
+| recovery | forwarded-order-dies-with-its-owner | 23 |  |
+| access | create-misses-a-new-acl | 14 |  |
+| access | forwarded-order-loses-its-ids | 3 |  |
+| access | read-ignores-the-acl | 1 |  |
+| access | write-misses-a-new-acl | 10 |  |
+| a test | ending-races-a-write |  |  |
+| a test | list-ends-while-a-piece-waits |  | ours |
 
-All 35 were caught again on cf7c9d8. There `reconnect-revives-a-session` took until seed 1,695.
+That is 55 of 57 by seeds. The three seeds past 500 come from a search that began at 201. Two patches
+name a scripted test instead, since seeds reach them too seldom: each was caught by a seed once, on an
+earlier commit, and `ending-races-a-write` then escaped a search of ten minutes.
 
 Six were missed at first, or caught too seldom. Each showed a hole in the simulator:
 
@@ -108,6 +133,29 @@ Six were missed at first, or caught too seldom. Each showed a hole in the simula
 The counters showed one more: folds were decided ahead 1.4 times a seed. With a rush of sequential creates
 it is 10.
 
+### After the layer and the store were reshaped
+
+Half of the 43 patches had gone stale. All were rewritten and none was dropped, and 14 were added: for
+fences, feeds, vouching, brief receipts, sweeps, polls and ACLs. Again those that were missed showed holes:
+
+| missed | why | what was added |
+|---|---|---|
+| heartbeat-counts-without-the-feed | A loop's feed never fell behind its commits. | Reads held back for up to 4.8 s |
+| trimmed-feed-goes-unnoticed | Feeds were kept for 10 s, and no session here lasts that long unanswered. No test reached that code either. | A seed shrinks the 10 s |
+| job-vouched-for-past-the-tail | A client that moved on always closed its old connection, so the server dropped its last write for that reason. Missed in some 600 seeds, it now takes 2. | A quarter of all closes are lost; a dozing client may wake with a write |
+| store-version-from-the-leader-alone | A poll needs a follower in reach, and an island has none. | A leader cut off from its peers, with each server cut off from one of them |
+
+A wrong guess: held reads, and then the waking write, were meant to catch `job-vouched-for-past-the-tail`,
+and did not. Writing its scripted test showed why.
+
+**ACLs.** Clients log in as one of two users, for one connection only, and keep giving one node to either
+or to all. The checker knows the ACL between two acknowledged `setACL`s whose versions are consecutive, and
+wants a refusal exactly when that ACL says so: some 50 refusals a seed. It found nothing in Signalbox. The
+node is never watched, so ACLs on events are left to `AclTest`.
+
+With all this, seeds 1 to 700 passed just before commit 3e300a5 and 701 to 3,000 on it, at about a second
+of a core each.
+
 ## Fuzzing
 
 Jazzer's bytes become frames to one port of a fresh simulated cluster, so a finding replays exactly, and
@@ -121,6 +169,11 @@ was found within 40 s. Those inputs and a sample of the corpus are replayed by `
 Those runs kept to short inputs, since Jazzer overrides `-len_control`: a later one never got past 374
 of the 2,048 bytes allowed. Each port now also starts from one input of full length. Five more
 minutes on each (23,000, 136,000 and 62,000 inputs) found nothing either.
+
+When the frames had changed, the examples got the new requests, the store's poll and its skip, and the
+store's and the peer port's corpora were made anew. That took 90 s on each port of a very busy machine
+(1,800, 13,800 and 2,400 inputs) and found nothing, which at that size says little. The peer port's input
+for the removed bounds check went with its old corpus.
 
 Its limits: it starts behind the length prefix, which `FrameReaderTest` covers. It does not pose as a
 member of the store's cluster, since Raft trusts its members. And at 200 to 600 inputs a second it is
