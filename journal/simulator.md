@@ -49,12 +49,14 @@ Seeds 6932 and 8034 were **the checker's** mistake. It took the sending of an un
 latest time at which that could have had its effect, and so accused an honest close. Both pass on their
 own commits with only the checker corrected, and a twin test shows that the lie is still caught.
 
-Seeds 12652 and 29620 were of bugs that showed about once in 7,000 and in 30,000 seeds, so 10,000 clean seeds are evidence, not proof.
+The bugs of seeds 12652 and 29620 showed about once in 7,000 and in 30,000 seeds, so 10,000 clean seeds
+are evidence, not proof.
 
 ## Can it fail?
 
 `bin/plant-defects` applies each patch of `simulator/defects` to a scratch copy, and counts it as caught
-only under the name that the patch gives. The seeds are those of commit afd689d.
+only under the name that the patch gives. The seeds are those of commit afd689d, and all were caught
+again with the change to leases that followed it (fa07a90).
 
 | caught as | defect | first seed | whose |
 |---|---|---|---|
