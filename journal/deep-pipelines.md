@@ -23,6 +23,7 @@ requests waited over a second, and the cluster did 400 writes a second. So now:
 **A small thing that mattered.** A step began as soon as the first frame of a packet was decoded, so four calls sent
 together took two steps. The session now hears of them after the last.
 
-On 578e80a it made 218,000 to 225,000 writes a second in three runs, to ZooKeeper's 22,000 to 24,000.
+**Where it stands** (f5daf1a, three runs). 200,000 to 212,000 writes a second, to ZooKeeper's 22,000 to 25,000. The
+earlier 578e80a made 218,000 to 225,000, with other heaps.
 
 **Left alone.** Pipelined reads of values over 16 kB take a round trip each.

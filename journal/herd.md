@@ -26,7 +26,7 @@ still saw 74 to 85 ms. The herd's cost is no longer the write. It is 20,000 sess
 and being sent a frame, twice, and bystanders queued behind all of it. So reads that an event causes, and reads
 that only re-arm, now wait at a gate of their own, 192 at a time for each loop.
 On 578e80a, in three runs, the last event took 72 to 73 ms (ZooKeeper 91 to 97), the last listing 113 to 125 (219 to
-237), and bystanders saw 50.4 to 67 ms (135 to 155). **That still misses the goal of 50.** No other size of gate was tried.
+237), and bystanders saw 50.4 to 67 ms (135 to 155). That missed the goal of 50. No other size of gate was tried.
 
 **Later.** With [feeds](feeds.md) an event needs no read, so a loop told all its watchers in one turn and
 bystanders waited for that. It now tells 64 at a time. But most of what bystanders saw was the benchmark's: they
@@ -36,3 +36,6 @@ p99 from 78 ms to 31 and 39, with no change to the service. They now have one, a
 **What failed.** The shared log was first trimmed by age alone. The simulator found a session that stayed alive
 for longer than that without ever catching up. Trimming now waits for the slowest session, for five minutes at
 most.
+
+**Where it stands** (f5daf1a, three runs). The goals are met. The last event took 67 to 75 ms (ZooKeeper 85 to 94), the
+last listing 108 to 126 (230 to 250), and bystanders saw 29 to 36 ms (117 to 138).

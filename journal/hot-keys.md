@@ -65,3 +65,5 @@ conflicts in the resolver's table. In fact the built-in store takes an append to
 any read in it, and a session's state lay in the group of its log. A session that watched a busy node could
 not write, and could not even be expired. The model store has exact conflicts, so no test of the layer saw
 it. Transactions now take turns at a key in a group of its own, and aborts fell to 1%.
+
+**Where it stands** (f5daf1a, three runs). 255,000 to 319,000 sets a second, to ZooKeeper's 89,000 to 92,000.

@@ -21,11 +21,9 @@ still follow one another; running several at once would be safe, and is the next
 way, which is safe because an ended session gets no new ephemerals. Bystanders' p99 had mostly measured
 [the generator](herd.md): 207 to 287 ms became 46 to 94 when they got a thread of their own there.
 
-**Where it stands** (578e80a, three runs). **Three goals are missed.** Bystanders saw 136 to 230 ms, against 100
-(ZooKeeper 762 to 1,188). The last node's event came at timeout + 2,966 to 3,015 ms, against 3,000. The huge session
-took until + 3,277 to 3,686 ms, so deciding once gained nothing that can be told from noise. With a server killed as
-the rack fell due, all was gone by + 3.3 s, within the promised 5.
+On 578e80a, before those changes, three goals were missed: bystanders saw 136 to 230 ms, the last event came at
+timeout + 2,966 to 3,015 ms, and the huge session took until + 3,277 to 3,686.
 
-The first two are *worse* than before [the herd's gate](herd.md), when the last event came at + 2.6 to 2.7 s. The gate
-is the likely cause, since it holds back the events and the watchers' next reads. That has
-not been shown. It is the first thing to look at.
+**Where it stands** (f5daf1a, three runs). The goals are met. The last event came at timeout + 2,359 to 2,654 ms, and the
+huge session's at + 2,540 to 2,687. Bystanders saw 71 to 97 ms, against a goal of 100 (ZooKeeper 1,163 to 1,352). With a
+server killed as the rack fell due, all was gone by + 3.2 s, within the promised 5.

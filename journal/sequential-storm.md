@@ -51,3 +51,6 @@ fold that overtook a failed first would leave a gap in the numbers, which ZooKee
 *reading* at once, and that is the next thing to try, though the owner's thread would then stop it near 70,000. After
 that, three scans a create could be one, if followers lay in their node's group and an origin could vouch for its
 session to an owner.
+
+**Where it stands** (f5daf1a, three runs). 44,300 to 48,400 creates a second, to ZooKeeper's 40,700 to 42,600. That is
+1.09 to 1.18 times, and **still misses 1.5**. Pausing the owner cost 368 to 427 ms, and killing it 167 to 204.
