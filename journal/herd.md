@@ -6,7 +6,7 @@ and bystanders' p99 was 94 ms.
 
 **One entry.** A writer reads at most nine followers. If there are more than eight, it appends one entry to a
 shared log that every loop tails, and one to the watch's own history, from which a reconnecting session
-catches up. A crowded setData is **8 mutations for ten watchers or a thousand**, 3 of them for the event
+catches up. A crowded setData is **7 mutations for ten watchers or a thousand**, 8 when this was first built
 (`CrowdedWatchTest`). Re-arming writes none, for [any watch](watches.md).
 
 **No mark.** The starting design marks a path as crowded, and lets the mark lapse. But a session's log includes
