@@ -36,7 +36,11 @@ The target was 50 ms at first, which a healthy store on crowded machines needs a
 at all. Past 16 MB in one loop, a connection is now read only when it has nothing waiting (`Clientele`).
 That is also fair: each session gets one step at a time, however much it has sent.
 
+That bound brought a bug with it. A connection that is not being read was presumed alive, so a dead client's lock
+lasted as long as its backlog: 18 s with a timeout of 6, in a chaos run under load. The link now says when the
+client last sent anything (fa07a90). Behind more than 16 kB of unread requests it still cannot tell.
+
 **Heartbeats and cleanup** wait at none of these gates. Heartbeats are committed directly, and cleanup has a
 loop of its own.
 
-[docs/performance.md](../docs/performance.md) has what this came to.
+With both changes, one run kept [91% of its peak](../docs/separate-machines.md) at twice the peak.
