@@ -47,6 +47,7 @@ entries on speed.
 | | After a stall, an event held up a connection with a full inbox until its client gave up. | `SessionLifeTest` |
 | | A store could find a job of thousands of short watches too large, and it was tried for ever. | `TooLargeTest` |
 | | **Not fixed:** a session's catch-up that cannot be read in 5 s is tried for ever. | [limits](../docs/guarantees.md#persistent-and-recursive-watches) |
+| chaos with `fleet` beside it | At an overloaded server, a dead client's unanswered requests **kept its lock alive**. Not fixed past 16 kB of them. | [checking](checking-the-promises.md#what-it-found-a-dead-clients-backlog-kept-its-lock) |
 | the fuzzer | Nothing. | [simulator](simulator.md#fuzzing) |
 
 The last three bugs survived 10,000 seeds. One needs real files, and the simulator never forces a rejoin

@@ -101,7 +101,7 @@ logs trimmed too soon under partitions, and a review showed that a session which
 very busy node could not be expired. This load is light, some 1,500 requests a second, and its busy nodes
 all have crowds. What takes a narrow window needs the simulator, and what takes speed needs the benchmarks.
 
-## After the last fixes
+## After the first round's last fixes
 
 Somebody who wrote none of the code ran the first two rows, once each, with `--rate 1000`, three store nodes
 and three servers. The second commit differs from the first only in when a lane is taken for new.
@@ -120,7 +120,7 @@ Faults of servers overlapped those of the store. No node stopped by itself. The 
 12 s after a restart, the later the longer its logs. Of that run's unanswered writes, the checker found
 6,444 committed and 3,701 lost, and left 24,118 in doubt.
 
-What is promised, and these runs do not check:
+What those runs did not check:
 
 - **Cleanup on time, on separate machines.** The allowance for freezes is longer than the 13 s for which
   clients vanish, so there only the last loss of clients could have broken the deadline. Nor was an
@@ -133,6 +133,119 @@ What is promised, and these runs do not check:
 - **The edges:** the 2T/3 rule for frames, the shared log's five minutes, a multi of 10 MB, suffixes past
   2^31, jumps of a clock, `sync`, ACLs and null data.
 - **The real Go client and kazoo.** Ours only behave as those do on the wire.
+
+## Under heavy load
+
+By the second round the system had standing watches, containers, ACLs, draining, TLS and backups, and
+could carry a hundred times this check's load. Again somebody who had written none of it compared the
+promises with the check, and added four options. None is on by default, so the seeded tests are as they were.
+
+- **`--fleet`.** A history holds every byte, so it cannot be heavy. `bench fleet --strict` runs beside it,
+  and judges its own answers.
+- **`--all-faults`.** SIGTERM to servers and store nodes, and a server paused or cut off for 11 to 23 s,
+  which is longer than its feeds and tallies are kept.
+- **`--tls`**, between nodes.
+- **`--backups`.** A backup claims to be the tree at one zxid. So it is written into the history as a
+  session that read every node at that zxid, and the checker needs to know nothing of backups. We altered
+  files to see it fail. One stale node, one missing node and a zxid 256 rounds too low were each caught.
+  The same shift passed in a backup taken just after the store had been down, when we suppose that nothing
+  had changed in those rounds.
+
+### What it found: a dead client's backlog kept its lock
+
+The first run that overloaded the servers (09e552d, below) broke *prompt-cleanup*. Of 530 sessions with a
+timeout of 6 s, three were alive 13 to 18 s after their last frame. Each had vanished with 66 to 99 requests
+unanswered, while the fleet's sessions crowded onto few servers.
+
+Our first guess was that expiries queue behind clients' writes, but cleanup has a loop of its own. The cause
+was the [bound on a loop's waiting calls](overload.md). Past it a connection is not read, so its pings are
+not heard, so the server presumed at every reply that the client was alive. And a frame counted as a
+heartbeat when it was at last delivered. In a scripted test a lock with a timeout of 10 s lasted 49.
+
+| option | |
+|---|---|
+| Presume nothing. | Live clients would expire under overload. |
+| Let each connection have a hundred calls waiting. | It gives up the bound on memory. |
+| Hang up on whoever has been held back for seconds. | Thousands would reconnect to an overloaded service. |
+| **Ask the link when bytes last came.** | A paused link already reads 16 kB ahead, to see a close. |
+
+Only the last was built (fa07a90). The server still presumes if those 16 kB are full, so a client that dies
+with more than that unread can outlast the deadline. That is now among the promise's limits. No light run
+could have found this: it takes 16 MB of calls waiting at one loop.
+
+### The runs
+
+Each was run once, on one machine that other work kept overloaded. The last of the built-in store's was
+
+    bin/signalbox chaos --seconds 1800 --all-faults --backups --tls --set store.lanes=3 \
+      --set server.loops=1 --fleet='--rate 15000 --sessions 6000 --nodes 200000 --threads 3'
+
+with 2 GB for each node. One loop a server makes it easier to swamp, and is what the first failure had.
+The run on afd689d had two. "Recorded" counts answered requests, the reads that stand for backups included.
+
+| commit | store | minutes | node faults | recorded | `fleet`'s writes a second, acknowledged of offered | backups | result |
+|---|---|---|---|---|---|---|---|
+| e1d4958 | 3 nodes, 3 lanes, TLS | 8 | 45 | 287,000 | 3,988 of 5,000 | | held |
+| e1d4958 | 3 nodes, the usual faults | 2 | 12 | 88,000 | 754 of 1,000 | 2 | held |
+| 09e552d | 5 nodes, 1 lane | 8 | 45 | 258,000 | 10,759 of 15,000 | 8 | ***prompt-cleanup* broken**, by 3 sessions |
+| 09e552d | FoundationDB | 2.5 | 24 | 21,000 | 280 of 500 | 2 | held |
+| afd689d | 3 nodes, 3 lanes, TLS | 30 | 173 | 1,439,000 | 11,966 of 15,000 | 31 | ***prompt-cleanup* broken**, by 10 of 1,816 |
+| afd689d | FoundationDB | 5 | 43 | 24,000 | 279 of 500 | 4 | held |
+| **fa07a90**, with the fix | 3 nodes, 3 lanes, TLS | 30 | 210 | 1,595,000 | 12,437 of 15,000 | 35 | **held** |
+| **fa07a90** | FoundationDB, the usual faults | 5 | 47 | 132,000 | | | **held** |
+
+No other promise was broken, `fleet` had no wrong answer, and no node stopped by itself. The run on afd689d
+began before the fix was written. Its ten late sessions had 40 to 77 requests unanswered, like the first three.
+In that run 2,037 of the fleet's sessions also ended. Nearly all went when a stalled server, a killed store
+and killed servers left their clients without an answer for 4T/3.
+
+The 30 minutes on fa07a90 had, on servers: 17 kills of one and 17 of all, 17 pauses, 18 cuts, 18 drains and
+17 long stalls. On the store: 14 kills of one node and 14 of all, 13 pauses, 13 cuts, 13 drains, 13 empty
+disks, and 13 old ones, each with a pause to copy it. The fleet had 22 million writes acknowledged. Of the
+recorded writes that got no answer, 11,626 were found committed, 6,902 lost, and 65,966 stayed in doubt.
+
+**The simulator** passed seeds 100001 to 110000 on fa07a90. On afd689d it had run them for seven minutes,
+starved of processor and with no failure printed, when we stopped it in favour of the fix.
+
+Whoever ran these wrote the fix, so the last runs are independent of everything but that. The layer's
+author reviewed it. The checker was not changed.
+
+### What is promised, and what checks it under faults
+
+"Recorded" means by the checker, in the runs above and in the simulator. Any test that is named instead
+was written by the code's authors, and was not repeated for this list.
+
+| promise | where | under faults and load |
+|---|---|---|
+| The ten promises | the brief | Recorded. `fleet` checks most of them again, less exactly. |
+| An old or empty disk catches up before it answers or votes | the brief | Recorded, by its effects: no lost write, no stale read. |
+| One holder of a lock, and rising czxids | guarantees | Recorded, and by `fleet`. |
+| Standing watches miss nothing, and repeat only after a reconnect | guarantees | Recorded. |
+| Containers and TTL nodes go neither early nor late | guarantees | Recorded, for a TTL of 1.5 s. |
+| A read-only multi shows one zxid | guarantees | Recorded. |
+| A server that was away for over 10 s gives no wrong answer | guarantees | Recorded. |
+| A request is judged by the ACL at its zxid | security | Recorded, for digests on one node. |
+| Every promise holds with TLS between nodes | security | Recorded. |
+| Sessions, locks and watches outlive a drain | deploying | Recorded. |
+| A backup is the tree at one zxid, and a failed one leaves no file | migrating | Recorded: data, Stats and children. Not its ACLs, times to live or sessions. |
+| A restarted store node becomes whole by itself | store | Required within 60 s, before each lost disk. |
+| The same promises on FoundationDB | its guide | Recorded, under kills and pauses of its processes, at a low rate. |
+
+**Not checked by these runs:**
+
+| promise | where | what there is instead |
+|---|---|---|
+| 150,000 writes a second, and any latency | the brief | The benchmarks. Here `fleet` offered a tenth of that. |
+| Synced writes survive a loss of power | guarantees | The simulator, and the first round's run on separate machines. |
+| An outage does not count against a session; the 2T/3 rule | guarantees | `SessionLifeTest` |
+| Standing watches, containers, TTLs, read-only multis and ACLs with the *official* client | guarantees | Here only our own clients use them. `CuratorTest`, `DifferentialTest` |
+| The real Go client and kazoo | guarantees | Ours only behave as those do on the wire. |
+| Long TTLs, five minutes or a million changes of catching up, a multi of 10 MB, suffixes past 2^31, null data | guarantees | Scripted tests, for some. |
+| Commits resume within a second; slow, full, corrupt or foreign disks; `force-rejoin` | store | `NodeFaultsTest`, `DiskFaultsTest`, `OperatorTest`, `bench store` |
+| Events withheld by an ACL; `ip`, `x509` and SASL; TLS for clients; strangers kept out; the limits | security | `AclTest`, `AccessTest`, `TlsTest`, `ClientLimitsTest` |
+| A drain exits with 0 within 10 s, and a request that it cuts off had no effect; `/live` and `/ready` | deploying | The checker allows such a request either outcome. `DrainTest`, `RollingRestartTest`, `MonitoringTest` |
+| Import and restore, also when killed; sessions carried over; `--above` | migrating | `ImportTest`, `BackupAndRestoreTest`, `LoadTest` |
+| FoundationDB cut off or losing disks; its rules for zxids | its guide | Nothing for the first. `FoundationDbTrapsTest` |
 
 ## What we got wrong
 

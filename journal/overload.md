@@ -34,7 +34,8 @@ The target was 50 ms at first, which a healthy store on crowded machines needs a
 
 **Memory.** A connection could have 2,048 calls or 2 MB waiting, which for 15,000 connections is no bound
 at all. Past 16 MB in one loop, a connection is now read only when it has nothing waiting (`Clientele`).
-That is also fair: each session gets one step at a time, however much it has sent.
+That is also fair: each session gets one step at a time, however much it has sent. At first it let
+[a dead client keep its lock](checking-the-promises.md#what-it-found-a-dead-clients-backlog-kept-its-lock).
 
 That bound brought a bug with it. A connection that is not being read was presumed alive, so a dead client's lock
 lasted as long as its backlog: 18 s with a timeout of 6, in a chaos run under load. The link now says when the
