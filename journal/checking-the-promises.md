@@ -196,6 +196,9 @@ The run on afd689d had two. "Recorded" counts answered requests, the reads that 
 
 No other promise was broken, `fleet` had no wrong answer, and no node stopped by itself. The run on afd689d
 began before the fix was written. Its ten late sessions had 40 to 77 requests unanswered, like the first three.
+**One of them is not fully explained.** Client 16 fell silent at 184 s, and its nodes were still read at 364 s, after
+every server had been killed, which no backlog survives. It may have resumed its overdue session and kept it alive.
+That was not checked in the history.
 In that run 2,037 of the fleet's sessions also ended. Nearly all went when a stalled server, a killed store
 and killed servers left their clients without an answer for 4T/3.
 
