@@ -15,7 +15,7 @@ write, of which a quarter was the values.
 | zstd, fast | 1.53 | 270 |
 | zstd, level 1 | 1.60 | 250 |
 
-We had hoped for three, since paths repeat. But the values and the conflict hashes are random. `Packing`
+We had hoped for three, since paths repeat. But the values and the conflict hashes are random. `Compression`
 uses LZ4, on frames of 8 kB or more between store nodes. At first it packed each batch once for each
 follower, which was half of a lane's thread, and did so on loopback too. Now it does neither.
 

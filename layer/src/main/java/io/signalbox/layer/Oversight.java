@@ -2,7 +2,7 @@ package io.signalbox.layer;
 
 import io.signalbox.layer.expiry.Timekeeper;
 import io.signalbox.layer.report.Census;
-import io.signalbox.layer.report.Standing;
+import io.signalbox.layer.report.ServerStatus;
 import io.signalbox.layer.report.Survey;
 import io.signalbox.layer.session.Clientele;
 import io.signalbox.runtime.Loop;
@@ -35,8 +35,8 @@ public final class Oversight {
     this.clienteles = clienteles;
   }
 
-  public void standing(Consumer<Standing> done) {
-    loop.execute(() -> done.accept(timekeeper.standing()));
+  public void status(Consumer<ServerStatus> done) {
+    loop.execute(() -> done.accept(timekeeper.status()));
   }
 
   public void treeSize(Consumer<Survey.Size> done) {

@@ -88,7 +88,7 @@ public final class Server {
             wallClock,
             server::announce);
     server.oversight = new Oversight(keeping.loop(), timekeeper, new Survey(keeping), clienteles);
-    timekeeping.loop.execute(timekeeper::start);
+    timekeeping.loop.execute(timekeeper::pulse);
     return server;
   }
 

@@ -12,7 +12,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.fakes.ModelStore;
-import io.signalbox.layer.report.Standing;
+import io.signalbox.layer.report.ServerStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,8 +120,8 @@ class DrainTest {
     drain(ofSeconds(3));
     rig.runFor(ofMillis(300));
     assertThat(forwardedBy(rivals.getFirst(), parents)).isZero();
-    assertThat(rig.<Standing>ask(rig.server(1).oversight()::standing).servers()).isEqualTo(1);
-    assertThat(rig.<Standing>ask(rig.server(0).oversight()::standing).isReady()).isFalse();
+    assertThat(rig.<ServerStatus>ask(rig.server(1).oversight()::status).servers()).isEqualTo(1);
+    assertThat(rig.<ServerStatus>ask(rig.server(0).oversight()::status).isReady()).isFalse();
     assertThat(rivals.getFirst().call(list("/q0", false)).children()).hasSize(12);
   }
 

@@ -3,7 +3,7 @@ package io.signalbox.simulator;
 import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.store.StoreNode;
 import io.signalbox.store.StoreSettings;
-import io.signalbox.store.protocol.Packing;
+import io.signalbox.store.protocol.Compression;
 import io.signalbox.store.protocol.RecordCodec;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -53,7 +53,7 @@ final class StoreMachine extends Machine {
 
   /** What it tells its peers shows elections, trimming and copying. */
   private void count(ByteBuffer frame) {
-    ByteBuffer message = Packing.unpack(frame.duplicate());
+    ByteBuffer message = Compression.unpack(frame.duplicate());
     world
         .counters()
         .count(

@@ -3,9 +3,9 @@ package io.signalbox.store;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
 import io.signalbox.store.protocol.Codec;
+import io.signalbox.store.protocol.Compression;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.Message.Hello;
-import io.signalbox.store.protocol.Packing;
 import io.signalbox.store.protocol.RecordCodec;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -90,7 +90,7 @@ final class Front {
           onHello(RecordCodec.decode(frame));
         } else {
           Codec.require(hello.role() == Message.Role.PEER, "no frame yet");
-          onPeerMessage(RecordCodec.decode(Packing.unpack(frame)));
+          onPeerMessage(RecordCodec.decode(Compression.unpack(frame)));
         }
       } catch (IllegalArgumentException | BufferUnderflowException malformed) {
         refuse(malformed.toString());

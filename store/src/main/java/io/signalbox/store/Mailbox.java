@@ -5,8 +5,8 @@ import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
 import io.signalbox.store.protocol.Calls;
+import io.signalbox.store.protocol.Compression;
 import io.signalbox.store.protocol.Message;
-import io.signalbox.store.protocol.Packing;
 import io.signalbox.store.protocol.Post;
 import io.signalbox.store.protocol.RecordCodec;
 import java.nio.ByteBuffer;
@@ -89,7 +89,7 @@ final class Mailbox implements Post {
   private ByteBuffer pack(Message message) {
     if (!message.equals(lastMessage)) {
       lastMessage = message;
-      lastFrame = Packing.pack(RecordCodec.encode(message));
+      lastFrame = Compression.pack(RecordCodec.encode(message));
     }
     return lastFrame;
   }

@@ -3,7 +3,7 @@ package io.signalbox.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.signalbox.store.protocol.Packing;
+import io.signalbox.store.protocol.Compression;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Random;
@@ -15,9 +15,9 @@ class PackingTest {
 
   @Test
   void aLargeFrameShrinksAndComesBack() {
-    ByteBuffer packed = Packing.pack(paths);
+    ByteBuffer packed = Compression.pack(paths);
     assertThat(packed.remaining()).isLessThan(paths.remaining() / 10);
-    assertThat(Packing.unpack(packed)).isEqualTo(paths);
+    assertThat(Compression.unpack(packed)).isEqualTo(paths);
   }
 
   @Test
@@ -25,17 +25,17 @@ class PackingTest {
     byte[] noise = new byte[20_000];
     new Random(1).nextBytes(noise);
     ByteBuffer frame = ByteBuffer.wrap(noise).put(0, (byte) 0);
-    assertThat(Packing.unpack(Packing.pack(frame))).isSameAs(frame);
+    assertThat(Compression.unpack(Compression.pack(frame))).isSameAs(frame);
   }
 
   @Test
   void aFalseSizeOrACutBlockIsMalformed() {
     for (int size : new int[] {-1, paths.remaining() - 1, paths.remaining() + 1, 60 << 20}) {
-      assertThatThrownBy(() -> Packing.unpack(Packing.pack(paths).putInt(1, size)))
+      assertThatThrownBy(() -> Compression.unpack(Compression.pack(paths).putInt(1, size)))
           .isInstanceOf(IllegalArgumentException.class);
     }
-    ByteBuffer packed = Packing.pack(paths);
-    assertThatThrownBy(() -> Packing.unpack(packed.limit(packed.limit() - 3)))
+    ByteBuffer packed = Compression.pack(paths);
+    assertThatThrownBy(() -> Compression.unpack(packed.limit(packed.limit() - 3)))
         .isInstanceOf(IllegalArgumentException.class);
   }
 }

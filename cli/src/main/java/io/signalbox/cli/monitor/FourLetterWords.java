@@ -60,7 +60,7 @@ public final class FourLetterWords {
     Map<String, Supplier<CompletionStage<String>>> answers = new HashMap<>();
     answers.put("ruok", () -> completedFuture("imok"));
     answers.put(
-        "isro", () -> Role.ask(server::standing).thenApply(it -> it.isReady() ? "rw" : "null"));
+        "isro", () -> Role.ask(server::status).thenApply(it -> it.isReady() ? "rw" : "null"));
     answers.put("envi", () -> completedFuture(environment()));
     answers.put("conf", () -> clientPort.thenApply(this::configured));
     answers.put("srvr", () -> ifServing(figures -> summary(figures, "")));
@@ -84,7 +84,7 @@ public final class FourLetterWords {
 
   private CompletionStage<String> ifServing(Function<ServerFigures, String> render) {
     return ServerFigures.gather(server)
-        .thenApplyAsync(it -> it.standing().isReady() ? render.apply(it) : NOT_SERVING);
+        .thenApplyAsync(it -> it.status().isReady() ? render.apply(it) : NOT_SERVING);
   }
 
   /** The mean is a whole number, as it was until 3.6: older parsers take no other. */
@@ -112,7 +112,7 @@ public final class FourLetterWords {
             census.sent(),
             census.clients().size(),
             census.outstanding(),
-            figures.standing().version(),
+            figures.status().version(),
             figures.mode(),
             figures.tree().nodes());
   }
@@ -145,7 +145,7 @@ public final class FourLetterWords {
     }
     if (figures.mode().equals("leader")) {
       for (String name : List.of("zk_learners", "zk_followers", "zk_synced_followers")) {
-        lines.add(name + "\t" + (figures.standing().servers() - 1));
+        lines.add(name + "\t" + (figures.status().servers() - 1));
       }
     }
     lines.addAll(ownMeters());

@@ -7,7 +7,7 @@ import io.signalbox.layer.Oversight;
 import io.signalbox.layer.report.Census;
 import io.signalbox.layer.report.HotPaths;
 import io.signalbox.layer.report.Latencies;
-import io.signalbox.layer.report.Standing;
+import io.signalbox.layer.report.ServerStatus;
 import io.signalbox.layer.report.Survey;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /** All that a server says of itself at one moment. */
-record ServerFigures(Standing standing, Survey.Size tree, Census census) {
+record ServerFigures(ServerStatus status, Survey.Size tree, Census census) {
   /** Each is a series of its own in Prometheus. */
   private static final int MAX_HOT_PATHS = 10;
 
@@ -27,15 +27,15 @@ record ServerFigures(Standing standing, Survey.Size tree, Census census) {
   /** Completes on none of the server's loops, so that they spend no time on text. */
   static CompletableFuture<ServerFigures> gather(Oversight server) {
     CompletableFuture<Survey.Size> tree = Role.ask(server::treeSize);
-    CompletableFuture<Standing> standing = tree.thenCompose(_ -> Role.ask(server::standing));
-    return standing
+    CompletableFuture<ServerStatus> status = tree.thenCompose(_ -> Role.ask(server::status));
+    return status
         .thenCompose(_ -> Role.ask(server::census))
-        .thenApplyAsync(census -> new ServerFigures(standing.join(), tree.join(), census));
+        .thenApplyAsync(census -> new ServerFigures(status.join(), tree.join(), census));
   }
 
   /** Servers are all alike, but tools raise an alarm unless an ensemble has exactly one leader. */
   String mode() {
-    return standing.servers() <= 1 ? "standalone" : standing.isFirst() ? "leader" : "follower";
+    return status.servers() <= 1 ? "standalone" : status.isFirst() ? "leader" : "follower";
   }
 
   List<Figure> asInZooKeeper() {
@@ -70,12 +70,12 @@ record ServerFigures(Standing standing, Survey.Size tree, Census census) {
     asInZooKeeper().forEach(it -> metrics.add(Metrics.gauge(it.name, it.help, it.value)));
     metrics.addAll(
         List.of(
-            Metrics.flag("signalbox_server_ready", "As /ready says.", standing.isReady()),
-            Metrics.gauge("signalbox_servers", "Live ones, in the cluster.", standing.servers()),
+            Metrics.flag("signalbox_server_ready", "As /ready says.", status.isReady()),
+            Metrics.gauge("signalbox_servers", "Live ones, in the cluster.", status.servers()),
             Metrics.gauge(
                 "signalbox_store_silence_seconds",
                 "Since the store last took this server's pulse, which comes ten times a second.",
-                standing.silence().toNanos() / 1e9),
+                status.silence().toNanos() / 1e9),
             Metrics.histogram("signalbox_read_seconds", "From arrival to reply.", census.reads()),
             Metrics.histogram("signalbox_write_seconds", "From arrival to reply.", census.writes()),
             hottest("signalbox_hot_path_reads", census.readRates()),

@@ -2,7 +2,7 @@ package io.signalbox.cli.monitor;
 
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.signalbox.layer.Oversight;
-import io.signalbox.layer.report.Standing;
+import io.signalbox.layer.report.ServerStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,8 +21,8 @@ public record ServerRole(Oversight server, Runnable stopListening, Duration drai
   @Override
   public CompletableFuture<Readiness> readiness() {
     return Role.<Boolean>ask(done -> server.ping(() -> done.accept(true)))
-        .thenCompose(_ -> Role.ask(server::standing))
-        .thenApply(standing -> new Readiness(standing.isReady(), describe(standing)));
+        .thenCompose(_ -> Role.ask(server::status))
+        .thenApply(status -> new Readiness(status.isReady(), describe(status)));
   }
 
   @Override
@@ -43,14 +43,14 @@ public record ServerRole(Oversight server, Runnable stopListening, Duration drai
     }
   }
 
-  private static String describe(Standing standing) {
-    if (standing.isDraining()) {
+  private static String describe(ServerStatus status) {
+    if (status.isDraining()) {
       return "The server is draining";
-    } else if (standing.hasStore()) {
-      return standing.isLoading()
+    } else if (status.hasStore()) {
+      return status.isLoading()
           ? "The server waits for an import or a restore to finish"
           : "The server is serving";
-    } else if (standing.version() == 0) {
+    } else if (status.version() == 0) {
       return "The server has not reached the store yet. If this lasts, check that the store runs,"
           + " and that store.nodes and cluster.name are the same as on its nodes";
     }

@@ -22,22 +22,22 @@ public final class Sessions {
     this.stamps = stamps;
   }
 
-  /** All that the store knows of how a session stands. */
-  public record Standing(SessionState state, Receipt receipt) {}
+  /** A session's state and its last receipt, which lie side by side and are read together. */
+  public record Entry(SessionState state, Receipt receipt) {}
 
   public Part<SessionState> state(long session) {
     return new Part<>(
         Keyspace.through(Keyspace.session(session, STATE), STATE), Part.ALL, Sessions::decodeState);
   }
 
-  public Part<Standing> standing(long session) {
-    return new Part<>(keys(session), Part.ALL, this::decodeStanding);
+  public Part<Entry> entry(long session) {
+    return new Part<>(keys(session), Part.ALL, this::decodeEntry);
   }
 
   /**
    * Whoever changes a session's state or receipt does this, and so conflicts with all the others.
    */
-  public void dependOnStanding(long session, Effects into) {
+  public void dependOnEntry(long session, Effects into) {
     into.dependOn(keys(session));
   }
 
@@ -107,8 +107,8 @@ public final class Sessions {
   }
 
   /** Only a session that has a state has a receipt. */
-  private Standing decodeStanding(List<Row> rows) {
-    return new Standing(
+  private Entry decodeEntry(List<Row> rows) {
+    return new Entry(
         decodeState(rows),
         rows.size() < 2 ? Receipt.NONE : decodeReceipt(rows.subList(1, rows.size())));
   }

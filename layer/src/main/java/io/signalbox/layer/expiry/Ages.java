@@ -23,16 +23,17 @@ final class Ages {
 
   private static final int TAIL_INTERVALS = 50;
 
-  /** Marks are kept this close together, which is by how much an age may be too low. */
+  /** Sightings are kept this close together, which is by how much an age may be too low. */
   private static final Duration FINEST = Duration.ofMillis(150);
 
-  /** Very long timeouts get coarser marks, so that all the marks fit in one value. */
+  /** Very long timeouts get coarser sightings, so that all the sightings fit in one value. */
   private static final int MAX_INTERVALS = 2000;
 
-  private record Mark(long version, long seenNanos) {}
+  /** When a version was first seen, by this clock. */
+  private record Sighting(long version, long seenNanos) {}
 
   /** In order of version, and so of time. */
-  private List<Mark> marks = new ArrayList<>();
+  private List<Sighting> sightings = new ArrayList<>();
 
   private long horizonNanos;
   private long clockNanos;
@@ -49,14 +50,14 @@ final class Ages {
 
   /** Notes that the store has just committed something, at this version. */
   void pulse(long version, long nowNanos) {
-    if (!marks.isEmpty()) {
+    if (!sightings.isEmpty()) {
       clockNanos += Math.min(nowNanos - lastPulseNanos, MAX_STEP.toNanos());
     }
     lastPulseNanos = nowNanos;
-    if (marks.isEmpty() || version > marks.getLast().version) {
-      marks.add(new Mark(version, clockNanos));
+    if (sightings.isEmpty() || version > sightings.getLast().version) {
+      sightings.add(new Sighting(version, clockNanos));
     }
-    if (marks.size() > 2 * MAX_INTERVALS) {
+    if (sightings.size() > 2 * MAX_INTERVALS) {
       thin();
     }
   }
@@ -65,16 +66,16 @@ final class Ages {
   long nanosSince(long stamp) {
     int found =
         Collections.binarySearch(
-            marks, new Mark(stamp, 0), Comparator.comparingLong(Mark::version));
+            sightings, new Sighting(stamp, 0), Comparator.comparingLong(Sighting::version));
     int first = found >= 0 ? found : -found - 1;
-    return first == marks.size() ? 0 : clockNanos - marks.get(first).seenNanos;
+    return first == sightings.size() ? 0 : clockNanos - sightings.get(first).seenNanos;
   }
 
   /** The newest version that was at least this old at the last pulse, or zero. */
   long versionAged(Duration age) {
-    for (Mark mark : marks.reversed()) {
-      if (clockNanos - mark.seenNanos >= age.toNanos()) {
-        return mark.version;
+    for (Sighting sighting : sightings.reversed()) {
+      if (clockNanos - sighting.seenNanos >= age.toNanos()) {
+        return sighting.version;
       }
     }
     return 0;
@@ -82,45 +83,49 @@ final class Ages {
 
   List<Age> toPublish() {
     thin();
-    return marks.stream().map(mark -> new Age(mark.version, clockNanos - mark.seenNanos)).toList();
+    return sightings.stream()
+        .map(sighting -> new Age(sighting.version, clockNanos - sighting.seenNanos))
+        .toList();
   }
 
   /** Takes in what another has published, in the commit that has the given stamp. */
   void learn(List<Age> published, long stamp) {
-    if (stamp > marks.getLast().version) {
+    if (stamp > sightings.getLast().version) {
       // The clock stands at the last pulse, when they were not that old yet. More will come.
       return;
     }
     long publishedNanos = clockNanos - nanosSince(stamp);
-    List<Mark> all = new ArrayList<>(marks);
-    published.forEach(age -> all.add(new Mark(age.version(), publishedNanos - age.nanos())));
-    all.sort(Comparator.comparingLong((Mark mark) -> -mark.version).thenComparing(Mark::seenNanos));
-    List<Mark> newestFirst = new ArrayList<>();
-    for (Mark mark : all) {
-      // A mark says nothing if a later version was seen no later.
-      if (newestFirst.isEmpty() || mark.seenNanos < newestFirst.getLast().seenNanos) {
-        newestFirst.add(mark);
+    List<Sighting> all = new ArrayList<>(sightings);
+    published.forEach(age -> all.add(new Sighting(age.version(), publishedNanos - age.nanos())));
+    all.sort(
+        Comparator.comparingLong((Sighting sighting) -> -sighting.version)
+            .thenComparing(Sighting::seenNanos));
+    List<Sighting> newestFirst = new ArrayList<>();
+    for (Sighting sighting : all) {
+      // A sighting says nothing if a later version was seen no later.
+      if (newestFirst.isEmpty() || sighting.seenNanos < newestFirst.getLast().seenNanos) {
+        newestFirst.add(sighting);
       }
     }
-    marks = new ArrayList<>(newestFirst.reversed());
+    sightings = new ArrayList<>(newestFirst.reversed());
     thin();
   }
 
-  /** Drops marks that are not needed. That can only make a stamp seem younger. */
+  /** Drops sightings that are not needed. That can only make a stamp seem younger. */
   private void thin() {
     long fineNanos =
         Math.max(FINEST.toNanos(), horizonNanos / (MAX_INTERVALS - 2 * TAIL_INTERVALS));
-    List<Mark> kept = new ArrayList<>();
-    for (int i = 0; i < marks.size() - 1; i++) {
-      long nextNanos = marks.get(i + 1).seenNanos;
+    List<Sighting> kept = new ArrayList<>();
+    for (int i = 0; i < sightings.size() - 1; i++) {
+      long nextNanos = sightings.get(i + 1).seenNanos;
       long pastHorizonNanos = clockNanos - nextNanos - horizonNanos;
       long spacingNanos = pastHorizonNanos > 0 ? TAIL.toNanos() / TAIL_INTERVALS : fineNanos;
       boolean crowded = !kept.isEmpty() && nextNanos - kept.getLast().seenNanos <= spacingNanos;
       if (pastHorizonNanos <= TAIL.toNanos() && !crowded) {
-        kept.add(marks.get(i));
+        kept.add(sightings.get(i));
       }
     }
-    kept.add(marks.getLast());
-    marks = kept;
+    kept.add(sightings.getLast());
+    sightings = kept;
   }
 }

@@ -61,7 +61,7 @@ final class Cleaner {
   private final RandomGenerator random;
   private final Ages ages;
   private final Reaper reaper;
-  private final Lapsing lapsing;
+  private final NoticeTrimming notices;
 
   /**
    * The shared feed is kept this long anyway: a client may be deaf for a timeout, and then away for
@@ -80,7 +80,7 @@ final class Cleaner {
 
   Cleaner(Access access, Ages ages, Reaper reaper, RandomGenerator random) {
     this.reaper = reaper;
-    this.lapsing = new Lapsing(access);
+    this.notices = new NoticeTrimming(access);
     this.access = access;
     this.expiry = access.tables().expiry();
     this.random = random;
@@ -134,7 +134,7 @@ final class Cleaner {
                   access
                       .committer()
                       .submit(
-                          new Trimming(
+                          new SharedFeedTrimming(
                               access,
                               Math.max(received, overdue),
                               version,
@@ -187,7 +187,7 @@ final class Cleaner {
                   scanVersion = version;
                   if (number == 0) {
                     trim(version);
-                    lapsing.step(version);
+                    notices.step(version);
                   }
                   access.reader().read(version, () -> true, this::scan, this::remember);
                   reaper.sweep(number, version);

@@ -128,7 +128,7 @@ public final class Ending implements Work {
       progress = Progress.SPARED;
       return;
     }
-    tables.sessions().dependOnStanding(session, draft.effects());
+    tables.sessions().dependOnEntry(session, draft.effects());
     if (state.live()) {
       tables.feeds().fence(session, state, draft.effects());
     }

@@ -54,7 +54,7 @@ final class Reaper {
   void sweep(int slice, long version) {
     if (!sweeping[slice]) {
       sweeping[slice] = true;
-      new Sweep(slice, version).readPage();
+      new Pass(slice, version).readPage();
     }
   }
 
@@ -87,7 +87,8 @@ final class Reaper {
         : Optional.of(new Reminder(path, Reminders.UNDATED, mzxid, lifespan));
   }
 
-  private final class Sweep {
+  /** One walk through a slice, a page of reminders at a time. */
+  private final class Pass {
     private final int slice;
     private final long startMillis = wallClock.millis();
     private long version;
@@ -97,7 +98,7 @@ final class Reaper {
 
     private int visits;
 
-    Sweep(int slice, long version) {
+    Pass(int slice, long version) {
       this.slice = slice;
       this.version = version;
     }
@@ -135,20 +136,20 @@ final class Reaper {
 
   /** Takes up one reminder: reaps its node, puts it off, or leaves it to a later child's delete. */
   private final class Visit implements Work {
-    private final Sweep sweep;
+    private final Pass pass;
     private final Reminder reminder;
     private final Reap reap;
     private boolean reaps;
 
-    Visit(Sweep sweep, Reminder reminder) {
-      this.sweep = sweep;
+    Visit(Pass pass, Reminder reminder) {
+      this.pass = pass;
       this.reminder = reminder;
       this.reap = new Reap(reminder.path());
     }
 
     @Override
     public long minVersion() {
-      return sweep.version;
+      return pass.version;
     }
 
     @Override
@@ -195,7 +196,7 @@ final class Reaper {
     @Override
     public void done(long version) {
       reaped.increment(reaps ? 1 : 0);
-      sweep.visited(version);
+      pass.visited(version);
     }
   }
 }

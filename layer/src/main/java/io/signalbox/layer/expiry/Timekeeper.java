@@ -8,7 +8,7 @@ import io.signalbox.layer.data.Expiry;
 import io.signalbox.layer.data.Expiry.Board;
 import io.signalbox.layer.data.Expiry.Pulse;
 import io.signalbox.layer.data.Member;
-import io.signalbox.layer.report.Standing;
+import io.signalbox.layer.report.ServerStatus;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -34,7 +34,7 @@ public final class Timekeeper {
   private final Consumer<Bulletin> bulletins;
   private final Ages ages;
   private final Cleaner cleaner;
-  private final Porter porter;
+  private final TransferMonitor transfers;
   private List<Member> departed = List.of();
   private List<Member> alive = List.of();
   private long learnedAgesStamp;
@@ -53,7 +53,7 @@ public final class Timekeeper {
     this.self = self;
     this.bulletins = bulletins;
     this.ages = new Ages(access.settings().tuning().markLifetime());
-    this.porter = new Porter(access, ages);
+    this.transfers = new TransferMonitor(access, ages);
     this.cleaner = new Cleaner(access, ages, new Reaper(access, ages, wallClock), random);
     this.pulsedNanos = access.loop().nowNanos();
   }
@@ -63,18 +63,18 @@ public final class Timekeeper {
     resigned = true;
   }
 
-  public Standing standing() {
-    return new Standing(
+  public ServerStatus status() {
+    return new ServerStatus(
         pulsedVersion,
         Duration.ofNanos(access.loop().nowNanos() - pulsedNanos),
         alive.size(),
         alive.stream().allMatch(member -> member.id() >= self.id()),
-        porter.isShut(),
+        transfers.isShut(),
         resigned);
   }
 
   /** Pulses, for as long as the loop runs. Call it on that loop. */
-  public void start() {
+  public void pulse() {
     Effects pulse = new Effects();
     if (resigned) {
       expiry.forget(self, pulse);
@@ -92,10 +92,10 @@ public final class Timekeeper {
               if (outcome instanceof Outcome.Committed(long _, long version)) {
                 ages.pulse(version, access.loop().nowNanos());
                 cleaner.expireDue();
-                porter.onPulse(version);
+                transfers.onPulse(version);
                 readBoard(version);
               } else {
-                access.loop().schedule(PULSE, this::start);
+                access.loop().schedule(PULSE, this::pulse);
               }
             });
   }
@@ -119,7 +119,7 @@ public final class Timekeeper {
               pulsedVersion = seen.version;
               pulsedNanos = access.loop().nowNanos();
               announce(seen.board);
-              access.loop().schedule(PULSE, this::start);
+              access.loop().schedule(PULSE, this::pulse);
             });
   }
 

@@ -28,7 +28,7 @@ public record Answer(
     if (receipt != null) {
       return receipt;
     }
-    Receipt stored = snapshot.get(snapshot.tables().sessions().standing(job.session())).receipt();
+    Receipt stored = snapshot.get(snapshot.tables().sessions().entry(job.session())).receipt();
     return stored.covers(job) ? stored.completedFrom(briefDraft) : stored;
   }
 

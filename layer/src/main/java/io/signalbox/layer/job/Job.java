@@ -142,7 +142,7 @@ final class Job implements Work {
     }
     vouched = isFirstAttempt() && vouchedThrough.getAsLong() >= draft.snapshot().version();
     if (!vouched) {
-      draft.snapshot().want(draft.tables().sessions().standing(order.id().session()));
+      draft.snapshot().want(draft.tables().sessions().entry(order.id().session()));
     }
     order.calls().forEach(call -> Operation.of(call.request()).prefetch(draft));
   }
@@ -154,9 +154,9 @@ final class Job implements Work {
     placement = null;
     Receipt earlier = Receipt.NONE;
     if (!vouched) {
-      Sessions.Standing standing = draft.snapshot().get(sessions.standing(id.session()));
-      earlier = standing.receipt();
-      if (!standing.state().admits(id.epoch()) || earlier.covers(id) || draft.has(id)) {
+      Sessions.Entry entry = draft.snapshot().get(sessions.entry(id.session()));
+      earlier = entry.receipt();
+      if (!entry.state().admits(id.epoch()) || earlier.covers(id) || draft.has(id)) {
         return;
       }
     }
@@ -168,7 +168,7 @@ final class Job implements Work {
     attemptedVersion = draft.snapshot().version();
     attemptedAcls = attempts == 1 ? AclVersions.UNKNOWN : AclVersions.of(touches, draft);
     draft.add(id);
-    sessions.dependOnStanding(id.session(), draft.effects());
+    sessions.dependOnEntry(id.session(), draft.effects());
     keepUp(draft);
     int firstSlot = draft.slots();
     List<Reply> replies = execute(draft);

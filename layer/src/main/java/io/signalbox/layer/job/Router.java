@@ -69,7 +69,7 @@ public final class Router {
   /** Takes a link from another server, which must belong to this loop. */
   public Link.Receiver accept(Link link) {
     int maxCalls = access.store().stamps().maxSlots();
-    return new Visitor(
+    return new IncomingOrders(
         link,
         self,
         maxCalls,

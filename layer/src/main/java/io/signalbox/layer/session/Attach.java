@@ -92,7 +92,7 @@ final class Attach implements Work {
       }
       var attached = new SessionState(true, epoch, claim.timeoutMillis, claim.feed, claim.password);
       tables.gate().dependOn(draft.effects());
-      tables.sessions().dependOnStanding(claim.session, draft.effects());
+      tables.sessions().dependOnEntry(claim.session, draft.effects());
       tables.sessions().write(claim.session, attached, draft.effects());
       tables.expiry().beat(claim.session, claim.timeoutMillis, received, draft.effects());
       if (resumes) {

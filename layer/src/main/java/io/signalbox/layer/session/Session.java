@@ -198,14 +198,14 @@ final class Session implements FeedReader.Listener {
       case Request.Read _, Request.Write _ -> serve(runs.next(connection.waiting()));
       case Request.SetWatches piece when hasRoomFor(Relisting.watchesOf(piece)) -> relist(piece);
       // No client heeds an error here, and it must not wait for events that will never come.
-      case Request.SetWatches _ -> dismissAndHangUp(ErrorCode.BAD_ARGUMENTS);
+      case Request.SetWatches _ -> refuseAndHangUp(ErrorCode.BAD_ARGUMENTS);
       case Request.Close _ -> close(call);
       case Request.Proof proof -> prove(proof);
       case Request.WhoAmI _ ->
           observe(Reader.FRESH, _ -> connection.login().whoAmI(), ids -> answer(cursor, ids));
-      case Request.Malformed _ -> dismiss(ErrorCode.MARSHALLING_ERROR);
-      case Request.Reconfig _ -> dismiss(ErrorCode.RECONFIG_DISABLED);
-      case Request.Unknown _, Request.Ping _ -> dismissAndHangUp(ErrorCode.UNIMPLEMENTED);
+      case Request.Malformed _ -> refuse(ErrorCode.MARSHALLING_ERROR);
+      case Request.Reconfig _ -> refuse(ErrorCode.RECONFIG_DISABLED);
+      case Request.Unknown _, Request.Ping _ -> refuseAndHangUp(ErrorCode.UNIMPLEMENTED);
     }
     return true;
   }
@@ -227,7 +227,7 @@ final class Session implements FeedReader.Listener {
       if (run.size() > 1) {
         serve(run.subList(0, 1));
       } else {
-        dismiss(ErrorCode.BAD_ARGUMENTS);
+        refuse(ErrorCode.BAD_ARGUMENTS);
       }
       return;
     }
@@ -399,13 +399,13 @@ final class Session implements FeedReader.Listener {
   }
 
   /** Answers a call that needs nothing of the store. */
-  private void dismiss(ErrorCode error) {
+  private void refuse(ErrorCode error) {
     connection.answer(0, Reply.refusal(error));
     access.loop().execute(this::finishQuietly);
   }
 
-  private void dismissAndHangUp(ErrorCode error) {
-    dismiss(error);
+  private void refuseAndHangUp(ErrorCode error) {
+    refuse(error);
     connection.closeAfterQueued();
   }
 

@@ -8,7 +8,7 @@ import net.jpountz.lz4.LZ4Factory;
  * Compresses the large frames between store nodes, since what one pair of machines can carry limits
  * a lane. A packed frame is a tag that no message has, its size unpacked, and an LZ4 block.
  */
-public final class Packing {
+public final class Compression {
   private static final byte TAG = -1;
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
 
@@ -21,7 +21,7 @@ public final class Packing {
   /** Plain Java: the same bytes on every machine, and no bad input can reach outside an array. */
   private static final LZ4Factory LZ4 = LZ4Factory.safeInstance();
 
-  private Packing() {}
+  private Compression() {}
 
   /** The frame itself, unless it is large and shrinks. It must be backed by an array. */
   public static ByteBuffer pack(ByteBuffer frame) {

@@ -11,8 +11,8 @@ import org.slf4j.LoggerFactory;
  * Looks out for what a dead import, restore or backup leaves behind. It stops a trail that nobody
  * reads, which would otherwise grow for ever, and says in the log why clients are turned away.
  */
-final class Porter {
-  private static final Logger LOG = LoggerFactory.getLogger(Porter.class);
+final class TransferMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(TransferMonitor.class);
 
   /** About once a second. */
   private static final int PULSES_FOR_EACH_LOOK = 10;
@@ -25,7 +25,7 @@ final class Porter {
   private boolean looking;
   private boolean shut;
 
-  Porter(Access access, Ages ages) {
+  TransferMonitor(Access access, Ages ages) {
     this.access = access;
     this.ages = ages;
     ages.extendHorizon(Trail.MAX_SILENCE.toNanos());

@@ -11,7 +11,7 @@ import java.time.Duration;
  * @param isFirst whether this one has the lowest id of those, which gives it no duty at all
  * @param isLoading whether an import or a restore has yet to finish
  */
-public record Standing(
+public record ServerStatus(
     long version,
     Duration silence,
     int servers,

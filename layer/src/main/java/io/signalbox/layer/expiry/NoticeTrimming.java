@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Set;
 
 /** Goes round the notices, a page at each step, and takes down those that nobody needs. */
-final class Lapsing implements Work {
+final class NoticeTrimming implements Work {
   /** With a step a second, a notice for each of 60,000 sessions is looked at in four minutes. */
   private static final int PAGE_NOTICES = 250;
 
@@ -20,7 +20,7 @@ final class Lapsing implements Work {
   private Notice last;
   private Notice draftedLast;
 
-  Lapsing(Access access) {
+  NoticeTrimming(Access access) {
     this.access = access;
   }
 

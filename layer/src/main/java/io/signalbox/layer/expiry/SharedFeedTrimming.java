@@ -9,7 +9,7 @@ import io.signalbox.runtime.Invariant;
 import java.util.List;
 
 /** Drops the old end of the shared feed, and with it of each watch's history, in bounded steps. */
-final class Trimming implements Work {
+final class SharedFeedTrimming implements Work {
   /** Keeps a step to a few hundred kB. */
   private static final int MAX_STEP_ENTRIES = 2000;
 
@@ -20,7 +20,7 @@ final class Trimming implements Work {
   private int stepEntries = MAX_STEP_ENTRIES;
   private int entriesDrafted;
 
-  Trimming(Access access, long throughZxid, long minVersion, Runnable finished) {
+  SharedFeedTrimming(Access access, long throughZxid, long minVersion, Runnable finished) {
     this.access = access;
     this.throughZxid = throughZxid;
     this.minVersion = minVersion;

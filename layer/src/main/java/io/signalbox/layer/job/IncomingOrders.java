@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 
 /** A link on which another server sends orders. Anything that makes no sense closes it. */
-final class Visitor implements Link.Receiver {
+final class IncomingOrders implements Link.Receiver {
   /** A loop has one order at a time for each of its sessions, and never has this many. */
   private static final int MAX_OUTSTANDING = 65_536;
 
@@ -25,7 +25,7 @@ final class Visitor implements Link.Receiver {
   private int outstanding;
   private long outstandingBytes;
 
-  Visitor(Link link, long self, int maxCalls, Executor executor) {
+  IncomingOrders(Link link, long self, int maxCalls, Executor executor) {
     this.link = link;
     this.self = self;
     this.maxCalls = maxCalls;
