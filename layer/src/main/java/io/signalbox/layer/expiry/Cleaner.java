@@ -7,7 +7,6 @@ import io.signalbox.layer.data.Effects;
 import io.signalbox.layer.data.Expiry;
 import io.signalbox.layer.data.Expiry.Board;
 import io.signalbox.layer.data.Expiry.Heartbeat;
-import io.signalbox.layer.data.Feeds;
 import io.signalbox.layer.data.Snapshot;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -28,7 +27,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>About once a second every slice of the expiry index is free to be claimed, and conflicts let
  * one cleaner win it. The winner scans it, and looks after those who are due before the next claim.
- * The election only saves work: safety comes from the conflicts of each {@link Ending}.
+ * The election only saves work: safety comes from the conflicts of each {@link Ending}. The winner
+ * also gives its server's {@link Reaper} and {@link Trimmer} their turn at the slice.
  */
 final class Cleaner {
   private static final Logger LOG = LoggerFactory.getLogger(Cleaner.class);
@@ -50,45 +50,27 @@ final class Cleaner {
 
   private static final Duration LATE = Duration.ofSeconds(1);
 
-  /**
-   * A session can stay alive without ever catching up, and the shared feed waits for it. But not
-   * past this: the log must be bounded, and the session then gets what ZooKeeper would give it.
-   */
-  private static final Duration MAX_WAIT_FOR_A_SESSION = Ages.TAIL;
-
   private final Access access;
   private final Expiry expiry;
   private final RandomGenerator random;
   private final Ages ages;
   private final Reaper reaper;
-  private final NoticeTrimming notices;
-
-  /**
-   * The shared feed is kept this long anyway: a client may be deaf for a timeout, and then away for
-   * one.
-   */
-  private final Duration retention;
-
-  private final Duration feedRetention;
+  private final Trimmer trimmer;
 
   private final List<Slice> slices =
       IntStream.range(0, Expiry.SLICES).mapToObj(Slice::new).toList();
   private final Counter expirations;
 
   private int endings;
-  private boolean trimming;
 
   Cleaner(Access access, Ages ages, Reaper reaper, RandomGenerator random) {
-    this.reaper = reaper;
-    this.notices = new NoticeTrimming(access);
     this.access = access;
     this.expiry = access.tables().expiry();
     this.random = random;
     this.ages = ages;
-    this.retention = access.settings().maxSessionTimeout().plus(Expiry.SLACK).multipliedBy(2);
-    this.feedRetention = access.settings().tuning().feedRetention();
+    this.reaper = reaper;
+    this.trimmer = new Trimmer(access, ages);
     this.expirations = access.meters().counter("signalbox.sessions.expired");
-    ages.extendHorizon(Math.max(retention.toNanos(), feedRetention.toNanos()));
   }
 
   /** The clock has moved. */
@@ -119,45 +101,6 @@ final class Cleaner {
     free.stream().limit(MAX_CLAIMS_A_PULSE).forEach(slice -> slice.claim(version));
   }
 
-  private void trim(long version) {
-    if (!trimming) {
-      trimming = true;
-      long aged = ages.versionAged(retention);
-      long overdue = ages.versionAged(retention.plus(MAX_WAIT_FOR_A_SESSION));
-      access
-          .reader()
-          .read(
-              version,
-              () -> true,
-              snapshot -> receivedByAll(aged, snapshot),
-              received ->
-                  access
-                      .committer()
-                      .submit(
-                          new SharedFeedTrimming(
-                              access,
-                              Math.max(received, overdue),
-                              version,
-                              () -> trimming = false)));
-    }
-  }
-
-  /** How far every session's client has had its events, up to the given zxid. */
-  private long receivedByAll(long atMost, Snapshot snapshot) {
-    long received = atMost;
-    if (!snapshot
-        .get(access.tables().feeds().oldest(Feeds.SHARED, atMost, 1))
-        .entries()
-        .isEmpty()) {
-      for (Slice slice : slices) {
-        for (Heartbeat heartbeat : slice.scan(snapshot)) {
-          received = Math.min(received, heartbeat.received());
-        }
-      }
-    }
-    return received;
-  }
-
   private final class Slice {
     private final int number;
     private final Set<Long> ending = new HashSet<>();
@@ -186,14 +129,11 @@ final class Cleaner {
                   ownClaim = stamp;
                   scanVersion = version;
                   if (number == 0) {
-                    trim(version);
-                    notices.step(version);
+                    trimmer.trimShared(version);
                   }
                   access.reader().read(version, () -> true, this::scan, this::remember);
                   reaper.sweep(number, version);
-                  access
-                      .committer()
-                      .submit(new FeedTrimming(number, ages.versionAged(feedRetention), version));
+                  trimmer.trimFeeds(number, version);
                 } else {
                   claiming = false;
                 }

@@ -1,2 +1,7 @@
-/** How sessions end, and how their ephemerals go. */
+/**
+ * All that happens because time has passed. Start at {@link io.signalbox.layer.expiry.Timekeeper},
+ * whose pulse drives the rest: a {@code Cleaner} finds silent sessions and gives each an {@link
+ * io.signalbox.layer.expiry.Ending}, a {@code Reaper} deletes containers and TTL nodes, and a
+ * {@code Trimmer} drops old events.
+ */
 package io.signalbox.layer.expiry;
