@@ -10,6 +10,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Invariant;
 import io.signalbox.runtime.Link;
@@ -40,7 +42,7 @@ final class HostLink implements Link {
   private static final Logger LOG = LoggerFactory.getLogger(HostLink.class);
 
   /** Frames share a buffer up to this size, which the allocator still serves from its pool. */
-  private static final int MAX_BATCH_BYTES = 64 * 1024;
+  static final int MAX_BATCH_BYTES = 64 * 1024;
 
   /** How long a closed link's socket may stay, to deliver what was sent. */
   private static final Duration MAX_LINGER = Duration.ofSeconds(2);
@@ -55,8 +57,18 @@ final class HostLink implements Link {
   private Map<String, Supplier<CompletionStage<String>>> words;
   private Receiver receiver;
   private SocketChannel socket;
-  private List<ByteBuffer> queued = new ArrayList<>();
+
+  /** What lies under the socket, if it is native and has no TLS. Otherwise null. */
+  private Socket bare;
+
+  /** Null while there are none, so that an idle link leaves the collector nothing young to keep. */
+  private List<ByteBuffer> queued;
+
+  private long queuedBytes;
+
+  /** What is queued, and what Netty has been given and has yet to send. */
   private long unsentBytes;
+
   private long readAheadBytes;
   private long readNanos;
   private boolean writable = true;
@@ -82,12 +94,16 @@ final class HostLink implements Link {
 
   /** Takes over a socket, and tells whether it is usable. */
   boolean adopt(SocketChannel adopted) {
+    boolean hasTls = adopted.pipeline().first() != null;
     adopted.pipeline().addLast(new Events());
     if (!loop.register(adopted).isSuccess()) {
       close();
       return false;
     }
     socket = adopted;
+    if (socket instanceof UnixChannel unix && !hasTls) {
+      bare = (Socket) unix.fd();
+    }
     try {
       socket.config().setTcpNoDelay(true).setKeepAlive(true);
       // The other transports ignore these.
@@ -130,10 +146,12 @@ final class HostLink implements Link {
     if (closed) {
       return;
     }
-    if (queued.isEmpty()) {
+    if (queued == null) {
+      queued = new ArrayList<>(2);
       loop.execute(this::flush);
     }
     queued.add(frame.duplicate());
+    queuedBytes += Integer.BYTES + frame.remaining();
     unsentBytes += Integer.BYTES + frame.remaining();
     writable &= unsentBytes < MAX_UNSENT_BYTES;
   }
@@ -183,17 +201,48 @@ final class HostLink implements Link {
   }
 
   private void flush() {
-    if (queued.isEmpty() || socket == null || !socket.isActive()) {
+    if (queued == null || socket == null || !socket.isActive()) {
       return;
     }
     List<ByteBuffer> frames = queued;
-    queued = new ArrayList<>();
+    boolean nothingAhead = queuedBytes == unsentBytes;
+    queued = null;
+    queuedBytes = 0;
+    if (bare != null && nothingAhead && unsentBytes <= MAX_BATCH_BYTES) {
+      sendBare(frames);
+    } else {
+      sendInBatches(frames);
+    }
+  }
+
+  /**
+   * Goes past Netty, whose dozen objects for this socket have long left the processor's cache. It
+   * gets only what the kernel has no room for.
+   */
+  private void sendBare(List<ByteBuffer> frames) {
+    ByteBuffer out = loop.emptySendBuffer();
+    for (ByteBuffer frame : frames) {
+      out.putInt(frame.remaining()).put(frame);
+    }
+    try {
+      int sent = bare.send(out, 0, out.position());
+      if (out.flip().position(sent).hasRemaining()) {
+        write(socket.alloc().directBuffer(out.remaining()).writeBytes(out));
+        socket.flush();
+      }
+      onSent(sent);
+    } catch (IOException failure) {
+      abort(failure);
+    }
+  }
+
+  private void sendInBatches(List<ByteBuffer> frames) {
     int start = 0;
     int batchBytes = 0;
     for (int end = 1; end <= frames.size(); end++) {
       batchBytes += Integer.BYTES + frames.get(end - 1).remaining();
       if (batchBytes >= MAX_BATCH_BYTES || end == frames.size()) {
-        write(frames.subList(start, end), batchBytes);
+        write(batchOf(frames.subList(start, end), batchBytes));
         start = end;
         batchBytes = 0;
       }
@@ -201,11 +250,16 @@ final class HostLink implements Link {
     socket.flush();
   }
 
-  private void write(List<ByteBuffer> frames, int batchBytes) {
+  private ByteBuf batchOf(List<ByteBuffer> frames, int batchBytes) {
     ByteBuf batch = socket.alloc().directBuffer(batchBytes);
     for (ByteBuffer frame : frames) {
       batch.writeInt(frame.remaining()).writeBytes(frame);
     }
+    return batch;
+  }
+
+  private void write(ByteBuf batch) {
+    int batchBytes = batch.readableBytes();
     socket
         .write(batch)
         .addListener(

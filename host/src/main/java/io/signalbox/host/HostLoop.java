@@ -6,6 +6,7 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
 import io.signalbox.runtime.Loop;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
@@ -27,6 +28,7 @@ final class HostLoop implements Loop {
   /** Tasks that were given and have not begun, which an eager one must not overtake. */
   private final AtomicInteger queued = new AtomicInteger();
 
+  private final ByteBuffer sendBuffer = ByteBuffer.allocateDirect(HostLink.MAX_BATCH_BYTES);
   private volatile boolean stopped;
 
   HostLoop(String name, Transport transport, Duration beat, Consumer<Throwable> onBroken) {
@@ -95,6 +97,11 @@ final class HostLoop implements Loop {
 
   boolean isCurrent() {
     return lock.isHeldByCurrentThread();
+  }
+
+  /** Memory that the kernel can read, which this loop's links use in turn. */
+  ByteBuffer emptySendBuffer() {
+    return sendBuffer.clear();
   }
 
   ChannelFuture register(Channel channel) {

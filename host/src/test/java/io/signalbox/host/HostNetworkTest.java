@@ -157,6 +157,33 @@ class HostNetworkTest {
   }
 
   @Test
+  void framesSentOneATurnStayWholeAndInOrderWhileTheKernelFillsAndEmpties() throws Exception {
+    End client = dial(listener.address(), _ -> {});
+    End server = accepted.take();
+    onLoop(() -> server.link.setReading(false));
+    Random random = new Random(1);
+    List<ByteBuffer> frames = new ArrayList<>();
+    Runnable sendOne =
+        () -> {
+          byte[] bytes = new byte[random.nextInt(20_000)];
+          random.nextBytes(bytes);
+          frames.add(ByteBuffer.wrap(bytes));
+          client.link.send(frames.getLast());
+        };
+    while (CompletableFuture.supplyAsync(client.link::isWritable, loop).join()) {
+      onLoop(sendOne);
+    }
+    onLoop(() -> server.link.setReading(true));
+    for (int more = 0; more < 200; more++) {
+      onLoop(sendOne);
+    }
+    for (ByteBuffer frame : frames) {
+      assertThat(server.heard.take()).isEqualTo(frame);
+    }
+    assertThat(client.heard.take()).isEqualTo(WRITABLE);
+  }
+
+  @Test
   void aPausedReaderCannotTellHowQuietItsPeerIsOnceItHasReadAhead() throws Exception {
     End client = dial(listener.address(), _ -> {});
     End server = accepted.take();
