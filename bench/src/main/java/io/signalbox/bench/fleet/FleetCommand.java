@@ -12,6 +12,7 @@ import io.signalbox.bench.run.Rates;
 import io.signalbox.bench.run.Run;
 import io.signalbox.bench.run.Team;
 import io.signalbox.bench.run.Workload;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -35,6 +36,12 @@ public final class FleetCommand extends Workload {
 
   /** How fast the rate rises past the last one given, in search of the peak. */
   private static final double SEARCH_STEP = 1.25;
+
+  /**
+   * Waking for each request and each reply takes cores from a service on the same machine. What a
+   * request waits for a beat, at both ends, counts against the service.
+   */
+  private static final Duration BEAT = Duration.ofNanos(500_000);
 
   @Option(
       names = "--rate",
@@ -139,6 +146,11 @@ public final class FleetCommand extends Workload {
             && mix.stream().mapToInt(percent -> percent).sum() == 100,
         "--mix takes five percentages that add up to 100");
     return sessions;
+  }
+
+  @Override
+  protected Duration beat() {
+    return BEAT;
   }
 
   @Override

@@ -7,7 +7,7 @@ import io.signalbox.bench.report.Latency;
 import io.signalbox.bench.report.Report;
 import io.signalbox.bench.report.Stage;
 import io.signalbox.bench.report.Tally;
-import io.signalbox.host.Host;
+import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
 import io.signalbox.wire.ErrorCode;
 import java.io.IOException;
@@ -70,7 +70,13 @@ public final class Run {
   /** A hash of the kinds of call that the script has made so far. */
   private int place;
 
-  Run(Host host, Network network, Party party, RunOptions options, Report report, PrintWriter out) {
+  Run(
+      Function<String, Loop> loops,
+      Network network,
+      Party party,
+      RunOptions options,
+      Report report,
+      PrintWriter out) {
     this.party = party;
     this.options = options;
     this.report = report;
@@ -83,11 +89,11 @@ public final class Run {
       if (index / options.threads == party.index()) {
         shards.add(
             new Shard(
-                index, count, party, host.newLoop("bench-" + index), network, options, random));
+                index, count, party, loops.apply("bench-" + index), network, options, random));
       }
     }
     newAside =
-        () -> new Shard(0, 1, party, host.newLoop("bench-aside"), network, options, seeds.split());
+        () -> new Shard(0, 1, party, loops.apply("bench-aside"), network, options, seeds.split());
   }
 
   /** Everything that the run has seen. */

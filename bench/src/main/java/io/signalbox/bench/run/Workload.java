@@ -14,6 +14,7 @@ import java.lang.management.ManagementFactory;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,11 @@ public abstract class Workload implements Callable<Integer> {
   /** The smallest group of sessions of which every thread needs one. */
   protected int fewestSessions() {
     return plan();
+  }
+
+  /** How often a busy thread takes a turn, or zero for whenever it can. */
+  protected Duration beat() {
+    return Duration.ZERO;
   }
 
   /** Runs in every process of the run, in step with the others. */
@@ -149,7 +155,9 @@ public abstract class Workload implements Callable<Integer> {
     settings.put("seed", Long.toString(party.seed()));
     Report report = new Report(spec.name(), settings);
     PrintWriter out = spec.commandLine().getOut();
-    Run run = new Run(host, network(host, party), party, options, report, out);
+    Run run =
+        new Run(
+            name -> host.newLoop(name, beat()), network(host, party), party, options, report, out);
     int status = 0;
     try {
       run.begin();
