@@ -19,7 +19,6 @@ import picocli.CommandLine.Command;
     name = "bench",
     description = "Loads Signalbox or ZooKeeper as real clients would, and checks every answer.",
     synopsisSubcommandLabel = "WORKLOAD",
-    mixinStandardHelpOptions = true,
     subcommands = {
       FleetCommand.class,
       RackLossCommand.class,

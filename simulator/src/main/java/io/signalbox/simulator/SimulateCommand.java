@@ -37,12 +37,6 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--keep-going", description = "Go on after a seed has failed.")
   private boolean keepGoing;
 
-  @Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      description = "Show this help.")
-  private boolean help;
-
   @Spec private CommandSpec spec;
 
   private final Coverage coverage = new Coverage();

@@ -27,12 +27,6 @@ final class Documents {
   @Option(names = "--output", required = true, paramLabel = "FILE", description = "What to write.")
   private Path output;
 
-  @Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      description = "Show this help.")
-  private boolean help;
-
   void write(Function<List<Result>, Markup> document) {
     try {
       List<Result> results = new ArrayList<>();

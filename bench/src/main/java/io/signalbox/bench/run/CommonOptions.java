@@ -51,12 +51,6 @@ public class CommonOptions {
       description = "The machine that has --listen. Give both the same other options.")
   public Address join;
 
-  @Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      description = "Show this help.")
-  boolean help;
-
   /** The command's options that all the processes of its run must agree on. */
   public static Map<String, String> settings(CommandSpec command) {
     Map<String, String> settings = new TreeMap<>();

@@ -1,6 +1,5 @@
 package io.signalbox.cli.config;
 
-import io.signalbox.cli.HelpOption;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -9,7 +8,6 @@ import picocli.CommandLine.Mixin;
     name = "config",
     description = "Checks a configuration, and prints every setting with its value or default.")
 public final class ConfigCommand implements Runnable {
-  @Mixin private HelpOption help;
   @Mixin private ConfigurationOptions options;
 
   @Override

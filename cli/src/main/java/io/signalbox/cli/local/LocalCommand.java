@@ -1,6 +1,5 @@
 package io.signalbox.cli.local;
 
-import io.signalbox.cli.HelpOption;
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.ConfigurationOptions;
 import io.signalbox.cli.config.Settings;
@@ -18,8 +17,6 @@ import picocli.CommandLine.Parameters;
     description = "Runs a cluster on this machine, one process a node, and does harm to it.",
     synopsisSubcommandLabel = "VERB")
 public final class LocalCommand {
-
-  @Mixin private HelpOption help;
 
   @Command(description = "Starts every node, waits until they serve, and writes D/connect.")
   void up(
@@ -135,7 +132,6 @@ public final class LocalCommand {
   }
 
   static final class InDirectory {
-    @Mixin private HelpOption help;
 
     @Option(
         names = "--dir",

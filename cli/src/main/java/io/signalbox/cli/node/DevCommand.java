@@ -1,7 +1,6 @@
 package io.signalbox.cli.node;
 
 import io.signalbox.cli.CommandFailure;
-import io.signalbox.cli.HelpOption;
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.ConfigurationOptions;
 import io.signalbox.cli.config.Settings;
@@ -22,7 +21,6 @@ public final class DevCommand implements Runnable {
   /** It shares a developer's machine with everything else. */
   private static final int DEFAULT_LOOPS = 2;
 
-  @Mixin private HelpOption help;
   @Mixin private ConfigurationOptions options;
 
   @Option(names = "--port", paramLabel = "P", description = "The port for clients. Default: 2181.")

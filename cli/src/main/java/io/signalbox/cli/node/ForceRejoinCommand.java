@@ -1,7 +1,6 @@
 package io.signalbox.cli.node;
 
 import io.signalbox.cli.CommandFailure;
-import io.signalbox.cli.HelpOption;
 import io.signalbox.store.StoreStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,7 +22,6 @@ public final class ForceRejoinCommand implements Runnable {
       It is safer to start the missing node, even with an empty disk. To go ahead, add \
       --accept-data-loss""";
 
-  @Mixin private HelpOption help;
   @Mixin private ClusterOptions cluster;
 
   @Option(names = "--accept-data-loss", description = "Without this, it only explains the risk.")

@@ -1,6 +1,5 @@
 package io.signalbox.cli.node;
 
-import io.signalbox.cli.HelpOption;
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.ConfigurationOptions;
 import io.signalbox.cli.config.Settings;
@@ -14,7 +13,6 @@ import picocli.CommandLine.Option;
 /** {@code signalbox server}. */
 @Command(name = "server", description = "Runs one server, which serves clients from the store.")
 public final class ServerCommand implements Runnable {
-  @Mixin private HelpOption help;
   @Mixin private ConfigurationOptions options;
   @Mixin private Supervision supervision;
 

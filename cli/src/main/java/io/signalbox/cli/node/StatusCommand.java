@@ -1,6 +1,5 @@
 package io.signalbox.cli.node;
 
-import io.signalbox.cli.HelpOption;
 import io.signalbox.store.StoreStatus;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -14,7 +13,6 @@ import picocli.CommandLine.Mixin;
       "Exits with 0 if every node has caught up, 3 if it serves without some, and else 1."
     })
 public final class StatusCommand implements Callable<Integer> {
-  @Mixin private HelpOption help;
   @Mixin private ClusterOptions cluster;
 
   @Override

@@ -1,7 +1,6 @@
 package io.signalbox.cli.node;
 
 import io.signalbox.cli.CommandFailure;
-import io.signalbox.cli.HelpOption;
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.ConfigurationOptions;
 import io.signalbox.cli.config.Settings;
@@ -19,7 +18,6 @@ import picocli.CommandLine.Option;
 /** {@code signalbox store}. */
 @Command(name = "store", description = "Runs one store node.")
 public final class StoreCommand implements Runnable {
-  @Mixin private HelpOption help;
   @Mixin private ConfigurationOptions options;
   @Mixin private Supervision supervision;
 

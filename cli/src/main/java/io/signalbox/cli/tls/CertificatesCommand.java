@@ -1,14 +1,12 @@
 package io.signalbox.cli.tls;
 
 import io.signalbox.cli.CommandFailure;
-import io.signalbox.cli.HelpOption;
 import io.signalbox.cli.config.Settings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code signalbox certificates}. */
@@ -18,7 +16,6 @@ import picocli.CommandLine.Option;
         "Makes a cluster's certificates. Run again, it keeps the authorities and what is not asked"
             + " for.")
 public final class CertificatesCommand implements Runnable {
-  @Mixin private HelpOption help;
 
   @Option(names = "--dir", paramLabel = "D", required = true, description = "Where they go.")
   private Path directory;

@@ -1,7 +1,6 @@
 package io.signalbox.cli.transfer;
 
 import io.signalbox.cli.CommandFailure;
-import io.signalbox.cli.HelpOption;
 import io.signalbox.cli.node.ClusterOptions;
 import io.signalbox.layer.transfer.Backup;
 import io.signalbox.layer.transfer.BackupWriter;
@@ -26,7 +25,6 @@ import picocli.CommandLine.Parameters;
       "The file is replaced only once the new one is whole. It needs about twice its size free."
     })
 public final class BackupCommand implements Runnable {
-  @Mixin private HelpOption help;
   @Mixin private ClusterOptions cluster;
 
   @Parameters(paramLabel = "FILE", description = "Where the backup goes.")

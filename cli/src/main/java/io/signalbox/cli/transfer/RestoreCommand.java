@@ -1,7 +1,6 @@
 package io.signalbox.cli.transfer;
 
 import io.signalbox.cli.CommandFailure;
-import io.signalbox.cli.HelpOption;
 import io.signalbox.cli.node.ClusterOptions;
 import io.signalbox.contract.Limits;
 import io.signalbox.layer.transfer.BackupReader;
@@ -26,7 +25,6 @@ import picocli.CommandLine.TypeConversionException;
       "No client is served until all is there. If it is interrupted, run it again."
     })
 public final class RestoreCommand implements Runnable {
-  @Mixin private HelpOption help;
   @Mixin private ClusterOptions cluster;
 
   @Parameters(paramLabel = "FILE", description = "What 'signalbox backup' wrote.")
