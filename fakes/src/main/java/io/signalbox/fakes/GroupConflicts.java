@@ -17,16 +17,7 @@ final class GroupConflicts {
 
   void note(List<Mutation> mutations, long stamp) {
     for (Mutation mutation : mutations) {
-      Key group =
-          groupOf(
-              switch (mutation) {
-                case Mutation.Set set -> set.key();
-                case Mutation.Clear clear -> clear.key();
-                case Mutation.ClearRange clear -> clear.range().begin();
-                case Mutation.Add add -> add.key();
-                case Mutation.SetStampedKey set -> set.prefix();
-                case Mutation.SetStampedValue set -> set.key();
-              });
+      Key group = groupOf(mutation.leastKey());
       lastWrites.put(group, stamp);
       if (mutation instanceof Mutation.ClearRange || mutation instanceof Mutation.SetStampedKey) {
         lastSweeps.put(group, stamp);

@@ -152,7 +152,7 @@ class BusyNeighbourTest {
     assertSurvives(
         txn ->
             txn.mutations().stream()
-                .anyMatch(mutation -> Rig.key(mutation).toString().equals("z256\\x00o")),
+                .anyMatch(mutation -> mutation.leastKey().toString().equals("z256\\x00o")),
         set("/busy", "new"));
   }
 
@@ -173,7 +173,7 @@ class BusyNeighbourTest {
     Predicate<Transaction> isOther =
         txn ->
             txn.mutations().stream()
-                .map(mutation -> Rig.key(mutation).toString())
+                .map(mutation -> mutation.leastKey().toString())
                 .anyMatch(key -> key.startsWith("n/busy") && !key.equals("n" + path + "\\x00a"));
     Duration end = rig.now().plus(atMost);
     while (!goal.getAsBoolean() && rig.now().compareTo(end) < 0) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.signalbox.contract.Key;
-import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Transaction;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.fakes.SimulatedNetwork;
@@ -156,22 +155,11 @@ final class Rig {
   static Predicate<Transaction> touching(String path) {
     return transaction ->
         transaction.mutations().stream()
-            .anyMatch(mutation -> key(mutation).toString().startsWith("n" + path + "\\x00"));
+            .anyMatch(mutation -> mutation.leastKey().toString().startsWith("n" + path + "\\x00"));
   }
 
   static boolean isHeartbeat(Transaction transaction) {
     return transaction.isBlind()
-        && key(transaction.mutations().getFirst()).toString().startsWith("x");
-  }
-
-  static Key key(Mutation mutation) {
-    return switch (mutation) {
-      case Mutation.Set set -> set.key();
-      case Mutation.Clear clear -> clear.key();
-      case Mutation.ClearRange clear -> clear.range().begin();
-      case Mutation.Add add -> add.key();
-      case Mutation.SetStampedKey set -> set.prefix();
-      case Mutation.SetStampedValue set -> set.key();
-    };
+        && transaction.mutations().getFirst().leastKey().toString().startsWith("x");
   }
 }

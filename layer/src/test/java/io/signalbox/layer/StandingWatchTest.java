@@ -130,7 +130,7 @@ class StandingWatchTest {
         rig.store.holdNext(
             transaction ->
                 transaction.mutations().stream()
-                    .anyMatch(m -> Rig.key(m).toString().startsWith("R/a")));
+                    .anyMatch(m -> m.leastKey().toString().startsWith("R/a")));
     int add = watcher.send(addWatch("/a", true));
     rig.await(hold::hasCaught);
     first.must(close());

@@ -345,7 +345,7 @@ class WatchTest {
           txn.readRanges().forEach(range -> dependedOn.add(group(range.begin())));
           txn.mutations().stream()
               .filter(Mutation.SetStampedKey.class::isInstance)
-              .forEach(append -> appendedTo.add(group(Rig.key(append))));
+              .forEach(append -> appendedTo.add(group(append.leastKey())));
           return false;
         });
     watcher.must(set("/a", "v"));

@@ -8,6 +8,18 @@ public sealed interface Mutation {
   /** What this counts for against {@link Limits#MAX_TRANSACTION_BYTES}. */
   int sizeBytes();
 
+  /** No key before this is changed. It tells the group, unless a cleared range spans several. */
+  default Key leastKey() {
+    return switch (this) {
+      case Set set -> set.key;
+      case Clear clear -> clear.key;
+      case ClearRange clear -> clear.range.begin();
+      case Add add -> add.key;
+      case SetStampedKey set -> set.prefix;
+      case SetStampedValue set -> set.key;
+    };
+  }
+
   record Set(Key key, byte[] value) implements Mutation {
     public Set {
       requireSizes(key.length(), value.length);
