@@ -42,8 +42,6 @@ public final class ModelStore {
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Duration MAX_BATCH_WAIT = Duration.ofMillis(1);
-  private static final Duration MIN_FAILURE_PAUSE = Duration.ofMillis(20);
-  private static final Duration MAX_FAILURE_PAUSE = Duration.ofMillis(500);
   private static final int MAX_STAMP_GAP = 1000;
   private static final int MAX_PAGE_BYTES = 200_000;
 
@@ -65,12 +63,13 @@ public final class ModelStore {
     SPURIOUS_WATCH
   }
 
-  /** What has reached the store so far. Mutations are counted only if they committed. */
-  public record Counts(
-      long commits, long aborts, long mutations, long reads, long largestTransactionBytes) {}
+  /** What has reached the store so far. */
+  public record Counts(long aborts, long reads, long largestTransactionBytes) {}
 
   private final Simulation simulation;
   private final RandomGenerator random;
+  private final Delays delays;
+  private final ReadableVersions versions;
   private final StampFormat stamps = new WideStamps();
   private final VersionedMap data = new VersionedMap(stamps);
   private final double[] probabilities = new double[Fault.values().length];
@@ -79,23 +78,17 @@ public final class ModelStore {
   private final Map<Key, Set<KeyWatch>> watches = new HashMap<>();
   private GroupConflicts groupConflicts;
 
-  /** Each readable version but the newest, with the time at which it stopped being the newest. */
-  private final NavigableMap<Long, Long> supersededNanos = new TreeMap<>();
-
-  private long newestVersion;
-  private Duration maxDelay = Duration.ofMillis(1);
   private boolean outage;
-  private long commits;
   private long aborts;
-  private long mutations;
   private long reads;
   private long largestTransactionBytes;
-  private boolean stingy;
+  private boolean refusesWhatMayBeTooLarge;
 
   public ModelStore(Simulation simulation) {
     this.simulation = simulation;
     random = simulation.random();
-    newestVersion = random.nextLong(1L << 40, 1L << 50);
+    delays = new Delays(random);
+    versions = new ReadableVersions(simulation, random.nextLong(1L << 40, 1L << 50));
   }
 
   public Handle connect(Loop loop) {
@@ -121,7 +114,7 @@ public final class ModelStore {
 
   /** The usual bound on a trip to or from the store. One in fifty takes up to ten times that. */
   public void setMaxDelay(Duration maxDelay) {
-    this.maxDelay = maxDelay;
+    delays.setUsualBound(maxDelay);
   }
 
   /**
@@ -134,7 +127,7 @@ public final class ModelStore {
 
   /** From now on, finds every transaction too large that the contract lets a store refuse. */
   public void refuseWhatMayBeTooLarge() {
-    stingy = true;
+    refusesWhatMayBeTooLarge = true;
   }
 
   /** Stops the next matching commit on its way to the store. */
@@ -147,16 +140,16 @@ public final class ModelStore {
   /** A copy of everything that the store holds now. */
   public NavigableMap<Key, byte[]> contents() {
     NavigableMap<Key, byte[]> contents = new TreeMap<>();
-    data.rows(newestVersion).forEach(row -> contents.put(row.key(), row.value()));
+    data.rows(versions.newest()).forEach(row -> contents.put(row.key(), row.value()));
     return contents;
   }
 
   public long newestVersion() {
-    return newestVersion;
+    return versions.newest();
   }
 
   public Counts counts() {
-    return new Counts(commits, aborts, mutations, reads, largestTransactionBytes);
+    return new Counts(aborts, reads, largestTransactionBytes);
   }
 
   /** How many watches are waiting. */
@@ -166,7 +159,7 @@ public final class ModelStore {
 
   private void enqueue(Commit commit) {
     if (batch.isEmpty()) {
-      simulation.after(upTo(MAX_BATCH_WAIT), this::commitBatch);
+      simulation.after(delays.upTo(MAX_BATCH_WAIT), this::commitBatch);
     }
     batch.add(commit);
   }
@@ -174,7 +167,7 @@ public final class ModelStore {
   private void commitBatch() {
     Set<Key> written = new LinkedHashSet<>();
     Map<Commit, Long> firstStamps = new LinkedHashMap<>();
-    long lastStamp = newestVersion;
+    long lastStamp = versions.newest();
     for (Commit commit : batch) {
       Transaction transaction = commit.transaction;
       Outcome.Aborted refusal = refusalOf(transaction);
@@ -189,25 +182,24 @@ public final class ModelStore {
       if (groupConflicts != null) {
         groupConflicts.note(transaction.mutations(), firstStamp);
       }
-      commits++;
-      mutations += transaction.mutations().size();
       firstStamps.put(commit, firstStamp);
     }
     batch.clear();
-    advanceTo(Math.max(newestVersion + 1, lastStamp + gap()));
+    advanceTo(Math.max(versions.newest() + 1, lastStamp + gap()));
     firstStamps.forEach(
-        (commit, firstStamp) -> commit.answer(new Outcome.Committed(firstStamp, newestVersion)));
+        (commit, firstStamp) ->
+            commit.answer(new Outcome.Committed(firstStamp, versions.newest())));
     for (Key key : written) {
       List.copyOf(watches.getOrDefault(key, Set.of())).forEach(KeyWatch::fireIfChanged);
     }
   }
 
   private Outcome.Aborted refusalOf(Transaction transaction) {
-    if (stingy && mayBeTooLarge(transaction)) {
+    if (refusesWhatMayBeTooLarge && mayBeTooLarge(transaction)) {
       return Outcome.Aborted.TOO_LARGE;
     } else if (transaction.isBlind()) {
       return null;
-    } else if (!isReadable(transaction.readVersion())) {
+    } else if (!versions.isReadable(transaction.readVersion())) {
       return Outcome.Aborted.TOO_OLD;
     }
     boolean conflict =
@@ -229,27 +221,8 @@ public final class ModelStore {
   }
 
   private void advanceTo(long version) {
-    supersededNanos.put(newestVersion, simulation.nowNanos());
-    newestVersion = version;
-    data.forgetBefore(oldestVersion());
-  }
-
-  private long oldestVersion() {
-    long horizonNanos = simulation.nowNanos() - Limits.VERSION_LIFETIME.toNanos();
-    while (!supersededNanos.isEmpty() && supersededNanos.firstEntry().getValue() < horizonNanos) {
-      supersededNanos.pollFirstEntry();
-    }
-    return supersededNanos.isEmpty() ? newestVersion : supersededNanos.firstKey();
-  }
-
-  private boolean isReadable(long version) {
-    if (version < oldestVersion()) {
-      return false;
-    }
-    Invariant.check(
-        version == newestVersion || supersededNanos.containsKey(version),
-        "only a version that the store gave out is read at, or committed from");
-    return true;
+    versions.advanceTo(version);
+    data.forgetBefore(versions.oldest());
   }
 
   private Page answer(Query query, long version) {
@@ -282,18 +255,6 @@ public final class ModelStore {
     return random.nextBoolean() ? 0 : random.nextInt(MAX_STAMP_GAP);
   }
 
-  private Duration trip() {
-    return upTo(random.nextInt(50) == 0 ? maxDelay.multipliedBy(10) : maxDelay);
-  }
-
-  private Duration failurePause() {
-    return MIN_FAILURE_PAUSE.plus(upTo(MAX_FAILURE_PAUSE.minus(MIN_FAILURE_PAUSE)));
-  }
-
-  private Duration upTo(Duration bound) {
-    return Duration.ofNanos(random.nextLong(bound.toNanos() + 1));
-  }
-
   /** One loop's way to the store. What it has sent still arrives if its process dies. */
   public final class Handle implements Store {
     private final Loop loop;
@@ -315,9 +276,9 @@ public final class ModelStore {
           done,
           () -> {
             if (random.nextInt(4) == 0) {
-              advanceTo(newestVersion + 1 + gap());
+              advanceTo(versions.newest() + 1 + gap());
             }
-            return OptionalLong.of(newestVersion);
+            return OptionalLong.of(versions.newest());
           });
     }
 
@@ -325,9 +286,9 @@ public final class ModelStore {
     public void skipPast(long stamp, Consumer<OptionalLong> done) {
       Invariant.check(stamp <= Limits.MAX_SKIPPED_STAMP, "a jump leaves half of the line");
       simulation.after(
-          trip(),
+          delays.trip(),
           () -> {
-            if (!isUnreachable() && newestVersion <= stamp) {
+            if (!isUnreachable() && versions.newest() <= stamp) {
               advanceTo(stamp + 1 + gap());
             }
           });
@@ -341,7 +302,7 @@ public final class ModelStore {
           done,
           () -> {
             reads++;
-            return isReadable(version)
+            return versions.isReadable(version)
                 ? new ReadResult.Found(queries.stream().map(q -> answer(q, version)).toList())
                 : ReadResult.Failed.TOO_OLD;
           });
@@ -351,16 +312,16 @@ public final class ModelStore {
     public void commit(Transaction transaction, Consumer<Outcome> done) {
       Invariant.check(transaction.slots() <= stamps.maxSlots(), "a transaction's slots fit");
       largestTransactionBytes = Math.max(largestTransactionBytes, sizeBytes(transaction));
-      simulation.after(trip(), new Commit(this, transaction, done)::arrive);
+      simulation.after(delays.trip(), new Commit(this, transaction, done)::arrive);
     }
 
     @Override
     public Watch watch(Key key, byte[] value, long version, LongConsumer fired) {
       KeyWatch watch = new KeyWatch(this, key, value, fired);
       watches.computeIfAbsent(key, _ -> new LinkedHashSet<>()).add(watch);
-      simulation.after(trip(), watch::fireIfChanged);
+      simulation.after(delays.trip(), watch::fireIfChanged);
       if (strikes(Fault.SPURIOUS_WATCH)) {
-        simulation.after(upTo(Duration.ofSeconds(1)), watch::fire);
+        simulation.after(delays.upTo(Duration.ofSeconds(1)), watch::fire);
       }
       return watch;
     }
@@ -372,12 +333,12 @@ public final class ModelStore {
 
     private <T> void ask(T failure, Consumer<T> done, Supplier<T> question) {
       simulation.after(
-          trip(),
+          delays.trip(),
           () -> {
             if (isUnreachable() || strikes(Fault.FAILED_READ)) {
-              deliver(failurePause(), done, failure);
+              deliver(delays.failurePause(), done, failure);
             } else {
-              deliver(trip(), done, question.get());
+              deliver(delays.trip(), done, question.get());
             }
           });
     }
@@ -406,7 +367,7 @@ public final class ModelStore {
 
     /** Tells the caller "unknown" now. The transaction stays held, and can still be released. */
     public void answerUnknown() {
-      caught.tell(trip(), new Outcome.Unknown());
+      caught.tell(delays.trip(), new Outcome.Unknown());
     }
 
     /** Lets the transaction reach the store, even in an outage. */
@@ -435,23 +396,22 @@ public final class ModelStore {
         simulation.after(COMMIT_TIMEOUT, hold::answerUnknown);
       } else if (handle.isUnreachable()) {
         tell(
-            failurePause(), random.nextBoolean() ? Outcome.Aborted.REFUSED : new Outcome.Unknown());
+            delays.failurePause(),
+            random.nextBoolean() ? Outcome.Aborted.REFUSED : new Outcome.Unknown());
       } else if (strikes(Fault.REFUSED_COMMIT)) {
-        tell(failurePause(), Outcome.Aborted.REFUSED);
+        tell(delays.failurePause(), Outcome.Aborted.REFUSED);
       } else if (strikes(Fault.UNKNOWN_AND_LOST)) {
-        tell(failurePause(), new Outcome.Unknown());
+        tell(delays.failurePause(), new Outcome.Unknown());
       } else if (strikes(Fault.UNKNOWN_AND_LATE)) {
-        Duration pause = failurePause();
+        Duration pause = delays.failurePause();
         tell(pause, new Outcome.Unknown());
         // Mostly just after the answer, where it races with whatever the caller does next.
         Duration lateness =
-            random.nextInt(4) == 0
-                ? Limits.VERSION_LIFETIME.multipliedBy(2)
-                : maxDelay.multipliedBy(10);
-        simulation.after(pause.plus(upTo(lateness)), () -> enqueue(this));
+            random.nextInt(4) == 0 ? Limits.VERSION_LIFETIME.multipliedBy(2) : delays.longestTrip();
+        simulation.after(pause.plus(delays.upTo(lateness)), () -> enqueue(this));
       } else {
         if (strikes(Fault.UNKNOWN_BUT_COMMITTED)) {
-          tell(failurePause(), new Outcome.Unknown());
+          tell(delays.failurePause(), new Outcome.Unknown());
         }
         enqueue(this);
       }
@@ -459,9 +419,9 @@ public final class ModelStore {
 
     void answer(Outcome outcome) {
       if (handle.isUnreachable()) {
-        tell(failurePause(), new Outcome.Unknown());
+        tell(delays.failurePause(), new Outcome.Unknown());
       } else {
-        tell(trip(), outcome);
+        tell(delays.trip(), outcome);
       }
     }
 
@@ -490,11 +450,11 @@ public final class ModelStore {
     }
 
     void fireIfChanged() {
-      if (!waiting || Arrays.equals(value, data.get(key, newestVersion))) {
+      if (!waiting || Arrays.equals(value, data.get(key, versions.newest()))) {
         return;
       }
       if (handle.isUnreachable()) {
-        simulation.after(failurePause(), this::fireIfChanged);
+        simulation.after(delays.failurePause(), this::fireIfChanged);
       } else {
         fire();
       }
@@ -503,7 +463,7 @@ public final class ModelStore {
     void fire() {
       if (waiting && !handle.isUnreachable()) {
         stopWaiting();
-        handle.deliver(trip(), this::tell, newestVersion);
+        handle.deliver(delays.trip(), this::tell, versions.newest());
       }
     }
 
