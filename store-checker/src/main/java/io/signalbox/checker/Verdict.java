@@ -17,10 +17,6 @@ public record Verdict(
     return violations.isEmpty();
   }
 
-  public long count(String kind) {
-    return counts.getOrDefault(kind, 0L);
-  }
-
   @Override
   public String toString() {
     StringBuilder text = new StringBuilder();

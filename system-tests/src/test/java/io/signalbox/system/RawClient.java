@@ -32,7 +32,6 @@ public final class RawClient implements AutoCloseable {
   public static final Duration PATIENCE = Duration.ofSeconds(60);
 
   public static final int EVENT_XID = -1;
-  public static final int PING_XID = -2;
   public static final int SET_WATCHES_XID = -8;
 
   /** A frame from the server after the handshake: a reply or an event. */

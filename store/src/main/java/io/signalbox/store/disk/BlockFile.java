@@ -110,10 +110,6 @@ public final class BlockFile {
       this.file = disk.open(name);
     }
 
-    public long size() {
-      return file.size();
-    }
-
     /** Goes on from a block's offset. */
     public void seek(long blockOffset) {
       offset = blockOffset;
