@@ -2,6 +2,7 @@ package io.signalbox.simulator;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.signalbox.contract.Store;
+import io.signalbox.fakes.InterceptedNetwork;
 import io.signalbox.layer.Server;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Link;
@@ -55,7 +56,9 @@ final class ServerMachine extends Machine {
     }
     var peering =
         new Server.Peering(
-            new TappedNetwork(network(), this::repeat), new Address(name, PEER_PORT), name);
+            InterceptedNetwork.tapping(network(), this::repeat),
+            new Address(name, PEER_PORT),
+            name);
     Server server =
         Server.start(
             serving,

@@ -1,5 +1,6 @@
 package io.signalbox.simulator;
 
+import io.signalbox.fakes.InterceptedNetwork;
 import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.store.StoreNode;
 import io.signalbox.store.StoreSettings;
@@ -35,7 +36,7 @@ final class StoreMachine extends Machine {
         settings,
         index,
         _ -> newLoop(),
-        new TappedNetwork(network(), (_, frame) -> count(frame)),
+        InterceptedNetwork.tapping(network(), (_, frame) -> count(frame)),
         disk,
         world.dice().random());
   }

@@ -1,6 +1,7 @@
 package io.signalbox.store;
 
 import io.signalbox.checker.Client;
+import io.signalbox.fakes.InterceptedNetwork;
 import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.fakes.SimulatedNetwork;
 import io.signalbox.fakes.Simulation;
@@ -63,7 +64,9 @@ public final class SimulatedCluster implements StoreUnderTest {
             settings,
             node,
             name -> named.computeIfAbsent(name, _ -> process.newLoop()),
-            new UnrulyNetwork(network.host(host(node)), simulation.random(), () -> unruly),
+            new InterceptedNetwork(
+                network.host(host(node)),
+                (loop, link) -> new UnrulySender(loop, link, simulation.random(), () -> unruly)),
             disks[node],
             simulation.random()));
   }
@@ -98,7 +101,7 @@ public final class SimulatedCluster implements StoreUnderTest {
         .forEach(other -> network.cut(host(node), host(other)));
   }
 
-  /** See {@link UnrulyNetwork}. */
+  /** See {@link UnrulySender}. */
   public void setUnruly(boolean unruly) {
     this.unruly = unruly;
   }

@@ -1,21 +1,18 @@
 package io.signalbox.store;
 
-import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
-import io.signalbox.runtime.Network;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
- * While it is on, loses, repeats and reorders single messages on the links that a node makes, which
- * are those to its peers. One link never does that, but an old link and its successor can.
+ * While it is on, loses, repeats and reorders single messages on a link that a node has made to a
+ * peer. One link never does that, but an old link and its successor can.
  */
-record UnrulyNetwork(Network network, RandomGenerator random, BooleanSupplier isOn)
-    implements Network {
+final class UnrulySender implements Consumer<ByteBuffer> {
   private static final int ONE_IN = 20;
 
   /** Delays are spread evenly over the powers of two up to this: two seconds, or a few terms. */
@@ -23,60 +20,30 @@ record UnrulyNetwork(Network network, RandomGenerator random, BooleanSupplier is
 
   private static final int MIN_DELAY_NANOS_BITS = 18;
 
-  @Override
-  public Listener listen(Address address, int maxFrameBytes, List<Acceptor> acceptors) {
-    return network.listen(address, maxFrameBytes, acceptors);
+  private final Loop loop;
+  private final Link link;
+  private final RandomGenerator random;
+  private final BooleanSupplier isOn;
+  private boolean greeted;
+
+  UnrulySender(Loop loop, Link link, RandomGenerator random, BooleanSupplier isOn) {
+    this.loop = loop;
+    this.link = link;
+    this.random = random;
+    this.isOn = isOn;
   }
 
   @Override
-  public Link connect(Loop loop, Address address, int maxFrameBytes, Link.Receiver receiver) {
-    return new UnrulyLink(loop, network.connect(loop, address, maxFrameBytes, receiver), this);
-  }
-
-  private static final class UnrulyLink implements Link {
-    private final Loop loop;
-    private final Link link;
-    private final UnrulyNetwork owner;
-    private boolean greeted;
-
-    UnrulyLink(Loop loop, Link link, UnrulyNetwork owner) {
-      this.loop = loop;
-      this.link = link;
-      this.owner = owner;
+  public void accept(ByteBuffer frame) {
+    boolean mayHarm = greeted && isOn.getAsBoolean();
+    greeted = true;
+    if (!mayHarm || random.nextInt(ONE_IN) > 0) {
+      link.send(frame);
+      return;
     }
-
-    @Override
-    public void send(ByteBuffer frame) {
-      boolean mayHarm = greeted && owner.isOn.getAsBoolean();
-      greeted = true;
-      if (!mayHarm || owner.random.nextInt(ONE_IN) > 0) {
-        link.send(frame);
-        return;
-      }
-      for (int copies = owner.random.nextInt(3); copies > 0; copies--) {
-        int bits = owner.random.nextInt(MIN_DELAY_NANOS_BITS, MAX_DELAY_NANOS_BITS + 1);
-        loop.schedule(Duration.ofNanos(owner.random.nextLong(1L << bits)), () -> link.send(frame));
-      }
-    }
-
-    @Override
-    public boolean isWritable() {
-      return link.isWritable();
-    }
-
-    @Override
-    public void setReading(boolean reading) {
-      link.setReading(reading);
-    }
-
-    @Override
-    public void close() {
-      link.close();
-    }
-
-    @Override
-    public Address peer() {
-      return link.peer();
+    for (int copies = random.nextInt(3); copies > 0; copies--) {
+      int bits = random.nextInt(MIN_DELAY_NANOS_BITS, MAX_DELAY_NANOS_BITS + 1);
+      loop.schedule(Duration.ofNanos(random.nextLong(1L << bits)), () -> link.send(frame));
     }
   }
 }

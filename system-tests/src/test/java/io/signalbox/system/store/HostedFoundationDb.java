@@ -9,7 +9,6 @@ import io.signalbox.foundationdb.FoundationDbSettings;
 import io.signalbox.foundationdb.LocalFoundationDb;
 import io.signalbox.host.Host;
 import io.signalbox.runtime.Loop;
-import io.signalbox.suite.StoreUnderTest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -18,7 +17,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 
 /** One prefix of a running FoundationDB, with handles on real threads in the test's process. */
-final class HostedFoundationDb implements StoreUnderTest {
+final class HostedFoundationDb extends InRealTime {
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Throwable> firstFailure = new CompletableFuture<>();
   private final LocalFoundationDb cluster;
@@ -43,19 +42,6 @@ final class HostedFoundationDb implements StoreUnderTest {
   public Client connect() {
     Loop loop = host.newLoop("client");
     return new Client(loop, connections.newStore(loop));
-  }
-
-  @Override
-  public void runUntil(CompletableFuture<?> future, Duration limit) {
-    future
-        .handle((_, _) -> true)
-        .completeOnTimeout(false, limit.toNanos(), TimeUnit.NANOSECONDS)
-        .join();
-  }
-
-  @Override
-  public long nowNanos() {
-    return System.nanoTime();
   }
 
   @Override

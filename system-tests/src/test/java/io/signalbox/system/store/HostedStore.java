@@ -10,23 +10,19 @@ import io.signalbox.runtime.Loop;
 import io.signalbox.store.StoreClient;
 import io.signalbox.store.StoreNode;
 import io.signalbox.store.StoreSettings;
-import io.signalbox.suite.StoreUnderTest;
 import io.signalbox.system.PortBlock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** Store nodes in the test's own process, on real threads, sockets and files. */
-final class HostedStore implements StoreUnderTest {
+final class HostedStore extends InRealTime {
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final PortBlock ports = PortBlock.reserve();
   private final Host clientHost = new Host(failures::add);
@@ -54,19 +50,6 @@ final class HostedStore implements StoreUnderTest {
     Loop loop = clientHost.newLoop("client");
     return new Client(
         loop, new StoreClient(loop, clientHost.network(), settings.cluster(), settings.nodes()));
-  }
-
-  @Override
-  public void runUntil(CompletableFuture<?> future, Duration limit) {
-    future
-        .handle((_, _) -> true)
-        .completeOnTimeout(false, limit.toNanos(), TimeUnit.NANOSECONDS)
-        .join();
-  }
-
-  @Override
-  public long nowNanos() {
-    return System.nanoTime();
   }
 
   @Override
