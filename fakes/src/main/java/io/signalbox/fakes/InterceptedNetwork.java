@@ -51,11 +51,6 @@ public record InterceptedNetwork(
     }
 
     @Override
-    public long quietNanos() {
-      return link.quietNanos();
-    }
-
-    @Override
     public void setReading(boolean reading) {
       link.setReading(reading);
     }

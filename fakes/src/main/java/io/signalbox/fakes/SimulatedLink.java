@@ -23,8 +23,6 @@ final class SimulatedLink implements Link {
   private Receiver receiver;
   private int maxFrameBytes;
   private long unsentBytes;
-  private long readNanos;
-  private boolean hasNews;
   private boolean writable = true;
   private boolean reading = true;
   private boolean flightScheduled;
@@ -69,11 +67,6 @@ final class SimulatedLink implements Link {
       loop.execute(this::read);
     }
     this.reading = reading;
-  }
-
-  @Override
-  public long quietNanos() {
-    return isBackedUp() ? 0 : loop.nowNanos() - readNanos;
   }
 
   @Override
@@ -172,7 +165,6 @@ final class SimulatedLink implements Link {
     }
     if (packet.kind() == Kind.FRAME) {
       arrived.add(packet.bytes());
-      hasNews = true;
     }
     loop.execute(this::read);
   }
@@ -190,10 +182,6 @@ final class SimulatedLink implements Link {
 
   /** As on a real link, a pause does not hide the peer's close, nor the frames before it. */
   private void read() {
-    if (hasNews || isBackedUp()) {
-      hasNews = false;
-      readNanos = loop.nowNanos();
-    }
     while ((reading || peerClosed) && !arrived.isEmpty()) {
       byte[] bytes = arrived.removeFirst();
       other.onRead(bytes.length);
@@ -206,10 +194,6 @@ final class SimulatedLink implements Link {
     if (peerClosed) {
       close();
     }
-  }
-
-  private boolean isBackedUp() {
-    return !arrived.isEmpty() && other.unsentBytes >= MAX_READ_AHEAD_BYTES;
   }
 
   private void onRead(int frameBytes) {

@@ -44,6 +44,9 @@ final class HostLink implements Link {
   /** Frames share a buffer up to this size, which the allocator still serves from its pool. */
   static final int MAX_BATCH_BYTES = 64 * 1024;
 
+  /** How far a paused link reads on. */
+  private static final int MAX_READ_AHEAD_BYTES = 16 * 1024;
+
   /** How long a closed link's socket may stay, to deliver what was sent. */
   private static final Duration MAX_LINGER = Duration.ofSeconds(2);
 
@@ -70,7 +73,6 @@ final class HostLink implements Link {
   private long unsentBytes;
 
   private long readAheadBytes;
-  private long readNanos;
   private boolean writable = true;
   private boolean reading = true;
   private boolean answering;
@@ -85,7 +87,6 @@ final class HostLink implements Link {
     this.peer = peer;
     this.reader = new FrameReader(maxFrameBytes);
     this.words = words;
-    this.readNanos = loop.nowNanos();
   }
 
   void setReceiver(Receiver receiver) {
@@ -167,11 +168,6 @@ final class HostLink implements Link {
       loop.execute(this::deliverHeld);
     }
     this.reading = reading;
-  }
-
-  @Override
-  public long quietNanos() {
-    return readAheadBytes >= MAX_READ_AHEAD_BYTES ? 0 : loop.nowNanos() - readNanos;
   }
 
   @Override
@@ -311,7 +307,6 @@ final class HostLink implements Link {
   }
 
   private void read(ByteBuf input) {
-    readNanos = loop.nowNanos();
     while (!closed && !answering && input.isReadable()) {
       int before = input.readableBytes();
       ByteBuffer frame = reader.next(input);

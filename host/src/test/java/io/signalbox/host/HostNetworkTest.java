@@ -184,24 +184,6 @@ class HostNetworkTest {
   }
 
   @Test
-  void aPausedReaderCannotTellHowQuietItsPeerIsOnceItHasReadAhead() throws Exception {
-    End client = dial(listener.address(), _ -> {});
-    End server = accepted.take();
-    onLoop(
-        () -> {
-          server.link.setReading(false);
-          assertThat(server.link.quietNanos()).isPositive();
-          client.link.send(ByteBuffer.allocate(Link.MAX_READ_AHEAD_BYTES));
-        });
-    BlockingQueue<Long> quietNanos = new LinkedBlockingQueue<>();
-    do {
-      onLoop(() -> quietNanos.add(server.link.quietNanos()));
-    } while (quietNanos.take() > 0);
-
-    assertThat(server.heard).isEmpty();
-  }
-
-  @Test
   void aPausedReaderStillSeesTheClose() throws Exception {
     End client = dial(listener.address(), _ -> {});
     End server = accepted.take();

@@ -5,16 +5,17 @@ package io.signalbox.layer;
  *
  * @param watches that one session holds, or has lately held
  * @param handshakes connections to one server that have not yet sent a whole frame
+ * @param backlogBytes of requests that one server has read and has not yet begun on
  */
-public record ClientLimits(int watches, int handshakes) {
+public record ClientLimits(int watches, int handshakes, long backlogBytes) {
   /**
    * A cache of a large tree holds a watch on each node, and a dead server's clients all arrive at
    * once.
    */
-  public static final ClientLimits DEFAULTS = new ClientLimits(1_000_000, 10_000);
+  public static final ClientLimits DEFAULTS = new ClientLimits(1_000_000, 10_000, 64 << 20);
 
   public ClientLimits {
-    if (watches < 1 || handshakes < 1) {
+    if (watches < 1 || handshakes < 1 || backlogBytes < 1) {
       throw new IllegalArgumentException("a limit on clients leaves no room for any");
     }
   }

@@ -62,13 +62,12 @@ public final class Server {
         serving.stream()
             .map(seat -> Access.of(seat.loop, seat.store, settings, wallClock, meters))
             .toList();
-    int maxHandshakes = Math.ceilDiv(settings.limits().handshakes(), serving.size());
     Workshop workshop = new Workshop(accesses);
     List<Clientele> clienteles = new ArrayList<>();
     for (int i = 0; i < serving.size(); i++) {
       Access access = accesses.get(i);
       Router router = new Router(access, workshop, peering.network, id);
-      Admission admission = new Admission(access, router, serving.get(i).random, maxHandshakes);
+      Admission admission = new Admission(access, router, serving.get(i).random, serving.size());
       clienteles.add(admission.clientele());
       server.routers.add(router);
       server.peerAcceptors.add(new Acceptor(access.loop(), router::accept));

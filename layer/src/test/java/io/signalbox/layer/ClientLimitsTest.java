@@ -33,7 +33,7 @@ class ClientLimitsTest {
               USUAL.maxSessionTimeout(),
               USUAL.containerGrace(),
               USUAL.secrets(),
-              new ClientLimits(3, 5),
+              new ClientLimits(3, 5, USUAL.limits().backlogBytes()),
               USUAL.tuning()));
   private final Client client = rig.connect(0);
 

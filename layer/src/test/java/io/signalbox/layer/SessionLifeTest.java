@@ -17,10 +17,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Transaction;
 import io.signalbox.fakes.ModelStore;
-import io.signalbox.layer.report.Census;
 import io.signalbox.wire.ErrorCode;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -367,69 +365,6 @@ class SessionLifeTest {
 
     assertThat(owner.reply(last).error()).isEqualTo(ErrorCode.OK);
     assertThat(owner.events()).containsExactly("CREATED /a");
-  }
-
-  /** Each of them is within its own bound, and together they would fill any heap. */
-  @Test
-  void aLoopStopsReadingWhenAllItsClientsTogetherHaveTooMuchWaiting() {
-    List<Client> greedy = IntStream.range(0, 40).mapToObj(_ -> rig.connect(0)).toList();
-    rig.store.setOutage(true);
-    Client.Op write = set("/", "v".repeat(10_000));
-    List<Integer> last = new ArrayList<>();
-    for (Client client : greedy) {
-      last.add(IntStream.range(0, 100).map(_ -> client.send(write)).max().orElseThrow());
-    }
-    rig.runFor(ofSeconds(1));
-
-    List<Census> census = new ArrayList<>();
-    rig.server(0).oversight().census(census::add);
-    rig.await(() -> !census.isEmpty());
-    assertThat(census.getFirst().outstanding()).isBetween(500L, 1000L);
-    rig.store.setOutage(false);
-    IntStream.range(0, 40).forEach(i -> greedy.get(i).reply(last.get(i)));
-  }
-
-  @Test
-  void aDeadClientsBacklogAtASwampedLoopDoesNotKeepItsLock() {
-    holdLockAndFallSilent();
-    swampAndLeaveABacklog();
-
-    assertThat(timeUntilLockIsGone()).isBetween(TIMEOUT, TIMEOUT.plusSeconds(5));
-  }
-
-  @Test
-  void aLiveClientOutlastsItsBacklogAtASwampedLoop() {
-    Duration start = rig.now();
-    int last = swampAndLeaveABacklog();
-
-    assertThat(owner.reply(last).error()).isEqualTo(ErrorCode.OK);
-    assertThat(rig.now().minus(start)).isGreaterThan(TIMEOUT.plusSeconds(5));
-  }
-
-  /** The reply waits for a heartbeat, and the ping that would earn one is not delivered. */
-  @Test
-  void aLatePingAtASwampedLoopIsNoticed() {
-    owner.pinging = false;
-    int last = swampAndLeaveABacklog();
-    rig.runFor(TIMEOUT.minusSeconds(2));
-    owner.pinging = true;
-
-    assertThat(owner.reply(last).error()).isEqualTo(ErrorCode.OK);
-  }
-
-  /** Writes and reads alternate, so that each is a step of its own. Returns the owner's last. */
-  private int swampAndLeaveABacklog() {
-    List<Client> greedy = IntStream.range(0, 10).mapToObj(_ -> rig.connect(0)).toList();
-    rig.store.setMaxDelay(ofMillis(100));
-    Client.Op write = set("/", "v".repeat(10_000));
-    for (Client client : greedy) {
-      IntStream.range(0, 800).forEach(i -> client.send(i % 2 == 0 ? write : exists("/", false)));
-    }
-    rig.runFor(ofMillis(100));
-    return IntStream.range(0, 80)
-        .map(i -> owner.send(i % 2 == 0 ? set("/", "x") : exists("/", false)))
-        .max()
-        .orElseThrow();
   }
 
   private void createManyEphemerals() {

@@ -12,9 +12,6 @@ public interface Link {
   /** With this much unsent a link is no longer {@linkplain #isWritable writable}. */
   int MAX_UNSENT_BYTES = 256 * 1024;
 
-  /** How far a paused link reads on. */
-  int MAX_READ_AHEAD_BYTES = 16 * 1024;
-
   /**
    * Queues the buffer's remaining bytes as one frame. The caller must not change them afterwards.
    * Frames sent in one turn of the loop leave together. A closed link drops them.
@@ -26,14 +23,6 @@ public interface Link {
 
   /** Stops or resumes reading from the peer. Frames that were already read may still arrive. */
   void setReading(boolean reading);
-
-  /**
-   * For how long nothing has come from the peer, not even frames that are yet to be delivered. It
-   * is zero if that cannot be told, as when a paused link has read as far ahead as it will.
-   */
-  default long quietNanos() {
-    return 0;
-  }
 
   /**
    * Closes the link, after a brief attempt to deliver what was sent. No frame arrives after this

@@ -53,6 +53,19 @@ public record Call(int xid, Request request, ByteBuffer frame) {
     }
   }
 
+  public static boolean isPing(ByteBuffer frame) {
+    return hasOpCode(frame, OpCode.PING);
+  }
+
+  public static boolean isWatchList(ByteBuffer frame) {
+    return hasOpCode(frame, OpCode.SET_WATCHES) || hasOpCode(frame, OpCode.SET_WATCHES2);
+  }
+
+  private static boolean hasOpCode(ByteBuffer frame, int opCode) {
+    return frame.remaining() >= 2 * Integer.BYTES
+        && frame.getInt(frame.position() + Integer.BYTES) == opCode;
+  }
+
   public int sizeBytes() {
     return frame.remaining();
   }

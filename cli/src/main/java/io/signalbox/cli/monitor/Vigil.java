@@ -31,9 +31,8 @@ public final class Vigil {
 
   private final List<Role> roles;
   private final Duration maxStopping;
-  private final Counter expirations;
+  private final List<Tally> tallies;
   private final Map<Role, Role.Readiness> logged = new HashMap<>();
-  private long loggedExpirations;
   private volatile boolean stopping;
 
   /**
@@ -44,7 +43,14 @@ public final class Vigil {
   public Vigil(List<Role> roles, Duration maxStopping, MeterRegistry meters) {
     this.roles = List.copyOf(roles);
     this.maxStopping = maxStopping;
-    this.expirations = meters.counter("signalbox.sessions.expired");
+    this.tallies =
+        List.of(
+            new Tally(
+                meters.counter("signalbox.sessions.expired"),
+                "Sessions that expired, their clients silent for a whole timeout: {}"),
+            new Tally(
+                meters.counter("signalbox.connections.overrun"),
+                "Connections closed, their clients too far ahead of this server for its heap: {}"));
     Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "stopping"));
   }
 
@@ -52,11 +58,7 @@ public final class Vigil {
   public void keep() {
     LockSupport.parkNanos(PAUSE.toNanos());
     roles.forEach(this::logChange);
-    long expired = (long) expirations.count() - loggedExpirations;
-    if (expired > 0) {
-      loggedExpirations += expired;
-      LOG.info("Sessions that expired, their clients silent for a whole timeout: {}", expired);
-    }
+    tallies.forEach(Tally::logGrowth);
   }
 
   private void logChange(Role role) {
@@ -83,6 +85,26 @@ public final class Vigil {
       LOG.warn("Stopping without having passed on this node's work: its threads are stuck");
     } catch (InterruptedException impossible) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /** A count of things that are too many for a line each. */
+  private static final class Tally {
+    private final Counter counter;
+    private final String format;
+    private long logged;
+
+    Tally(Counter counter, String format) {
+      this.counter = counter;
+      this.format = format;
+    }
+
+    void logGrowth() {
+      long growth = (long) counter.count() - logged;
+      if (growth > 0) {
+        logged += growth;
+        LOG.info(format, growth);
+      }
     }
   }
 }

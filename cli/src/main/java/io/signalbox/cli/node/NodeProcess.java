@@ -57,6 +57,9 @@ final class NodeProcess {
   /** Half of it is added to each step of a request on a busy server. */
   private static final Duration SERVING_BEAT = Duration.ofNanos(500_000);
 
+  /** Requests that an overloaded server has not begun on may fill a quarter of its heap. */
+  private static final int HEAP_PER_BACKLOG_BYTE = 4;
+
   private final Configuration configuration;
   private final Supervision supervision;
   private final Host host;
@@ -189,7 +192,8 @@ final class NodeProcess {
         SecretFiles.load(configuration),
         new ClientLimits(
             configuration.get(Settings.SESSION_MAX_WATCHES),
-            configuration.get(Settings.SERVER_MAX_HANDSHAKES)),
+            configuration.get(Settings.SERVER_MAX_HANDSHAKES),
+ Runtime.getRuntime().maxMemory() / HEAP_PER_BACKLOG_BYTE),
         Tuning.DEFAULTS);
   }
 

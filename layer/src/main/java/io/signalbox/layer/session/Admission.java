@@ -18,11 +18,11 @@ public final class Admission {
   private final Router router;
   private final RandomGenerator random;
 
-  /** Passwords are drawn from the random source. The limit is this loop's share of the server's. */
-  public Admission(Access access, Router router, RandomGenerator random, int maxHandshakes) {
+  /** Passwords are drawn from the random source. The server has so many serving loops. */
+  public Admission(Access access, Router router, RandomGenerator random, int loops) {
     this.router = router;
     this.access = access;
-    this.clientele = new Clientele(access.loop(), maxHandshakes);
+    this.clientele = new Clientele(access, loops);
     this.feedReader = new FeedReader(access, random.nextInt(Feeds.COUNT));
     this.heartbeats = new Heartbeats(access, feedReader);
     this.random = random;

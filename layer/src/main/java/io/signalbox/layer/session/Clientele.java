@@ -1,11 +1,16 @@
 package io.signalbox.layer.session;
 
+import io.micrometer.core.instrument.Counter;
+import io.signalbox.layer.ClientLimits;
+import io.signalbox.layer.access.Access;
 import io.signalbox.layer.report.Census;
 import io.signalbox.layer.report.HotPaths;
 import io.signalbox.layer.report.Latencies;
 import io.signalbox.runtime.Loop;
 import io.signalbox.wire.Request;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -13,7 +18,7 @@ import java.util.Set;
 
 /**
  * All the connections of one loop. It counts what they do, in plain fields that are added up only
- * when somebody asks, and it sheds them when the server drains.
+ * when somebody asks. It bounds what they have waiting, and sheds them when the server drains.
  */
 public final class Clientele {
   private static final Duration SHEDDING_TICK = Duration.ofMillis(20);
@@ -22,10 +27,13 @@ public final class Clientele {
   private static final int MIN_SHED_A_TICK = 2;
 
   /**
-   * Past this weight of unanswered calls, a connection is read only when it has none. It is seconds
-   * of work, where each connection's own bound would allow gigabytes in all.
+   * Past this weight of calls in inboxes, a connection's next call is decoded only when it has
+   * none. It is seconds of work, where each connection's own bound would allow gigabytes in all.
    */
-  private static final int MAX_BACKLOG_BYTES = 16 << 20;
+  private static final int MAX_WAITING_BYTES = 16 << 20;
+
+  /** However small the heap, a few deep pipelines that are being served must fit. */
+  private static final long MIN_ROOM_FOR_BACKLOGS_BYTES = 3L * Backlog.GULP_BYTES;
 
   /** What a waiting call takes in the heap besides its frame and one decoded copy. */
   private static final int CALL_OVERHEAD_BYTES = 200;
@@ -37,10 +45,13 @@ public final class Clientele {
   private final SequencedSet<Connection> silent = new LinkedHashSet<>();
 
   private final int maxSilent;
+  private final long maxBacklogBytes;
+  private final Counter overrun;
   private final Latencies reads = new Latencies();
   private final Latencies writes = new Latencies();
   private final HotPaths readPaths = new HotPaths();
   private final HotPaths writtenPaths = new HotPaths();
+  private long waitingBytes;
   private long backlogBytes;
   private long receivedByClosed;
   private long sentByClosed;
@@ -50,9 +61,13 @@ public final class Clientele {
 
   private Runnable whenEmpty;
 
-  public Clientele(Loop loop, int maxSilent) {
-    this.maxSilent = maxSilent;
-    this.loop = loop;
+  /** The server's limits are shared out among so many loops. */
+  Clientele(Access access, int loops) {
+    ClientLimits limits = access.settings().limits();
+    this.loop = access.loop();
+    this.maxSilent = Math.ceilDiv(limits.handshakes(), loops);
+    this.maxBacklogBytes = Math.max(MIN_ROOM_FOR_BACKLOGS_BYTES, limits.backlogBytes() / loops);
+    this.overrun = access.meters().counter("signalbox.connections.overrun");
   }
 
   public Loop loop() {
@@ -87,12 +102,27 @@ public final class Clientele {
   }
 
   boolean isSwamped() {
-    return backlogBytes >= MAX_BACKLOG_BYTES;
+    return waitingBytes >= MAX_WAITING_BYTES;
   }
 
   /** Calls have begun to wait, or with negative numbers have ceased to. */
   void noteWaiting(int calls, long frameBytes) {
-    backlogBytes += (long) calls * CALL_OVERHEAD_BYTES + 2 * frameBytes;
+    waitingBytes += (long) calls * CALL_OVERHEAD_BYTES + 2 * frameBytes;
+  }
+
+  void noteBacklog(long addedBytes) {
+    backlogBytes += addedBytes;
+  }
+
+  /**
+   * Hangs up on whoever is furthest behind. Its session has a whole timeout to come back in, which
+   * shows that it is alive. To stop reading would leave no way to tell.
+   */
+  void keepBacklogsInBounds() {
+    while (backlogBytes > maxBacklogBytes) {
+      overrun.increment();
+      Collections.max(connections, Comparator.comparingLong(Connection::backlogBytes)).close();
+    }
   }
 
   void noteAnswered(Request request, long arrivedNanos) {

@@ -23,8 +23,9 @@ import java.util.function.IntSupplier;
  * One client's link: the calls that wait for its session, and the frames that wait for its {@link
  * Lease}. It answers pings itself, ahead of slower replies, as all clients allow.
  *
- * <p>Both queues are bounded. A full inbox stops reading, and the session takes no step while
- * anything is unsent, so a client that never reads gets no service and in the end expires.
+ * <p>Both queues are bounded. Calls that find the inbox full wait in the {@link Backlog}. The
+ * session takes no step while anything is unsent, so a client that never reads gets no service and
+ * in the end expires.
  */
 final class Connection implements Link.Receiver {
   /** Twice the deepest pipeline that known applications keep. */
@@ -34,9 +35,6 @@ final class Connection implements Link.Receiver {
 
   /** How long a client has for its handshake, and the store for admitting it. */
   private static final Duration MAX_GREETING = Duration.ofSeconds(20);
-
-  /** Small beside the shortest timeout, and rare enough for every connection to afford. */
-  private static final Duration LISTEN_INTERVAL = Duration.ofMillis(250);
 
   private enum State {
     NEW,
@@ -59,6 +57,7 @@ final class Connection implements Link.Receiver {
   private final Secrets secrets;
   private final BiConsumer<Connection, Handshake> greeter;
   private final Deque<Waiting> inbox = new ArrayDeque<>(2);
+  private final Backlog backlog;
   private final Deque<Unsent> outbox = new ArrayDeque<>(2);
   private final long openedNanos;
   private State state = State.NEW;
@@ -67,9 +66,7 @@ final class Connection implements Link.Receiver {
   private Runnable onChange = () -> {};
   private Loop.Timer watchdog;
   private long waitingBytes;
-  private boolean throttled;
   private boolean attendScheduled;
-  private boolean listenScheduled;
   private long heardNanos;
   private long attendedNanos;
   private long writableNanos;
@@ -90,6 +87,7 @@ final class Connection implements Link.Receiver {
     this.link = link;
     this.secrets = secrets;
     this.greeter = greeter;
+    this.backlog = new Backlog(clientele, link);
     this.openedNanos = loop.nowNanos();
     this.heardNanos = openedNanos;
     this.writableNanos = openedNanos;
@@ -103,7 +101,7 @@ final class Connection implements Link.Receiver {
       return;
     }
     receivedFrames++;
-    long arrivedNanos = lastArrivalNanos();
+    long arrivedNanos = loop.nowNanos();
     if (state == State.SERVING) {
       attendedNanos += Math.min(arrivedNanos - heardNanos, lease.timeoutNanos() / 2);
     }
@@ -114,33 +112,44 @@ final class Connection implements Link.Receiver {
         login = new Login(secrets, link);
         Handshake.decode(frame).ifPresentOrElse(hello -> greeter.accept(this, hello), this::close);
       }
-      case GREETED, SERVING -> Call.decode(frame).ifPresentOrElse(this::receive, this::close);
+      case GREETED, SERVING -> receive(frame);
       case PARTING, CLOSED -> {}
     }
   }
 
-  /** A frame that the link has held is no sign that the client is still alive. */
-  private long lastArrivalNanos() {
-    long quietNanos = link.quietNanos();
-    return heardNanos + Math.max(0, loop.nowNanos() - quietNanos - heardNanos);
-  }
-
-  private void receive(Call call) {
-    if (call.request() instanceof Request.Ping) {
+  private void receive(ByteBuffer frame) {
+    if (Call.isPing(frame)) {
       oldestPingNanos = pongsOwed++ == 0 ? heardNanos : oldestPingNanos;
       newestPingNanos = heardNanos;
       hasPinged = true;
+    } else if (backlog.isEmpty() && hasRoom()) {
+      enter(frame);
     } else {
-      inbox.add(new Waiting(call, heardNanos));
-      waitingBytes += call.sizeBytes();
-      clientele.noteWaiting(1, call.sizeBytes());
-      throttle();
+      backlog.add(frame);
+      clientele.keepBacklogsInBounds();
     }
     // Calls that came together are served together, so the session hears of them after the last.
     if (!attendScheduled) {
       attendScheduled = true;
       loop.execute(this::attend);
     }
+  }
+
+  private boolean hasRoom() {
+    return inbox.isEmpty()
+        || (inbox.size() < MAX_WAITING_CALLS
+            && waitingBytes < MAX_WAITING_BYTES
+            && !clientele.isSwamped());
+  }
+
+  private void enter(ByteBuffer frame) {
+    Call.decode(frame).ifPresentOrElse(this::enter, this::close);
+  }
+
+  private void enter(Call call) {
+    inbox.add(new Waiting(call, heardNanos));
+    waitingBytes += call.sizeBytes();
+    clientele.noteWaiting(1, call.sizeBytes());
   }
 
   private void attend() {
@@ -211,7 +220,21 @@ final class Connection implements Link.Receiver {
     return hasPinged;
   }
 
-  /** The unanswered calls, oldest first. */
+  boolean hasCalls() {
+    return !inbox.isEmpty() || !backlog.isEmpty();
+  }
+
+  /** Whether a piece of a watch list is among the unanswered calls. */
+  boolean hasWatchList() {
+    return backlog.hasWatchList()
+        || inbox.stream().anyMatch(it -> it.call.request() instanceof Request.SetWatches);
+  }
+
+  long backlogBytes() {
+    return backlog.heldBytes();
+  }
+
+  /** The first unanswered calls, oldest first. */
   Iterable<Waiting> waiting() {
     return inbox;
   }
@@ -229,7 +252,6 @@ final class Connection implements Link.Receiver {
       clientele.noteWaiting(-1, -answered.call.sizeBytes());
     }
     clientele.noteAnswered(answered.call.request(), answered.arrivedNanos);
-    listenIfThrottled();
     outbox.add(
         new Unsent(Frames.reply(answered.call.xid(), zxid, reply), answered.arrivedNanos, zxid));
   }
@@ -239,36 +261,8 @@ final class Connection implements Link.Receiver {
    */
   void tell(Change change) {
     if (change.isVisibleTo(login.credentials())) {
-      listenIfThrottled();
       outbox.add(
           new Unsent(Frames.event(change.zxid(), change.type(), change.path()), openedNanos, 0));
-    }
-  }
-
-  /**
-   * The frame will need a lease, and pings may be stuck behind calls that we choose not to read.
-   * The link has seen them come, unless it is too full to tell, and then we presume that they have.
-   */
-  private void listenIfThrottled() {
-    if (throttled) {
-      heardNanos = lastArrivalNanos();
-      lease.renewIfDue();
-    }
-  }
-
-  /** Frames wait for the lease, and a paused link does not say when the next ping comes. */
-  private void listenAgainSoon() {
-    if (throttled && !outbox.isEmpty() && !listenScheduled) {
-      listenScheduled = true;
-      loop.schedule(
-          LISTEN_INTERVAL,
-          () -> {
-            listenScheduled = false;
-            if (isServing()) {
-              listenIfThrottled();
-              listenAgainSoon();
-            }
-          });
     }
   }
 
@@ -291,8 +285,9 @@ final class Connection implements Link.Receiver {
     if (retiring && !owesReply()) {
       close();
     }
-    throttle();
-    listenAgainSoon();
+    while (!backlog.isEmpty() && hasRoom()) {
+      enter(backlog.remove());
+    }
     onChange.run();
   }
 
@@ -322,23 +317,11 @@ final class Connection implements Link.Receiver {
     }
   }
 
-  private void throttle() {
-    boolean full =
-        inbox.size() >= MAX_WAITING_CALLS
-            || waitingBytes >= MAX_WAITING_BYTES
-            || (!inbox.isEmpty() && clientele.isSwamped());
-    if (full != throttled && isOpen()) {
-      throttled = full;
-      link.setReading(!full);
-    }
-  }
-
   /** Hangs up on a client that has been silent, or deaf, for longer than its session can last. */
   private void watchForSilence() {
     long nowNanos = loop.nowNanos();
     long deafNanos = link.isWritable() ? 0 : nowNanos - writableNanos;
-    boolean waitsForUs = throttled && link.isWritable();
-    long silentNanos = waitsForUs ? 0 : nowNanos - heardNanos;
+    long silentNanos = nowNanos - heardNanos;
     long leftNanos = Expiry.lifetimeNanos(lease.timeoutMillis()) - Math.max(silentNanos, deafNanos);
     if (leftNanos > 0) {
       watchdog = loop.schedule(Duration.ofNanos(leftNanos), this::watchForSilence);
@@ -348,11 +331,12 @@ final class Connection implements Link.Receiver {
   }
 
   /**
-   * Hears nothing more, answers what it has heard, and closes. So a request that loses its
+   * Hears nothing more, answers what is in its inbox, and closes. So a request that loses its
    * connection this way has had no effect.
    */
   void retire() {
     retiring = true;
+    backlog.clear();
     if (state == State.NEW) {
       close();
     }
@@ -367,7 +351,7 @@ final class Connection implements Link.Receiver {
     return new Census.Client(
         link.peer(),
         lease == null ? 0 : lease.session(),
-        !throttled,
+        backlog.isReading(),
         inbox.size(),
         receivedFrames,
         sentFrames,
@@ -377,6 +361,7 @@ final class Connection implements Link.Receiver {
   /** Stops listening and renewing, and waits for {@link #closeWith}. */
   void part() {
     state = State.PARTING;
+    backlog.clear();
   }
 
   /** Sends a last frame that says the session is over, which needs no lease. */
@@ -389,6 +374,7 @@ final class Connection implements Link.Receiver {
     if (state != State.CLOSED) {
       state = State.CLOSED;
       watchdog.cancel();
+      backlog.clear();
       clientele.remove(this);
       clientele.noteWaiting(-inbox.size(), -waitingBytes);
       link.close();

@@ -113,7 +113,7 @@ final class Relisting {
 
   /** A call that has not had its turn may be the next piece. Then the delay is this server's. */
   private void onQuiet() {
-    if (connection.isServing() && connection.nextCall() != null) {
+    if (connection.isServing() && connection.hasCalls()) {
       quiet = loop.schedule(QUIET, this::onQuiet);
     } else {
       end();

@@ -329,11 +329,9 @@ final class Session implements FeedReader.Listener {
     if (relisting.isOpen()) {
       return false;
     }
-    for (Connection.Waiting waiting : connection.waiting()) {
-      if (waiting.call().request() instanceof Request.SetWatches) {
-        housekeeping.postpone();
-        return false;
-      }
+    if (connection.hasWatchList()) {
+      housekeeping.postpone();
+      return false;
     }
     // An idle session's cursor stands still, though the feeds have had nothing for it.
     var chores =

@@ -1,0 +1,119 @@
+package io.signalbox.layer.session;
+
+import io.signalbox.runtime.Link;
+import io.signalbox.runtime.Loop;
+import io.signalbox.wire.Call;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * The frames of one connection that have no room in its inbox yet, packed and not decoded.
+ *
+ * <p>They cannot be left in the socket. A frame that lies there may be of any age, so reading it
+ * would not show that the client is alive, and not reading would hide that it is. So the link is
+ * read in <i>gulps</i>, each larger than what the sockets at both ends can hold, with short pauses.
+ * Whatever a client sent before it died has therefore been read one pause later.
+ */
+final class Backlog {
+  /** Linux lets a sender keep 4 MB unsent, and a receiver about as much unread. */
+  static final int GULP_BYTES = 8 << 20;
+
+  /** A dead client can seem alive for this long, out of the 3.5 s that a cleanup has to spare. */
+  private static final Duration MAX_PAUSE = Duration.ofSeconds(1);
+
+  /** Small, since every connection of an overloaded server has one that is partly empty. */
+  private static final int CHUNK_BYTES = 2048;
+
+  private final Clientele clientele;
+  private final Link link;
+
+  /** Each holds whole frames, with their lengths, from its position to its limit. */
+  private final Deque<ByteBuffer> chunks = new ArrayDeque<>(0);
+
+  private long heldBytes;
+  private long gulpedBytes;
+  private int watchLists;
+
+  /** Null unless the link is paused. */
+  private Loop.Timer pause;
+
+  Backlog(Clientele clientele, Link link) {
+    this.clientele = clientele;
+    this.link = link;
+  }
+
+  boolean isEmpty() {
+    return chunks.isEmpty();
+  }
+
+  boolean isReading() {
+    return pause == null;
+  }
+
+  boolean hasWatchList() {
+    return watchLists > 0;
+  }
+
+  long heldBytes() {
+    return heldBytes;
+  }
+
+  /** If the frame ends a gulp, reading stops until all are gone, or the pause is over. */
+  void add(ByteBuffer frame) {
+    int length = frame.remaining();
+    int size = Integer.BYTES + length;
+    if (isEmpty() || chunks.getLast().capacity() - chunks.getLast().limit() < size) {
+      chunks.add(ByteBuffer.allocate(Math.max(size, CHUNK_BYTES)).limit(0));
+      noteHeld(chunks.getLast().capacity());
+    }
+    ByteBuffer last = chunks.getLast();
+    int end = last.limit();
+    last.limit(end + size).putInt(end, length);
+    last.put(end + Integer.BYTES, frame, frame.position(), length);
+    watchLists += Call.isWatchList(frame) ? 1 : 0;
+    gulpedBytes += size;
+    if (gulpedBytes >= GULP_BYTES && isReading()) {
+      link.setReading(false);
+      pause = clientele.loop().schedule(MAX_PAUSE, this::beginGulp);
+    }
+  }
+
+  /** Takes out the oldest frame. */
+  ByteBuffer remove() {
+    ByteBuffer first = chunks.getFirst();
+    byte[] bytes = new byte[first.getInt()];
+    first.get(bytes);
+    if (!first.hasRemaining()) {
+      noteHeld(-chunks.remove().capacity());
+    }
+    if (isEmpty()) {
+      beginGulp();
+    }
+    ByteBuffer frame = ByteBuffer.wrap(bytes);
+    watchLists -= Call.isWatchList(frame) ? 1 : 0;
+    return frame;
+  }
+
+  void clear() {
+    chunks.clear();
+    watchLists = 0;
+    noteHeld(-heldBytes);
+    beginGulp();
+  }
+
+  private void beginGulp() {
+    gulpedBytes = 0;
+    if (!isReading()) {
+      pause.cancel();
+      pause = null;
+      link.setReading(true);
+    }
+  }
+
+  private void noteHeld(long bytes) {
+    heldBytes += bytes;
+    clientele.noteBacklog(bytes);
+  }
+}
