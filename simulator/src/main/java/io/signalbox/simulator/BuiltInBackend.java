@@ -5,8 +5,8 @@ import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
 import io.signalbox.store.StoreClient;
+import io.signalbox.store.StoreOperator;
 import io.signalbox.store.StoreSettings;
-import io.signalbox.store.StoreStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -154,21 +154,18 @@ final class BuiltInBackend implements Backend {
     }
     asking = true;
     long askedNanos = world.simulation().nowNanos();
-    StoreStatus.fetch(
-        operator,
-        world.network().host("operator"),
-        CLUSTER,
-        settings.nodes(),
-        status -> {
-          wholeNanos = status.allHaveCaughtUp() ? askedNanos : wholeNanos;
-          operator.schedule(
-              STATUS_PAUSE,
-              () -> {
-                asking = false;
-                if (wholeNanos < replacedNanos) {
-                  askStatus();
-                }
-              });
-        });
+    new StoreOperator(operator, world.network().host("operator"), CLUSTER, settings.nodes())
+        .status(
+            status -> {
+              wholeNanos = status.allHaveCaughtUp() ? askedNanos : wholeNanos;
+              operator.schedule(
+                  STATUS_PAUSE,
+                  () -> {
+                    asking = false;
+                    if (wholeNanos < replacedNanos) {
+                      askStatus();
+                    }
+                  });
+            });
   }
 }

@@ -1,25 +1,16 @@
 package io.signalbox.store;
 
 import io.signalbox.runtime.Address;
-import io.signalbox.runtime.Link;
-import io.signalbox.runtime.Loop;
-import io.signalbox.runtime.Network;
 import io.signalbox.store.protocol.Layout;
-import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.Message.LaneReport;
 import io.signalbox.store.protocol.Message.Report;
-import io.signalbox.store.protocol.RecordCodec;
 import io.signalbox.store.protocol.Rounds;
 import io.signalbox.store.protocol.View;
-import java.nio.BufferUnderflowException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -28,9 +19,6 @@ import java.util.stream.IntStream;
 public final class StoreStatus {
   /** The obstacle of a node that has been asked to stop. */
   static final String STOPPING = "stopping";
-
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
-  private static final int MAX_REPORT_BYTES = 64 << 10;
 
   private final List<Address> addresses;
   private final Map<Integer, Report> reports;
@@ -59,59 +47,6 @@ public final class StoreStatus {
     Map<Integer, Report> members = new TreeMap<>(reports);
     members.values().removeIf(report -> report.clusterId() != layout.clusterId());
     this.view = new View(layout, members, 0);
-  }
-
-  /** Asks every node. It must be called on the loop, and calls back there. */
-  public static void fetch(
-      Loop loop, Network network, String cluster, List<Address> nodes, Consumer<StoreStatus> done) {
-    ask(Message.Role.STATUS, loop, network, cluster, nodes, done);
-  }
-
-  /**
-   * Tells every replica that is waiting to rejoin its lane to make do with the peers that have
-   * answered it. Acknowledged transactions that only the others held are lost.
-   */
-  public static void forceRejoin(
-      Loop loop, Network network, String cluster, List<Address> nodes, Consumer<StoreStatus> done) {
-    ask(Message.Role.FORCE_REJOIN, loop, network, cluster, nodes, done);
-  }
-
-  private static void ask(
-      Message.Role role,
-      Loop loop,
-      Network network,
-      String cluster,
-      List<Address> nodes,
-      Consumer<StoreStatus> done) {
-    Map<Integer, Report> reports = new TreeMap<>();
-    List<Integer> ended = new ArrayList<>();
-    for (int i = 0; i < nodes.size(); i++) {
-      int node = i;
-      Link.Receiver receiver =
-          new Link.Receiver() {
-            @Override
-            public void onFrame(ByteBuffer frame) {
-              try {
-                if (RecordCodec.decode(frame) instanceof Report report) {
-                  reports.put(node, report);
-                }
-              } catch (IllegalArgumentException | BufferUnderflowException notAStore) {
-                reports.remove(node);
-              }
-            }
-
-            @Override
-            public void onClosed() {
-              ended.add(node);
-              if (ended.size() == nodes.size()) {
-                done.accept(new StoreStatus(nodes, reports));
-              }
-            }
-          };
-      Link link = network.connect(loop, nodes.get(node), MAX_REPORT_BYTES, receiver);
-      link.send(RecordCodec.encode(Message.Hello.fromOutside(role, cluster)));
-      loop.schedule(TIMEOUT, link::close);
-    }
   }
 
   /** The reports of this cluster's nodes. */

@@ -86,25 +86,16 @@ final class Story {
   }
 
   StoreStatus status() {
-    return await(
-        done ->
-            StoreStatus.fetch(
-                operator,
-                cluster.network.host("operator"),
-                "test",
-                cluster.settings.nodes(),
-                done));
+    return await(storeOperator()::status);
   }
 
   void forceRejoin() {
-    this.<StoreStatus>await(
-        done ->
-            StoreStatus.forceRejoin(
-                operator,
-                cluster.network.host("operator"),
-                "test",
-                cluster.settings.nodes(),
-                done));
+    this.<StoreStatus>await(storeOperator()::forceRejoin);
+  }
+
+  private StoreOperator storeOperator() {
+    return new StoreOperator(
+        operator, cluster.network.host("operator"), "test", cluster.settings.nodes());
   }
 
   int leader() {

@@ -6,6 +6,7 @@ import io.signalbox.cli.CommandFailure;
 import io.signalbox.cli.StoreQuestion;
 import io.signalbox.cli.transfer.Target;
 import io.signalbox.layer.transfer.TransferFailure;
+import io.signalbox.store.StoreOperator;
 import io.signalbox.store.StoreStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -70,7 +71,7 @@ final class Startup {
     if (!node.isStore()) {
       return SessionProbe.succeeds(node.address(), cluster.configuration());
     }
-    StoreStatus status = StoreQuestion.ask(StoreStatus::fetch, cluster.configuration());
+    StoreStatus status = StoreQuestion.ask(StoreOperator::status, cluster.configuration());
     return status.health() != StoreStatus.Health.UNAVAILABLE
         && status.hasCaughtUp(cluster.plan().storeAddresses().indexOf(node.address()));
   }

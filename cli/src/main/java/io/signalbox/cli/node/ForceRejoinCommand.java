@@ -1,7 +1,7 @@
 package io.signalbox.cli.node;
 
 import io.signalbox.cli.CommandFailure;
-import io.signalbox.store.StoreStatus;
+import io.signalbox.store.StoreOperator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,7 +32,7 @@ public final class ForceRejoinCommand implements Runnable {
     if (!accepted) {
       throw new CommandFailure(RISK);
     }
-    int told = cluster.ask(StoreStatus::forceRejoin).view().reports().size();
+    int told = cluster.ask(StoreOperator::forceRejoin).view().reports().size();
     if (told == 0) {
       throw new CommandFailure("no store node answered");
     }

@@ -1,5 +1,6 @@
 package io.signalbox.cli.node;
 
+import io.signalbox.store.StoreOperator;
 import io.signalbox.store.StoreStatus;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -17,7 +18,7 @@ public final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    StoreStatus status = cluster.ask(StoreStatus::fetch);
+    StoreStatus status = cluster.ask(StoreOperator::status);
     System.out.print(status.render());
     if (status.health() == StoreStatus.Health.UNAVAILABLE) {
       return 1;

@@ -26,15 +26,6 @@ import java.util.function.Consumer;
 final class LaneLog {
   static final ByteBuffer EMPTY = ByteBuffer.allocate(0);
 
-  /** About how far back the mean sync looks. */
-  private static final double MEAN_SPAN_MICROS = 2_000_000;
-
-  /**
-   * Caps a sync's length and its weight, so that one stall, however long, moves the mean by less
-   * than the margin that marks a slow disk.
-   */
-  private static final int MAX_COUNTED_MICROS = 40_000;
-
   private final Disk disk;
   private final Loop loop;
   private final Loop syncLoop;
@@ -57,8 +48,7 @@ final class LaneLog {
   private long rewrites;
 
   private long firstCachedIndex;
-  private double syncMicros = 100;
-  private long lastSyncNanos;
+  private final SyncTimes syncTimes;
 
   private static final class Entry {
     final int term;
@@ -87,7 +77,7 @@ final class LaneLog {
     this.syncLoop = syncLoop;
     this.tuning = tuning;
     this.prefix = "lane-" + lane + ".log.";
-    this.lastSyncNanos = loop.nowNanos();
+    this.syncTimes = new SyncTimes(loop);
   }
 
   /**
@@ -226,7 +216,7 @@ final class LaneLog {
   }
 
   long syncMicros() {
-    return Math.round(syncMicros);
+    return syncTimes.meanMicros();
   }
 
   /** Throws {@link Damage} if the batch has gone bad on disk. */
@@ -384,17 +374,9 @@ final class LaneLog {
     return (loop.nowNanos() - startNanos) / 1000;
   }
 
-  /**
-   * The mean is over time, not over syncs, because that is how transactions meet the disk. One that
-   * is held to a rate is quick for most syncs, and yet spends much of each second in a few stalls.
-   */
   private void onSynced(long index, long micros) {
     syncedIndex = Math.max(syncedIndex, index);
-    long nowNanos = loop.nowNanos();
-    double weight =
-        Math.min((nowNanos - lastSyncNanos) / 1000.0, MAX_COUNTED_MICROS) / MEAN_SPAN_MICROS;
-    syncMicros += weight * (Math.min(micros, MAX_COUNTED_MICROS) - syncMicros);
-    lastSyncNanos = nowNanos;
+    syncTimes.note(micros);
   }
 
   private Entry entry(long index) {

@@ -108,7 +108,7 @@ public sealed interface Message {
     int term();
   }
 
-  /** Its {@code flow} is repeated in the answer */
+  /** Its {@code flow} is repeated in the answer, which tells the leader how old that is. */
   record Append(
       int lane, int term, long flow, Position previous, long commitIndex, List<Batch> batches)
       implements Raft {}

@@ -10,6 +10,7 @@ import io.signalbox.fakes.Simulation;
 import io.signalbox.runtime.DiskException;
 import io.signalbox.runtime.Loop;
 import io.signalbox.store.SimulatedCluster;
+import io.signalbox.store.StoreOperator;
 import io.signalbox.store.StoreStatus;
 import io.signalbox.store.protocol.Layout;
 import io.signalbox.store.protocol.Tuning;
@@ -217,12 +218,12 @@ final class Trial {
     CompletableFuture<StoreStatus> status = new CompletableFuture<>();
     operator.execute(
         () ->
-            StoreStatus.fetch(
-                operator,
-                network.host("operator"),
-                cluster.settings.cluster(),
-                cluster.settings.nodes(),
-                status::complete));
+            new StoreOperator(
+                    operator,
+                    network.host("operator"),
+                    cluster.settings.cluster(),
+                    cluster.settings.nodes())
+                .status(status::complete));
     await("a status", status::isDone, Duration.ofSeconds(10));
     return status.join();
   }

@@ -16,6 +16,7 @@ import io.signalbox.host.Host;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
 import io.signalbox.store.StoreClient;
+import io.signalbox.store.StoreOperator;
 import io.signalbox.store.StoreStatus;
 import io.signalbox.system.LocalCluster;
 import java.nio.file.Path;
@@ -71,7 +72,9 @@ final class LoadedCluster implements AutoCloseable {
     CompletableFuture<StoreStatus> status = new CompletableFuture<>();
     Loop loop = operator.loop();
     loop.execute(
-        () -> StoreStatus.fetch(loop, host.network(), clusterName, addresses, status::complete));
+        () ->
+            new StoreOperator(loop, host.network(), clusterName, addresses)
+                .status(status::complete));
     return status.join();
   }
 
