@@ -1,0 +1,109 @@
+package io.signalbox.chaos;
+
+import io.signalbox.runtime.Address;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import picocli.CommandLine.Option;
+
+/** What a chaos run is to do: its cluster, its load and its faults. */
+final class ChaosOptions {
+  @Option(
+      names = "--dir",
+      paramLabel = "D",
+      description = "Where the cluster and the file 'history' go. Default: a new temporary one.")
+  Path directory;
+
+  @Option(names = "--seconds", description = "How long faults go on.")
+  int seconds = 60;
+
+  @Option(names = "--stores", description = "Store nodes.")
+  int stores = 3;
+
+  @Option(
+      names = "--foundationdb",
+      description = "The store nodes are FoundationDB's: fdbserver and fdbcli must be on the PATH.")
+  boolean onFoundationDb;
+
+  @Option(names = "--servers", description = "Servers.")
+  int servers = 3;
+
+  @Option(names = "--port", description = "The first of the cluster's 100 ports.")
+  int port = 2381;
+
+  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for the cluster.")
+  List<String> settings;
+
+  @Option(
+      names = "--faults",
+      split = ",",
+      paramLabel = "FAULT",
+      description = "What is done to nodes. Disks are lost only if there are 3 stores or more.")
+  List<Fault> faults = new ArrayList<>(Stream.of(Fault.values()).filter(Fault::isUsual).toList());
+
+  @Option(
+      names = "--all-faults",
+      description = "Also drain-server and drain-store (SIGTERM), and stall-server (over 11 s).")
+  boolean withAllFaults;
+
+  @Option(names = "--tls", description = "Nodes use TLS between themselves.")
+  boolean withTls;
+
+  @Option(
+      names = "--fleet",
+      paramLabel = "OPTIONS",
+      description = "Runs 'bench fleet --strict OPTIONS' beside the recorded clients.")
+  String fleetOptions;
+
+  @Option(names = "--backups", description = "Takes backups, and checks each against the history.")
+  boolean withBackups;
+
+  @Option(names = "--clients", description = "Sessions at a time. One in five is the official's.")
+  int clients = 50;
+
+  @Option(names = "--rate", description = "Moves a second, of about three requests each.")
+  int movesPerSecond = 400;
+
+  @Option(names = "--session-seconds", description = "The session timeout that clients ask for.")
+  int sessionSeconds = 6;
+
+  @Option(names = "--cut-seconds", description = "Mean time between harms to one client.")
+  int cutSeconds = 6;
+
+  @Option(names = "--seed", description = "Chooses faults and requests, but not their timing.")
+  Long seed;
+
+  @Option(
+      names = "--connect",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description =
+          "Records against these servers and starts none. Harm the nodes yourself, and stop"
+              + " when the time is up.")
+  List<Address> outsideServers;
+
+  @Option(
+      names = "--longest-freeze-seconds",
+      description = "With --connect: the longest that you will pause a node or cut it off.")
+  int longestFreezeSeconds = 10;
+
+  /** Checks them, and fills in what was left open. */
+  void settle() throws IOException {
+    if (seconds < 1 || clients < 1 || movesPerSecond < 1 || sessionSeconds < 1 || cutSeconds < 1) {
+      throw new ChaosFailure("times, clients and the rate must be at least 1");
+    }
+    directory =
+        directory == null ? Files.createTempDirectory("chaos") : Files.createDirectories(directory);
+    seed = seed == null ? new SplittableRandom().nextInt(1_000_000) : seed;
+    if (withAllFaults) {
+      faults = new ArrayList<>(List.of(Fault.values()));
+    }
+    if (onFoundationDb) {
+      faults.removeIf(Fault::needsBuiltInStore);
+    }
+  }
+}

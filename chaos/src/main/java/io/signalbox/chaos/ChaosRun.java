@@ -1,0 +1,208 @@
+package io.signalbox.chaos;
+
+import io.signalbox.foundationdb.LocalFoundationDb;
+import io.signalbox.history.load.Load;
+import io.signalbox.runtime.Address;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+
+/**
+ * One run: starts a cluster, records a load while it is harmed, and stops it. It judges nothing.
+ */
+final class ChaosRun {
+  private static final Duration FIRST_RACK_LOSS = Duration.ofSeconds(3);
+  private static final Duration TIME_BETWEEN_RACK_LOSSES = Duration.ofSeconds(60);
+  private static final Duration TIME_BETWEEN_BACKUPS = Duration.ofSeconds(45);
+
+  private final ChaosOptions options;
+  private final Path history;
+  private final List<String> complaints = new ArrayList<>();
+  private long startNanos;
+
+  /** Null on the built-in store. */
+  private LocalFoundationDb foundationDb;
+
+  ChaosRun(ChaosOptions options, Path history) {
+    this.options = options;
+    this.history = history;
+  }
+
+  /** Returns what went wrong that the history cannot show. */
+  List<String> perform() throws IOException, InterruptedException {
+    if (options.outsideServers != null) {
+      record(options.outsideServers, null);
+    } else if (options.onFoundationDb) {
+      // The servers have the first ports, three each.
+      try (var running =
+          LocalFoundationDb.up(
+              options.directory.resolve("foundationdb"),
+              options.port + 3 * options.servers,
+              options.stores)) {
+        foundationDb = running;
+        recordOnOwnCluster();
+      }
+    } else {
+      recordOnOwnCluster();
+    }
+    return complaints;
+  }
+
+  private void recordOnOwnCluster() throws IOException, InterruptedException {
+    try (Cluster cluster = Cluster.up(options.directory, clusterFlags())) {
+      record(cluster.servers(), cluster);
+    }
+  }
+
+  private List<String> clusterFlags() {
+    List<String> flags =
+        new ArrayList<>(List.of("--servers=" + options.servers, "--port=" + options.port));
+    if (foundationDb == null) {
+      flags.add("--stores=" + options.stores);
+    } else {
+      flags.add("--foundationdb=" + foundationDb.clusterFile());
+      // A server may be restarted in the middle of an outage.
+      flags.add("--set=foundationdb.connect-timeout=2m");
+    }
+    if (options.withTls) {
+      flags.add("--tls");
+    }
+    if (options.settings != null) {
+      options.settings.forEach(setting -> flags.add("--set=" + setting));
+    }
+    return flags;
+  }
+
+  /** The cluster is null if it is not ours to harm. */
+  private void record(List<Address> addresses, Cluster cluster)
+      throws IOException, InterruptedException {
+    SplittableRandom random = new SplittableRandom(options.seed);
+    Load load =
+        new Load(
+            addresses,
+            "/chaos-" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX),
+            options.clients,
+            options.movesPerSecond,
+            Duration.ofSeconds(options.sessionSeconds),
+            Duration.ofSeconds(options.cutSeconds));
+    try (Fleet fleet =
+            options.fleetOptions == null
+                ? null
+                : Fleet.start(options.directory, addresses, options.seconds, options.fleetOptions);
+        Recording recording = new Recording(history, load, random.split())) {
+      startNanos = System.nanoTime();
+      if (!recording.start()) {
+        throw new ChaosFailure("nothing serves at " + addresses);
+      }
+      progress("the clients have started");
+      harm(recording, cluster, random);
+      // Outages stop the expiry clock, so until now it may be that no session has expired.
+      progress("no more faults of nodes, and a last quarter of the clients vanish");
+      Thread.sleep(recording.loseRack());
+      progress("waiting for every client to be served");
+      if (!recording.finish()) {
+        complaints.add("the cluster did not recover, so the final tree was not read");
+      }
+      if (fleet != null) {
+        fleet.awaitComplaint().ifPresent(complaints::add);
+      }
+    }
+  }
+
+  private void harm(Recording recording, Cluster cluster, SplittableRandom random)
+      throws InterruptedException {
+    long endNanos = System.nanoTime() + Duration.ofSeconds(options.seconds).toNanos();
+    List<Callable<List<String>>> tasks = new ArrayList<>();
+    if (cluster == null) {
+      tasks.add(() -> awaitOutsideFaults(recording));
+    } else {
+      tasks.add(nemesis(cluster, recording, true, random.split(), endNanos));
+      tasks.add(nemesis(cluster, recording, false, random.split(), endNanos));
+      if (options.withBackups) {
+        tasks.add(() -> takeBackups(cluster, recording, endNanos));
+      }
+    }
+    tasks.add(() -> loseRacks(recording, endNanos));
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      for (Future<List<String>> outcome : threads.invokeAll(tasks)) {
+        try {
+          complaints.addAll(outcome.get());
+        } catch (ExecutionException e) {
+          // What has been recorded is still worth checking.
+          complaints.add(e.getCause().getMessage());
+        }
+      }
+    }
+  }
+
+  private Callable<List<String>> nemesis(
+      Cluster cluster,
+      Recording recording,
+      boolean onServers,
+      SplittableRandom random,
+      long endNanos) {
+    boolean ours = onServers || foundationDb == null;
+    Processes processes = ours ? cluster : new FoundationDbProcesses(foundationDb);
+    List<String> nodes =
+        !ours
+            ? foundationDb.names()
+            : IntStream.rangeClosed(1, onServers ? options.servers : options.stores)
+                .mapToObj(number -> (onServers ? "server-" : "store-") + number)
+                .toList();
+    List<Fault> own =
+        options.faults.stream()
+            .filter(
+                fault ->
+                    fault.hitsServers() == onServers && (options.stores >= 3 || !fault.losesDisk()))
+            .toList();
+    Duration maxLength = Duration.ofSeconds(2L * options.sessionSeconds);
+    Nemesis nemesis =
+        new Nemesis(cluster, processes, recording, nodes, maxLength, random, this::progress);
+    return () -> nemesis.run(own, endNanos);
+  }
+
+  private List<String> awaitOutsideFaults(Recording recording) throws InterruptedException {
+    String what = "whatever was done from outside";
+    recording.faultBegan(what, Duration.ofSeconds(options.longestFreezeSeconds).toNanos());
+    Thread.sleep(Duration.ofSeconds(options.seconds));
+    recording.faultEnded(what);
+    return List.of();
+  }
+
+  private List<String> loseRacks(Recording recording, long endNanos) throws InterruptedException {
+    for (Duration gap = FIRST_RACK_LOSS;
+        System.nanoTime() + gap.toNanos() < endNanos;
+        gap = TIME_BETWEEN_RACK_LOSSES) {
+      Thread.sleep(gap);
+      progress("a quarter of the clients vanish");
+      recording.loseRack();
+    }
+    return List.of();
+  }
+
+  private List<String> takeBackups(Cluster cluster, Recording recording, long endNanos)
+      throws InterruptedException, IOException {
+    for (int number = 1; System.nanoTime() + TIME_BETWEEN_BACKUPS.toNanos() < endNanos; number++) {
+      Thread.sleep(TIME_BETWEEN_BACKUPS);
+      Path file = BackupsAsReads.file(options.directory, number);
+      Files.deleteIfExists(file);
+      recording.aroundBackup(number, () -> progress("backup: " + cluster.backUp(file)));
+    }
+    return List.of();
+  }
+
+  private void progress(String news) {
+    System.out.printf(Locale.ROOT, "%8.1f s  %s%n", (System.nanoTime() - startNanos) / 1e9, news);
+  }
+}
