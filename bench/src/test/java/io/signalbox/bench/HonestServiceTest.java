@@ -18,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,7 +43,7 @@ class HonestServiceTest {
   void fleetStepsThroughItsRatesAndLeavesNothingBehind() {
     int nodesBefore = rig.server().getZKDatabase().getNodeCount();
 
-    Rig.Result result = passed(rig.run(Rig.SMALL_FLEET + " --rate 200 --past-saturation --strict"));
+    Rig.Result result = passes(Rig.SMALL_FLEET + " --rate 200 --past-saturation --strict");
 
     assertThat(result.stage(0).get("offeredPerSecond").getAsInt()).isEqualTo(1000);
     assertThat(result.stage(1).get("offeredPerSecond").getAsInt()).isEqualTo(200);
@@ -57,27 +59,25 @@ class HonestServiceTest {
   void anOverloadIsAMultipleOfThePeakWhichIsSoughtPastTheLastRate() {
     AtomicLong freeNanos = new AtomicLong(System.nanoTime());
     Rig.Result result =
-        passed(
-            rig.run(
-                "fleet --sessions 40 --nodes 200 --rate 300 --seconds 1 --warmup-seconds 0"
-                    + " --mix 100,0,0,0,0 --reads-per-write 0 --data-watches 0 --overload 2",
-                () ->
-                    new Relay() {
-                      private final ArrayDeque<ByteBuffer> held = new ArrayDeque<>();
+        passes(
+            "fleet --sessions 40 --nodes 200 --rate 300 --seconds 1 --warmup-seconds 0"
+                + " --mix 100,0,0,0,0 --reads-per-write 0 --data-watches 0 --overload 2",
+            () ->
+                new Relay() {
+                  private final ArrayDeque<ByteBuffer> held = new ArrayDeque<>();
 
-                      /** Serves 400 sets a second. Nothing else is asked meanwhile but pings. */
-                      @Override
-                      void onReply(int opCode, ByteBuffer frame) {
-                        long waitNanos = 0;
-                        if (opCode == OpCode.SET_DATA) {
-                          waitNanos = Math.max(0, freeNanos.get() - loop.nowNanos());
-                          freeNanos.set(loop.nowNanos() + waitNanos + 2_500_000);
-                        }
-                        held.add(frame);
-                        loop.schedule(
-                            Duration.ofNanos(waitNanos), () -> client.send(held.remove()));
-                      }
-                    }));
+                  /** Serves 400 sets a second. Nothing else is asked meanwhile but pings. */
+                  @Override
+                  void onReply(int opCode, ByteBuffer frame) {
+                    long waitNanos = 0;
+                    if (opCode == OpCode.SET_DATA) {
+                      waitNanos = Math.max(0, freeNanos.get() - loop.nowNanos());
+                      freeNanos.set(loop.nowNanos() + waitNanos + 2_500_000);
+                    }
+                    held.add(frame);
+                    loop.schedule(Duration.ofNanos(waitNanos), () -> client.send(held.remove()));
+                  }
+                });
 
     List<JsonObject> stages = result.stages();
     List<JsonObject> steps = stages.subList(0, stages.size() - 1);
@@ -92,7 +92,7 @@ class HonestServiceTest {
 
   @Test
   void aGreedySessionIsCountedApartFromTheFleetAndIsAuditedAndClosed() {
-    Rig.Result result = passed(rig.run(Rig.SMALL_FLEET + " --greedy 50"));
+    Rig.Result result = passes(Rig.SMALL_FLEET + " --greedy 50");
 
     assertThat(result.figure("greedyWritesPerSecond")).isPositive();
     assertThat(result.count("greedy reads answered"))
@@ -107,25 +107,24 @@ class HonestServiceTest {
     AtomicInteger underWay = new AtomicInteger();
     AtomicInteger most = new AtomicInteger();
     Rig.Result result =
-        passed(
-            rig.run(
-                "lone --seconds 1 --warmup-seconds 0 --threads 1",
-                () ->
-                    new Relay() {
-                      @Override
-                      void onRequest(int opCode, ByteBuffer frame) {
-                        if (opCode == OpCode.SET_DATA) {
-                          most.accumulateAndGet(underWay.incrementAndGet(), Math::max);
-                        }
-                        server.send(frame);
-                      }
+        passes(
+            "lone --seconds 1 --warmup-seconds 0 --threads 1",
+            () ->
+                new Relay() {
+                  @Override
+                  void onRequest(int opCode, ByteBuffer frame) {
+                    if (opCode == OpCode.SET_DATA) {
+                      most.accumulateAndGet(underWay.incrementAndGet(), Math::max);
+                    }
+                    server.send(frame);
+                  }
 
-                      @Override
-                      void onReply(int opCode, ByteBuffer frame) {
-                        underWay.addAndGet(opCode == OpCode.SET_DATA ? -1 : 0);
-                        client.send(frame);
-                      }
-                    }));
+                  @Override
+                  void onReply(int opCode, ByteBuffer frame) {
+                    underWay.addAndGet(opCode == OpCode.SET_DATA ? -1 : 0);
+                    client.send(frame);
+                  }
+                });
 
     assertThat(most).hasValue(1);
     assertThat(result.stages())
@@ -135,7 +134,7 @@ class HonestServiceTest {
 
   @Test
   void idleNamesEachRestAfterWhatItHasAdded() {
-    Rig.Result result = passed(rig.run("idle --nodes 1500 --sessions 10 --watches 3 --seconds 1"));
+    Rig.Result result = passes("idle --nodes 1500 --sessions 10 --watches 3 --seconds 1");
 
     assertThat(result.stages().stream().map(stage -> stage.get("name").getAsString()))
         .containsExactly("empty", "1,500 nodes", "10 sessions", "30 watches");
@@ -149,7 +148,7 @@ class HonestServiceTest {
     var follower =
         CompletableFuture.supplyAsync(() -> rig.run(shared + "--join 127.0.0.1:" + port));
 
-    Rig.Result leader = passed(rig.run(shared + "--listen 127.0.0.1:" + port));
+    Rig.Result leader = passes(shared + "--listen 127.0.0.1:" + port);
 
     assertThat(follower.join().status()).isZero();
     assertThat(follower.join().output()).isEmpty();
@@ -190,29 +189,25 @@ class HonestServiceTest {
     AtomicLong victim = new AtomicLong();
 
     Rig.Result result =
-        passed(
-            rig.run(
-                Rig.SMALL_FLEET + " --timeout-ms 4000",
-                () ->
-                    new Relay() {
-                      private long sessionId;
+        passes(
+            Rig.SMALL_FLEET + " --timeout-ms 4000",
+            () ->
+                new Relay() {
 
-                      @Override
-                      void onHandshakeReply(ByteBuffer frame) {
-                        sessionId = frame.getLong(8);
-                        client.send(
-                            sessionId == victim.get() ? frame.putInt(Integer.BYTES, 0) : frame);
-                      }
+                  @Override
+                  void onHandshakeReply(ByteBuffer frame) {
+                    client.send(sessionId == victim.get() ? frame.putInt(Integer.BYTES, 0) : frame);
+                  }
 
-                      @Override
-                      void onRequest(int opCode, ByteBuffer frame) {
-                        if (opCode == OpCode.CLOSE_SESSION && victim.compareAndSet(0, sessionId)) {
-                          client.close();
-                        } else {
-                          server.send(frame);
-                        }
-                      }
-                    }));
+                  @Override
+                  void onRequest(int opCode, ByteBuffer frame) {
+                    if (opCode == OpCode.CLOSE_SESSION && victim.compareAndSet(0, sessionId)) {
+                      client.close();
+                    } else {
+                      server.send(frame);
+                    }
+                  }
+                });
 
     assertThat(result.count("sessions left behind")).isOne();
   }
@@ -223,20 +218,12 @@ class HonestServiceTest {
     AtomicInteger creates = new AtomicInteger();
 
     Rig.Result result =
-        passed(
-            rig.run(
-                Rig.SMALL_FLEET,
-                () ->
-                    new Relay() {
-                      @Override
-                      void onReply(int opCode, ByteBuffer frame) {
-                        if ((opCode == OpCode.DELETE && deletes.incrementAndGet() % 10 == 0)
-                            || (opCode == OpCode.CREATE2 && creates.incrementAndGet() % 20 == 0)) {
-                          client.close();
-                        }
-                        client.send(frame);
-                      }
-                    }));
+        passes(
+            Rig.SMALL_FLEET,
+            losingReplies(
+                opCode ->
+                    (opCode == OpCode.DELETE && deletes.incrementAndGet() % 10 == 0)
+                        || (opCode == OpCode.CREATE2 && creates.incrementAndGet() % 20 == 0)));
 
     assertThat(result.count("connections lost")).isPositive();
     assertThat(result.count("requests lost")).isPositive();
@@ -248,28 +235,20 @@ class HonestServiceTest {
     AtomicInteger sets = new AtomicInteger();
 
     Rig.Result result =
-        passed(
-            rig.run(
-                Rig.SMALL_FLEET,
-                () ->
-                    new Relay() {
-                      private long sessionId;
+        passes(
+            Rig.SMALL_FLEET,
+            () ->
+                new Relay() {
 
-                      @Override
-                      void onHandshakeReply(ByteBuffer frame) {
-                        sessionId = frame.getLong(8);
-                        client.send(frame);
-                      }
-
-                      @Override
-                      void onReply(int opCode, ByteBuffer frame) {
-                        if (opCode == OpCode.SET_DATA && sets.incrementAndGet() == 1) {
-                          client.close();
-                          rig.server().expire(sessionId);
-                        }
-                        client.send(frame);
-                      }
-                    }));
+                  @Override
+                  void onReply(int opCode, ByteBuffer frame) {
+                    if (opCode == OpCode.SET_DATA && sets.incrementAndGet() == 1) {
+                      client.close();
+                      rig.server().expire(sessionId);
+                    }
+                    client.send(frame);
+                  }
+                });
 
     assertThat(result.count("sessions expired")).isOne();
     assertThat(result.stage(0).get("withinTarget").getAsBoolean()).isFalse();
@@ -278,19 +257,18 @@ class HonestServiceTest {
   @Test
   void aRefusedWriteIsLateAndIsNotAcknowledged() {
     Rig.Result result =
-        passed(
-            rig.run(
-                Rig.SMALL_FLEET + " --mix 0,100,0,0,0",
-                () ->
-                    new Relay() {
-                      @Override
-                      void onRequest(int opCode, ByteBuffer frame) {
-                        if (opCode == OpCode.SET_DATA) {
-                          frame.putInt(frame.limit() - Integer.BYTES, Integer.MAX_VALUE);
-                        }
-                        server.send(frame);
-                      }
-                    }));
+        passes(
+            Rig.SMALL_FLEET + " --mix 0,100,0,0,0",
+            () ->
+                new Relay() {
+                  @Override
+                  void onRequest(int opCode, ByteBuffer frame) {
+                    if (opCode == OpCode.SET_DATA) {
+                      frame.putInt(frame.limit() - Integer.BYTES, Integer.MAX_VALUE);
+                    }
+                    server.send(frame);
+                  }
+                });
 
     assertThat(result.count("writes refused")).isPositive();
     assertThat(result.figure("writesPerSecond")).isZero();
@@ -300,9 +278,8 @@ class HonestServiceTest {
   @Test
   void rackLossSeesEveryEphemeralGo() {
     Rig.Result result =
-        passed(
-            rig.run(
-                "rack-loss --sessions 10 --ephemerals 30 --watchers 7 --bystanders 4 --bystander-rate 100 --timeout-ms 4000"));
+        passes(
+            "rack-loss --sessions 10 --ephemerals 30 --watchers 7 --bystanders 4 --bystander-rate 100 --timeout-ms 4000");
 
     assertThat(result.figure("ephemeralsDeleted")).isEqualTo(300);
     assertThat(result.figure("bystanderWriteP99Ms")).isPositive();
@@ -311,9 +288,8 @@ class HonestServiceTest {
   @Test
   void herdCatchesUpThroughUndoneChangesAndMoves() {
     Rig.Result result =
-        passed(
-            rig.run(
-                "herd --sessions 50 --rounds 2 --warmup-rounds 0 --watch both --aba --move 0.5 --bystanders 4 --bystander-rate 100"));
+        passes(
+            "herd --sessions 50 --rounds 2 --warmup-rounds 0 --watch both --aba --move 0.5 --bystanders 4 --bystander-rate 100");
 
     assertThat(
             result
@@ -331,19 +307,9 @@ class HonestServiceTest {
     AtomicInteger creates = new AtomicInteger();
 
     Rig.Result result =
-        passed(
-            rig.run(
-                "storm --sessions 20 --seconds 2 --warmup-seconds 0",
-                () ->
-                    new Relay() {
-                      @Override
-                      void onReply(int opCode, ByteBuffer frame) {
-                        if (opCode == OpCode.CREATE2 && creates.incrementAndGet() == 10) {
-                          client.close();
-                        }
-                        client.send(frame);
-                      }
-                    }));
+        passes(
+            "storm --sessions 20 --seconds 2 --warmup-seconds 0",
+            losingReplies(opCode -> opCode == OpCode.CREATE2 && creates.incrementAndGet() == 10));
 
     assertThat(result.figure("createsLost")).isOne();
     assertThat(result.figure("sequentialPerSecond")).isPositive();
@@ -352,9 +318,7 @@ class HonestServiceTest {
   @Test
   void hotKeysAnswersItsContenders() {
     Rig.Result result =
-        passed(
-            rig.run(
-                "hot-keys --sessions 10 --nodes 100 --contenders 2 --seconds 1 --warmup-seconds 0"));
+        passes("hot-keys --sessions 10 --nodes 100 --contenders 2 --seconds 1 --warmup-seconds 0");
 
     assertThat(result.figure("conditionalsAnswered")).isPositive();
     assertThat(result.figure("multisCommitted")).isPositive();
@@ -362,11 +326,33 @@ class HonestServiceTest {
 
   @Test
   void pipelinesAreAnsweredInOrder() {
-    Rig.Result result = passed(rig.run("pipeline --sessions 2 --seconds 1 --warmup-seconds 0"));
+    Rig.Result result = passes("pipeline --sessions 2 --seconds 1 --warmup-seconds 0");
 
     assertThat(result.count("writes acknowledged"))
         .isCloseTo(4 * result.count("reads answered"), withinPercentage(5));
     assertThat(result.count("reads answered")).isPositive();
+  }
+
+  /** Hangs up on the client in place of passing on the chosen replies. */
+  private static Supplier<Relay> losingReplies(IntPredicate isLost) {
+    return () ->
+        new Relay() {
+          @Override
+          void onReply(int opCode, ByteBuffer frame) {
+            if (isLost.test(opCode)) {
+              client.close();
+            }
+            client.send(frame);
+          }
+        };
+  }
+
+  private Rig.Result passes(String arguments) {
+    return passed(rig.run(arguments));
+  }
+
+  private Rig.Result passes(String arguments, Supplier<Relay> relays) {
+    return passed(rig.run(arguments, relays));
   }
 
   private static int freePort() throws IOException {

@@ -19,9 +19,16 @@ class Relay {
   static final int BODY = 16;
   static final int STAT_BYTES = 68;
 
+  /** Its offset in the answer to a handshake. */
+  private static final int SESSION_ID = 8;
+
   Loop loop;
   Link client;
   Link server;
+
+  /** As the server gave it in its answer to the handshake. */
+  long sessionId;
+
   private final Map<Integer, Integer> opCodes = new HashMap<>();
   private boolean clientHasSpoken;
   private boolean serverHasSpoken;
@@ -63,6 +70,7 @@ class Relay {
   private void fromServer(ByteBuffer frame) {
     if (!serverHasSpoken) {
       serverHasSpoken = true;
+      sessionId = frame.getLong(SESSION_ID);
       onHandshakeReply(frame);
     } else if (frame.getInt(0) == -1) {
       onEvent(frame);

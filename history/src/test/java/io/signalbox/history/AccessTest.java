@@ -8,65 +8,49 @@ import static io.signalbox.history.check.Promise.ACCESS;
 import io.signalbox.history.Script.Peer;
 import io.signalbox.wire.ErrorCode;
 import io.signalbox.wire.OpCode;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
 class AccessTest {
   @Test
   void aStrangerWrites() {
-    assertCaught(
-        ACCESS,
-        (script, lie) ->
-            whileItIsAnns(
-                script,
-                client -> {
-                  client.logIn(lie ? "bob" : "ann");
-                  client.write("/a", "x", stat(1, 3, 1));
-                }));
+    assertCaughtWhileItIsAnns(
+        (client, lie) -> {
+          client.logIn(lie ? "bob" : "ann");
+          client.write("/a", "x", stat(1, 3, 1));
+        });
   }
 
   @Test
   void aStrangerCreatesAChild() {
-    assertCaught(
-        ACCESS,
-        (script, lie) ->
-            whileItIsAnns(
-                script,
-                client -> {
-                  client.logIn(lie ? "bob" : "ann");
-                  client.create("/a/b", "x", 3);
-                }));
+    assertCaughtWhileItIsAnns(
+        (client, lie) -> {
+          client.logIn(lie ? "bob" : "ann");
+          client.create("/a/b", "x", 3);
+        });
   }
 
   @Test
   void aLoginOutlivesItsConnection() {
-    assertCaught(
-        ACCESS,
-        (script, lie) ->
-            whileItIsAnns(
-                script,
-                client -> {
-                  client.logIn("ann");
-                  client.reconnect(2);
-                  if (lie) {
-                    client.read("/a", 2, "a", stat(1, 1, 0));
-                  } else {
-                    client.isRefused(Step.read(OpCode.GET_DATA, "/a", false), 2, ErrorCode.NO_AUTH);
-                  }
-                }));
+    assertCaughtWhileItIsAnns(
+        (client, lie) -> {
+          client.logIn("ann");
+          client.reconnect(2);
+          if (lie) {
+            client.read("/a", 2, "a", stat(1, 1, 0));
+          } else {
+            client.isRefused(Step.read(OpCode.GET_DATA, "/a", false), 2, ErrorCode.NO_AUTH);
+          }
+        });
   }
 
   @Test
   void theOwnerIsRefused() {
-    assertCaught(
-        ACCESS,
-        (script, lie) ->
-            whileItIsAnns(
-                script,
-                client -> {
-                  client.logIn(lie ? "ann" : "bob");
-                  client.isRefused(set("/a", "x"), 3, ErrorCode.NO_AUTH);
-                }));
+    assertCaughtWhileItIsAnns(
+        (client, lie) -> {
+          client.logIn(lie ? "ann" : "bob");
+          client.isRefused(set("/a", "x"), 3, ErrorCode.NO_AUTH);
+        });
   }
 
   @Test
@@ -83,11 +67,15 @@ class AccessTest {
         });
   }
 
-  private static void whileItIsAnns(Script script, Consumer<Peer> story) {
-    Peer admin = script.open();
-    admin.create("/a", "a", 1);
-    admin.reserve("/a", "ann", 2, 1);
-    story.accept(script.open());
-    admin.reserve("/a", null, 9, 2);
+  private static void assertCaughtWhileItIsAnns(BiConsumer<Peer, Boolean> story) {
+    assertCaught(
+        ACCESS,
+        (script, lie) -> {
+          Peer admin = script.open();
+          admin.create("/a", "a", 1);
+          admin.reserve("/a", "ann", 2, 1);
+          story.accept(script.open(), lie);
+          admin.reserve("/a", null, 9, 2);
+        });
   }
 }
