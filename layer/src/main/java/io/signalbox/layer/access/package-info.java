@@ -1,5 +1,5 @@
 /**
- * The layer's two ways to the store, and so its only retry loops: {@link
- * io.signalbox.layer.access.Reader} and {@link io.signalbox.layer.access.Committer}.
+ * The layer's two ways to the store, and so its only retry loops: {@link Reader} and {@link
+ * Committer}.
  */
 package io.signalbox.layer.access;

@@ -1,6 +1,5 @@
 /**
- * What the layer keeps in the store. {@link io.signalbox.layer.data.Keyspace} names every key. Each
- * table turns its values into mutations, and offers {@link io.signalbox.layer.data.Part}s to read
- * them back through a {@link io.signalbox.layer.data.Snapshot}.
+ * What the layer keeps in the store. {@link Keyspace} names every key. Each table turns its values
+ * into mutations, and offers {@link Part}s to read them back through a {@link Snapshot}.
  */
 package io.signalbox.layer.data;

@@ -1,0 +1,2 @@
+/** Load on the built-in store alone, through its contract. Start at {@code StoreRun}. */
+package io.signalbox.bench.store;

@@ -1,0 +1,5 @@
+/**
+ * The runtime on a real machine, over Netty. Start at {@link Host}, which makes loops and their
+ * network. {@link FileDisk} is the disk.
+ */
+package io.signalbox.host;

@@ -1,0 +1,6 @@
+/**
+ * All that logic knows of the world: a {@link Loop} for threads and time, a {@link Link} for
+ * sockets and a {@link Disk} for files. The module "host" makes them real, and "fakes" simulates
+ * them.
+ */
+package io.signalbox.runtime;

@@ -1,0 +1,5 @@
+/**
+ * ZooKeeper's frames as values, on the server's side. A {@link Handshake} comes first. Then each
+ * frame is a {@link Call} with a {@link Request}, and {@link Frames} makes those that answer.
+ */
+package io.signalbox.wire;
