@@ -3,6 +3,9 @@
 One file for each design decision: the problem, the options with their numbers, the choice, and what went
 wrong. "Measured before the project began" marks a figure that we did not measure ourselves.
 
+An entry describes the code as it then was. [ARCHITECTURE.md](../ARCHITECTURE.md#the-words) explains the words. What older
+entries call the *shared log* is now the shared feed. In tables, `a / b / c` are repeated runs unless the entry says otherwise.
+
 **The job**
 - [The main job, the number and the target](main-job-and-target.md)
 - [The baseline](baseline.md), beside ZooKeeper

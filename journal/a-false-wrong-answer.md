@@ -55,7 +55,7 @@ those two could never fail. We believe that, because of the 90%, and cannot show
   0.9, 5 or 7 s, with a 4 s timeout. Ten had tiny bounds: a crowd of 2, marks and tallies that
   last 0.4 s, 8 stripes of tallies, pages of 7 rows. Connections broke by the thousand and sessions
   expired, and no answer was wrong.
-- **600 new seeds** of the simulator on 8952b0c, whose faults include overloaded machines.
+- **600 new seeds** of the simulator on one of those later commits. Its faults include overloaded machines.
 
 ## Wrong guesses
 

@@ -50,8 +50,8 @@ entries on speed.
 | chaos with `fleet` beside it | At an overloaded server, a dead client's unanswered requests **kept its lock alive**. Not fixed past 16 kB of them. | [checking](checking-the-promises.md#what-it-found-a-dead-clients-backlog-kept-its-lock) |
 | the fuzzer | Nothing. | [simulator](simulator.md#fuzzing) |
 
-The last three bugs survived 10,000 seeds. One needs real files, and the simulator never forces a rejoin
-or loses more than one disk at a time.
+Three of those found by reading the store had survived 10,000 seeds. The late close needs real files, and the
+simulator never forces a rejoin or loses more than one disk at a time.
 
 **One wrong answer was very likely the benchmark's.** An overloaded `fleet` run on cd277fa exited 1,
 and its text was lost. `fleet` had a bug that accuses an honest service when 90% of a rate is

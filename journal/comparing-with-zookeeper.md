@@ -58,5 +58,5 @@ before it loses its connection, so that it has nothing to be [told again](standi
 to all its ancestors. 99,099 nodes took 195 to 275 ms, and held up the server's other sessions for about
 as long. So more than 100,000 nodes are refused, and so is a read-only multi whose answer passes 16 MB.
 
-A path is limited to about 8 kB and an ACL list to 64 kB. ACLs are not enforced yet, so the runs use
-only lists that allow anyone anything.
+A path is limited to about 8 kB and an ACL list to 64 kB. The runs above use only lists that allow anyone
+anything. [A later one](access-control.md#compared-with-zookeeper) has ACLs that bite.

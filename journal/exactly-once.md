@@ -25,7 +25,7 @@ refusal is checked for conflicts like any outcome, so no write needs a fresh ver
 
 ## Brief receipts
 
-The paragraph above stopped being true when [feeds](feeds.md) took that scan away, and the bytes came to matter:
+Later, [feeds](feeds.md) took away the scan that made the receipt free to read, and its bytes came to matter:
 [one pair of machines](bytes-between-two-machines.md) limits a lane, and receipts were 125 of some 700 bytes a
 write in the log. Replies must be in the store only if whoever decided them may not be the one to send them. So
 an order's first attempt, at its origin, writes only (epoch, sequence), and the origin keeps the replies. Every

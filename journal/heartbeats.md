@@ -57,8 +57,8 @@ Time ran out before the third run by job.
 
 The roster's medians on `fleet` are better (49,900 against 45,100 at saturation, and half the p99 at
 30,000), but the ranges overlap, and so does the CPU (18.1 to 18.6 cores against 17.4 to 20.1).
-What is clear
-is its cost: every run of `rack-loss` misses the goal of 3 s, and every run without it meets it.
+What is clear is its cost:
+every run of `rack-loss` misses the goal of 3 s, and every run without it meets it.
 Heartbeats by job are within the noise, and tie leases to jobs for nothing.
 
 At the target a session writes 2.5 times a second, against 1 here at 30,000, so heartbeats will be a

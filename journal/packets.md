@@ -4,7 +4,8 @@ The first `fleet` on separate machines (`b1e4162`: six store nodes and ten serve
 a write p50 of 18 ms at 2,000 writes a second, 36 at 20,000 and 102 at 60,000. No machine was more than
 65% busy. On one machine the same code had a *p99* of 13 ms at 20,000.
 
-The figures in this entry and the next three are single runs of 6 to 12 s, most on a million nodes, on
+The figures here, and in the entries on [bytes](bytes-between-two-machines.md), [the slowest machine](the-slowest-machine.md)
+and [the heap](taking-the-heap.md), are single runs of 6 to 12 s, most on a million nodes, on
 virtual machines that differed from hour to hour. Trust the large differences only. In that first run,
 111 live sessions expired at 120,000 offered; no later overload expired any.
 

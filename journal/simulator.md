@@ -26,7 +26,7 @@ under the chaos run were [missed](checking-the-promises.md) for that reason.
 
 Seeds 1 to 10,000 passed on commit e041339, in 5 minutes on 16 threads. That was 89 virtual hours, 33
 million requests and 239,000 faults, for 0.36 s of a core a seed.
-The same seeds passed again on a238f54, the last change to the layer or the store so far.
+The same seeds passed again on a238f54.
 
 A seed names a run only together with a commit. `SeedsTest` keeps every seed that ever failed, but it is
 the scripted test beside each fix that keeps the bug from coming back.

@@ -48,7 +48,8 @@ stands still is no use, whatever the cause.
 
 **Three nodes get one lane.** On one busy machine, three lanes carried more (377,000 a second against
 268,000), but a commit took longer: 1.6 ms against 1.0 when nearly idle, and 3.7 against 2.3 at 50,000
-a second. The layer is short of latency before it is short of commits.
+a second. The layer is short of latency before it is short of commits. (That still holds for `local up`. On separate
+machines [each node now leads a lane](store-on-separate-machines.md#scaling-out-again).)
 
 **A checkpoint is not one instant.** Each partition's file may be from any round at or after the
 resolver's, and skips the rounds that it already has. So files are replaced one at a time, and a node
@@ -63,4 +64,19 @@ failed its own test. An acknowledgement before the sync failed four of the fault
 
 ## What it costs to read
 
-We aimed at 5,000 lines. It is about 5,800 without comments, imports and blank lines, and 8,300 with.
+**We aimed at 5,000 lines, and missed.** On b608355 it was 9,600, or 6,700 without comments, imports and blank lines.
+We read all of it for something to delete, and had the compiler list what nothing uses. That found one method.
+The rest is there for a promise, or was added for a figure that we measured:
+
+| part | lines, about | without it |
+|---|---|---|
+| Coming back: `Identity`, `Rejoin`, `CheckpointCopy` | 470 | An old or empty disk [loses writes](rejoin.md). |
+| The adapter to MicroRaft, and our own appends | 730 | [Our own Raft](raft-library.md), of about that size. |
+| Pages, their history and their index, in place of a `TreeMap` | 650 | [The collector took nearly half of the CPU](store-bottlenecks.md). |
+| Steering round slow nodes: gossip, views, handovers, choosing a feed | 440 | [One slow disk slows every commit](store-on-separate-machines.md#a-slow-disk). |
+| Status, for operators | 270 | Nobody knows when the next node may be stopped. |
+| The short way to a fresh version | 150 | [A round trip more](pipelined-lanes.md) for each read. |
+| Prefetching | 110 | A fifth more CPU in the shards, and two thirds more in the resolver. |
+
+So the aim was wrong for a store with these promises. [docs/store.md](../docs/store.md#reading-the-code) has an order to
+read it in.
