@@ -10,6 +10,7 @@ import java.time.Duration;
  * @param foldBytes where a transaction stops taking on more work; big ones are slow for everyone
  * @param runCalls the most pipelined calls that a session is served in one step
  * @param endingItems the most ephemerals, and follows, that one step of an ending removes
+ * @param catchUpRows about the most follows, or missed changes, that one step of a reconnect reads
  * @param aheadWorks with this many waiting, a fold of creates is decided while another commits
  * @param markLifetime how long after its last use a contended node keeps its home
  * @param feedRetention a loop that has been away for longer hangs up, and its sessions catch up
@@ -20,14 +21,21 @@ public record Tuning(
     int foldBytes,
     int runCalls,
     int endingItems,
+    int catchUpRows,
     int aheadWorks,
     Duration markLifetime,
     Duration feedRetention) {
   public static final Tuning DEFAULTS =
-      new Tuning(8, 1_000_000, 1024, 2000, 64, Duration.ofSeconds(10), Duration.ofSeconds(10));
+      new Tuning(
+          8, 1_000_000, 1024, 2000, 1000, 64, Duration.ofSeconds(10), Duration.ofSeconds(10));
 
   public Tuning {
-    if (crowd < 0 || foldBytes < 1 || runCalls < 1 || endingItems < 1 || aheadWorks < 1) {
+    if (crowd < 0
+        || foldBytes < 1
+        || runCalls < 1
+        || endingItems < 1
+        || catchUpRows < 1
+        || aheadWorks < 1) {
       throw new IllegalArgumentException("a bound of the layer leaves no room for any work");
     }
   }

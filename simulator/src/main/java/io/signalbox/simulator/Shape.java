@@ -89,7 +89,8 @@ record Shape(
         dice.scaled(4000, 1_000_000),
         dice.scaled(1, 1024),
         dice.scaled(8, 200),
-        // A simulation has too few clients for more.
+        // A simulation has too few changes, and too few clients, for more.
+        8,
         1,
         dice.millis(200, 10_000),
         dice.millis(500, 10_000));

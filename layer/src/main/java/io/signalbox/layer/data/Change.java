@@ -17,6 +17,11 @@ public record Change(long zxid, int ordinal, EventType type, String path, byte[]
   /** The ordinal of a change that is in no log, but shows in the node. It sorts last. */
   public static final int INFERRED = Integer.MAX_VALUE;
 
+  /** No change, but a place among them: after all that have the zxid. */
+  public static Change endOf(long zxid) {
+    return new Change(zxid, INFERRED, null, null, null);
+  }
+
   public boolean isVisibleTo(Credentials watcher) {
     return Acls.allow(acl, Permission.READ, watcher);
   }

@@ -70,9 +70,19 @@ public final class Logs {
 
   /** The first watches that a session follows. */
   public Part<List<Watch>> follows(long session, int limit) {
+    return follows(session, Range.startingWith(Keyspace.belongings(session, FOLLOW)), limit);
+  }
+
+  /** The next watches that a session follows. */
+  public Part<List<Watch>> followsAfter(long session, Watch last, int limit) {
+    Range all = Range.startingWith(Keyspace.belongings(session, FOLLOW));
+    return follows(session, all.after(followKeys(session, last).getLast()), limit);
+  }
+
+  private static Part<List<Watch>> follows(long session, Range range, int limit) {
     Key prefix = Keyspace.belongings(session, FOLLOW);
     return new Part<>(
-        Range.startingWith(prefix),
+        range,
         limit,
         rows ->
             rows.stream()
@@ -89,12 +99,11 @@ public final class Logs {
     into.add(entry(Keyspace.log(session), change, ordinal(change)));
   }
 
-  /** A session's entries after a zxid. */
-  public Part<List<Change>> log(long session, long afterZxid) {
-    Key log = Keyspace.log(session);
+  /** The first of a session's entries after one, up to and including a zxid. */
+  public Part<List<Change>> log(long session, Change after, long throughZxid, int limit) {
     return new Part<>(
-        new Range(stamps.after(log, afterZxid), Range.startingWith(log).end()),
-        Part.ALL,
+        between(Keyspace.log(session), after, throughZxid),
+        limit,
         rows -> rows.stream().map(row -> decode(row, stamps)).toList());
   }
 
@@ -122,11 +131,10 @@ public final class Logs {
     into.add(entry(Keyspace.history(watch), change, ordinal(change), value(change, below)));
   }
 
-  /** The first changes in a watch's history after a zxid. */
-  public Part<List<Change>> history(Watch watch, long afterZxid, int limit) {
-    Key prefix = Keyspace.history(watch);
+  /** As {@link #log}, of a watch's history. */
+  public Part<List<Change>> history(Watch watch, Change after, long throughZxid, int limit) {
     return new Part<>(
-        new Range(stamps.after(prefix, afterZxid), Range.startingWith(prefix).end()),
+        between(Keyspace.history(watch), after, throughZxid),
         limit,
         rows -> rows.stream().map(row -> decode(row, watch.path(), stamps)).toList());
   }
@@ -136,6 +144,11 @@ public final class Logs {
     Map<Watch, Long> histories = new LinkedHashMap<>();
     oldest.forEach(entry -> histories.put(entry.watch(), entry.change().zxid()));
     histories.forEach((watch, zxid) -> trim(Keyspace.history(watch), zxid, into));
+  }
+
+  private Range between(Key log, Change after, long throughZxid) {
+    Key last = stamps.at(log, after.zxid()).append(ordinal(after));
+    return new Range(last.successor(), stamps.after(log, throughZxid));
   }
 
   private void trim(Key log, long throughZxid, Effects into) {

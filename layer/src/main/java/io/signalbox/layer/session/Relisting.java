@@ -2,7 +2,6 @@ package io.signalbox.layer.session;
 
 import io.signalbox.layer.data.Acls;
 import io.signalbox.layer.data.Change;
-import io.signalbox.layer.data.Logs;
 import io.signalbox.layer.data.Node;
 import io.signalbox.layer.data.Paths;
 import io.signalbox.layer.data.Snapshot;
@@ -10,6 +9,7 @@ import io.signalbox.layer.data.Watch;
 import io.signalbox.runtime.Loop;
 import io.signalbox.wire.EventType;
 import io.signalbox.wire.Handshake;
+import io.signalbox.wire.Reply;
 import io.signalbox.wire.Request.SetWatches;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,24 +44,31 @@ final class Relisting {
   record Listed(Watch watch, Change evident) {}
 
   /** What the store has to say about one piece. */
-  record Findings(long sinceZxid, List<Change> log, List<Listed> listed) {}
+  record Findings(long sinceZxid, long version, long trimmedZxid, List<Listed> listed) {}
 
   private final Loop loop;
   private final Connection connection;
   private final Watches watches;
-
+  private final CatchUp catchUp;
   private final Runnable ended;
   private boolean mayListLate;
   private boolean open;
+  private boolean owesReply;
 
   private Loop.Timer quiet = () -> {};
 
   /** The callback runs if the list is ended by silence. */
   Relisting(
-      Loop loop, Connection connection, Watches watches, Handshake handshake, Runnable ended) {
+      Loop loop,
+      Connection connection,
+      Watches watches,
+      CatchUp catchUp,
+      Handshake handshake,
+      Runnable ended) {
     this.loop = loop;
     this.connection = connection;
     this.watches = watches;
+    this.catchUp = catchUp;
     this.mayListLate = !handshake.hasReadOnlyByte();
     this.ended = ended;
   }
@@ -94,18 +101,36 @@ final class Relisting {
     }
   }
 
-  /** Arms the watches of a piece, and queues what they have missed. */
+  /** Arms the watches of a piece, and sees to it that they get what they have missed. */
   void accept(Findings findings) {
-    findings.log.forEach(watches::add);
+    List<Watch> unexpected = new ArrayList<>();
     for (Listed listed : findings.listed) {
       Change evident = listed.evident;
       long since =
           evident == null ? findings.sinceZxid : Math.min(findings.sinceZxid, evident.zxid() - 1);
-      if (watches.relist(listed.watch, since) && evident != null) {
-        watches.add(evident);
+      boolean restored = watches.isRestoredSince(listed.watch, findings.sinceZxid);
+      if (watches.relist(listed.watch, since)) {
+        if (evident != null) {
+          watches.add(evident);
+        }
+        if (!restored) {
+          unexpected.add(listed.watch);
+        }
       }
     }
+    catchUp.add(unexpected, findings.sinceZxid, findings.version, findings.trimmedZxid);
+    owesReply = true;
+  }
 
+  /** Whether a piece has been accepted. As in ZooKeeper, its events go ahead of its reply. */
+  boolean owesReply() {
+    return owesReply;
+  }
+
+  void reply() {
+    owesReply = false;
+    // A zxid here would tell the client that it has had the later pieces' events too.
+    connection.answer(0, Reply.EMPTY);
     if (open && watches.unlistedPathChars() < PIECE_CHARS) {
       quiet = loop.schedule(QUIET, this::onQuiet);
     }
@@ -168,30 +193,8 @@ final class Relisting {
                   : evident(snapshot.version(), EventType.DELETED, path, node)));
     }
     standing(piece).forEach(watch -> listed.add(new Listed(watch, null)));
-    return new Findings(since, missed(session, watchesOf(piece), since, snapshot), listed);
-  }
-
-  /** A session's log after the zxid, and what each of the watches has missed of its history. */
-  static List<Change> missed(long session, List<Watch> watches, long afterZxid, Snapshot snapshot) {
-    Logs logs = snapshot.tables().logs();
-    long misses = snapshot.misses();
-    // The client has had all before its own log begins. To repeat only the histories of that time
-    // could leave it with an older change as the last.
-    long trimmed =
-        watches.stream().anyMatch(Watch::isStanding)
-            ? snapshot.get(logs.trimmedThrough(session))
-            : 0;
-    boolean knowsTrimmed = snapshot.misses() == misses;
-    List<Change> changes = new ArrayList<>(snapshot.get(logs.log(session, afterZxid)));
-    for (Watch watch : watches) {
-      if (!watch.isStanding()) {
-        changes.addAll(snapshot.get(logs.history(watch, afterZxid, 1)));
-      } else if (knowsTrimmed) {
-        changes.addAll(
-            snapshot.get(logs.history(watch, Math.max(afterZxid, trimmed), Watches.MAX_BACKLOG)));
-      }
-    }
-    return changes;
+    long trimmed = snapshot.get(snapshot.tables().logs().trimmedThrough(session));
+    return new Findings(since, snapshot.version(), trimmed, listed);
   }
 
   private static Stream<Watch> standing(SetWatches piece) {

@@ -47,7 +47,7 @@ final class Session implements FeedReader.Listener {
 
   private record Sight<T>(long version, T seen) {}
 
-  private record Found(SessionState state, List<Watch> follows) {}
+  private record Found(SessionState state, List<Watch> firstFollows, long trimmedZxid) {}
 
   private record Collected(Receipt receipt, Optional<List<Reply>> replies) {}
 
@@ -58,6 +58,7 @@ final class Session implements FeedReader.Listener {
   private final long id;
   private final FeedReader feedReader;
   private final Watches watches;
+  private final CatchUp catchUp;
   private final Relisting relisting;
   private final Runs runs;
   private final Housekeeping housekeeping;
@@ -91,8 +92,9 @@ final class Session implements FeedReader.Listener {
     this.runs =
         new Runs(
             Math.min(access.settings().tuning().runCalls(), access.store().stamps().maxSlots()));
+    this.catchUp = new CatchUp(access, id, watches);
     this.relisting =
-        new Relisting(access.loop(), connection, watches, handshake, this::deliverBacklog);
+        new Relisting(access.loop(), connection, watches, catchUp, handshake, this::deliverBacklog);
     this.cursor = Math.max(0, handshake.lastZxidSeen());
     this.housekeeping = new Housekeeping(connection, lease, watches, handshake.sessionId() != 0);
     this.receiptIsSmall = handshake.sessionId() == 0;
@@ -102,17 +104,24 @@ final class Session implements FeedReader.Listener {
   /** Picks up where earlier connections left off, at a version that shows this one attached. */
   void start(long version) {
     var state = access.tables().sessions().state(id);
-    var follows = access.tables().logs().follows(id, Integer.MAX_VALUE);
+    var follows = catchUp.firstFollows();
+    var trimmed = access.tables().logs().trimmedThrough(id);
     access
         .reader()
         .read(
             Math.max(version, feedReader.tail()),
             connection::isOpen,
-            at -> new Sight<>(at.version(), new Found(at.get(state), at.get(follows))),
+            at ->
+                new Sight<>(
+                    at.version(), new Found(at.get(state), at.get(follows), at.get(trimmed))),
             sight -> {
               if (sight.seen.state.admits(lease.epoch())) {
                 lease.enrolled();
-                restore(sight.seen.follows, sight.version);
+                catchUp.readAllFollows(
+                    sight.seen.firstFollows,
+                    sight.version,
+                    connection::isOpen,
+                    all -> restore(all, sight.seen.trimmedZxid, sight.version));
               } else {
                 dismissed();
               }
@@ -122,7 +131,7 @@ final class Session implements FeedReader.Listener {
   /**
    * Once its follows name this loop's feed, the session needs its log only for what came before.
    */
-  private void restore(List<Watch> follows, long version) {
+  private void restore(List<Watch> follows, long trimmedZxid, long version) {
     if (!connection.isOpen()) {
       return;
     }
@@ -138,11 +147,10 @@ final class Session implements FeedReader.Listener {
     submitInPieces(
         follows,
         this::following,
-        _ ->
-            observe(
-                Reader.FRESH,
-                snapshot -> Relisting.missed(id, follows, lastZxidSeen, snapshot),
-                missed -> missed.forEach(watches::add)));
+        done -> {
+          catchUp.add(follows, lastZxidSeen, done.version(), trimmedZxid);
+          observe(done.version(), catchUp.nextPages(), catchUp::accept);
+        });
   }
 
   /** Takes the next step, if one is due and none is under way. */
@@ -179,6 +187,15 @@ final class Session implements FeedReader.Listener {
     if (offeredThrough > cursor) {
       cursor = offeredThrough;
       finishStep();
+      return true;
+    }
+    if (catchUp.isDue()) {
+      observe(cursor, catchUp.nextPages(), catchUp::accept);
+      return true;
+    }
+    if (relisting.owesReply()) {
+      relisting.reply();
+      finishQuietly();
       return true;
     }
     Call call = connection.nextCall();
@@ -314,15 +331,7 @@ final class Session implements FeedReader.Listener {
           });
       return;
     }
-    observe(
-        Reader.FRESH,
-        snapshot -> Relisting.examine(piece, id, snapshot),
-        findings -> {
-          relisting.accept(findings);
-          watches.deliver(cursor, connection::tell);
-          // A zxid here would tell the client that it has had the later pieces' events too.
-          connection.answer(0, Reply.EMPTY);
-        });
+    observe(Reader.FRESH, snapshot -> Relisting.examine(piece, id, snapshot), relisting::accept);
   }
 
   private boolean keepHouse() {

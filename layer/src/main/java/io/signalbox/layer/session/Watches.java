@@ -23,8 +23,8 @@ import java.util.function.Consumer;
  * standing watch stays armed, and remembers the last change that it fired for.
  */
 final class Watches {
-  /** The most changes that wait here for a slow client, and that one watch catches up on. */
-  static final int MAX_BACKLOG = 1_000_000;
+  /** The most changes that wait here for a slow client. */
+  private static final int MAX_BACKLOG = 1_000_000;
 
   /** The limit on a session's watches allows for paths of this length, on average. */
   private static final int USUAL_PATH_CHARS = 256;
@@ -69,6 +69,9 @@ final class Watches {
 
   /** Changes taken since none was last waiting. */
   private int offered;
+
+  /** Changes after this one may not all have been added yet. Null if they have. */
+  private Change knownThrough;
 
   private boolean hasHadStanding;
   private long pathChars;
@@ -240,6 +243,13 @@ final class Watches {
     return true;
   }
 
+  /** Whether all that the watch has missed since the zxid was asked for when it was restored. */
+  boolean isRestoredSince(Watch watch, long zxid) {
+    Follow follow = follows.get(watch);
+    return (follow.state == State.UNLISTED || follow.state == State.PRESUMED)
+        && follow.armedAt == zxid;
+  }
+
   /** The total length of the paths that the client may yet list. */
   long unlistedPathChars() {
     return follows.entrySet().stream()
@@ -266,16 +276,27 @@ final class Watches {
     return !changes.isEmpty();
   }
 
+  boolean hasUndeliveredThrough(Change last) {
+    return !changes.isEmpty() && changes.peek().compareTo(last) <= 0;
+  }
+
+  /** Null holds nothing back. */
+  void holdBackAfter(Change last) {
+    knownThrough = last;
+  }
+
   void add(Change change) {
     changes.add(change);
   }
 
   /**
    * Gives out the events up to and including a zxid, in commit order. Every change up to there must
-   * have been added. It stops early at a change that the client may yet ask for.
+   * have been added, or be held back. It stops early at a change that the client may yet ask for.
    */
   void deliver(long throughZxid, Consumer<Change> events) {
-    while (!changes.isEmpty() && changes.peek().zxid() <= throughZxid) {
+    while (!changes.isEmpty()
+        && changes.peek().zxid() <= throughZxid
+        && (knownThrough == null || hasUndeliveredThrough(knownThrough))) {
       Change change = changes.peek();
       boolean fires = false;
       boolean mayYetFire = false;

@@ -1,0 +1,104 @@
+package io.signalbox.layer;
+
+import static io.signalbox.layer.Client.PERSISTENT;
+import static io.signalbox.layer.Client.addWatch;
+import static io.signalbox.layer.Client.create;
+import static io.signalbox.layer.Client.exists;
+import static io.signalbox.layer.Client.multi;
+import static io.signalbox.layer.Client.set;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A session that has missed more than can be read at one version, or should be held at once. */
+class CatchUpTest {
+  private static final Duration LIFE_OF_A_VERSION = ofSeconds(5);
+  private static final String LONG = "/" + "p".repeat(2000);
+  private static final List<String> NONE = List.of();
+
+  private final Rig rig = new Rig(3);
+  private final Client writer = rig.connect(0);
+  private final Client watcher = new Client(rig, 40_000);
+  private final List<String> owed = new ArrayList<>();
+
+  @BeforeEach
+  void makeTree() {
+    for (String parent : List.of("/a", "/b")) {
+      writer.must(create(parent, PERSISTENT), create(parent + LONG, PERSISTENT));
+    }
+    watcher.connect(1);
+  }
+
+  /** With a crowd on one watch, its history is merged with the session's log. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void allOfItComesOnceAndInOrderAheadOfAnyReply(int others) {
+    List<Client> crowd = IntStream.range(0, others).mapToObj(_ -> rig.connect(0)).toList();
+    crowd.forEach(other -> other.must(addWatch("/a", true)));
+    crowd.forEach(Client::cut);
+    missChanges();
+    rig.store.setMaxDelay(ofMillis(100));
+
+    Duration start = rig.now();
+    watcher.connect(2);
+    watcher.send(watcher.setStandingWatches(NONE, List.of("/b")));
+    watcher.send(watcher.setStandingWatches(NONE, List.of("/a")));
+    int read = watcher.send(exists("/", false));
+    writer.must(set("/a", "meanwhile"));
+    owed.add("DATA_CHANGED /a");
+    watcher.reply(read);
+
+    assertThat(rig.now().minus(start)).isGreaterThan(LIFE_OF_A_VERSION);
+    assertThat(watcher.transcript().getLast()).isEqualTo("reply " + read);
+    assertThat(watcher.events().equals(owed)).as("the events are those owed").isTrue();
+  }
+
+  @Test
+  void itIsReadNoFasterThanTheClientTakesIt() {
+    missChanges();
+    watcher.connect(2);
+    watcher.stopReading();
+    watcher.send(watcher.setStandingWatches(NONE, List.of("/a", "/b")));
+    rig.runFor(ofSeconds(1));
+
+    assertThat(rig.count("changes.replayed")).isBetween(1.0, owed.size() / 4.0);
+  }
+
+  @Test
+  void moreFollowsThanCanBeReadAtOneVersionAreTakenOver() {
+    List<String> paths = IntStream.range(0, 4000).mapToObj(i -> LONG + i).toList();
+    paths.stream().map(path -> watcher.send(exists(path, true))).toList().forEach(watcher::reply);
+    watcher.cut();
+    writer.must(create(paths.getLast(), PERSISTENT));
+    rig.store.setMaxDelay(ofMillis(120));
+
+    watcher.likeGo = true;
+    watcher.connect(2);
+    int read = watcher.send(exists("/", false));
+    rig.runFor(ofSeconds(60));
+    watcher.reply(read);
+
+    assertThat(watcher.events()).containsExactly("CREATED " + paths.getLast());
+  }
+
+  /** A multi's changes share a zxid, and pages end in the middle of one. */
+  private void missChanges() {
+    watcher.must(addWatch("/a", true), addWatch("/b", true));
+    watcher.cut();
+    for (int round = 0; round < 40; round++) {
+      List<String> paths =
+          IntStream.range(0, 301).mapToObj(i -> (i % 3 == 0 ? "/b" : "/a") + LONG).toList();
+      writer.must(multi(paths.stream().map(path -> set(path, "v")).toArray(Client.Op[]::new)));
+      paths.forEach(path -> owed.add("DATA_CHANGED " + path));
+    }
+  }
+}
