@@ -4,20 +4,25 @@ import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.Settings;
 import io.signalbox.host.TlsFiles;
 import io.signalbox.runtime.Address;
+import io.signalbox.wire.Handshake;
+import io.signalbox.wire.Jute;
 import io.signalbox.wire.OpCode;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import javax.net.SocketFactory;
+import org.apache.jute.BinaryInputArchive;
+import org.apache.jute.InputArchive;
+import org.apache.jute.Record;
+import org.apache.zookeeper.proto.ConnectRequest;
+import org.apache.zookeeper.proto.ConnectResponse;
+import org.apache.zookeeper.proto.RequestHeader;
 
 /** Finds out whether a server really serves, by opening a ZooKeeper session and closing it. */
 final class SessionProbe {
   private static final int TIMEOUT_MILLIS = 2_000;
-  private static final int PASSWORD_BYTES = 16;
-  private static final int CONNECT_REQUEST_BYTES = 28 + PASSWORD_BYTES;
 
   private SessionProbe() {}
 
@@ -25,12 +30,13 @@ final class SessionProbe {
     try (Socket socket = sockets(configuration).createSocket()) {
       socket.connect(new InetSocketAddress(server.host(), server.port()), TIMEOUT_MILLIS);
       socket.setSoTimeout(TIMEOUT_MILLIS);
-      socket.getOutputStream().write(connectRequest());
-      if (grantedTimeoutMillis(readFrame(socket)) <= 0) {
+      // A timeout of zero asks for the shortest.
+      send(new ConnectRequest(0, 0, 0, 0, new byte[Handshake.PASSWORD_BYTES], false), socket);
+      if (Jute.read(receive(socket), new ConnectResponse()).getTimeOut() <= 0) {
         return false;
       }
-      socket.getOutputStream().write(closeRequest());
-      readFrame(socket);
+      send(new RequestHeader(1, OpCode.CLOSE_SESSION), socket);
+      receive(socket);
       return true;
     } catch (IOException notYet) {
       return false;
@@ -46,27 +52,16 @@ final class SessionProbe {
         .orElse(SocketFactory.getDefault());
   }
 
-  private static ByteBuffer readFrame(Socket socket) throws IOException {
-    DataInputStream input = new DataInputStream(socket.getInputStream());
-    byte[] frame = new byte[input.readInt()];
-    input.readFully(frame);
-    return ByteBuffer.wrap(frame);
+  private static void send(Record record, Socket socket) throws IOException {
+    byte[] body = Jute.bytes(record);
+    socket
+        .getOutputStream()
+        .write(
+            ByteBuffer.allocate(Integer.BYTES + body.length).putInt(body.length).put(body).array());
   }
 
-  /** All else in a new session's request is zero, which asks for the shortest timeout. */
-  private static byte[] connectRequest() {
-    ByteBuffer frame = ByteBuffer.allocate(Integer.BYTES + CONNECT_REQUEST_BYTES);
-    frame.putInt(CONNECT_REQUEST_BYTES);
-    return frame.putInt(frame.limit() - PASSWORD_BYTES - Integer.BYTES, PASSWORD_BYTES).array();
-  }
-
-  private static int grantedTimeoutMillis(ByteBuffer response) {
-    return response.getInt(Integer.BYTES);
-  }
-
-  private static byte[] closeRequest() {
-    int xid = 1;
-    ByteBuffer frame = ByteBuffer.allocate(3 * Integer.BYTES);
-    return frame.putInt(2 * Integer.BYTES).putInt(xid).putInt(OpCode.CLOSE_SESSION).array();
+  private static InputArchive receive(Socket socket) throws IOException {
+    byte[] frame = BinaryInputArchive.getArchive(socket.getInputStream()).readBuffer("frame");
+    return Jute.reader(ByteBuffer.wrap(frame));
   }
 }
