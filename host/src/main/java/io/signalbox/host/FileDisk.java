@@ -84,10 +84,9 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
   }
 
-  private static Void syncNames(Path directory) throws IOException {
+  private static void syncNames(Path directory) throws IOException {
     try (FileChannel names = FileChannel.open(directory, READ)) {
       names.force(true);
-      return null;
     }
   }
 
@@ -131,12 +130,12 @@ public final class FileDisk implements Disk, AutoCloseable {
     Path target = directory.resolve(to);
     DirectFile replaced = Files.exists(target) ? (DirectFile) open(to) : null;
     List<DirectFile> handles = handlesOf(target);
-    attempt(
+    perform(
         "rename",
         path,
         () -> {
           Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
-          return syncNames(directory);
+          syncNames(directory);
         });
     onUnlinked(handles);
     files.forEach(file -> file.onRenamed(path, target));
@@ -149,14 +148,21 @@ public final class FileDisk implements Disk, AutoCloseable {
   public void delete(String name) {
     Path path = directory.resolve(name);
     List<DirectFile> handles = handlesOf(path);
-    attempt("delete", path, () -> Files.deleteIfExists(path) ? syncNames(directory) : null);
+    perform(
+        "delete",
+        path,
+        () -> {
+          if (Files.deleteIfExists(path)) {
+            syncNames(directory);
+          }
+        });
     onUnlinked(handles);
   }
 
   /** Closes every file that is still open, and lets go of the directory. */
   @Override
   public void close() {
-    attempt(
+    perform(
         "close",
         directory,
         () -> {
@@ -164,7 +170,6 @@ public final class FileDisk implements Disk, AutoCloseable {
             file.abandon();
           }
           lock.close();
-          return null;
         });
   }
 
@@ -204,6 +209,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
   }
 
+  /** Runs it, logs it if it is slow, and words its failure for the operator. */
   static <T> T attempt(String verb, Path path, Operation<T> operation) {
     long startNanos = System.nanoTime();
     try {
@@ -218,6 +224,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
   }
 
+  /** As {@link #attempt}, for what has no result. */
   static void perform(String verb, Path path, Action action) {
     attempt(
         verb,

@@ -45,7 +45,7 @@ public record Reply(ErrorCode error, byte[] body, int[] statOffsets) {
     int[] offsets = new int[steps.size()];
     int stats = 0;
     for (int i = 0; i < steps.size(); i++) {
-      body.putInt(steps.get(i).opCode()).put((byte) 0).putInt(ErrorCode.OK.code());
+      putStepHeader(body, steps.get(i).opCode(), ErrorCode.OK);
       for (int offset : results.get(i).statOffsets) {
         offsets[stats++] = body.position() + offset;
       }
@@ -65,12 +65,9 @@ public record Reply(ErrorCode error, byte[] body, int[] statOffsets) {
       Reply result = results.get(i);
       if (result.isOk()) {
         int type = steps.get(i) instanceof Request.GetData ? OpCode.GET_DATA : OpCode.GET_CHILDREN;
-        body.putInt(type).put((byte) 0).putInt(ErrorCode.OK.code()).put(result.body);
+        putStepHeader(body, type, ErrorCode.OK).put(result.body);
       } else {
-        body.putInt(OpCode.ERROR)
-            .put((byte) 0)
-            .putInt(result.error.code())
-            .putInt(result.error.code());
+        putFailedStep(body, result.error);
       }
     }
     return new Reply(ErrorCode.OK, endMulti(body), NO_STATS);
@@ -82,9 +79,18 @@ public record Reply(ErrorCode error, byte[] body, int[] statOffsets) {
     for (int i = 0; i < steps; i++) {
       ErrorCode result =
           i < failedStep ? ErrorCode.OK : i == failedStep ? error : ErrorCode.RUNTIME_INCONSISTENCY;
-      body.putInt(OpCode.ERROR).put((byte) 0).putInt(result.code()).putInt(result.code());
+      putFailedStep(body, result);
     }
     return new Reply(ErrorCode.OK, endMulti(body), NO_STATS);
+  }
+
+  private static void putFailedStep(ByteBuffer body, ErrorCode error) {
+    putStepHeader(body, OpCode.ERROR, error).putInt(error.code());
+  }
+
+  /** The byte between the two numbers says that this is not the end. */
+  private static ByteBuffer putStepHeader(ByteBuffer body, int type, ErrorCode error) {
+    return body.putInt(type).put((byte) 0).putInt(error.code());
   }
 
   private static byte[] endMulti(ByteBuffer body) {
