@@ -38,7 +38,7 @@ longest timeout were shrunk. Four of the first five bugs lost or delayed a watch
 
 | seeds | bug | fix and test |
 |---|---|---|
-| 6, 372, 839 | The shared log was trimmed by age. But a session can live on without catching up: a handshake whose answer is lost is still a heartbeat. It then lost events. | Heartbeats carry how far the client has its events, and trimming waits, for five minutes at most. `theSharedLogWaitsForASessionThatStaysAliveWithoutCatchingUp` |
+| 6, 372, 839 | The shared log was trimmed by age. But a session can live on without catching up: a handshake whose answer is lost is still a heartbeat. It then lost events. | Heartbeats carry how far the client has its events, and trimming waits, for five minutes at most. `theSharedFeedWaitsForASessionThatStaysAliveWithoutCatchingUp` |
 | 6 | A store node that could speak but not hear went on sending news, so a server sent it every read of its partitions, and each timed out. | The client hangs up on a node that answers nothing. `aClientLeavesANodeThatSpeaksButCannotHear` |
 | 72, on a trial branch | A Go client's first piece of a watch list was taken for the whole, if the paths fitted in one. It looked like a fault of our test client, whose pieces are small. But the real one counts four bytes more for each path. | Never take Go's list for complete. `goGetsItsEventBeforeAReadBetweenThePiecesOfItsList` |
 | 12652, 13400 | "Heard from a timeout later" was taken as a receipt for events. A partition delivered old pings after the client had hung up, and the log was trimmed. | A silence counts for half a timeout at most. `aPingThatWasHeldUpDoesNotAcknowledgeAnEvent` |

@@ -3,7 +3,7 @@ package io.signalbox.layer;
 import io.signalbox.layer.expiry.Timekeeper;
 import io.signalbox.layer.report.Census;
 import io.signalbox.layer.report.ServerStatus;
-import io.signalbox.layer.report.Survey;
+import io.signalbox.layer.report.TreeSurvey;
 import io.signalbox.layer.session.Clientele;
 import io.signalbox.runtime.Loop;
 import java.time.Duration;
@@ -25,10 +25,10 @@ public final class Oversight {
 
   private final Loop loop;
   private final Timekeeper timekeeper;
-  private final Survey survey;
+  private final TreeSurvey survey;
   private final List<Clientele> clienteles;
 
-  Oversight(Loop loop, Timekeeper timekeeper, Survey survey, List<Clientele> clienteles) {
+  Oversight(Loop loop, Timekeeper timekeeper, TreeSurvey survey, List<Clientele> clienteles) {
     this.loop = loop;
     this.timekeeper = timekeeper;
     this.survey = survey;
@@ -39,7 +39,7 @@ public final class Oversight {
     loop.execute(() -> done.accept(timekeeper.status()));
   }
 
-  public void treeSize(Consumer<Survey.Size> done) {
+  public void treeSize(Consumer<TreeSurvey.Size> done) {
     loop.execute(() -> survey.refresh(() -> done.accept(survey.size())));
   }
 

@@ -9,7 +9,7 @@ import io.signalbox.layer.expiry.Timekeeper;
 import io.signalbox.layer.job.PeerFrames;
 import io.signalbox.layer.job.Router;
 import io.signalbox.layer.job.Workshop;
-import io.signalbox.layer.report.Survey;
+import io.signalbox.layer.report.TreeSurvey;
 import io.signalbox.layer.session.Admission;
 import io.signalbox.layer.session.Clientele;
 import io.signalbox.runtime.Address;
@@ -86,7 +86,8 @@ public final class Server {
             timekeeping.random,
             wallClock,
             server::announce);
-    server.oversight = new Oversight(keeping.loop(), timekeeper, new Survey(keeping), clienteles);
+    server.oversight =
+        new Oversight(keeping.loop(), timekeeper, new TreeSurvey(keeping), clienteles);
     timekeeping.loop.execute(timekeeper::pulse);
     return server;
   }

@@ -143,7 +143,7 @@ class BusyNeighbourTest {
   }
 
   @Test
-  void anEntryInTheSharedLogDoesNotAbortItsTrimming() {
+  void anEntryInTheSharedFeedDoesNotAbortItsTrimming() {
     writers.forEach(writer -> writer.must(get("/busy", true)));
     victim.must(set("/busy", "old"));
     writers.forEach(writer -> writer.must(get("/busy", true)));

@@ -105,7 +105,7 @@ class CrowdedWatchTest extends WatchTest {
   }
 
   @Test
-  void theSharedLogAndTheHistoriesAreTrimmed() {
+  void theSharedFeedAndTheHistoriesAreTrimmed() {
     writer.must(set("/a", "v"), create("/x", PERSISTENT));
     assertThat(rig.keys(key -> key.matches("(H|J|z256\\\\x00l).*"))).hasSize(6);
     rig.runFor(ofSeconds(90));
@@ -114,14 +114,14 @@ class CrowdedWatchTest extends WatchTest {
   }
 
   @Test
-  void theSharedLogWaitsForASessionThatStaysAliveWithoutCatchingUp() {
+  void theSharedFeedWaitsForASessionThatStaysAliveWithoutCatchingUp() {
     comeAndGoWhileAway(ofSeconds(150));
 
     assertThat(watcher.events()).containsExactly("CREATED /x");
   }
 
   @Test
-  void theSharedLogDoesNotWaitForEver() {
+  void theSharedFeedDoesNotWaitForEver() {
     comeAndGoWhileAway(ofSeconds(400));
 
     assertThat(watcher.events()).isEmpty();

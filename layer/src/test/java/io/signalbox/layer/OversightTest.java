@@ -12,7 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.signalbox.layer.report.Census;
 import io.signalbox.layer.report.HotPaths;
 import io.signalbox.layer.report.Latencies;
-import io.signalbox.layer.report.Survey;
+import io.signalbox.layer.report.TreeSurvey;
 import io.signalbox.wire.Request;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -46,7 +46,7 @@ class OversightTest {
 
   @Test
   void aWalkFindsEveryNodeOfWideDirectoriesAndKeepsToItsPace() {
-    Survey.Size empty = rig.ask(oversight::treeSize);
+    TreeSurvey.Size empty = rig.ask(oversight::treeSize);
     Client client = rig.connect(0);
     client.must(create("/w", PERSISTENT));
     client.must(
@@ -56,12 +56,13 @@ class OversightTest {
             .toArray(Client.Op[]::new));
     client.must(create("/w/1000/x", PERSISTENT), exists("/w", false));
 
-    assertThat(rig.<Survey.Size>ask(oversight::treeSize)).isEqualTo(empty);
+    assertThat(rig.<TreeSurvey.Size>ask(oversight::treeSize)).isEqualTo(empty);
     rig.runFor(ofSeconds(1));
-    assertThat(rig.<Survey.Size>ask(oversight::treeSize)).isEqualTo(empty);
+    assertThat(rig.<TreeSurvey.Size>ask(oversight::treeSize)).isEqualTo(empty);
     rig.runFor(ofSeconds(1));
-    assertThat(rig.<Survey.Size>ask(oversight::treeSize))
-        .isEqualTo(new Survey.Size(empty.nodes() + 3002, 1000, empty.bytes() + 2 + 3000 * 10 + 9));
+    assertThat(rig.<TreeSurvey.Size>ask(oversight::treeSize))
+        .isEqualTo(
+            new TreeSurvey.Size(empty.nodes() + 3002, 1000, empty.bytes() + 2 + 3000 * 10 + 9));
   }
 
   @Test

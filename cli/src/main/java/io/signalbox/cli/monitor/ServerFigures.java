@@ -8,7 +8,7 @@ import io.signalbox.layer.report.Census;
 import io.signalbox.layer.report.HotPaths;
 import io.signalbox.layer.report.Latencies;
 import io.signalbox.layer.report.ServerStatus;
-import io.signalbox.layer.report.Survey;
+import io.signalbox.layer.report.TreeSurvey;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /** All that a server says of itself at one moment. */
-record ServerFigures(ServerStatus status, Survey.Size tree, Census census) {
+record ServerFigures(ServerStatus status, TreeSurvey.Size tree, Census census) {
   /** Each is a series of its own in Prometheus. */
   private static final int MAX_HOT_PATHS = 10;
 
@@ -26,7 +26,7 @@ record ServerFigures(ServerStatus status, Survey.Size tree, Census census) {
 
   /** Completes on none of the server's loops, so that they spend no time on text. */
   static CompletableFuture<ServerFigures> gather(Oversight server) {
-    CompletableFuture<Survey.Size> tree = Role.ask(server::treeSize);
+    CompletableFuture<TreeSurvey.Size> tree = Role.ask(server::treeSize);
     CompletableFuture<ServerStatus> status = tree.thenCompose(_ -> Role.ask(server::status));
     return status
         .thenCompose(_ -> Role.ask(server::census))

@@ -193,7 +193,7 @@ final class NodeProcess {
         new ClientLimits(
             configuration.get(Settings.SESSION_MAX_WATCHES),
             configuration.get(Settings.SERVER_MAX_HANDSHAKES),
- Runtime.getRuntime().maxMemory() / HEAP_PER_BACKLOG_BYTE),
+            Runtime.getRuntime().maxMemory() / HEAP_PER_BACKLOG_BYTE),
         Tuning.DEFAULTS);
   }
 

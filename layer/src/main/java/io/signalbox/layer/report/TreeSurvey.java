@@ -17,7 +17,7 @@ import java.util.List;
  * counts. Each step reads at its own version: the result is exact for a tree that stands still, and
  * otherwise may or may not include a node that came or went meanwhile. It belongs to one loop.
  */
-public final class Survey {
+public final class TreeSurvey {
   /** The walk rests this long for each node, and for each kilobyte: 2,000 a second at most. */
   private static final Duration REST_EACH = Duration.ofNanos(500_000);
 
@@ -59,7 +59,7 @@ public final class Survey {
   private boolean walking;
   private Runnable asker;
 
-  public Survey(Access access) {
+  public TreeSurvey(Access access) {
     this.access = access;
   }
 

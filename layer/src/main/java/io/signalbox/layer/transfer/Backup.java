@@ -46,7 +46,7 @@ public final class Backup {
   private record Sight(boolean loading, long backup, long lease) {}
 
   private final CompletableFuture<Long> outcome = new CompletableFuture<>();
-  private final Desk desk;
+  private final TransferAccess access;
   private final Trail trail;
   private final long id;
   private final Sink sink;
@@ -60,8 +60,8 @@ public final class Backup {
   private boolean stopping;
 
   private Backup(Loop loop, Store store, long id, Sink sink, Consumer<Progress> progress) {
-    this.desk = new Desk(loop, store, outcome);
-    this.trail = desk.tables().trail();
+    this.access = new TransferAccess(loop, store, outcome);
+    this.trail = access.tables().trail();
     this.id = id;
     this.sink = sink;
     this.progress = progress;
@@ -81,25 +81,25 @@ public final class Backup {
 
   private Sight look(Snapshot snapshot) {
     return new Sight(
-        snapshot.get(desk.tables().gate().state()).isShut(),
+        snapshot.get(access.tables().gate().state()).isShut(),
         snapshot.get(trail.backup()),
         snapshot.get(trail.lease()));
   }
 
   /** With no server running, nobody else stops the trail of a backup that has died. */
   private void awaitRival() {
-    desk.refresh(
+    access.refresh(
         () ->
-            desk.look(
+            access.look(
                 this::look,
                 rival ->
-                    desk.later(
+                    access.later(
                         rival.backup == 0 ? Duration.ZERO : RIVAL_SILENCE,
                         () -> startTrail(rival))));
   }
 
   private void startTrail(Sight earlier) {
-    desk.transact(
+    access.transact(
         this::look,
         sight -> {
           Effects effects = new Effects();
@@ -108,20 +108,20 @@ public final class Backup {
           } else if (sight.backup != 0 && sight.backup != id && sight.lease != earlier.lease) {
             throw new TransferFailure("another backup of this store is running");
           } else if (sight.backup != id) {
-            desk.tables().gate().dependOn(effects);
+            access.tables().gate().dependOn(effects);
             trail.start(id, effects);
           }
           return effects;
         },
-        () -> desk.refresh(this::copyEverything));
+        () -> access.refresh(this::copyEverything));
   }
 
   private void copyEverything() {
-    readThrough = desk.version();
-    desk.later(RENEWAL, this::renew);
+    readThrough = access.version();
+    access.later(RENEWAL, this::renew);
     Walk walk =
         new Walk(
-            desk,
+            access,
             1,
             (_, item) -> {
               item.ifPresent(sink::add);
@@ -133,7 +133,7 @@ public final class Backup {
   }
 
   private void renew() {
-    desk.transact(
+    access.transact(
         snapshot -> snapshot.get(trail.backup()),
         running -> {
           Effects effects = new Effects();
@@ -143,7 +143,7 @@ public final class Backup {
           }
           return effects;
         },
-        () -> desk.later(RENEWAL, this::renew));
+        () -> access.later(RENEWAL, this::renew));
   }
 
   private void requireOwn(long running) {
@@ -157,12 +157,12 @@ public final class Backup {
       throw new TransferFailure(
           "nodes change faster than the backup can read them: give it more CPU, or a quieter hour");
     }
-    desk.refresh(() -> new Round(desk.version()).begin());
+    access.refresh(() -> new Round(access.version()).begin());
   }
 
   private void stop(long version) {
     stopping = true;
-    desk.transact(
+    access.transact(
         snapshot -> snapshot.get(trail.backup()),
         running -> {
           Effects effects = new Effects();
@@ -185,7 +185,7 @@ public final class Backup {
 
     /** An id is never put back, so if it is there now, the trail has been whole all along. */
     void begin() {
-      desk.look(
+      access.look(
           snapshot -> snapshot.get(trail.backup()),
           running -> {
             requireOwn(running);
@@ -196,7 +196,7 @@ public final class Backup {
     }
 
     private void readTrail(int stripe, Trail.Entry after) {
-      desk.look(
+      access.look(
           snapshot -> snapshot.get(trail.entries(stripe, after, version, PAGE_ENTRIES)),
           entries -> {
             entries.forEach(entry -> changed.addAll(entry.subjects()));
@@ -214,7 +214,7 @@ public final class Backup {
       // It gives way to clients, but less with each round, since it must outrun them in the end.
       Walk walk =
           new Walk(
-              desk,
+              access,
               1 << rounds,
               (subject, item) -> {
                 sink.revise(subject, item);
@@ -226,7 +226,7 @@ public final class Backup {
 
     private void end() {
       readThrough = version;
-      if (desk.version() == version) {
+      if (access.version() == version) {
         stop(version);
       } else {
         nextRound();

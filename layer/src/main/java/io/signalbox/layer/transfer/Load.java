@@ -35,7 +35,7 @@ public final class Load {
   private record Turn(Gate.State gate, long batches) {}
 
   private final CompletableFuture<Void> outcome = new CompletableFuture<>();
-  private final Desk desk;
+  private final TransferAccess access;
   private final Tables tables;
   private final long id;
   private final Inventory expected;
@@ -49,8 +49,8 @@ public final class Load {
    * @param expected the inventory of the items that will be given
    */
   public Load(Loop loop, Store store, long id, Inventory expected, Consumer<Progress> progress) {
-    this.desk = new Desk(loop, store, outcome);
-    this.tables = desk.tables();
+    this.access = new TransferAccess(loop, store, outcome);
+    this.tables = access.tables();
     this.id = id;
     this.expected = expected;
     this.progress = progress;
@@ -63,7 +63,7 @@ public final class Load {
    */
   public CompletableFuture<Void> start(Iterator<Item> items, long aboveZxid) {
     long zxid = Math.max(aboveZxid, expected.zxid());
-    desk.transact(Occupancy::of, this::shutGate, () -> desk.skipPast(zxid, () -> write(items)));
+    access.transact(Occupancy::of, this::shutGate, () -> access.skipPast(zxid, () -> write(items)));
     return outcome;
   }
 
@@ -85,12 +85,12 @@ public final class Load {
   }
 
   private void write(Iterator<Item> items) {
-    new Pour<>(
+    new BatchedWrite<>(
             new Progress("Writing", 0, expected.size()),
             items,
             Load::weightBytes,
             (item, into) -> Items.write(item, tables, into))
-        .start(() -> desk.refresh(this::verify));
+        .start(() -> access.refresh(this::verify));
   }
 
   private static int weightBytes(Item item) {
@@ -103,7 +103,7 @@ public final class Load {
     Inventory found = new Inventory(expected.zxid());
     Walk walk =
         new Walk(
-            desk,
+            access,
             Walk.MAX_BATCHES,
             (_, item) -> {
               item.ifPresent(found::add);
@@ -125,7 +125,7 @@ public final class Load {
   /** Last of all, so that each client has its whole timeout in which to come. */
   private void startSessions() {
     List<Item.Session> sessions = expected.sessions();
-    new Pour<>(
+    new BatchedWrite<>(
             new Progress("Starting sessions", 0, sessions.size()),
             sessions.iterator(),
             _ -> SESSION_BYTES,
@@ -137,7 +137,7 @@ public final class Load {
   }
 
   private void openGate() {
-    desk.transact(
+    access.transact(
         snapshot -> snapshot.get(tables.gate().state()),
         gate -> {
           Effects effects = new Effects();
@@ -158,19 +158,19 @@ public final class Load {
   }
 
   /** Writes some things in batches, through all the streams. */
-  private final class Pour<T> {
+  private final class BatchedWrite<T> {
     private final Iterator<T> things;
     private final ToIntFunction<T> weightBytes;
     private final BiConsumer<T, Effects> write;
-    private Progress poured;
-    private int flowing = STREAMS;
+    private Progress written;
+    private int busyStreams = STREAMS;
 
-    Pour(
+    BatchedWrite(
         Progress start,
         Iterator<T> things,
         ToIntFunction<T> weightBytes,
         BiConsumer<T, Effects> write) {
-      this.poured = start;
+      this.written = start;
       this.things = things;
       this.weightBytes = weightBytes;
       this.write = write;
@@ -178,11 +178,11 @@ public final class Load {
 
     void start(Runnable done) {
       for (int stream = 0; stream < STREAMS; stream++) {
-        flow(stream, done);
+        writeNext(stream, done);
       }
     }
 
-    private void flow(int stream, Runnable done) {
+    private void writeNext(int stream, Runnable done) {
       Effects batch = new Effects();
       int count = 0;
       for (int bytes = 0; bytes < BATCH_BYTES && things.hasNext(); count++) {
@@ -191,10 +191,10 @@ public final class Load {
         write.accept(thing, batch);
       }
       if (count > 0) {
-        poured = new Progress(poured.stage(), poured.done() + count, poured.total());
-        progress.accept(poured);
-        commit(stream, batch, () -> flow(stream, done));
-      } else if (--flowing == 0) {
+        written = new Progress(written.stage(), written.done() + count, written.total());
+        progress.accept(written);
+        commit(stream, batch, () -> writeNext(stream, done));
+      } else if (--busyStreams == 0) {
         done.run();
       }
     }
@@ -202,7 +202,7 @@ public final class Load {
     private void commit(int stream, Effects batch, Runnable done) {
       long number = ++batches[stream];
       Gate gate = tables.gate();
-      desk.transact(
+      access.transact(
           snapshot -> new Turn(snapshot.get(gate.state()), snapshot.get(gate.batches(stream))),
           turn -> {
             Effects effects = new Effects();

@@ -15,8 +15,8 @@ public record Occupancy(Gate.State gate, boolean hasNodes, int sessions) {
   /** Looks at a fresh version. Call it on the loop. */
   public static CompletableFuture<Occupancy> ask(Loop loop, Store store) {
     CompletableFuture<Occupancy> answer = new CompletableFuture<>();
-    Desk desk = new Desk(loop, store, answer);
-    desk.refresh(() -> desk.look(Occupancy::of, answer::complete));
+    TransferAccess access = new TransferAccess(loop, store, answer);
+    access.refresh(() -> access.look(Occupancy::of, answer::complete));
     return answer;
   }
 

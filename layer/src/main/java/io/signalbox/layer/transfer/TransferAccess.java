@@ -18,7 +18,7 @@ import java.util.function.LongConsumer;
  * One transfer's calls to the store, on one loop. It rides out failures for a while, and runs no
  * callback once the transfer has ended. Any callback ends it by throwing {@link TransferFailure}.
  */
-final class Desk {
+final class TransferAccess {
   /** Outlasts a failover of either store: FoundationDB's takes up to 19 s. */
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
@@ -29,7 +29,7 @@ final class Desk {
   private long version;
 
   /** The transfer has ended when the outcome is complete. */
-  Desk(Loop loop, Store store, CompletableFuture<?> outcome) {
+  TransferAccess(Loop loop, Store store, CompletableFuture<?> outcome) {
     this.loop = loop;
     this.store = store;
     this.tables = Tables.of(store.stamps());

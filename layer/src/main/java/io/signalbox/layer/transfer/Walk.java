@@ -15,9 +15,9 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /**
- * Reads many items, in batches, at whatever versions its {@link Desk} comes to. Each item is read
- * at one version, and none twice. A walk of the tree finds every node that is there throughout,
- * since its ancestors must be too.
+ * Reads many items, in batches, at whatever versions its {@link TransferAccess} comes to. Each item
+ * is read at one version, and none twice. A walk of the tree finds every node that is there
+ * throughout, since its ancestors must be too.
  */
 final class Walk {
   /** Reads in one batch. Even nodes with the most data that comes with a Stat make only 4 MB. */
@@ -42,7 +42,7 @@ final class Walk {
 
   private record Weighed(int weight, Task task) {}
 
-  private final Desk desk;
+  private final TransferAccess access;
   private final Nodes nodes;
   private final BiConsumer<Subject, Optional<Item>> found;
 
@@ -57,9 +57,9 @@ final class Walk {
    * @param minBatches how many it keeps in flight even if the store is slow to answer
    * @param found is told of each subject that is looked for, with nothing if it is not there
    */
-  Walk(Desk desk, int minBatches, BiConsumer<Subject, Optional<Item>> found) {
-    this.desk = desk;
-    this.nodes = desk.tables().nodes();
+  Walk(TransferAccess access, int minBatches, BiConsumer<Subject, Optional<Item>> found) {
+    this.access = access;
+    this.nodes = access.tables().nodes();
     this.minBatches = Math.min(minBatches, MAX_BATCHES);
     this.allowedBatches = this.minBatches;
     this.found = found;
@@ -71,7 +71,7 @@ final class Walk {
 
   void addSessions() {
     for (int slice = 0; slice < Expiry.SLICES; slice++) {
-      var heartbeats = desk.tables().expiry().slice(slice);
+      var heartbeats = access.tables().expiry().slice(slice);
       push(
           BATCH_WEIGHT,
           snapshot -> {
@@ -106,11 +106,11 @@ final class Walk {
         batch.add(tasks.pop().task);
       }
       batches++;
-      long startNanos = desk.nowNanos();
-      desk.look(
+      long startNanos = access.nowNanos();
+      access.look(
           snapshot -> batch.stream().map(task -> task.look(snapshot)).toList(),
           sequels -> {
-            int step = desk.nowNanos() - startNanos > SLOW.toNanos() ? -1 : 1;
+            int step = access.nowNanos() - startNanos > SLOW.toNanos() ? -1 : 1;
             allowedBatches = Math.clamp(allowedBatches + step, minBatches, MAX_BATCHES);
             sequels.forEach(Runnable::run);
             batches--;
