@@ -3,7 +3,7 @@ package io.signalbox.chaos;
 import io.signalbox.foundationdb.FoundationDbException;
 import io.signalbox.history.Entry;
 import io.signalbox.history.HistoryFile;
-import io.signalbox.history.Trace;
+import io.signalbox.history.Narrator;
 import io.signalbox.history.check.Checker;
 import io.signalbox.history.check.Verdict;
 import io.signalbox.runtime.Address;
@@ -69,7 +69,7 @@ public final class ChaosCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (savedHistory != null && tracedClient != null) {
-      read(savedHistory, new Trace(tracedClient, System.out::println));
+      read(savedHistory, Narrator.ofClient(tracedClient, System.out::println));
       return 0;
     }
     if (savedHistory != null) {

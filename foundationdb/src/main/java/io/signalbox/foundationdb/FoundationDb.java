@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * share. Any thread may call it.
  */
 public final class FoundationDb implements AutoCloseable {
-  /** The most that FoundationDB allows. Each session has a watch, and the default is 10,000. */
+  /** The most that FoundationDB allows, since the contract sets no limit. The default is 10,000. */
   private static final int MAX_WATCHES = 1_000_000;
 
   private final List<Database> databases;

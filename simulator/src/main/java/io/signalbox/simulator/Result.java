@@ -1,5 +1,6 @@
 package io.signalbox.simulator;
 
+import io.signalbox.history.Narrator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
@@ -22,7 +23,7 @@ public record Result(
   public record Failure(String invariant, long nanos, String evidence) {
     @Override
     public String toString() {
-      return invariant + " at " + Trace.seconds(nanos).strip() + " s: " + evidence;
+      return invariant + " at " + Narrator.seconds(nanos).strip() + " s: " + evidence;
     }
   }
 

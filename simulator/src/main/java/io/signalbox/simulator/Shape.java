@@ -4,6 +4,7 @@ import io.signalbox.layer.ClientLimits;
 import io.signalbox.layer.LayerSettings;
 import io.signalbox.layer.Tuning;
 import io.signalbox.layer.auth.Secrets;
+import io.signalbox.store.protocol.StoreTuning;
 import java.time.Duration;
 import java.util.List;
 
@@ -17,7 +18,7 @@ import java.util.List;
 record Shape(
     int storeNodes,
     int lanes,
-    io.signalbox.store.protocol.Tuning storeTuning,
+    StoreTuning storeTuning,
     LayerSettings layer,
     int servers,
     int serverLoops,
@@ -62,9 +63,7 @@ record Shape(
   /** A small cluster for a caller that brings its own load and its own harm. */
   static Shape quiet(int servers) {
     Duration none = Duration.ZERO;
-    var store =
-        new io.signalbox.store.protocol.Tuning(
-            64, 1 << 20, 4 << 20, 64 << 20, 4 << 20, 64 << 10, 1000);
+    var store = new StoreTuning(64, 1 << 20, 4 << 20, 64 << 20, 4 << 20, 64 << 10, 1000);
     return new Shape(
         3,
         1,
@@ -96,8 +95,8 @@ record Shape(
         dice.millis(500, 10_000));
   }
 
-  private static io.signalbox.store.protocol.Tuning drawStoreTuning(Dice dice) {
-    return new io.signalbox.store.protocol.Tuning(
+  private static StoreTuning drawStoreTuning(Dice dice) {
+    return new StoreTuning(
         1 << dice.from(5, 12),
         dice.scaled(2 << 10, 128 << 10),
         dice.scaled(16 << 10, 512 << 10),

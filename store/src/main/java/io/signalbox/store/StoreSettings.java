@@ -3,7 +3,7 @@ package io.signalbox.store;
 import io.signalbox.runtime.Address;
 import io.signalbox.store.protocol.Layout;
 import io.signalbox.store.protocol.Rounds;
-import io.signalbox.store.protocol.Tuning;
+import io.signalbox.store.protocol.StoreTuning;
 import java.util.List;
 
 /**
@@ -15,7 +15,12 @@ import java.util.List;
  * @param shardLoops how many loops of a node hold data
  */
 public record StoreSettings(
-    String cluster, List<Address> nodes, int lanes, int frontLoops, int shardLoops, Tuning tuning) {
+    String cluster,
+    List<Address> nodes,
+    int lanes,
+    int frontLoops,
+    int shardLoops,
+    StoreTuning tuning) {
 
   /** Every node talks to every other, many times a second. */
   private static final int MAX_NODES = 96;
@@ -34,7 +39,7 @@ public record StoreSettings(
   /** Every node leads a lane, as far as there are lanes, so that all carry the same load. */
   public static StoreSettings of(String cluster, List<Address> nodes) {
     int lanes = Math.clamp(nodes.size(), 1, Rounds.MAX_LANES);
-    return new StoreSettings(cluster, nodes, lanes, 2, 4, Tuning.DEFAULT);
+    return new StoreSettings(cluster, nodes, lanes, 2, 4, StoreTuning.DEFAULT);
   }
 
   public StoreSettings withLanes(int newLanes) {
@@ -45,7 +50,7 @@ public record StoreSettings(
     return new StoreSettings(cluster, nodes, lanes, newFrontLoops, newShardLoops, tuning);
   }
 
-  public StoreSettings withTuning(Tuning newTuning) {
+  public StoreSettings withTuning(StoreTuning newTuning) {
     return new StoreSettings(cluster, nodes, lanes, frontLoops, shardLoops, newTuning);
   }
 

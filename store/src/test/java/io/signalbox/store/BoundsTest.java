@@ -14,7 +14,7 @@ import io.signalbox.store.protocol.Calls;
 import io.signalbox.store.protocol.Codec;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.RecordCodec;
-import io.signalbox.store.protocol.Tuning;
+import io.signalbox.store.protocol.StoreTuning;
 import io.signalbox.store.protocol.Writer;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -42,7 +42,7 @@ class BoundsTest {
 
   @Test
   void aStalledStoreRefusesWhatItCannotHoldAndThoseNeverCommit() {
-    Story story = new Story(1, 1, Tuning.DEFAULT);
+    Story story = new Story(1, 1, StoreTuning.DEFAULT);
     story.write(1);
     story.cluster.loops(0).get("store-sync-0").stall(Duration.ofMillis(2000));
     List<Outcome> outcomes = new ArrayList<>();

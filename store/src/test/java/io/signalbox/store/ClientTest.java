@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.signalbox.checker.Client;
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Query;
-import io.signalbox.store.protocol.Tuning;
+import io.signalbox.store.protocol.StoreTuning;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** Where a client sends its calls, which the contract leaves open. */
 class ClientTest {
-  private final SimulatedCluster cluster = new SimulatedCluster(1, 3, 1, Tuning.DEFAULT);
+  private final SimulatedCluster cluster = new SimulatedCluster(1, 3, 1, StoreTuning.DEFAULT);
   private int answers;
 
   @Test

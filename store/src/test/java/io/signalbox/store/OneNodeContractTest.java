@@ -1,6 +1,6 @@
 package io.signalbox.store;
 
-import io.signalbox.store.protocol.Tuning;
+import io.signalbox.store.protocol.StoreTuning;
 import io.signalbox.suite.StoreSuite;
 import io.signalbox.suite.StoreUnderTest;
 
@@ -8,6 +8,6 @@ import io.signalbox.suite.StoreUnderTest;
 class OneNodeContractTest extends StoreSuite {
   @Override
   protected StoreUnderTest startEmptyStore() {
-    return new SimulatedCluster(1, 1, 1, Tuning.DEFAULT);
+    return new SimulatedCluster(1, 1, 1, StoreTuning.DEFAULT);
   }
 }

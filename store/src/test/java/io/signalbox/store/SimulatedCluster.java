@@ -7,7 +7,7 @@ import io.signalbox.fakes.SimulatedNetwork;
 import io.signalbox.fakes.Simulation;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
-import io.signalbox.store.protocol.Tuning;
+import io.signalbox.store.protocol.StoreTuning;
 import io.signalbox.suite.StoreUnderTest;
 import java.time.Duration;
 import java.util.List;
@@ -19,8 +19,8 @@ import java.util.stream.IntStream;
 /** Store nodes on simulated hosts and disks, all in the test's thread. Nodes count from zero. */
 public final class SimulatedCluster implements StoreUnderTest {
   /** So small that a few writes roll segments, take checkpoints, trim logs and split copies. */
-  public static final Tuning TINY =
-      new Tuning(1 << 10, 4 << 10, 8 << 10, 1 << 20, 2 << 10, 512, 40);
+  public static final StoreTuning TINY =
+      new StoreTuning(1 << 10, 4 << 10, 8 << 10, 1 << 20, 2 << 10, 512, 40);
 
   public final Simulation simulation;
   public final SimulatedNetwork network;
@@ -34,7 +34,7 @@ public final class SimulatedCluster implements StoreUnderTest {
   private int clients;
   private boolean unruly;
 
-  public SimulatedCluster(long seed, int nodes, int lanes, Tuning tuning) {
+  public SimulatedCluster(long seed, int nodes, int lanes, StoreTuning tuning) {
     simulation = new Simulation(seed);
     network = new SimulatedNetwork(simulation);
     List<Address> addresses =

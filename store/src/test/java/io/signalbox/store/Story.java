@@ -14,7 +14,7 @@ import io.signalbox.contract.Transaction;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
 import io.signalbox.store.protocol.Calls;
-import io.signalbox.store.protocol.Tuning;
+import io.signalbox.store.protocol.StoreTuning;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,15 +28,15 @@ import java.util.stream.IntStream;
 /** A simulated cluster with one client, whose calls a test makes as if they blocked. */
 final class Story {
   /** Raft forgets entries quickly, but no checkpoint is ever due, so logs are never trimmed. */
-  static final Tuning NO_CHECKPOINTS =
-      new Tuning(1 << 10, 4 << 10, 1L << 40, 1L << 40, 2 << 10, 512, 40);
+  static final StoreTuning NO_CHECKPOINTS =
+      new StoreTuning(1 << 10, 4 << 10, 1L << 40, 1L << 40, 2 << 10, 512, 40);
 
   final SimulatedCluster cluster;
   private final Loop operator;
   Client client;
   private int written;
 
-  Story(int nodes, int lanes, Tuning tuning) {
+  Story(int nodes, int lanes, StoreTuning tuning) {
     cluster = new SimulatedCluster(1, nodes, lanes, tuning);
     operator = cluster.simulation.newProcess().newLoop();
     client = cluster.connect();

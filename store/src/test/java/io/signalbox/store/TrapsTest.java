@@ -14,7 +14,7 @@ import io.signalbox.fakes.Simulation.SimulatedLoop;
 import io.signalbox.store.protocol.Calls;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.RecordCodec;
-import io.signalbox.store.protocol.Tuning;
+import io.signalbox.store.protocol.StoreTuning;
 import io.signalbox.store.protocol.Writer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -91,7 +91,7 @@ class TrapsTest {
   @ValueSource(booleans = {true, false})
   void aCheckpointReportDiesWithTheProcessThatMadeIt(boolean comesBack) {
     // With no room for the log, it is trimmed whenever a majority's checkpoints allow.
-    Story story = new Story(3, 1, new Tuning(1 << 10, 1 << 10, 8 << 10, 0, 2 << 10, 512, 40));
+    Story story = new Story(3, 1, new StoreTuning(1 << 10, 1 << 10, 8 << 10, 0, 2 << 10, 512, 40));
     int leader = story.leader();
     int reporter = (leader + 1) % 3;
     story.cluster.losePower((leader + 2) % 3);
@@ -125,7 +125,7 @@ class TrapsTest {
   @Test
   void aNodeThatRestartsFromACheckpointReachesTheSameVerdictsAsOneThatNeverStopped() {
     // A table of one bucket gives many false conflicts, which depend on all that it has ever seen.
-    Story story = new Story(3, 3, new Tuning(1, 4 << 10, 8 << 10, 1 << 20, 2 << 10, 512, 40));
+    Story story = new Story(3, 3, new StoreTuning(1, 4 << 10, 8 << 10, 1 << 20, 2 << 10, 512, 40));
     int conflicts = 0;
     story.write(20);
     for (int i = 0; i < 300; i++) {

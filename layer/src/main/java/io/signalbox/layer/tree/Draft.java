@@ -281,8 +281,7 @@ public final class Draft {
   /** Creates a node, or deletes it if given none, with all that this means for its parent. */
   void putChild(String path, Node node) {
     String parentPath = Paths.parent(path);
-    // A create has looked at its parent. For a delete, the node itself shows that it is still
-    // there.
+    // A create has looked at the parent. For a delete, the child shows that the parent is there.
     Entry parent = entry(parentPath);
     Node.Children children = parent.node.children();
     Node child = node.exists() ? node : entries.get(path).node;

@@ -8,7 +8,7 @@ import io.signalbox.store.disk.Damage;
 import io.signalbox.store.lane.Segment.Stored;
 import io.signalbox.store.protocol.Batch;
 import io.signalbox.store.protocol.Message.Position;
-import io.signalbox.store.protocol.Tuning;
+import io.signalbox.store.protocol.StoreTuning;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +30,7 @@ final class LaneLog {
   private final Loop loop;
   private final Loop syncLoop;
   private final Loop choreLoop;
-  private final Tuning tuning;
+  private final StoreTuning tuning;
   private final String prefix;
   private final List<Segment> segments = new ArrayList<>();
 
@@ -70,7 +70,7 @@ final class LaneLog {
     }
   }
 
-  LaneLog(int lane, Disk disk, Loop loop, Loop syncLoop, Loop choreLoop, Tuning tuning) {
+  LaneLog(int lane, Disk disk, Loop loop, Loop syncLoop, Loop choreLoop, StoreTuning tuning) {
     this.choreLoop = choreLoop;
     this.disk = disk;
     this.loop = loop;

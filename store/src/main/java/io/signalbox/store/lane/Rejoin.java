@@ -130,8 +130,7 @@ final class Rejoin {
     View view = views.get();
     long whole = states.values().stream().filter(LogPiece::whole).count();
     whole += replica.termFile().isWhole() ? 1 : 0;
-    // Three emptied disks look like a new lane too, but not beside nodes that have applied its
-    // rounds.
+    // Three emptied disks look like a new lane too, unless some node has applied its rounds.
     boolean laneIsNew = term == 0 && view != null && view.showsNewStore();
     boolean safe =
         states.size() == replica.peers().size()

@@ -4,7 +4,7 @@ import io.signalbox.runtime.Loop;
 import io.signalbox.store.protocol.Layout;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.Post;
-import io.signalbox.store.protocol.Tuning;
+import io.signalbox.store.protocol.StoreTuning;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -14,7 +14,7 @@ record Replica(
     int self,
     List<Integer> peers,
     Layout layout,
-    Tuning tuning,
+    StoreTuning tuning,
     Loop loop,
     Post post,
     RandomGenerator random,

@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
 public record Context(
     int self,
     Layout layout,
-    Tuning tuning,
+    StoreTuning tuning,
     Disk disk,
     Loop loop,
     Post post,

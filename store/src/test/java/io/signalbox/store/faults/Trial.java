@@ -13,7 +13,7 @@ import io.signalbox.store.SimulatedCluster;
 import io.signalbox.store.StoreOperator;
 import io.signalbox.store.StoreStatus;
 import io.signalbox.store.protocol.Layout;
-import io.signalbox.store.protocol.Tuning;
+import io.signalbox.store.protocol.StoreTuning;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,8 +42,8 @@ final class Trial {
   private static final RecordedRun.Load LOAD = new RecordedRun.Load(6, Duration.ofMillis(20), true);
 
   /** Files roll every second or so, where {@link SimulatedCluster#TINY} rolls them constantly. */
-  private static final Tuning SMALL =
-      new Tuning(1 << 12, 64 << 10, 128 << 10, 1 << 20, 32 << 10, 4 << 10, 400);
+  private static final StoreTuning SMALL =
+      new StoreTuning(1 << 12, 64 << 10, 128 << 10, 1 << 20, 32 << 10, 4 << 10, 400);
 
   final SimulatedCluster cluster;
   final Simulation simulation;

@@ -11,7 +11,7 @@ import io.signalbox.store.SimulatedCluster;
 import io.signalbox.store.disk.Damage;
 import io.signalbox.store.protocol.Batch;
 import io.signalbox.store.protocol.Message.Position;
-import io.signalbox.store.protocol.Tuning;
+import io.signalbox.store.protocol.StoreTuning;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,7 +32,7 @@ class LaneLogTest {
     Batch first = new Batch(1, 1, ByteBuffer.allocate(10));
     Batch second = new Batch(1, 2, ByteBuffer.allocate(20));
     try (FileDisk disk = FileDisk.open(path)) {
-      LaneLog log = new LaneLog(0, disk, loop, loop, loop, Tuning.DEFAULT);
+      LaneLog log = new LaneLog(0, disk, loop, loop, loop, StoreTuning.DEFAULT);
       log.recover(false, Assertions::fail);
       log.append(first);
       log.sync();
@@ -41,7 +41,7 @@ class LaneLogTest {
       log.sync();
       simulation.runFor(Duration.ofSeconds(1));
 
-      LaneLog restarted = new LaneLog(0, disk, loop, loop, loop, Tuning.DEFAULT);
+      LaneLog restarted = new LaneLog(0, disk, loop, loop, loop, StoreTuning.DEFAULT);
       restarted.recover(true, Assertions::fail);
       assertThat(restarted.lastRound()).isEqualTo(second.round());
     }

@@ -11,7 +11,7 @@ package io.signalbox.store.protocol;
  * @param pieceBytes about how much goes in one message of a copy, or one step of a checkpoint
  * @param raftSnapshotEntries how often Raft forgets old entries; it keeps a tenth of this
  */
-public record Tuning(
+public record StoreTuning(
     int conflictBuckets,
     long segmentBytes,
     long checkpointBytes,
@@ -23,10 +23,10 @@ public record Tuning(
   /** The log holds only enough of each hash to tell this many apart. */
   private static final int MAX_CONFLICT_BUCKETS = 1 << 18;
 
-  public static final Tuning DEFAULT =
-      new Tuning(1 << 18, 64L << 20, 256L << 20, 8L << 30, 64L << 20, 256 << 10, 100_000);
+  public static final StoreTuning DEFAULT =
+      new StoreTuning(1 << 18, 64L << 20, 256L << 20, 8L << 30, 64L << 20, 256 << 10, 100_000);
 
-  public Tuning {
+  public StoreTuning {
     if (Integer.bitCount(conflictBuckets) != 1 || conflictBuckets > MAX_CONFLICT_BUCKETS) {
       throw new IllegalArgumentException(conflictBuckets + " buckets is not a small power of two");
     }
