@@ -118,7 +118,11 @@ final class Mailbox implements Post {
         link.close();
       }
       if (!closed) {
-        link.send(isLocal ? RecordCodec.encode(message) : pack(message));
+        // A feed is mostly hashes and goes to one node, so packing it costs more than it saves.
+        link.send(
+            isLocal || message instanceof Message.Feed
+                ? RecordCodec.encode(message)
+                : pack(message));
       }
     }
 

@@ -36,9 +36,10 @@ public record StoreSettings(
     requireUpTo(64, frontLoops, "front loops");
   }
 
-  /** Every node leads a lane, as far as there are lanes, so that all carry the same load. */
+  /** Every node leads a lane, or else every second or third, so that all carry a like load. */
   public static StoreSettings of(String cluster, List<Address> nodes) {
-    int lanes = Math.clamp(nodes.size(), 1, Rounds.MAX_LANES);
+    int nodesPerLane = Math.max(1, Math.ceilDiv(nodes.size(), Rounds.MAX_LANES));
+    int lanes = Math.ceilDiv(nodes.size(), nodesPerLane);
     return new StoreSettings(cluster, nodes, lanes, 2, 4, StoreTuning.DEFAULT);
   }
 

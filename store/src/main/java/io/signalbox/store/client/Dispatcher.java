@@ -24,7 +24,7 @@ public final class Dispatcher {
   /** With this much under way further calls are refused, watches excepted. */
   private static final int MAX_COST_BYTES = 128 << 20;
 
-  /** With fewer than this waiting in some lane, one frame a send is cheaper than one a lane. */
+  /** With fewer than this waiting in the mean lane, one frame a send is cheaper than one a lane. */
   private static final int MIN_COMMITS_TO_SORT = 64;
 
   /** A lane that is ahead must wait for the others to complete its round, and a lane may stall. */
@@ -48,8 +48,8 @@ public final class Dispatcher {
   private int requests;
   private int nextLane;
 
-  /** How many commits waited in that lane when it was chosen. */
-  private int fewestCommits;
+  /** How many commits waited in the mean lane when the present send began. */
+  private int meanCommits;
 
   private boolean started;
   private boolean closed;
@@ -307,7 +307,8 @@ public final class Dispatcher {
   private void chooseLane() {
     int lanes = nodes.layout() == null ? 0 : nodes.layout().lanes();
     int first = nextLane + 1;
-    fewestCommits = Integer.MAX_VALUE;
+    int fewestCommits = Integer.MAX_VALUE;
+    int allCommits = 0;
     for (int i = 0; i < lanes; i++) {
       int lane = (first + i) % lanes;
       Connection leader = nodes.leaderOf(lane);
@@ -315,21 +316,23 @@ public final class Dispatcher {
         fewestCommits = leader.commitsUnderWay;
         nextLane = lane;
       }
+      allCommits += leader == null ? 0 : leader.commitsUnderWay;
     }
+    meanCommits = allCommits / Math.max(1, lanes);
   }
 
   /**
    * Under load a commit goes to the lane whose nodes hold its largest mutation, which then need not
-   * be fed to them. But no lane gets more than twice the share of the least busy.
+   * be fed to them. But no lane gets more than twice its share.
    */
   private int laneFor(CommitCall commit) {
     Layout layout = nodes.layout();
-    if (fewestCommits >= MIN_COMMITS_TO_SORT
+    if (meanCommits >= MIN_COMMITS_TO_SORT
         && layout.nodes() > layout.copies()
         && commit.heaviestKey() instanceof Key key) {
       int lane = layout.laneNear(layout.partitionOf(layout.hashOfGroup(key)));
       Connection leader = nodes.leaderOf(lane);
-      if (leader != null && leader.commitsUnderWay / 2 < fewestCommits) {
+      if (leader != null && leader.commitsUnderWay / 2 < meanCommits) {
         return lane;
       }
     }

@@ -1,15 +1,16 @@
 package io.signalbox.store.lane;
 
 import io.signalbox.runtime.Loop;
+import io.signalbox.store.protocol.BatchFormat;
 import io.signalbox.store.protocol.Calls;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.Message.Report;
 import io.signalbox.store.protocol.Rounds;
 import io.signalbox.store.protocol.Ticket;
 import io.signalbox.store.protocol.View;
-import io.signalbox.store.protocol.Writer;
 import io.signalbox.store.replica.Proposal;
 import io.signalbox.store.replica.Sequencer;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ import java.util.TreeMap;
  * What a replica does during one term as its lane's leader: it turns waiting transactions into
  * batches, and seals the rounds that other lanes have used.
  *
- * <p>An idle lane adds no delay. A busy one sends a batch about once a millisecond, whether or not
+ * <p>An idle lane adds no delay. A busy one sends batches at its {@link Cadence}, whether or not
  * the last has committed, so batches grow with the load.
  */
 final class Leader {
@@ -35,19 +36,9 @@ final class Leader {
   private static final int MAX_ROUND_BYTES = 4 << 20;
 
   /**
-   * A round costs every node some twenty wake-ups and a sync, however little it holds. So a batch
-   * leaves no sooner after the last than this for each transaction in that but the first: a lone
-   * client never waits, and a crowd shares a round.
+   * No node takes in more of a round than about this many batches, however many lanes there are.
    */
-  private static final Duration GATHER_PER_TRANSACTION = Duration.ofNanos(200_000);
-
-  private static final Duration MAX_GATHER = Duration.ofMillis(1);
-
-  /**
-   * While a batch is under way, the next waits this long for each lane of the store, since every
-   * lane must seal the round that it begins. A seal does not wait.
-   */
-  private static final Duration OVERLAP_PER_LANE = Duration.ofMillis(1);
+  private static final int MAX_SHARES = 4;
 
   /** Enough to fill a slow network's round trip. All of them end as unknown if the leader fails. */
   private static final int MAX_BATCHES_UNDER_WAY = 8;
@@ -74,6 +65,8 @@ final class Leader {
   private final Sequencer sequencer;
   private final RaftTime.Turns turns;
   private final ArrayDeque<Queued> queue = new ArrayDeque<>();
+  private final Cadence cadence;
+  private final int maxBatchBytes;
   private final int[] otherLeaders;
   private final Map<Integer, Replication> followers = new TreeMap<>();
   private long queuedBytes;
@@ -82,7 +75,6 @@ final class Leader {
   private boolean partitionsLag;
   private Loop.Timer pause;
   private long pauseNanos;
-  private long gatherNanos;
 
   private record Queued(Bundle bundle, long sinceNanos) {}
 
@@ -103,6 +95,8 @@ final class Leader {
     replica.peers().forEach(peer -> followers.put(peer, new Replication(replica, term, peer)));
     this.handover = new Handover(replica, consensus, followers);
     this.otherLeaders = new int[replica.layout().lanes()];
+    this.cadence = new Cadence(otherLeaders.length);
+    this.maxBatchBytes = MAX_ROUND_BYTES / Math.min(MAX_SHARES, otherLeaders.length);
     this.lastAppendNanos = replica.loop().nowNanos();
   }
 
@@ -162,7 +156,7 @@ final class Leader {
   private void appendIfDue() {
     boolean hasWork = !queue.isEmpty() && unjudgedBytes < MAX_UNJUDGED_BYTES && !partitionsLag;
     boolean isIdle = log.commitIndex() == log.lastIndex();
-    long leastNanos = isIdle ? gatherNanos : OVERLAP_PER_LANE.toNanos() * otherLeaders.length;
+    long leastNanos = cadence.leastNanos(isIdle, queuedBytes >= maxBatchBytes);
     // A clock that has jumped back must hold up nothing.
     long passedNanos = Math.abs(replica.loop().nowNanos() - lastAppendNanos);
     if (clock.highestRound() > log.lastRound()
@@ -192,7 +186,7 @@ final class Leader {
     int bytes = 0;
     int slots = 0;
     while (!queue.isEmpty()
-        && bytes < MAX_ROUND_BYTES / replica.layout().lanes()
+        && bytes < maxBatchBytes
         && slots + queue.peek().bundle.slots() <= Rounds.MAX_BATCH_SLOTS) {
       bundles.add(dequeue());
       bytes += bundles.getLast().body().remaining();
@@ -202,24 +196,16 @@ final class Leader {
   }
 
   private void append(List<Bundle> bundles) {
-    int bytes = 0;
-    int transactions = 0;
-    List<Ticket> tickets = new ArrayList<>(bundles.size());
-    for (Bundle bundle : bundles) {
-      bytes += bundle.body().remaining();
-      transactions += bundle.ticket().ids().length;
-      tickets.add(bundle.ticket());
-    }
-    Writer body = new Writer(bytes);
-    bundles.forEach(bundle -> body.put(bundle.body()));
+    List<Ticket> tickets = bundles.stream().map(Bundle::ticket).toList();
+    ByteBuffer body = BatchFormat.join(bundles.stream().map(Bundle::body).toList());
+    int bytes = body.remaining();
     long round = clock.roundAfter(log.lastRound());
-    if (!consensus.append(round, body.finish())) {
+    if (!consensus.append(round, body)) {
       tickets.forEach(ticket -> ticket.answerAll(Calls.ELSEWHERE));
       return;
     }
     lastAppendNanos = replica.loop().nowNanos();
-    gatherNanos =
-        Math.min(MAX_GATHER.toNanos(), GATHER_PER_TRANSACTION.toNanos() * (transactions - 1));
+    cadence.onAppended(tickets.stream().mapToInt(ticket -> ticket.ids().length).sum());
     if (round > clock.highestRound()) {
       clock.hear(round);
       for (int lane = 0; lane < otherLeaders.length; lane++) {
@@ -229,11 +215,17 @@ final class Leader {
       }
     }
     if (!tickets.isEmpty()) {
-      unjudgedBytes += body.size();
+      unjudgedBytes += bytes;
+      long sentNanos = lastAppendNanos;
       Runnable judged =
-          () -> replica.loop().execute(() -> turns.take(() -> unjudgedBytes -= body.size()));
+          () -> replica.loop().execute(() -> turns.take(() -> onJudged(bytes, sentNanos)));
       sequencer.expect(new Proposal(replica.lane(), term, round, tickets, judged));
     }
+  }
+
+  private void onJudged(int bytes, long sentNanos) {
+    unjudgedBytes -= bytes;
+    cadence.onJudged(replica.loop().nowNanos() - sentNanos);
   }
 
   private Bundle dequeue() {

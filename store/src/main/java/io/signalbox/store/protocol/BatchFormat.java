@@ -8,16 +8,20 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 
 /**
- * Transactions as they lie in a batch, one after another. Each is hashed once, before it enters a
- * log, and laid out so that the resolver can skip its mutations and a partition all but its own. It
- * is terse, since every byte is written three times and sent more often than that.
+ * Transactions as they lie in a batch. Each is hashed once, before it enters a log. Every node
+ * needs every head, but only the sections of its own partitions, and finds both without looking at
+ * the rest. It is terse, since every byte is written three times and sent more often than that.
  *
  * <pre>
- * slots, flags, read round,
- * count, footprint*,
- * (partition, length, group, mutation*)*, END
+ * head     slots, flags, read round, count, footprint*
+ * run      partition, length, group, mutation*
+ * bundle   (head, run*, END)*
+ * batch    nothing, or: slots, length, head*, section*
+ * section  partition, length, (position, run)*
  * </pre>
  *
  * <p>A <i>footprint</i> is part of the hash of a key or a group, and what was done with it. A key
@@ -27,6 +31,8 @@ import java.util.List;
  * are flags.
  *
  * <p>Neighbouring mutations of one group form a <i>run</i>, and leave the group out of their keys.
+ * A section holds one partition's runs, in order. But a run for every partition must keep its place
+ * among all the others, so a batch that has one has only one section.
  */
 public final class BatchFormat {
   public static final int HASH_BITS = 36;
@@ -40,6 +46,7 @@ public final class BatchFormat {
   public static final int EVERY_PARTITION = -1;
 
   private static final int END = -2;
+
   private static final int FOOTPRINT_BYTES = (HASH_BITS + USE_BITS) / Byte.SIZE;
   private static final int BLIND = 1;
   private static final int READS_WIDE = 2;
@@ -67,24 +74,93 @@ public final class BatchFormat {
     out.putNumber(0);
   }
 
-  /** The same batch with only the mutations that the node has a use for. */
+  /** The body of a batch that holds the bundles' transactions, in order. */
+  public static ByteBuffer join(List<ByteBuffer> bundles) {
+    int bytes = bundles.stream().mapToInt(ByteBuffer::remaining).sum();
+    if (bytes == 0) {
+      return ByteBuffer.allocate(0);
+    }
+    // Positions and sections take a little more room than the ends did.
+    Writer out = new Writer(bytes + bytes / 16 + 64);
+    int slotsAt = out.reserveInt();
+    int lengthAt = out.reserveInt();
+    List<Placed> runs = new ArrayList<>();
+    int position = 0;
+    for (ByteBuffer bundle : bundles) {
+      for (ByteBuffer in = bundle.slice(); in.hasRemaining(); ) {
+        int start = in.position();
+        int slots = (int) Codec.number(in);
+        in.get();
+        Codec.number(in);
+        skip(in, (int) Codec.number(in) * FOOTPRINT_BYTES);
+        out.put(in, start, in.position() - start);
+        start = in.position();
+        for (int partition; (partition = partition(in)) != END; start = in.position()) {
+          skip(in, (int) Codec.number(in));
+          runs.add(new Placed(partition, position, in, start, in.position()));
+        }
+        position += slots;
+      }
+    }
+    out.fillInt(slotsAt, position);
+    fillLength(out, lengthAt);
+    if (runs.stream().anyMatch(run -> run.partition == EVERY_PARTITION)) {
+      putSection(out, EVERY_PARTITION, runs);
+    } else {
+      runs.stream()
+          .collect(Collectors.groupingBy(Placed::partition))
+          .forEach((partition, own) -> putSection(out, partition, own));
+    }
+    return out.finish();
+  }
+
+  private static void putSection(Writer out, int partition, List<Placed> runs) {
+    int lengthAt = out.putNumber(partition - END).reserveInt();
+    runs.forEach(run -> out.putShort(run.position).put(run.bundle, run.start, run.end - run.start));
+    fillLength(out, lengthAt);
+  }
+
+  /** Where a run lies in its bundle, and the position of its transaction in the batch. */
+  private record Placed(int partition, int position, ByteBuffer bundle, int start, int end) {}
+
+  /** The same batch with only the sections that the node has a use for. */
   public static Batch forNode(Batch batch, int node, Layout layout) {
-    if (layout.copies() == layout.nodes()) {
+    if (!batch.body().hasRemaining() || layout.copies() == layout.nodes()) {
       return batch;
     }
-    // Its share of the mutations, and about a quarter for everything else.
-    int bytes = batch.body().remaining();
-    Writer out = new Writer(bytes / layout.nodes() * layout.copies() + bytes / 4);
-    for (Cursor cursor = new Cursor(batch); cursor.nextTransaction(); ) {
-      cursor.copyPartTo(out);
-      while (cursor.nextRun()) {
-        if (cursor.partition == EVERY_PARTITION || layout.holdsPartition(node, cursor.partition)) {
-          cursor.copyPartTo(out);
-        }
+    ByteBuffer in = afterHeads(batch);
+    List<ByteBuffer> parts = new ArrayList<>(List.of(in.slice(0, in.position())));
+    while (in.hasRemaining()) {
+      int start = in.position();
+      int partition = partition(in);
+      skip(in, in.getInt());
+      if (partition == EVERY_PARTITION || layout.holdsPartition(node, partition)) {
+        parts.add(in.slice(start, in.position() - start));
       }
-      cursor.copyPartTo(out);
     }
+    Writer out = new Writer(parts.stream().mapToInt(ByteBuffer::remaining).sum());
+    parts.forEach(out::put);
     return new Batch(batch.term(), batch.round(), out.finish());
+  }
+
+  private static ByteBuffer afterHeads(Batch batch) {
+    ByteBuffer in = batch.body().slice();
+    if (in.hasRemaining()) {
+      skip(in, in.position(Integer.BYTES).getInt());
+    }
+    return in;
+  }
+
+  private static int partition(ByteBuffer in) {
+    return (int) Codec.number(in) + END;
+  }
+
+  private static void skip(ByteBuffer in, int bytes) {
+    in.position(in.position() + bytes);
+  }
+
+  private static void fillLength(Writer out, int lengthAt) {
+    out.fillInt(lengthAt, out.size() - lengthAt - Integer.BYTES);
   }
 
   private static void putFootprints(Writer out, Transaction transaction, Layout layout) {
@@ -169,16 +245,10 @@ public final class BatchFormat {
     return mutation instanceof Mutation.ClearRange clear && !clear.range().isWithinGroup();
   }
 
-  /** Walks a batch's transactions, and each one's runs, without decoding what it passes. */
-  public static final class Cursor {
+  /** Walks the heads of a batch's transactions. */
+  public static final class Heads {
     private final ByteBuffer body;
-
-    /** The part that it is at: a transaction's head, a run, or the mark after the last run. */
-    private int partStart;
-
-    private int partEnd;
-    private int partition = END;
-    private int index = -1;
+    private final int batchSlots;
     private int position;
     private int slots;
     private int flags;
@@ -186,33 +256,28 @@ public final class BatchFormat {
     private int footprintCount;
     private int footprintsStart;
 
-    public Cursor(Batch batch) {
+    public Heads(Batch batch) {
       body = batch.body().slice();
+      batchSlots = body.hasRemaining() ? body.getInt(0) : 0;
+      footprintsStart = 2 * Integer.BYTES;
     }
 
-    public boolean nextTransaction() {
-      while (partition != END) {
-        nextRun();
-      }
-      if (partEnd == body.limit()) {
+    /** How many slots all the transactions take. Each takes at least one. */
+    public int batchSlots() {
+      return batchSlots;
+    }
+
+    public boolean next() {
+      if (position + slots == batchSlots) {
         return false;
       }
-      partStart = partEnd;
-      index++;
       position += slots;
-      slots = (int) Codec.number(body.position(partStart));
+      slots = (int) Codec.number(body.position(footprintsStart + footprintCount * FOOTPRINT_BYTES));
       flags = body.get();
       readRound = Codec.number(body);
       footprintCount = (int) Codec.number(body);
       footprintsStart = body.position();
-      partEnd = footprintsStart + footprintCount * FOOTPRINT_BYTES;
-      partition = EVERY_PARTITION;
       return true;
-    }
-
-    /** How many transactions come before this one. */
-    public int index() {
-      return index;
     }
 
     /** How many slots come before this transaction's first. */
@@ -242,17 +307,48 @@ public final class BatchFormat {
 
     /** The hash, and below it {@link #USE_BITS} for how it was used. */
     public long footprint(int i) {
-      int at = footprintsStart + i * FOOTPRINT_BYTES;
-      return Integer.toUnsignedLong(body.getInt(at)) << Byte.SIZE
-          | Byte.toUnsignedLong(body.get(at + Integer.BYTES));
+      int end = footprintsStart + (i + 1) * FOOTPRINT_BYTES;
+      return body.getLong(end - Long.BYTES) & (1L << HASH_BITS + USE_BITS) - 1;
+    }
+  }
+
+  /** Walks the runs of some partitions, each one's in order. It may show others' too. */
+  public static final class Runs {
+    private final ByteBuffer body;
+    private final IntPredicate isWanted;
+    private int sectionEnd;
+    private int runEnd;
+    private int position;
+    private int partition;
+
+    public Runs(Batch batch, IntPredicate isWanted) {
+      this.isWanted = isWanted;
+      body = afterHeads(batch);
+      runEnd = body.position();
+      sectionEnd = runEnd;
     }
 
-    public boolean nextRun() {
-      partStart = partEnd;
-      partition = (int) Codec.number(body.position(partStart)) + END;
-      int length = partition == END ? 0 : (int) Codec.number(body);
-      partEnd = body.position() + length;
-      return partition != END;
+    public boolean next() {
+      body.position(runEnd);
+      while (body.position() == sectionEnd) {
+        if (!body.hasRemaining()) {
+          return false;
+        }
+        int section = BatchFormat.partition(body);
+        sectionEnd = body.getInt() + body.position();
+        if (section != EVERY_PARTITION && !isWanted.test(section)) {
+          body.position(sectionEnd);
+        }
+      }
+      position = body.getShort();
+      partition = BatchFormat.partition(body);
+      runEnd = (int) Codec.number(body) + body.position();
+      return true;
+    }
+
+    /** The position of the run's transaction. */
+    public int position() {
+      return position;
     }
 
     public int partition() {
@@ -266,16 +362,11 @@ public final class BatchFormat {
 
     /** Reads the rest of the run, after its group. The keys are without that. */
     public List<Mutation> mutations() {
-
       List<Mutation> mutations = new ArrayList<>(4);
-      while (body.position() < partEnd) {
+      while (body.position() < runEnd) {
         mutations.add(Codec.mutation(body));
       }
       return mutations;
-    }
-
-    private void copyPartTo(Writer out) {
-      out.put(body, partStart, partEnd - partStart);
     }
   }
 }

@@ -19,7 +19,7 @@ public sealed interface Message {
   record Hello(int protocol, Role role, String cluster, String shape, long clusterId, int node)
       implements Message {
     /** Changes whenever any frame's layout does. */
-    public static final int PROTOCOL = 0x53420006;
+    public static final int PROTOCOL = 0x53420007;
 
     public static Hello fromOutside(Role role, String cluster) {
       return new Hello(PROTOCOL, role, cluster, "", 0, -1);

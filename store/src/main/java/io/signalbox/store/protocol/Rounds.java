@@ -14,8 +14,8 @@ import java.time.Duration;
  * skips to the next period once it has seen one last for {@link #PERIOD}. The line lasts 42 years.
  */
 public final class Rounds {
-  private static final int POSITION_BITS = 15;
-  private static final int LANE_BITS = 3;
+  private static final int POSITION_BITS = 14;
+  private static final int LANE_BITS = 4;
   private static final int ROUND_SHIFT = LANE_BITS + POSITION_BITS;
   private static final int PERIOD_BITS = 15;
   private static final int PERIODS_KEPT = 4;
@@ -60,7 +60,7 @@ public final class Rounds {
 
     @Override
     public int maxSlots() {
-      return MAX_BATCH_SLOTS / 4;
+      return MAX_BATCH_SLOTS / 2;
     }
 
     @Override

@@ -4,7 +4,6 @@ import io.signalbox.store.protocol.Batch;
 import io.signalbox.store.protocol.BatchFormat;
 import io.signalbox.store.protocol.Calls;
 import io.signalbox.store.protocol.Rounds;
-import java.io.ByteArrayOutputStream;
 
 /**
  * Decides which transactions commit. Its verdicts depend on nothing but the batches that it is
@@ -12,8 +11,8 @@ import java.io.ByteArrayOutputStream;
  * is none, but never misses one.
  *
  * <p>Its whole state is one array. Each bucket of eight longs holds the latest eight writes whose
- * hashes fall in it, each as a round and a few more bits of the hash. A write that was pushed out
- * is no newer than the oldest that remains.
+ * hashes fall in it, newest first, each as a round and a few more bits of the hash. A write that
+ * was pushed out is no newer than the oldest that remains.
  */
 final class Resolver {
   private static final int BUCKET_LONGS = 8;
@@ -37,6 +36,7 @@ final class Resolver {
   private static final int MAX_PREFETCHED_BUCKETS = 256;
 
   private final int[] prefetched = new int[MAX_PREFETCHED_BUCKETS];
+
   private final long[] state;
   private final int bucketMask;
 
@@ -57,27 +57,28 @@ final class Resolver {
     return state.clone();
   }
 
-  /** Gives each transaction's verdict as an answer of {@link Calls}. */
+  /** Gives each transaction's verdict at its position, as an answer of {@link Calls}. */
   byte[] judge(Batch batch) {
-    ByteArrayOutputStream verdicts = new ByteArrayOutputStream();
-    var ahead = new BatchFormat.Cursor(batch);
-    for (var transaction = new BatchFormat.Cursor(batch); transaction.nextTransaction(); ) {
-      if (transaction.index() % PREFETCHED_TRANSACTIONS == 0) {
+    var transaction = new BatchFormat.Heads(batch);
+    var ahead = new BatchFormat.Heads(batch);
+    byte[] verdicts = new byte[transaction.batchSlots()];
+    for (int index = 0; transaction.next(); index++) {
+      if (index % PREFETCHED_TRANSACTIONS == 0) {
         prefetch(ahead);
       }
       byte verdict = judge(transaction, batch.round());
       if (verdict == Calls.COMMITTED) {
         remember(transaction, batch.round());
       }
-      verdicts.write(verdict);
+      verdicts[transaction.position()] = verdict;
     }
-    return verdicts.toByteArray();
+    return verdicts;
   }
 
   /** Touches the next transactions' buckets in a tight loop, so that the cache misses overlap. */
-  private void prefetch(BatchFormat.Cursor ahead) {
+  private void prefetch(BatchFormat.Heads ahead) {
     int count = 0;
-    for (int i = 0; i < PREFETCHED_TRANSACTIONS && ahead.nextTransaction(); i++) {
+    for (int i = 0; i < PREFETCHED_TRANSACTIONS && ahead.next(); i++) {
       for (int j = 0; j < ahead.footprintCount() && count < prefetched.length; j++) {
         prefetched[count++] = bucketOf(ahead.footprint(j) >>> BatchFormat.USE_BITS);
       }
@@ -89,7 +90,7 @@ final class Resolver {
     sink = sum;
   }
 
-  private byte judge(BatchFormat.Cursor transaction, long round) {
+  private byte judge(BatchFormat.Heads transaction, long round) {
     if (transaction.isBlind()) {
       return Calls.COMMITTED;
     }
@@ -113,7 +114,7 @@ final class Resolver {
     return Calls.COMMITTED;
   }
 
-  private void remember(BatchFormat.Cursor transaction, long round) {
+  private void remember(BatchFormat.Heads transaction, long round) {
     state[LAST_WRITE] = round;
     if (transaction.clearsWide()) {
       state[LAST_WIDE_CLEAR] = round;
@@ -132,34 +133,33 @@ final class Resolver {
 
   private boolean mayBeWrittenAfter(long hash, long readRound) {
     int bucket = bucketOf(hash);
-    boolean allAreNewer = true;
     for (int slot = bucket; slot < bucket + BUCKET_LONGS; slot++) {
-      boolean isNewer = state[slot] >>> TAG_BITS > readRound;
-      if (isNewer && hasTag(slot, hash)) {
+      if (state[slot] >>> TAG_BITS <= readRound) {
+        return false;
+      }
+      if (hasTag(state[slot], hash)) {
         return true;
       }
-      allAreNewer &= isNewer;
     }
-    return allAreNewer;
+    return true;
   }
 
+  /** Puts the write first, and moves the others back as far as an earlier one of the same hash. */
   private void remember(long hash, long round) {
     int bucket = bucketOf(hash);
-    int target = bucket;
+    long moved = round << TAG_BITS | hash & TAG_MASK;
     for (int slot = bucket; slot < bucket + BUCKET_LONGS; slot++) {
-      if (hasTag(slot, hash)) {
-        target = slot;
-        break;
+      long displaced = state[slot];
+      state[slot] = moved;
+      if (hasTag(displaced, hash)) {
+        return;
       }
-      if (state[slot] < state[target]) {
-        target = slot;
-      }
+      moved = displaced;
     }
-    state[target] = round << TAG_BITS | hash & TAG_MASK;
   }
 
-  private boolean hasTag(int slot, long hash) {
-    return ((state[slot] ^ hash) & TAG_MASK) == 0;
+  private static boolean hasTag(long write, long hash) {
+    return ((write ^ hash) & TAG_MASK) == 0;
   }
 
   private int bucketOf(long hash) {

@@ -213,7 +213,7 @@ public final class Sequencer {
       Proposal proposal = waiting.next();
       if (proposal.round() == batch.round() && proposal.term() == batch.term()) {
         waiting.remove();
-        BatchFormat.Cursor transaction = new BatchFormat.Cursor(batch);
+        BatchFormat.Heads transaction = new BatchFormat.Heads(batch);
         proposal.tickets().forEach(ticket -> answer(ticket, judged, transaction));
         proposal.onAnswered().run();
         return;
@@ -221,11 +221,11 @@ public final class Sequencer {
     }
   }
 
-  private static void answer(Ticket ticket, Judged judged, BatchFormat.Cursor transaction) {
+  private static void answer(Ticket ticket, Judged judged, BatchFormat.Heads transaction) {
     Writer out = Calls.answers(ticket.ids().length * (2 * Long.BYTES + 1));
     for (long id : ticket.ids()) {
-      transaction.nextTransaction();
-      byte verdict = judged.verdicts()[transaction.index()];
+      transaction.next();
+      byte verdict = judged.verdicts()[transaction.position()];
       out.putLong(id).putByte(verdict);
       if (verdict == Calls.COMMITTED) {
         out.putLong(Rounds.stamp(judged.batch().round(), judged.lane(), transaction.position()));

@@ -176,19 +176,18 @@ public final class Shard {
   private void apply(Judged judged) {
     long round = judged.batch().round();
     List<Run> runs = new ArrayList<>();
-    for (var cursor = new BatchFormat.Cursor(judged.batch()); cursor.nextTransaction(); ) {
-      if (judged.verdicts()[cursor.index()] != Calls.COMMITTED) {
+    var cursor = new BatchFormat.Runs(judged.batch(), number -> partitions[number] != null);
+    while (cursor.next()) {
+      if (judged.verdicts()[cursor.position()] != Calls.COMMITTED) {
         continue;
       }
       long stamp = Rounds.stamp(round, judged.lane(), cursor.position());
-      while (cursor.nextRun()) {
-        if (cursor.partition() == BatchFormat.EVERY_PARTITION) {
-          cursor.group();
-          List<Mutation> clears = cursor.mutations();
-          numbers.forEach(number -> runs.add(new Run(partitions[number], null, clears, stamp)));
-        } else if (partitions[cursor.partition()] instanceof Partition partition) {
-          runs.add(new Run(partition, layout.group(cursor.group()), cursor.mutations(), stamp));
-        }
+      if (cursor.partition() == BatchFormat.EVERY_PARTITION) {
+        cursor.group();
+        List<Mutation> clears = cursor.mutations();
+        numbers.forEach(number -> runs.add(new Run(partitions[number], null, clears, stamp)));
+      } else if (partitions[cursor.partition()] instanceof Partition partition) {
+        runs.add(new Run(partition, layout.group(cursor.group()), cursor.mutations(), stamp));
       }
     }
     prefetch.forEach(runs, Run::partition, Run::group, Run::apply);

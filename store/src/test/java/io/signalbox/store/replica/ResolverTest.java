@@ -69,7 +69,7 @@ class ResolverTest {
         body,
         new Transaction(Rounds.version(readRound), List.of(read), List.of(), clear, 1),
         LAYOUT);
-    return resolver.judge(new Batch(1, round, body.finish()))[0];
+    return resolver.judge(new Batch(1, round, BatchFormat.join(List.of(body.finish()))))[0];
   }
 
   private static Key key(int number) {

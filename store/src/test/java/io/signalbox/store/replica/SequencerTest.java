@@ -49,7 +49,8 @@ class SequencerTest {
         body, Transaction.blind(List.of(new Mutation.Clear(new Key(new byte[1])))), LAYOUT);
 
     sequencer.expect(new Proposal(0, 1, 7, List.of(new Ticket(caller, new long[1], 0)), () -> {}));
-    sequencer.receive(new Message.Feed(0, 0, new Batch(term, 7, body.finish())));
+    sequencer.receive(
+        new Message.Feed(0, 0, new Batch(term, 7, BatchFormat.join(List.of(body.finish())))));
     simulation.runFor(Duration.ZERO);
     return answers;
   }
