@@ -80,7 +80,7 @@ public final class Narrator {
       if (!greeted) {
         greeted = true;
         var hello = Frames.handshake(frame);
-        return "handshake: session 0x%x, zxid %d"
+        return "handshake for session 0x%x, having seen zxid %d"
             .formatted(hello.getSessionId(), hello.getLastZxidSeen());
       }
       Request request = Frames.request(frame);
@@ -98,7 +98,8 @@ public final class Narrator {
           var welcome = Frames.welcome(frame);
           return welcome.getTimeOut() <= 0
               ? "expired"
-              : "welcome: session 0x%x".formatted(welcome.getSessionId());
+              : "welcome: session 0x%x, timeout %d ms"
+                  .formatted(welcome.getSessionId(), welcome.getTimeOut());
         }
         int xid = Frames.xid(frame);
         if (xid == Frames.EVENT_XID) {
