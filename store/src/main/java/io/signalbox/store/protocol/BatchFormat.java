@@ -360,13 +360,9 @@ public final class BatchFormat {
       return Codec.value(body);
     }
 
-    /** Reads the rest of the run, after its group. The keys are without that. */
-    public List<Mutation> mutations() {
-      List<Mutation> mutations = new ArrayList<>(4);
-      while (body.position() < runEnd) {
-        mutations.add(Codec.mutation(body));
-      }
-      return mutations;
+    /** The rest of the run, after its group. The keys are without that. */
+    public ByteBuffer mutations() {
+      return body.slice(body.position(), runEnd - body.position());
     }
   }
 }

@@ -19,12 +19,12 @@ import java.util.function.Function;
  * IllegalArgumentException} or {@link BufferUnderflowException}.
  */
 public final class Codec {
-  private static final byte SET = 0;
-  private static final byte CLEAR = 1;
-  private static final byte CLEAR_RANGE = 2;
-  private static final byte ADD = 3;
-  private static final byte SET_STAMPED_KEY = 4;
-  private static final byte SET_STAMPED_VALUE = 5;
+  public static final byte SET = 0;
+  public static final byte CLEAR = 1;
+  public static final byte CLEAR_RANGE = 2;
+  public static final byte ADD = 3;
+  public static final byte SET_STAMPED_KEY = 4;
+  public static final byte SET_STAMPED_VALUE = 5;
   private static final byte[] NOTHING = {};
 
   private Codec() {}
@@ -103,7 +103,7 @@ public final class Codec {
     return limit == 0 ? new Query.Get(key(in)) : new Query.Scan(range(in), limit);
   }
 
-  /** Leaves out the first bytes of its keys. */
+  /** Leaves out the first bytes of its keys. A partition reads this without {@link #mutation}. */
   public static void putMutation(Writer out, Mutation mutation, int known) {
     switch (mutation) {
       case Mutation.Set set -> {

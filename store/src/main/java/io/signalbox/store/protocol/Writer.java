@@ -1,6 +1,7 @@
 package io.signalbox.store.protocol;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /** A buffer that grows as it is written to. */
 public final class Writer {
@@ -78,6 +79,11 @@ public final class Writer {
   /** What was written. */
   public ByteBuffer finish() {
     return buffer.slice(0, size());
+  }
+
+  /** What was written, in an array of its own. */
+  public ByteBuffer copy() {
+    return ByteBuffer.wrap(Arrays.copyOf(buffer.array(), size()));
   }
 
   private ByteBuffer room(int bytes) {

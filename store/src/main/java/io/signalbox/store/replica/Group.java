@@ -16,6 +16,11 @@ import java.util.function.Predicate;
  * go once no version sees a row in them.
  */
 final class Group extends Versioned {
+  /** A record with one large field stays whole, and so needs no tree: up to these bounds. */
+  private static final int MAX_RECORD_ROWS = 6;
+
+  private static final int MAX_RECORD_BYTES = 8 * MAX_PAGE_BYTES;
+
   final long hash;
 
   /** The next group in the same bucket of a {@link GroupIndex}. */
@@ -35,6 +40,12 @@ final class Group extends Versioned {
     private Page(byte[] lowestKey, long firstRound) {
       super(lowestKey);
       this.firstRound = firstRound;
+    }
+
+    /** A group that has filled one page is likely to fill the next. */
+    @Override
+    int leastRoomBytes() {
+      return MAX_PAGE_BYTES + MAX_PAGE_BYTES / 8;
     }
 
     /** Takes this blank page out of its group, and gives the group. */
@@ -58,9 +69,14 @@ final class Group extends Versioned {
     return isBlank() && laterPages == null;
   }
 
+  /** The page that is most likely to be wanted. */
+  Versioned likeliestPage() {
+    return lastPage == null ? this : lastPage;
+  }
+
   @Override
-  int touch() {
-    return lastPage == null ? super.touch() : lastPage.touch();
+  int leastRoomBytes() {
+    return 0;
   }
 
   byte[] get(byte[] key, long round, History history) {
@@ -88,21 +104,21 @@ final class Group extends Versioned {
         });
   }
 
-  void set(byte[] key, byte[] value, long round, History history) {
-    Versioned page = pageOf(key, round);
+  void set(NewRow row, long round, History history) {
+    Versioned page = pageOf(row.key(), round);
     Packed rows = page.latest();
-    int size = Packed.size(key, value);
-    int from = rows.seek(rows.start(), key);
-    int to = rows.hasKey(from, key) ? rows.next(from) : from;
-    if (from == rows.end() && rows.size() > 0 && rows.size() + size > MAX_PAGE_BYTES) {
+    int from = page.seek(row.key());
+    if (from == rows.end() && rows.size() > 0 && !hasRoom(rows, Packed.size(row))) {
       // Logs grow at the end, and so leave full pages behind them.
-      page = addPage(key, round);
-      from = page.latest().start();
-      to = from;
+      Page fresh = addPage(row.key(), round);
+      int start = fresh.latest().start();
+      fresh.put(start, start, row, round, history);
+      return;
     }
-    page.splice(from, to, size, round, history);
-    page.latest().write(from, key, value);
-    splitIfFull(page, round, history);
+    page.put(from, rows.hasKey(from, row.key()) ? rows.next(from) : from, row, round, history);
+    if (page.sizeBytes() > MAX_PAGE_BYTES) {
+      splitIfFull(page, round, history);
+    }
   }
 
   /** Clears from one key up to another, or to the end if that is null, and shows what goes. */
@@ -155,10 +171,16 @@ final class Group extends Versioned {
     }
   }
 
+  private static boolean hasRoom(Packed rows, int addedBytes) {
+    int bytes = rows.size() + addedBytes;
+    return bytes <= MAX_PAGE_BYTES
+        || (bytes <= MAX_RECORD_BYTES && !rows.hasMoreThan(MAX_RECORD_ROWS));
+  }
+
   /** Moves the rows that do not fit to new pages after it. */
   private void splitIfFull(Versioned page, long round, History history) {
     Packed rows = page.latest();
-    if (rows.size() <= MAX_PAGE_BYTES || rows.next(rows.start()) == rows.end()) {
+    if (hasRoom(rows, 0) || !rows.hasMoreThan(1)) {
       return;
     }
     int middle = rows.next(rows.start());

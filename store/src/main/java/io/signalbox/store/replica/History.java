@@ -35,6 +35,9 @@ final class History {
   private final List<Chunk> chunks = new ArrayList<>();
   private long firstChunkNumber;
 
+  /** Null, or an expired chunk. Under a steady load they expire as fast as they are needed. */
+  private Chunk spare;
+
   /** What was cleared, oldest first. It must stay in place while versions see it as it was. */
   private final ArrayDeque<Cleared> cleared = new ArrayDeque<>();
 
@@ -116,7 +119,7 @@ final class History {
    */
   void expire(long oldestRound, Consumer<Versioned> onBlank) {
     while (chunks.size() > 1 && chunks.getFirst().lastRound <= oldestRound) {
-      chunks.removeFirst();
+      spare = chunks.removeFirst();
       firstChunkNumber++;
     }
     int budget = MIN_EXPIRED + 2 * clearedLately;
@@ -132,7 +135,9 @@ final class History {
   private long begin(
       long previous, long previousRound, int head, int tail, int length, long round) {
     if (chunks.isEmpty() || chunks.getLast().bytes.remaining() < BYTES + length) {
-      chunks.add(new Chunk());
+      chunks.add(spare == null ? new Chunk() : spare);
+      chunks.getLast().bytes.clear();
+      spare = null;
     }
     Chunk chunk = chunks.getLast();
     chunk.lastRound = round;

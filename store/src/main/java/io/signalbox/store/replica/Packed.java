@@ -20,8 +20,8 @@ record Packed(byte[] array, int start, int end) {
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
-  static int size(byte[] key, byte[] value) {
-    return HEADER_BYTES + key.length + value.length;
+  static int size(NewRow row) {
+    return HEADER_BYTES + row.key().length + row.valueBytes();
   }
 
   int size() {
@@ -43,6 +43,11 @@ record Packed(byte[] array, int start, int end) {
       row = next(row);
     }
     return row;
+  }
+
+  /** As {@link #seek} from the start, but sooner if the key is at or after the given row's. */
+  int seekNear(int row, byte[] key) {
+    return seek(row < end && compare(row, key) <= 0 ? row : start, key);
   }
 
   boolean hasKey(int row, byte[] key) {
@@ -69,11 +74,23 @@ record Packed(byte[] array, int start, int end) {
     out.putNumber(next(row) - value).put(array, value, next(row) - value);
   }
 
-  /** Fills a gap of the row's {@linkplain #size(byte[], byte[]) size}. */
-  void write(int row, byte[] key, byte[] value) {
-    INTS.set(array, row, key.length << VALUE_BITS | value.length);
-    System.arraycopy(key, 0, array, row + HEADER_BYTES, key.length);
-    System.arraycopy(value, 0, array, row + HEADER_BYTES + key.length, value.length);
+  /** Fills a gap of the new row's {@linkplain #size(NewRow) size}. */
+  void write(int row, NewRow from) {
+    int value = row + HEADER_BYTES + from.key().length;
+    int tail = value + from.head().length;
+    INTS.set(array, row, from.key().length << VALUE_BITS | from.valueBytes());
+    System.arraycopy(from.key(), 0, array, row + HEADER_BYTES, from.key().length);
+    System.arraycopy(from.head(), 0, array, value, from.head().length);
+    System.arraycopy(from.batch(), from.tailStart(), array, tail, from.tailBytes());
+  }
+
+  /** Whether there are more rows than that. */
+  boolean hasMoreThan(int rows) {
+    int row = start;
+    for (int passed = 0; passed < rows && row < end; passed++) {
+      row = next(row);
+    }
+    return row < end;
   }
 
   private int valueStart(int row) {

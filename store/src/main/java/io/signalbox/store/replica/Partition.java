@@ -1,7 +1,6 @@
 package io.signalbox.store.replica;
 
 import io.signalbox.contract.Key;
-import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Range;
 import io.signalbox.contract.Row;
 import io.signalbox.store.protocol.Codec;
@@ -12,7 +11,6 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.List;
 import java.util.TreeSet;
 
 /** One replica of one partition: its groups in memory, at every round that can still be read. */
@@ -37,22 +35,24 @@ final class Partition {
     this.watches = watches;
   }
 
-  /** Applies mutations of one group, whose name is left out of their keys. */
-  void apply(GroupName name, List<Mutation> mutations, long firstStamp) {
+  /**
+   * Applies mutations of one group, whose name is left out of their keys. They are taken as {@link
+   * Codec#putMutation} wrote them: as objects, they were over a third of a node's garbage.
+   */
+  void apply(GroupName name, ByteBuffer in, long firstStamp) {
     long round = Rounds.ofVersion(firstStamp);
     Group group = groups.findOrAdd(name);
-    for (Mutation mutation : mutations) {
-      switch (mutation) {
-        case Mutation.Set(Key key, byte[] value) -> set(group, key.bytes(), value, round);
-        case Mutation.Clear(Key key) -> clear(group, key.bytes(), key.successor().bytes(), round);
-        case Mutation.ClearRange(Range range) ->
-            clear(group, range.begin().bytes(), range.end().bytes(), round);
-        case Mutation.Add(Key key, long delta) ->
-            set(group, key.bytes(), sum(group.get(key.bytes(), round, history), delta), round);
-        case Mutation.SetStampedKey(Key prefix, int slot, byte[] suffix, byte[] value) ->
-            set(group, stamped(prefix.bytes(), firstStamp + slot, suffix), value, round);
-        case Mutation.SetStampedValue(Key key, int slot, byte[] suffix) ->
-            set(group, key.bytes(), stamped(NOTHING, firstStamp + slot, suffix), round);
+    while (in.hasRemaining()) {
+      byte kind = in.get();
+      byte[] key = Codec.value(in);
+      switch (kind) {
+        case Codec.CLEAR -> clear(group, key, Arrays.copyOf(key, key.length + 1), round);
+        case Codec.CLEAR_RANGE -> clear(group, key, Codec.value(in), round);
+        case Codec.ADD -> {
+          byte[] sum = sum(group.get(key, round, history), Codec.number(in));
+          set(group, new NewRow(key, sum), round);
+        }
+        default -> set(group, newRow(kind, key, in, firstStamp), round);
       }
     }
     if (group.isEmpty()) {
@@ -155,10 +155,22 @@ final class Partition {
     return new Key(group.label()).append(key);
   }
 
-  private void set(Group group, byte[] key, byte[] value, long round) {
-    group.set(key, value, round, history);
+  private static NewRow newRow(byte kind, byte[] key, ByteBuffer in, long firstStamp) {
+    return switch (kind) {
+      case Codec.SET -> NewRow.withTail(key, NOTHING, in);
+      case Codec.SET_STAMPED_KEY ->
+          NewRow.withTail(
+              stamped(key, firstStamp + Codec.number(in), Codec.value(in)), NOTHING, in);
+      case Codec.SET_STAMPED_VALUE ->
+          NewRow.withTail(key, stamped(NOTHING, firstStamp + Codec.number(in), NOTHING), in);
+      default -> throw new IllegalStateException("a batch has a mutation of kind " + kind);
+    };
+  }
+
+  private void set(Group group, NewRow row, long round) {
+    group.set(row, round, history);
     if (watches.mayCover(group.hash)) {
-      watches.onChange(wholeKey(group, key));
+      watches.onChange(wholeKey(group, row.key()));
     }
   }
 

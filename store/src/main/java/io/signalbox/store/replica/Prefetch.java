@@ -4,6 +4,7 @@ import io.signalbox.store.protocol.GroupName;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Pulls groups into the processor's cache a little ahead of their use, and changes nothing. To
@@ -17,6 +18,7 @@ final class Prefetch {
   private final GroupIndex[] indexes = new GroupIndex[WINDOW];
   private final long[] hashes = new long[WINDOW];
   private final Group[] groups = new Group[WINDOW];
+  private final boolean[] appends = new boolean[WINDOW];
 
   /** Keeps the compiler from dropping loads whose results nobody wants. */
   int sink;
@@ -26,19 +28,24 @@ final class Prefetch {
       List<T> items,
       Function<T, Partition> partitionOf,
       Function<T, GroupName> groupOf,
+      Predicate<T> isAppend,
       Consumer<T> action) {
     for (int start = 0; start < items.size(); start += WINDOW) {
-      List<T> window = items.subList(start, Math.min(items.size(), start + WINDOW));
+      int end = Math.min(items.size(), start + WINDOW);
       int count = 0;
-      for (T item : window) {
+      for (int i = start; i < end; i++) {
+        T item = items.get(i);
         if (partitionOf.apply(item) instanceof Partition partition
             && groupOf.apply(item) instanceof GroupName name) {
           indexes[count] = partition.groups;
+          appends[count] = isAppend.test(item);
           hashes[count++] = name.hash();
         }
       }
       fetch(count);
-      window.forEach(action);
+      for (int i = start; i < end; i++) {
+        action.accept(items.get(i));
+      }
     }
   }
 
@@ -47,7 +54,7 @@ final class Prefetch {
       groups[i] = indexes[i].firstInBucket(hashes[i]);
     }
     for (int i = 0; i < count; i++) {
-      sink += groups[i] == null ? 0 : (int) groups[i].hash;
+      sink += groups[i] == null ? 0 : (int) groups[i].hash + groups[i].sizeBytes();
     }
     for (int i = 0; i < count; i++) {
       while (groups[i] != null && groups[i].hash != hashes[i]) {
@@ -55,7 +62,11 @@ final class Prefetch {
       }
     }
     for (int i = 0; i < count; i++) {
-      sink += groups[i] == null ? 0 : groups[i].touch();
+      sink +=
+          groups[i] == null ? 0 : groups[i].touchLabel() + groups[i].likeliestPage().touchLabel();
+    }
+    for (int i = 0; i < count; i++) {
+      sink += groups[i] == null ? 0 : groups[i].likeliestPage().touchRows(appends[i]);
     }
   }
 }

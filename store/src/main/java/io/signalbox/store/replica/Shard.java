@@ -45,6 +45,10 @@ public final class Shard {
 
   private final Prefetch prefetch = new Prefetch();
   private final Watches watches = new Watches();
+
+  /** Where answers are put together, since nobody can tell their size beforehand. */
+  private final Writer scratch = new Writer(1024);
+
   private List<Waiting> waiting = new ArrayList<>();
   private boolean timerIsSet;
   private long appliedRound;
@@ -53,13 +57,16 @@ public final class Shard {
   private record Waiting(
       Caller caller,
       List<Lookup> lookups,
-      Writer answers,
+      ByteBuffer answers,
       Consumer<ByteBuffer> done,
       long sinceNanos) {}
 
   /** Mutations from a transaction that committed: of one group, or else clears of wide ranges. */
-  private record Run(
-      Partition partition, GroupName group, List<Mutation> mutations, long firstStamp) {
+  private record Run(Partition partition, GroupName group, ByteBuffer mutations, long firstStamp) {
+    boolean isAppend() {
+      return mutations.get(0) == Codec.SET_STAMPED_KEY;
+    }
+
     void apply() {
       long round = Rounds.ofVersion(firstStamp);
       if (round <= partition.firstRound) {
@@ -68,8 +75,9 @@ public final class Shard {
       if (group != null) {
         partition.apply(group, mutations, firstStamp);
       } else {
-        mutations.forEach(
-            clear -> partition.clearWide(((Mutation.ClearRange) clear).range(), round));
+        while (mutations.hasRemaining()) {
+          partition.clearWide(((Mutation.ClearRange) Codec.mutation(mutations)).range(), round);
+        }
       }
     }
   }
@@ -90,10 +98,7 @@ public final class Shard {
   /** Calls back once, on the shard's loop. Watches that fire later go straight to the caller. */
   public void serve(Caller caller, List<Lookup> lookups, Consumer<ByteBuffer> done) {
     Runnable task =
-        () ->
-            serve(
-                new Waiting(
-                    caller, lookups, Calls.answers(64 * lookups.size()), done, loop.nowNanos()));
+        () -> serve(new Waiting(caller, lookups, Calls.answers(0).finish(), done, loop.nowNanos()));
     if (lookups.size() > MAX_EAGER_LOOKUPS || lookups.stream().anyMatch(Shard::isWide)) {
       loop.execute(task);
     } else {
@@ -184,23 +189,27 @@ public final class Shard {
       long stamp = Rounds.stamp(round, judged.lane(), cursor.position());
       if (cursor.partition() == BatchFormat.EVERY_PARTITION) {
         cursor.group();
-        List<Mutation> clears = cursor.mutations();
-        numbers.forEach(number -> runs.add(new Run(partitions[number], null, clears, stamp)));
+        ByteBuffer clears = cursor.mutations();
+        numbers.forEach(
+            number -> runs.add(new Run(partitions[number], null, clears.slice(), stamp)));
       } else if (partitions[cursor.partition()] instanceof Partition partition) {
         runs.add(new Run(partition, layout.group(cursor.group()), cursor.mutations(), stamp));
       }
     }
-    prefetch.forEach(runs, Run::partition, Run::group, Run::apply);
+    prefetch.forEach(runs, Run::partition, Run::group, Run::isAppend, Run::apply);
   }
 
   private void serve(Waiting calls) {
     boolean mayWait = loop.nowNanos() - calls.sinceNanos < MAX_WAIT.toNanos();
-    Writer out = calls.answers;
+    Writer out = scratch;
+    out.clear();
+    out.put(calls.answers);
     List<Lookup> early = new ArrayList<>();
     prefetch.forEach(
         calls.lookups,
         lookup -> partitions[lookup.partition()],
         Lookup::group,
+        _ -> false,
         lookup -> {
           if (lookup instanceof Lookup.Cancel) {
             watches.cancel(calls.caller, lookup.id());
@@ -216,9 +225,9 @@ public final class Shard {
           }
         });
     if (early.isEmpty()) {
-      calls.done.accept(out.finish());
+      calls.done.accept(out.copy());
     } else {
-      waiting.add(new Waiting(calls.caller, early, out, calls.done, calls.sinceNanos));
+      waiting.add(new Waiting(calls.caller, early, out.copy(), calls.done, calls.sinceNanos));
       setTimer();
     }
   }

@@ -8,7 +8,7 @@ import java.util.Arrays;
  * writes leaves the collector no objects to trace.
  */
 abstract sealed class Versioned permits Group, Group.Page {
-  /** Bounds what one change moves. A single row may be larger, and then has a page to itself. */
+  /** Bounds what one change moves. Only a page of a few large rows is larger. */
   static final int MAX_PAGE_BYTES = 1024;
 
   /** Rows are often cleared and then set again, which should not take a new array each time. */
@@ -19,8 +19,13 @@ abstract sealed class Versioned permits Group, Group.Page {
   /** A label that never changes, the rows, and room to grow. */
   private byte[] space;
 
-  private final int start;
+  private final char start;
   private int end;
+
+  /**
+   * Where some row begins: if it can be told, the newest. A log is appended to without a search.
+   */
+  private char hint;
 
   /** The round of the last change. Versions are whole rounds, so nothing finer is needed. */
   private long round;
@@ -29,8 +34,9 @@ abstract sealed class Versioned permits Group, Group.Page {
 
   Versioned(byte[] label) {
     space = label;
-    start = label.length;
+    start = (char) label.length;
     end = start;
+    hint = start;
   }
 
   final byte[] label() {
@@ -39,6 +45,24 @@ abstract sealed class Versioned permits Group, Group.Page {
 
   final int compareLabel(byte[] other) {
     return Arrays.compareUnsigned(space, 0, start, other, 0, other.length);
+  }
+
+  final int sizeBytes() {
+    return end - start;
+  }
+
+  /** Where the key's row is or would be, in the latest rows. */
+  final int seek(byte[] key) {
+    return latest().seekNear(hint, key);
+  }
+
+  /** Puts a row in place of those between two offsets. */
+  final void put(int from, int to, NewRow row, long newRound, History history) {
+    splice(from, to, Packed.size(row), newRound, history);
+    latest().write(from, row);
+    if (from == to && from <= Character.MAX_VALUE) {
+      hint = (char) from;
+    }
   }
 
   /** The latest rows. They are good only until the next change. */
@@ -62,17 +86,23 @@ abstract sealed class Versioned permits Group, Group.Page {
     }
     int newEnd = end - (to - from) + gap;
     byte[] old = space;
-    if (newEnd > old.length || old.length - newEnd > MAX_SPARE_BYTES) {
+    int wanted = Math.max(newEnd, start + leastRoomBytes());
+    if (newEnd > old.length || old.length - wanted > MAX_SPARE_BYTES) {
       // A page's first rows may well be all that it ever has.
-      space = new byte[newEnd + (end == start ? 0 : Math.min(newEnd, MAX_PAGE_BYTES) / 4)];
+      int spare = end == start ? 0 : Math.min(newEnd, MAX_PAGE_BYTES) / 4;
+      space = new byte[Math.max(wanted, newEnd + spare)];
       System.arraycopy(old, 0, space, 0, from);
     }
     System.arraycopy(old, to, space, from + gap, end - to);
     end = newEnd;
+    hint = hint <= from ? hint : start;
     if (end == start) {
       history.addCleared(this, newRound);
     }
   }
+
+  /** The room that it keeps for rows, however few it has. */
+  abstract int leastRoomBytes();
 
   /** Puts rows in a page that has none. */
   final void fill(Packed rows, long newRound, History history) {
@@ -80,13 +110,19 @@ abstract sealed class Versioned permits Group, Group.Page {
     rows.bytes().get(space, start, rows.size());
   }
 
-  /** Reads a byte in each cache line of a page's worth: see {@link Prefetch}. */
-  int touch() {
+  /** Reads the first cache line of its array: see {@link Prefetch}. */
+  final int touchLabel() {
+    return space.length;
+  }
+
+  /** Reads a byte in each cache line of a page's worth, or only in those that an append needs. */
+  final int touchRows(boolean forAppend) {
     int sum = 0;
-    for (int at = 0; at < Math.min(end, MAX_PAGE_BYTES); at += CACHE_LINE_BYTES) {
+    int last = Math.min(end, start + MAX_PAGE_BYTES);
+    for (int at = forAppend ? hint : start; at < last; at += CACHE_LINE_BYTES) {
       sum += space[at];
     }
-    return sum;
+    return last < space.length ? sum + space[last] : sum;
   }
 
   /** Whether no version sees any row, and the history has no note of this. */

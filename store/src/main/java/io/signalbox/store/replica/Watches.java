@@ -18,7 +18,8 @@ final class Watches {
   /** For one link and one shard. Far more than a server needs, and small enough for any heap. */
   private static final int MAX_WATCHES_PER_CALLER = 1 << 20;
 
-  private static final int COUNT_BITS = 14;
+  /** Every change looks at the counts, so they must stay in the processor's cache. */
+  private static final int COUNT_BITS = 10;
 
   private final Map<Key, Set<Watcher>> byKey = new HashMap<>();
   private final Map<Caller, Map<Long, Watcher>> byCaller = new LinkedHashMap<>();

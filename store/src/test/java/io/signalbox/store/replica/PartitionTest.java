@@ -7,9 +7,11 @@ import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Range;
 import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.store.disk.BlockFile;
+import io.signalbox.store.protocol.Codec;
 import io.signalbox.store.protocol.GroupName;
 import io.signalbox.store.protocol.Layout;
 import io.signalbox.store.protocol.Rounds;
+import io.signalbox.store.protocol.Writer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -63,10 +65,9 @@ class PartitionTest {
     List<GroupName> names =
         List.of(new GroupName(new byte[] {1}, 7), new GroupName(new byte[] {2}, 7));
     for (GroupName name : names) {
-      partition.apply(
-          name,
-          List.of(new Mutation.Set(new Key(new byte[0]), name.bytes())),
-          Rounds.stamp(1, 0, 0));
+      Writer out = new Writer(8);
+      Codec.putMutation(out, new Mutation.Set(new Key(new byte[0]), name.bytes()), 0);
+      partition.apply(name, out.finish(), Rounds.stamp(1, 0, 0));
     }
     for (GroupName name : names) {
       assertThat(partition.get(name, new Key(name.bytes()), 1)).isEqualTo(name.bytes());

@@ -28,7 +28,7 @@ final class WholeKeys {
     GroupName name = nameOf(BatchFormat.keyOf(mutation));
     Writer out = new Writer(64);
     Codec.putMutation(out, mutation, name.bytes().length);
-    partition.apply(name, List.of(Codec.mutation(out.finish())), stamp);
+    partition.apply(name, out.finish(), stamp);
   }
 
   static byte[] get(Partition partition, Key key, long round) {
