@@ -63,9 +63,10 @@ final class HostLoop implements Loop {
 
   @Override
   public Timer schedule(Duration delay, Runnable task) {
-    long delayNanos = TimeUnit.NANOSECONDS.convert(delay);
-    Future<?> future = events.schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
-    return () -> future.cancel(false);
+    HostTimer timer = new HostTimer(task);
+    timer.future =
+        events.schedule(timer, TimeUnit.NANOSECONDS.convert(delay), TimeUnit.NANOSECONDS);
+    return timer;
   }
 
   @Override
@@ -111,5 +112,28 @@ final class HostLoop implements Loop {
   Future<?> stop() {
     stopped = true;
     return events.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+  }
+
+  /** Netty cannot cancel a task that has begun, which may then wait for an eager one to end. */
+  private final class HostTimer implements Timer, Runnable {
+    private final Runnable task;
+    private Future<?> future;
+    private volatile boolean cancelled;
+
+    HostTimer(Runnable task) {
+      this.task = task;
+    }
+
+    @Override
+    public void run() {
+      lock.lock();
+      runAndUnlock(cancelled ? () -> {} : task);
+    }
+
+    @Override
+    public void cancel() {
+      cancelled = true;
+      future.cancel(false);
+    }
   }
 }

@@ -3,10 +3,12 @@ package io.signalbox.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.runtime.Loop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -45,6 +47,30 @@ class HostLoopTest {
     assertThat(ran).isCompletedWithValue(Thread.currentThread());
     inner.join();
     assertThat(steps).containsExactly("outer", "inner");
+  }
+
+  /** The timer is due, and its thread waits only for the eager task to end. */
+  @Test
+  void aTimerThatAnEagerTaskCancelsDoesNotFire() {
+    Thread own = CompletableFuture.supplyAsync(Thread::currentThread, loop).join();
+    CompletableFuture<Void> fired = new CompletableFuture<>();
+    CompletableFuture<Void> cancelled = new CompletableFuture<>();
+    while (!cancelled.isDone()) {
+      loop.executeEagerly(
+          () -> {
+            if (Thread.currentThread() != own) {
+              Loop.Timer timer = loop.schedule(Duration.ZERO, () -> fired.complete(null));
+              while (LockSupport.getBlocker(own) == null) {
+                Thread.onSpinWait();
+              }
+              timer.cancel();
+              cancelled.complete(null);
+            }
+          });
+      CompletableFuture.runAsync(() -> {}, loop).join();
+    }
+
+    assertThat(fired).isNotDone();
   }
 
   @Test
