@@ -100,13 +100,14 @@ final class Lifetimes {
         verdict.violated(
             Promise.PROMPT_CLEANUP,
             toNanos,
-            "%s found %s, though %s had been silent from %s, for %s with a working store; its timeout is %s"
+            "%s found %s, though %s had been silent from %s, for %s with a working store%s; its timeout is %s"
                 .formatted(
                     sighting,
                     path,
                     owner,
                     Verdict.seconds(fromNanos),
                     Verdict.seconds(silentNanos),
+                    i + 1 < count ? ", before it spoke again" : "",
                     Verdict.seconds(owner.timeoutNanos)));
         return;
       }
