@@ -4,9 +4,11 @@ import static io.signalbox.history.Script.set;
 import static io.signalbox.history.Script.stat;
 import static io.signalbox.history.Twins.assertCaught;
 import static io.signalbox.history.check.Promise.ACCESS;
+import static io.signalbox.history.check.Promise.EVENT_FIRST;
 
 import io.signalbox.history.Script.Peer;
 import io.signalbox.wire.ErrorCode;
+import io.signalbox.wire.EventType;
 import io.signalbox.wire.OpCode;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
@@ -65,6 +67,32 @@ class AccessTest {
           script.open().write("/a", "x", stat(1, 4, 1));
           admin.reserve("/a", "bob", 5, lie ? 2 : 3);
         });
+  }
+
+  @Test
+  void aStrangerIsToldOfAChange() {
+    assertCaught(ACCESS, (script, lie) -> watchAnnsWrite(script, lie ? "bob" : "ann", true));
+  }
+
+  @Test
+  void onlyAStrangerMayMissAChange() {
+    assertCaught(EVENT_FIRST, (script, lie) -> watchAnnsWrite(script, lie ? "ann" : "bob", false));
+  }
+
+  private static void watchAnnsWrite(Script script, String user, boolean isTold) {
+    Peer ann = script.open();
+    ann.logIn("ann");
+    ann.create("/a", "a", 1);
+    ann.reserve("/a", "ann", 2, 1);
+    Peer watcher = script.open();
+    watcher.logIn(user);
+    watcher.answer(watcher.send(Step.addWatch(new StandingWatch("/a", false))), 2);
+    ann.write("/a", "x", stat(1, 3, 1));
+    if (isTold) {
+      watcher.hears(EventType.DATA_CHANGED, "/a", 3);
+    }
+    watcher.miss("/b", 3);
+    ann.reserve("/a", null, 9, 2);
   }
 
   private static void assertCaughtWhileItIsAnns(BiConsumer<Peer, Boolean> story) {

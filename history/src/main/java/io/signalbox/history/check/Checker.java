@@ -34,13 +34,14 @@ public final class Checker implements Consumer<Entry> {
     for (Node node : tree.nodes()) {
       new ChildCounters(node, verdict).check();
     }
+    Guards guards = new Guards(transcript, tree, verdict);
     for (Session session : transcript.sessions()) {
-      new Deliveries(session, tree, timeline, verdict).check();
+      new Deliveries(session, tree, guards, timeline, verdict).check();
       lifetimes.check(session);
     }
     new RealTime(transcript, timeline, verdict).check();
     new Locks(transcript, verdict).check();
-    new Guards(transcript, verdict).check();
+    guards.check();
     return verdict;
   }
 }

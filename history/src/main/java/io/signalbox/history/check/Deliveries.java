@@ -29,6 +29,7 @@ final class Deliveries {
 
   private final Session session;
   private final Tree tree;
+  private final Guards guards;
   private final Timeline timeline;
   private final Verdict verdict;
   private final Map<Watch, Held> held = new LinkedHashMap<>();
@@ -48,21 +49,24 @@ final class Deliveries {
 
   private long replyZxid;
   private long eventZxid;
+  private long eventZxidAtReconnect;
   private long lastAnsweredNanos;
   private int eventsSinceReply;
 
-  Deliveries(Session session, Tree tree, Timeline timeline, Verdict verdict) {
+  Deliveries(Session session, Tree tree, Guards guards, Timeline timeline, Verdict verdict) {
     this.session = session;
     this.tree = tree;
+    this.guards = guards;
     this.timeline = timeline;
     this.verdict = verdict;
-    this.standing = new StandingDeliveries(session, tree, verdict);
+    this.standing = new StandingDeliveries(session, tree, guards, verdict);
   }
 
   void check() {
     for (Connection next : session.connections) {
       connection = next;
       reconnect();
+      eventZxidAtReconnect = eventZxid;
       for (Connection.Arrival arrival : connection.arrivals) {
         switch (arrival) {
           case Notice notice -> onEvent(notice);
@@ -194,7 +198,10 @@ final class Deliveries {
         Watch.firedBy(event).stream().filter(held::containsKey).map(held::remove).toList();
     boolean isRepeat = event.zxid() > 0 && !received.add(event);
     boolean isWanted = standing.wants(event);
-    if (isWanted && standing.onEvent(notice) && fired.isEmpty()) {
+    // An earlier connection, which had another login, may have had later events but not this one.
+    boolean wasPassedOver =
+        guards.isEverReserved(event.path()) && event.zxid() < eventZxidAtReconnect;
+    if (isWanted && (standing.onEvent(notice) || wasPassedOver) && fired.isEmpty()) {
       onRepeat(notice);
       return;
     }

@@ -1,6 +1,10 @@
 package io.signalbox.history.check;
 
+import io.signalbox.history.Event;
 import io.signalbox.history.Step;
+import io.signalbox.history.check.Connection.Notice;
+import io.signalbox.history.check.Node.Change;
+import io.signalbox.history.check.Tree.Firing;
 import io.signalbox.wire.ErrorCode;
 import io.signalbox.wire.OpCode;
 import java.util.HashMap;
@@ -11,8 +15,9 @@ import java.util.TreeMap;
 
 /**
  * The promise <i>access</i>: a request is refused exactly if the ACL at its zxid names a user as
- * whom its connection has not logged in. It expects a node that is ever {@linkplain Step#reserve
- * reserved} to be neither watched nor deleted.
+ * whom its connection has not logged in, and an event is withheld by the same rule. It expects a
+ * node that is ever {@linkplain Step#reserve reserved} to have only persistent watches, and never
+ * to be deleted.
  */
 final class Guards {
   /** An ACL. The user is null if it admits everybody. */
@@ -21,21 +26,71 @@ final class Guards {
   }
 
   private final Transcript transcript;
+  private final Tree tree;
   private final Verdict verdict;
 
   /** The ACLs that were acknowledged, by path and zxid. */
   private final Map<String, NavigableMap<Long, Guard>> guards = new HashMap<>();
 
-  Guards(Transcript transcript, Verdict verdict) {
+  Guards(Transcript transcript, Tree tree, Verdict verdict) {
     this.transcript = transcript;
+    this.tree = tree;
     this.verdict = verdict;
-  }
-
-  void check() {
     transcript.calls.stream()
         .filter(call -> call.request.op() == OpCode.SET_ACL)
         .forEach(this::add);
+  }
+
+  void check() {
     transcript.calls.stream().filter(Call::isPlaced).forEach(this::checkSteps);
+    transcript.notices.forEach(this::checkEvent);
+  }
+
+  boolean isEverReserved(String path) {
+    return guards.containsKey(path);
+  }
+
+  /** Whether a connection is excused from being told of a change. */
+  boolean mayWithhold(Firing firing, Connection connection) {
+    if (!isEverReserved(firing.path())) {
+      return false;
+    }
+    Change change = firing.change();
+    Guard guard = isByRequest(change) ? guardAt(firing.path(), change.zxid()) : null;
+    if (guard == null || guard.user == null) {
+      return guard == null;
+    }
+    long loginNanos = connection.loginNanos.getOrDefault(guard.user, Session.NEVER);
+    // A login counts for certain once a request that followed it has been answered.
+    List<Call> calls = connection.calls;
+    return calls
+        .subList(Search.firstAbove(calls, call -> call.sentNanos, loginNanos), calls.size())
+        .stream()
+        .filter(Call::isPlaced)
+        .findFirst()
+        .map(first -> first.reply.zxid() >= change.zxid())
+        .orElse(true);
+  }
+
+  /** The events of a cleanup may go by the ACL before the last. */
+  private static boolean isByRequest(Change change) {
+    return change.step() != null && change.isExact();
+  }
+
+  private void checkEvent(Notice notice) {
+    Event event = notice.event();
+    if (isEverReserved(event.path())
+        && tree.changesBehind(event).stream().anyMatch(Guards::isByRequest)
+        && guardAt(event.path(), event.zxid()) instanceof Guard guard
+        && guard.user != null) {
+      verdict.count("events that only one user may have");
+      if (notice.connection().loginNanos.getOrDefault(guard.user, Session.NEVER) > notice.nanos()) {
+        verdict.violated(
+            Promise.ACCESS,
+            notice.nanos(),
+            "%s was told, though %s was then for %s".formatted(notice, event.path(), guard.user));
+      }
+    }
   }
 
   private void add(Call call) {
@@ -60,7 +115,8 @@ final class Guards {
   private void checkStep(Call call, Step step, boolean refused) {
     boolean asksParent = step.creates() || step.op() == OpCode.DELETE;
     String path = asksParent ? Tree.parentOf(step.path()) : step.path();
-    Guard guard = step.op() == OpCode.SET_ACL ? Guard.FIRST : guardAt(path, call.reply.zxid());
+    boolean isForAnyone = step.op() == OpCode.SET_ACL || step.op() == OpCode.ADD_WATCH;
+    Guard guard = isForAnyone ? Guard.FIRST : guardAt(path, call.reply.zxid());
     if (guard == null) {
       return;
     }

@@ -24,13 +24,15 @@ import java.util.TreeMap;
 final class StandingDeliveries {
   private final Session session;
   private final Tree tree;
+  private final Guards guards;
   private final Verdict verdict;
   private final Map<StandingWatch, Held> held = new LinkedHashMap<>();
   private final Map<Kind, NavigableMap<Long, Heard>> heard = new HashMap<>();
 
-  StandingDeliveries(Session session, Tree tree, Verdict verdict) {
+  StandingDeliveries(Session session, Tree tree, Guards guards, Verdict verdict) {
     this.session = session;
     this.tree = tree;
+    this.guards = guards;
     this.verdict = verdict;
   }
 
@@ -87,7 +89,7 @@ final class StandingDeliveries {
           continue;
         }
         verdict.exercised(watch.promiseAt(call));
-        if (!wasTold(firing, owed)) {
+        if (!wasTold(firing, owed) && !guards.mayWithhold(firing, call.connection)) {
           verdict.violated(
               watch.promiseAt(call),
               call.answeredNanos,

@@ -28,6 +28,7 @@ final class RarerMoves {
   private final RandomGenerator random;
   private final boolean keepsWatches;
   private final List<StandingWatch> added = new ArrayList<>();
+  private boolean watchesVault;
 
   RarerMoves(Caller caller, Moves moves, Paths paths, boolean keepsWatches) {
     this.caller = caller;
@@ -61,6 +62,10 @@ final class RarerMoves {
       client.logIn(anyUser());
     }
     String vault = paths.vault();
+    if (keepsWatches && !watchesVault) {
+      watchesVault = true;
+      caller.insist(Step.addWatch(new StandingWatch(vault, false)), _ -> {});
+    }
     for (int count = 1 + random.nextInt(MAX_VAULT_REQUESTS); count > 0; count--) {
       Step set = Step.setData(vault, moves.tag(), Step.ANY_VERSION);
       Step create = Step.create(vault + "/", moves.tag(), Step.EPHEMERAL | Step.SEQUENTIAL);
