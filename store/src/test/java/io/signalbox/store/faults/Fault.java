@@ -28,7 +28,7 @@ enum Fault {
   ONLY_CHECKPOINT_LOST(DiskFaults::loseOnlyCheckpoint),
   OLD_DISK(trial -> DiskFaults.forget(trial, true)),
   FOREIGN_NODE(DiskFaults::bringForeignDisk),
-  STORM(trial -> new Storm(trial, trial.victim()).rage()),
+  STORM(Storm::strike),
   STORM_WITH_MESSAGES_ASTRAY(NetworkFaults::leadMessagesAstray),
   /** It begins while the cluster is still forming, when no node has data that it can spare. */
   STORM_AT_BIRTH(trial -> new Storm(trial, Storm.NOBODY).rage());

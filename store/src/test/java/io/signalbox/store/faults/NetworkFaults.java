@@ -70,12 +70,10 @@ final class NetworkFaults {
     trial.note("messages between nodes go astray");
     trial.cluster.setUnruly(true);
     trial.expectCommitsFor(trial.between(500, 3000), MAX_GAP);
-    new Storm(trial, unlucky).rage();
+    Storm storm = new Storm(trial, unlucky);
+    storm.rage();
     trial.cluster.setUnruly(false);
-    trial.awaitRecovery();
-    // A flipped bit is found only when it is read, and the next storm may harm another disk.
-    trial.kill(unlucky);
-    trial.start(unlucky);
+    storm.uncoverDamage();
   }
 
   /** Two replicas of one lane are killed, or cut off each by itself. */

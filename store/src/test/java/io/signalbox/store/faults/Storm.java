@@ -31,6 +31,12 @@ final class Storm {
     oldDisks.add(new SimulatedDisk(trial.random));
   }
 
+  static void strike(Trial trial) {
+    Storm storm = new Storm(trial, trial.victim());
+    storm.rage();
+    storm.uncoverDamage();
+  }
+
   void rage() {
     for (int blow = 0; blow < BLOWS; blow++) {
       if (unlucky != NOBODY && trial.random.nextInt(4) == 0) {
@@ -47,6 +53,16 @@ final class Storm {
     }
     trial.allNodes().forEach(this::relent);
     trial.network.healAll();
+  }
+
+  /**
+   * A flipped bit is found only when it is read. Were it left, the next storm could harm another
+   * node's disk, and two would be damaged at once.
+   */
+  void uncoverDamage() {
+    trial.awaitRecovery();
+    trial.kill(unlucky);
+    trial.start(unlucky);
   }
 
   private void harm(int node) {
