@@ -1,5 +1,7 @@
 package io.signalbox.layer.data;
 
+import java.util.function.LongPredicate;
+import static java.util.stream.Collectors.toSet;
 import static io.signalbox.layer.data.Keyspace.BELL;
 import static io.signalbox.layer.data.Keyspace.LOG;
 import static io.signalbox.layer.data.Keyspace.PRESENT;
@@ -25,8 +27,17 @@ public final class Feeds {
   /** Several times the loops of a large cluster, and few enough to look at each every second. */
   public static final int COUNT = 256;
 
-  /** The one more feed that every loop tails, for changes that a crowd follows. */
-  public static final int SHARED = COUNT;
+  /**
+   * A feed that nobody tails. It names every session that is fenced, and every one whose order was
+   * done a second way, so that an owner can trust an origin's word about all the others.
+   */
+  public static final int DOUBTS = COUNT;
+
+  /** The feed that every loop tails, for changes that a crowd follows. */
+  public static final int SHARED = COUNT + 1;
+
+  /** With this many doubts, reading a session is cheaper than reading on. */
+  private static final int MAX_DOUBTS = 64;
 
   /** Ends the key of a fence, where that of an entry has the kind of its watch. */
   private static final byte FENCE = -1;
@@ -53,10 +64,35 @@ public final class Feeds {
 
   /** Tells whoever holds a session in this state that it is over for them. */
   public void fence(long session, SessionState state, Effects into) {
-    byte[] suffix = ByteBuffer.allocate(Long.BYTES + 1).putLong(session).put(FENCE).array();
-    byte[] epoch = ByteBuffer.allocate(Long.BYTES).putLong(state.epoch()).array();
-    into.add(new Mutation.SetStampedKey(Keyspace.feed(state.feed(), LOG), 0, suffix, epoch));
+    Fence fence = new Fence(session, state.epoch());
+    append(state.feed(), fence, into);
+    append(DOUBTS, fence, into);
     ring(state.feed(), into);
+  }
+
+  /** Ends whatever has been vouched for about the job's session. */
+  public void doubt(JobId job, Effects into) {
+    append(DOUBTS, new Fence(job.session(), job.epoch()), into);
+  }
+
+  private static void append(int feed, Fence fence, Effects into) {
+    byte[] suffix = ByteBuffer.allocate(Long.BYTES + 1).putLong(fence.session).put(FENCE).array();
+    byte[] epoch = ByteBuffer.allocate(Long.BYTES).putLong(fence.epoch).array();
+    into.add(new Mutation.SetStampedKey(Keyspace.feed(feed, LOG), 0, suffix, epoch));
+  }
+
+  /** Tells of a session whether there may have been a {@linkplain #DOUBTS doubt} after the zxid. */
+  public Part<LongPredicate> doubtsAfter(long zxid) {
+    return new Part<>(
+        after(DOUBTS, zxid).range(),
+        MAX_DOUBTS,
+        rows -> {
+          News news = decode(rows);
+          if (rows.size() == MAX_DOUBTS || news.trimmedThrough > zxid) {
+            return _ -> true;
+          }
+          return news.fences.stream().map(Fence::session).collect(toSet())::contains;
+        });
   }
 
   /** Tells the feed's readers to look. The bell gets a stamp, so it never rings alike twice. */

@@ -27,6 +27,7 @@ import java.util.HexFormat;
  * t     stripe    a stamp ordinal    a node's path, and how often set      Tallies
  * D, C  path      a session          the feed of one who follows its data  Logs
  *                                    or its children
+ * N     path      a name session     (follows a numbered child's data)
  * H, J  path      a stamp ordinal    type, ACL: their history
  * P, R  path      a session          the same for persistent and recursive
  * K, L  path      a stamp ordinal    type, rest of path, ACL: their history
@@ -112,6 +113,10 @@ final class Keyspace {
 
   static Key followers(Watch watch) {
     return key("DCPR".charAt(watch.kind().ordinal()), watch.path(), MEMBER);
+  }
+
+  static Key followersOfNumbered(String parent) {
+    return key('N', parent, MEMBER);
   }
 
   static Key history(Watch watch) {

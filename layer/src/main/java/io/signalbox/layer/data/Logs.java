@@ -63,6 +63,16 @@ public final class Logs {
     into.dependOn(Range.startingWith(Keyspace.followers(watch)));
   }
 
+  /** Whether anybody follows the data of a child that {@linkplain Paths#looksNumbered looks numbered}. */
+  public Part<Boolean> followsNumbered(String parent) {
+    return new Part<>(
+        Range.startingWith(Keyspace.followersOfNumbered(parent)), 1, rows -> !rows.isEmpty());
+  }
+
+  public void dependOnFollowsOfNumbered(String parent, Effects into) {
+    into.dependOn(followsNumbered(parent).range());
+  }
+
   /** Makes the transaction fail if the session stops following the watch. */
   public void dependOnFollower(Watch watch, long session, Effects into) {
     into.dependOn(Keyspace.withId(Keyspace.followers(watch), session));
@@ -197,12 +207,18 @@ public final class Logs {
     return end;
   }
 
-  /** A follow is listed under the watch, for writers, and under the session, for cleaners. */
+  /** A follow is listed under the watch, for writers, and under the session, for cleaners. One that a sequential create could fire is also listed under the parent. */
   private static List<Key> followKeys(long session, Watch watch) {
-    return List.of(
-        Keyspace.withId(Keyspace.followers(watch), session),
+    String path = watch.path();
+    Key underWatch = Keyspace.withId(Keyspace.followers(watch), session);
+    Key underSession =
         Keyspace.belongings(session, FOLLOW)
             .append((byte) watch.kind().ordinal())
-            .append(watch.path().getBytes(UTF_8)));
+            .append(path.getBytes(UTF_8));
+    if (watch.kind() != Watch.Kind.DATA || !Paths.looksNumbered(path)) {
+      return List.of(underWatch, underSession);
+    }
+    Key child = Keyspace.followersOfNumbered(Paths.parent(path)).append(Paths.name(path).getBytes(UTF_8));
+    return List.of(underWatch, underSession, Keyspace.withId(child, session));
   }
 }

@@ -121,6 +121,12 @@ public final class Nodes {
         });
   }
 
+  /** Whether any node lies from one path through another, in the order of their parent's list. */
+  public Part<Boolean> anyBetween(String first, String last) {
+    return new Part<>(
+        new Range(listing(first), listing(last).successor()), 1, rows -> !rows.isEmpty());
+  }
+
   /** The paths of a session's first ephemerals after the given one, which may be empty. */
   public Part<List<String>> ephemerals(long session, String after, int limit) {
     Key prefix = Keyspace.belongings(session, EPHEMERAL);
@@ -224,9 +230,13 @@ public final class Nodes {
 
   /** The keys that list a node: under its parent, and under its owner. */
   private static List<Key> listings(String path, Node node) {
-    Key child = Keyspace.children(Paths.parent(path)).append(Paths.name(path).getBytes(UTF_8));
+    Key child = listing(path);
     long owner = node.identity().owner();
     return owner == 0 ? List.of(child) : List.of(child, ephemeral(owner, path));
+  }
+
+  private static Key listing(String path) {
+    return Keyspace.children(Paths.parent(path)).append(Paths.name(path).getBytes(UTF_8));
   }
 
   private static Key ephemeral(long session, String path) {

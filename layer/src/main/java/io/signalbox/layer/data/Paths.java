@@ -9,6 +9,9 @@ public final class Paths {
   /** Ours, not ZooKeeper's: a path is part of its keys, and a key may have 10,000 bytes. */
   public static final int MAX_PATH_BYTES = 8192;
 
+  /** Clients rely on the width of a suffix, so a parent that has used up ten digits is full. */
+  public static final int SUFFIX_DIGITS = 10;
+
   private Paths() {}
 
   /** Whether a node could have this path. */
@@ -44,6 +47,22 @@ public final class Paths {
 
   public static String name(String path) {
     return path.substring(path.lastIndexOf('/') + 1);
+  }
+
+  /** The path that a sequential create makes of its prefix. */
+  public static String numbered(String prefix, long number) {
+    String digits = Long.toString(number);
+    return prefix + "0".repeat(Math.max(0, SUFFIX_DIGITS - digits.length())) + digits;
+  }
+
+  /** Whether a sequential create could have made this path. */
+  public static boolean looksNumbered(String path) {
+    for (int i = path.length() - 1; i >= path.length() - SUFFIX_DIGITS; i--) {
+      if (i < 0 || path.charAt(i) < '0' || path.charAt(i) > '9') {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static boolean isTooLong(String path) {

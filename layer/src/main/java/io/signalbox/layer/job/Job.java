@@ -141,7 +141,7 @@ final class Job implements Work {
       halve();
     }
     vouched = isFirstAttempt() && vouchedThrough.getAsLong() >= draft.snapshot().version();
-    if (!vouched) {
+    if (!isVouchedFor(draft)) {
       draft.snapshot().want(draft.tables().sessions().entry(order.id().session()));
     }
     order.calls().forEach(call -> Operation.of(call.request()).prefetch(draft));
@@ -153,10 +153,13 @@ final class Job implements Work {
     Sessions sessions = draft.tables().sessions();
     placement = null;
     Receipt earlier = Receipt.NONE;
-    if (!vouched) {
+    if (draft.has(id)) {
+      return;
+    }
+    if (!isVouchedFor(draft)) {
       Sessions.Entry entry = draft.snapshot().get(sessions.entry(id.session()));
       earlier = entry.receipt();
-      if (!entry.state().admits(id.epoch()) || earlier.covers(id) || draft.has(id)) {
+      if (!entry.state().admits(id.epoch()) || earlier.covers(id)) {
         return;
       }
     }
@@ -169,6 +172,9 @@ final class Job implements Work {
     attemptedAcls = attempts == 1 ? AclVersions.UNKNOWN : AclVersions.of(touches, draft);
     draft.add(id);
     sessions.dependOnEntry(id.session(), draft.effects());
+    if (order.vouch().equals(Vouch.WITHDRAWN)) {
+      draft.tables().feeds().doubt(id, draft.effects());
+    }
     keepUp(draft);
     int firstSlot = draft.slots();
     List<Reply> replies = execute(draft);
@@ -182,6 +188,10 @@ final class Job implements Work {
     } else {
       receipt = sessions.writeReceipt(id, attemptedVersion, firstSlot, replies, draft.effects());
     }
+  }
+
+  private boolean isVouchedFor(Draft draft) {
+    return vouched || (attempts == 1 && order.vouch().holds(order.id().session(), draft.snapshot()));
   }
 
   private boolean isFirstAttempt() {

@@ -17,7 +17,11 @@ import java.util.List;
  * @param calls consecutive reads and writes, or none
  */
 public record Order(
-    JobId id, Credentials credentials, long minVersion, List<Call> calls, Upkeep upkeep) {
+    JobId id, Credentials credentials, long minVersion, List<Call> calls, Upkeep upkeep, Vouch vouch) {
+  public Order(JobId id, Credentials credentials, long minVersion, List<Call> calls, Upkeep upkeep) {
+    this(id, credentials, minVersion, calls, upkeep, Vouch.NONE);
+  }
+
   /**
    * Changes to the session's follows and its log.
    *
@@ -54,13 +58,17 @@ public record Order(
   }
 
   Order from(long version) {
-    return new Order(id, credentials, Math.max(minVersion, version), calls, upkeep);
+    return new Order(id, credentials, Math.max(minVersion, version), calls, upkeep, vouch);
+  }
+
+  Order with(Vouch other) {
+    return new Order(id, credentials, minVersion, calls, upkeep, other);
   }
 
   /** The same job with less to do. Its receipt will tell how much it did. */
   Order halved() {
     return calls.size() < 2
         ? this
-        : new Order(id, credentials, minVersion, calls.subList(0, calls.size() / 2), upkeep);
+        : new Order(id, credentials, minVersion, calls.subList(0, calls.size() / 2), upkeep, vouch);
   }
 }

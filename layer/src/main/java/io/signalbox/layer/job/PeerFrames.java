@@ -23,7 +23,7 @@ public final class PeerFrames {
   public static final int MAX_BYTES = 2 * Call.MAX_FRAME_BYTES;
 
   /** "SBP" and the version of this protocol. */
-  private static final int MAGIC = 0x53425002;
+  private static final int MAGIC = 0x53425003;
 
   record Forwarded(long ticket, Order order, String home) {}
 
@@ -44,7 +44,7 @@ public final class PeerFrames {
     Order order = forwarded.order;
     byte[] home = forwarded.home.getBytes(UTF_8);
     List<Id> ids = order.credentials().ids();
-    int bytes = 53 + home.length + 8 * ids.size() + 3 * order.credentials().chars();
+    int bytes = 61 + home.length + 8 * ids.size() + 3 * order.credentials().chars();
     for (Watch watch : order.upkeep().follow()) {
       bytes += 5 + 3 * watch.path().length();
     }
@@ -53,7 +53,7 @@ public final class PeerFrames {
     }
     ByteBuffer frame = ByteBuffer.allocate(bytes).putLong(forwarded.ticket);
     frame.putLong(order.id().session()).putLong(order.id().epoch()).putLong(order.id().sequence());
-    frame.putLong(order.minVersion()).putInt(home.length).put(home);
+    frame.putLong(order.minVersion()).putLong(order.vouch().throughVersion()).putInt(home.length).put(home);
     frame.put((byte) order.upkeep().feed()).putInt(order.upkeep().follow().size());
     for (Watch watch : order.upkeep().follow()) {
       byte[] path = watch.path().getBytes(UTF_8);
@@ -70,6 +70,7 @@ public final class PeerFrames {
       long ticket = frame.getLong();
       JobId id = new JobId(frame.getLong(), frame.getLong(), frame.getLong());
       long minVersion = frame.getLong();
+      Vouch vouch = new Vouch(frame.getLong());
       String home = text(frame);
       int feed = Byte.toUnsignedInt(frame.get());
       List<Watch> follow = new ArrayList<>(0);
@@ -86,7 +87,7 @@ public final class PeerFrames {
       }
       Order order =
           new Order(
-              id, new Credentials(ids), minVersion, calls, Order.Upkeep.following(feed, follow));
+              id, new Credentials(ids), minVersion, calls, Order.Upkeep.following(feed, follow), vouch);
       return makesSense(order) ? Optional.of(new Forwarded(ticket, order, home)) : Optional.empty();
     } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
       return Optional.empty();

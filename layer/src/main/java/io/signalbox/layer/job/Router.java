@@ -59,6 +59,7 @@ public final class Router {
     List<Touch> touches = Touch.of(order.calls());
     Errand errand = new Errand(order, touches, wanted, done);
     if (guessHome(touches) instanceof String home) {
+      errand.order = order.with(new Vouch(Math.max(-1, vouchedThrough.getAsLong())));
       errand.sendTo(home);
     } else {
       errand.first = new Job(access, order, null, bulletin, errand);
@@ -158,6 +159,7 @@ public final class Router {
       if (answer.kind() == Answer.Kind.DONE) {
         done.accept(first == null ? answer : answer.with(first.briefDraft()));
       } else if (wanted.getAsBoolean()) {
+        order = order.with(order.vouch().after(answer.kind()));
         if (answer.kind() == Answer.Kind.REDIRECTED) {
           redirected.increment();
           home = answer.home();

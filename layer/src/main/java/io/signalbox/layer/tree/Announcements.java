@@ -59,6 +59,10 @@ final class Announcements {
 
   void want(EventType type, String path) {
     Watch.firedBy(type, path).forEach(watch -> snapshot.want(logs.followers(watch, crowd + 1)));
+    wantStanding(type, path);
+  }
+
+  void wantStanding(EventType type, String path) {
     standingFiredBy(type, path).forEach(watch -> snapshot.want(logs.followers(watch, crowd + 1)));
   }
 
@@ -73,6 +77,15 @@ final class Announcements {
       if (spent.add(watch)) {
         announcements.add(new Announcement(change, watch, false));
       }
+    }
+  }
+
+  /** Adds a create of which it is known that the snapshot has no follower that fires once. */
+  void addUnfollowed(Change change) {
+    if (!newFollowers.isEmpty() && newFollowers.containsKey(Watch.data(change.path()))) {
+      add(change);
+    } else {
+      changes.add(change);
     }
   }
 

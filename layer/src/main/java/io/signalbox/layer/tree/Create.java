@@ -21,18 +21,18 @@ record Create(Request.Create request) implements Operation {
 
   private static final int LAST_MODE = 6;
 
-  /** Clients rely on the width of a suffix, so a parent that has used up ten digits is full. */
-  private static final int SUFFIX_DIGITS = 10;
-
   @Override
   public void prefetch(Draft draft) {
     String parent = Paths.parent(request.path());
-    draft.want(parent, EventType.CHILDREN_CHANGED);
     OptionalLong number = draft.expectChild(parent);
+    if (request.isSequential() && draft.expectsVacancy(parent, request.path())) {
+      return;
+    }
+    draft.want(parent, EventType.CHILDREN_CHANGED);
     if (!request.isSequential()) {
       draft.want(request.path(), EventType.CREATED);
     } else if (number.isPresent()) {
-      draft.want(numbered(number.getAsLong()), EventType.CREATED);
+      draft.want(Paths.numbered(request.path(), number.getAsLong()), EventType.CREATED);
     }
   }
 
@@ -56,8 +56,8 @@ record Create(Request.Create request) implements Operation {
     }
     String path = request.path();
     if (request.isSequential()) {
-      path = numbered(draft.nextNumber(parentPath));
-      if (path.length() > request.path().length() + SUFFIX_DIGITS) {
+      path = draft.nextNumbered(parentPath, request.path());
+      if (path.length() > request.path().length() + Paths.SUFFIX_DIGITS) {
         return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
       }
     }
@@ -79,6 +79,9 @@ record Create(Request.Create request) implements Operation {
             Node.Children.NEVER_ANY,
             null);
     draft.putChild(path, node);
+    if (!request.isSequential()) {
+      draft.noteNamed(path);
+    }
     return request.withStat()
         ? Reply.withStat(new Create2Response(path, node.stat()))
         : Reply.of(new CreateResponse(path));
@@ -96,10 +99,5 @@ record Create(Request.Create request) implements Operation {
       case CONTAINER -> Optional.of(Lifespan.CONTAINER);
       case TTL -> Lifespan.ofTtl(request.ttlMillis());
     };
-  }
-
-  private String numbered(long number) {
-    String digits = Long.toString(number);
-    return request.path() + "0".repeat(Math.max(0, SUFFIX_DIGITS - digits.length())) + digits;
   }
 }

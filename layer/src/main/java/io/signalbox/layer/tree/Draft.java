@@ -44,6 +44,8 @@ public final class Draft {
   private final Map<String, Long> expectedChildren = new HashMap<>();
   private final Set<String> numbered = new LinkedHashSet<>();
   private final Map<String, Lead> leads = new HashMap<>();
+  private final Map<String, Vacancies> vacancies = new LinkedHashMap<>();
+  private final Set<String> namedLikeNumbered = new HashSet<>();
   private int slots;
 
   /**
@@ -113,6 +115,16 @@ public final class Draft {
           && (entry.isLed || entry.node.children().common() > entry.stored.children().common())) {
         leads.put(path, Lead.leftAt(entry.node));
         expectedChildren.put(path, entry.node.children().created());
+        vacancies.put(
+            path,
+            new Vacancies(
+                snapshot,
+                path,
+                entry.node.children().created(),
+                previous.namedLikeNumbered,
+                previous.vacancies.get(path)));
+        want(path, EventType.CHILDREN_CHANGED);
+        announcements.wantStanding(EventType.CREATED, path);
       }
     }
   }
@@ -158,7 +170,7 @@ public final class Draft {
       Entry entry = each.getValue();
       if (entry.used.contains(Aspect.EVERYTHING)) {
         nodes.dependOn(path, Aspect.EVERYTHING, effects);
-      } else {
+      } else if (!entry.wasVacant) {
         entry.used.forEach(aspect -> nodes.dependOn(path, aspect, effects));
       }
       if (entry.node != entry.stored) {
@@ -168,7 +180,7 @@ public final class Draft {
         tables().tallies().add(path, entry.sets(), tallies++, effects);
       }
     }
-
+    vacancies.values().forEach(each -> each.addDependency(effects));
     announcements.deliver(shareAll, path -> dependOnAcl(path, effects), effects);
     // Last, so that the removal of a session also removes what was just appended to its log.
     effects.addAll(others);
@@ -213,6 +225,18 @@ public final class Draft {
     return next == null ? OptionalLong.empty() : OptionalLong.of(next - 1);
   }
 
+  /** Asks ahead of need for all that a sequential create will read, if that is as little as can be. */
+  boolean expectsVacancy(String parent, String prefix) {
+    return vacancies.get(parent) instanceof Vacancies next && next.cover(prefix);
+  }
+
+  /** Notes a create that chose its own name. */
+  void noteNamed(String path) {
+    if (Paths.looksNumbered(path)) {
+      namedLikeNumbered.add(path);
+    }
+  }
+
   /** The node at any string at all. The caller may rely only on the aspect that it names. */
   Node node(String path, Aspect aspect) {
     if (!entries.containsKey(path) && !Paths.isValid(path)) {
@@ -224,11 +248,17 @@ public final class Draft {
     return entry.node;
   }
 
-  /** How many children an existing node has ever had. */
-  long nextNumber(String parent) {
+  /** The prefix, and after it how many children its existing parent has ever had. */
+  String nextNumbered(String parent, String prefix) {
     numbered.add(parent);
-    Aspect aspect = entry(parent).isLed ? Aspect.COMMON_SEQUENCE : Aspect.SEQUENCE;
-    return node(parent, aspect).children().created();
+    Entry entry = entry(parent);
+    entry.used.add(entry.isLed ? Aspect.COMMON_SEQUENCE : Aspect.SEQUENCE);
+    long number = entry.node.children().created();
+    String path = Paths.numbered(prefix, number);
+    if (entry.isLed && vacancies.get(parent).include(prefix, number, path)) {
+      entries.computeIfAbsent(path, _ -> Entry.vacant());
+    }
+    return path;
   }
 
   private Entry entry(String path) {
@@ -307,7 +337,12 @@ public final class Draft {
   private void announce(EventType type, String path, Node node) {
     // A parent is missing only until it has been read, and such a draft is thrown away.
     byte[] acl = node.exists() ? node.identity().acl() : Acls.OPEN;
-    announcements.add(new Change(zxid(), announcements.size(), type, path, acl));
+    Change change = new Change(zxid(), announcements.size(), type, path, acl);
+    if (type == EventType.CREATED && entries.get(path).wasVacant) {
+      announcements.addUnfollowed(change);
+    } else {
+      announcements.add(change);
+    }
   }
 
   /** Takes back all that the current request changed. What it looked at still counts. */
@@ -329,10 +364,19 @@ public final class Draft {
     private Node node;
     private boolean wasSet;
 
+    /** Known from {@link Vacancies}, whose conflicts stand for any on this node. */
+    private boolean wasVacant;
+
     Entry(Node stored, boolean isLed) {
       this.isLed = isLed;
       this.stored = stored;
       this.node = stored;
+    }
+
+    static Entry vacant() {
+      Entry entry = new Entry(Node.NONE, false);
+      entry.wasVacant = true;
+      return entry;
     }
 
     /** Whether a draft like this one would not conflict with it. */
