@@ -1,5 +1,6 @@
 package io.signalbox.layer;
 
+import java.util.function.Function;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.signalbox.contract.Store;
 import io.signalbox.layer.access.Access;
@@ -22,7 +23,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * One server: some loops that serve clients, and one that keeps time and cleans up. It keeps
+ * One server: some loops that serve clients, some that own contended nodes, and one that keeps time and cleans up. It keeps
  * nothing that matters, and its loops share nothing but immutable messages.
  */
 public final class Server {
@@ -51,6 +52,7 @@ public final class Server {
    */
   public static Server start(
       List<Seat> serving,
+      List<Seat> owning,
       Seat timekeeping,
       Peering peering,
       LayerSettings settings,
@@ -58,15 +60,12 @@ public final class Server {
       MeterRegistry meters) {
     Server server = new Server();
     long id = timekeeping.random.nextLong();
-    List<Access> accesses =
-        serving.stream()
-            .map(seat -> Access.of(seat.loop, seat.store, settings, wallClock, meters))
-            .toList();
-    Workshop workshop = new Workshop(accesses);
+    Function<Seat, Access> open = seat -> Access.of(seat.loop, seat.store, settings, wallClock, meters);
+    List<Access> owners = owning.stream().map(open).toList();
     List<Clientele> clienteles = new ArrayList<>();
     for (int i = 0; i < serving.size(); i++) {
-      Access access = accesses.get(i);
-      Router router = new Router(access, workshop, peering.network, id);
+      Access access = open.apply(serving.get(i));
+      Router router = new Router(access, new Workshop(access, owners), peering.network, id);
       Admission admission = new Admission(access, router, serving.get(i).random, serving.size());
       clienteles.add(admission.clientele());
       server.routers.add(router);
@@ -78,7 +77,7 @@ public final class Server {
             .network
             .listen(peering.listen, PeerFrames.MAX_BYTES, server.peerAcceptors)
             .address();
-    Access keeping = Access.of(timekeeping.loop, timekeeping.store, settings, wallClock, meters);
+    Access keeping = open.apply(timekeeping);
     Timekeeper timekeeper =
         new Timekeeper(
             keeping,

@@ -94,6 +94,7 @@ final class Rig {
     Server server =
         Server.start(
             List.of(seat.apply(process)),
+            List.of(seat.apply(process)),
             seat.apply(cleaning),
             new Server.Peering(host, new Address(name, 2182), name),
             settings,

@@ -51,7 +51,9 @@ final class ServerMachine extends Machine {
   void boot() {
     List<Server.Seat> serving = new ArrayList<>();
     Function<Loop, Store> shared = backend.connectTogether(name, this::newLoop);
+    List<Server.Seat> owning = new ArrayList<>();
     for (int i = 0; i < world.shape().serverLoops(); i++) {
+      owning.add(newSeat(shared, MAX_HOLD_MILLIS));
       serving.add(newSeat(shared, MAX_HOLD_MILLIS));
     }
     var peering =
@@ -62,6 +64,7 @@ final class ServerMachine extends Machine {
     Server server =
         Server.start(
             serving,
+            owning,
             newSeat(loop -> backend.connect(name, loop), MAX_CLEANER_HOLD_MILLIS),
             peering,
             world.shape().layer(),

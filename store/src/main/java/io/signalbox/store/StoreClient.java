@@ -13,7 +13,7 @@ import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
 import io.signalbox.store.client.Call;
 import io.signalbox.store.client.CommitCall;
-import io.signalbox.store.client.Courier;
+import io.signalbox.runtime.Courier;
 import io.signalbox.store.client.Dispatcher;
 import io.signalbox.store.client.FreshCall;
 import io.signalbox.store.client.ReadCall;

@@ -51,6 +51,9 @@ import org.slf4j.LoggerFactory;
 final class NodeProcess {
   private static final int MAX_DEFAULT_LOOPS = 16;
 
+  /** An owner reads no socket, so a write costs it less than half of what it costs its origin. */
+  private static final int SERVING_LOOPS_PER_OWNER = 2;
+
   /** What a node may take to stop, besides the time over which it sheds its clients. */
   private static final Duration MAX_STOPPING = Duration.ofSeconds(5);
 
@@ -96,12 +99,18 @@ final class NodeProcess {
       Loop loop = host.newLoop("server-" + number, SERVING_BEAT);
       serving.add(new Server.Seat(loop, stores.newSharingStore(loop), new SecureRandom()));
     }
+    List<Server.Seat> owning = new ArrayList<>();
+    for (int number = 1; number <= Math.ceilDiv(loopCount(), SERVING_LOOPS_PER_OWNER); number++) {
+      Loop loop = host.newLoop("owner-" + number);
+      owning.add(new Server.Seat(loop, Boolean.getBoolean("own") ? stores.newStore(loop) : stores.newSharingStore(loop), new SecureRandom()));
+    }
     String listenHost = configuration.get(Settings.SERVER_HOST);
     String peerHost = configuration.get(Settings.SERVER_PEER_HOST).orElse(listenHost);
     Address peerAddress = new Address(peerHost, configuration.get(Settings.SERVER_PEER_PORT));
     Server server =
         Server.start(
             serving,
+            owning,
             newSeat("timekeeper", stores),
             new Server.Peering(betweenNodes, peerAddress, advertisedHost(peerHost)),
             layerSettings(),

@@ -1,5 +1,6 @@
 package io.signalbox.layer.access;
 
+import java.util.OptionalLong;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -106,6 +107,16 @@ public final class Committer {
   /** Notes a version, just read at, from which work is cheaper to begin than from a newer one. */
   public void prefer(long version) {
     versions.prefer(version);
+  }
+
+  /** A version that is good enough to start from, if this loop has one. */
+  public OptionalLong recentVersion() {
+    return versions.recent();
+  }
+
+  /** Takes another loop's {@link #recentVersion}. */
+  public void learn(long version) {
+    versions.learn(version);
   }
 
   private void scheduleStart() {

@@ -1,5 +1,6 @@
 package io.signalbox.layer.access;
 
+import java.util.OptionalLong;
 import io.signalbox.contract.Store;
 import io.signalbox.runtime.Loop;
 import java.time.Duration;
@@ -52,14 +53,16 @@ final class Versions {
         });
   }
 
+  OptionalLong recent() {
+    return loop.nowNanos() - learnedNanos < RECENT.toNanos() ? OptionalLong.of(newest) : OptionalLong.empty();
+  }
+
   /** Gets a version that is good enough to start a transaction from, perhaps inside this call. */
   void recent(boolean mayLag, LongConsumer then, Runnable failed) {
     if (mayLag && loop.nowNanos() - preferredNanos < RECENT.toNanos()) {
       then.accept(preferred);
-    } else if (loop.nowNanos() - learnedNanos < RECENT.toNanos()) {
-      then.accept(newest);
     } else {
-      fresh(then, failed);
+      recent().ifPresentOrElse(then, () -> fresh(then, failed));
     }
   }
 }

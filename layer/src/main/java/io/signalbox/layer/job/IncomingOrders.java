@@ -22,6 +22,7 @@ final class IncomingOrders implements Link.Receiver {
   private final Executor executor;
   private boolean greeted;
   private boolean throttled;
+  private long lastTicket;
   private int outstanding;
   private long outstandingBytes;
 
@@ -50,8 +51,11 @@ final class IncomingOrders implements Link.Receiver {
 
   private void execute(PeerFrames.Forwarded forwarded, int bytes) {
     count(1, bytes);
+    // A vouch is good for one copy, so it must not outlast a repeat by whatever lies on the way.
+    boolean isRepeat = forwarded.ticket() <= lastTicket;
+    lastTicket = Math.max(lastTicket, forwarded.ticket());
     executor.execute(
-        forwarded.order(),
+        isRepeat ? forwarded.order().with(Vouch.WITHDRAWN) : forwarded.order(),
         forwarded.home(),
         answer -> {
           link.send(PeerFrames.answer(new PeerFrames.Answered(forwarded.ticket(), answer)));

@@ -62,6 +62,7 @@ final class Job implements Work {
   private Receipt briefDraft;
 
   private List<Touch> touches;
+  private int weightBytes;
   private int attempts;
   private boolean failing;
   private long failingSinceNanos;
@@ -79,6 +80,7 @@ final class Job implements Work {
     this.access = access;
     this.order = order;
     this.touches = Touch.of(order.calls());
+    this.weightBytes = order.weightBytes();
     this.home = home;
     this.bulletin = bulletin;
     this.answer = answer;
@@ -130,7 +132,7 @@ final class Job implements Work {
 
   @Override
   public int weightBytes() {
-    return order.weightBytes();
+    return weightBytes;
   }
 
   @Override
@@ -262,6 +264,7 @@ final class Job implements Work {
   private void halve() {
     order = order.halved();
     touches = Touch.of(order.calls());
+    weightBytes = order.weightBytes();
   }
 
   @Override

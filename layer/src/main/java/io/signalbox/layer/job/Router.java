@@ -74,7 +74,7 @@ public final class Router {
         link,
         self,
         maxCalls,
-        (order, home, answer) -> workshop.execute(order, home, bulletin, access.loop(), answer));
+        (order, home, answer) -> workshop.execute(order, home, bulletin, answer));
   }
 
   /** Bulletins come only while the store commits, so they are also the clock for peers' silence. */
@@ -144,7 +144,7 @@ public final class Router {
       if (home == null) {
         new Job(access, order, null, bulletin, this).submit();
       } else if (owner == null) {
-        workshop.execute(order, home, bulletin, access.loop(), this);
+        workshop.execute(order, home, bulletin, this);
       } else {
         forwarded.increment();
         owner.forward(order, home, this);

@@ -1,6 +1,5 @@
-package io.signalbox.store.client;
+package io.signalbox.runtime;
 
-import io.signalbox.runtime.Loop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
