@@ -45,7 +45,8 @@ public record Range(Key begin, Key end) {
         && (last[group] == 0 || (last[group] == 1 && last.length == group + 1));
   }
 
-  int sizeBytes() {
+  /** What reading this counts for against {@link Limits#MAX_TRANSACTION_BYTES}. */
+  public int sizeBytes() {
     return begin.length() + end.length();
   }
 }

@@ -50,11 +50,16 @@ public record Transaction(
     return readKeys.isEmpty() && readRanges.isEmpty();
   }
 
-  /** What these would count for against the limit. As in FoundationDB, a read key counts twice. */
+  /** What a read key counts for against the limit: twice, as in FoundationDB. */
+  public static int sizeBytes(Key read) {
+    return 2 * read.length() + 1;
+  }
+
+  /** What these would count for against the limit. */
   public static long sizeBytes(List<Key> keys, List<Range> ranges, List<Mutation> mutations) {
     long bytes = 0;
     for (Key key : keys) {
-      bytes += 2L * key.length() + 1;
+      bytes += sizeBytes(key);
     }
     for (Range range : ranges) {
       bytes += range.sizeBytes();

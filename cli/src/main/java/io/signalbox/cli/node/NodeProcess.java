@@ -102,7 +102,7 @@ final class NodeProcess {
     List<Server.Seat> owning = new ArrayList<>();
     for (int number = 1; number <= Math.ceilDiv(loopCount(), SERVING_LOOPS_PER_OWNER); number++) {
       Loop loop = host.newLoop("owner-" + number);
-      owning.add(new Server.Seat(loop, Boolean.getBoolean("own") ? stores.newStore(loop) : stores.newSharingStore(loop), new SecureRandom()));
+      owning.add(new Server.Seat(loop, stores.newSharingStore(loop), new SecureRandom()));
     }
     String listenHost = configuration.get(Settings.SERVER_HOST);
     String peerHost = configuration.get(Settings.SERVER_PEER_HOST).orElse(listenHost);

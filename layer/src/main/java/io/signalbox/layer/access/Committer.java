@@ -1,5 +1,6 @@
 package io.signalbox.layer.access;
 
+import java.util.function.Consumer;
 import java.util.OptionalLong;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.DistributionSummary;
@@ -212,8 +213,8 @@ public final class Committer {
         return;
       }
       if (fold.effects().changeNothing()) {
-        finish(fold.version());
-      } else if (fold.effects().sizeBytes() > Limits.MAX_TRANSACTION_BYTES) {
+        finish(work -> work.done(fold.version()));
+      } else if (fold.transaction() == null) {
         split(fold);
       } else {
         commit(fold);
@@ -232,15 +233,17 @@ public final class Committer {
     private void commit(Fold fold) {
       attempts.increment();
       store.commit(
-          fold.toTransaction(),
+          fold.transaction(),
           outcome -> {
             committed = outcome instanceof Outcome.Committed ? fold.draft() : null;
             if (outcome instanceof Outcome.Committed(long firstStamp, long version)) {
-              fold.works().forEach(work -> work.stamped(firstStamp));
               committedBytes.record(fold.effects().sizeBytes());
               folded.increment(fold.works().size() - 1);
               versions.learn(version);
-              finish(version);
+              finish(work -> {
+                work.stamped(firstStamp);
+                work.done(version);
+              });
             } else if (outcome == Outcome.Aborted.CONFLICT) {
               onConflict();
             } else if (outcome == Outcome.Aborted.TOO_LARGE) {
@@ -263,13 +266,13 @@ public final class Committer {
       }
     }
 
-    private void finish(long version) {
+    private void finish(Consumer<Work> ending) {
       conflicts = 0;
       maxWorks = (int) Math.min(Integer.MAX_VALUE, 2L * maxWorks);
       List<Work> finished = current.works();
       current = ahead;
       ahead = null;
-      Runnable tell = () -> finished.forEach(work -> work.done(version));
+      Runnable tell = () -> finished.forEach(ending);
       if (current == null) {
         tell.run();
         makeRoom();

@@ -1,5 +1,6 @@
 package io.signalbox.layer.access;
 
+import io.signalbox.contract.Limits;
 import io.signalbox.contract.Transaction;
 import io.signalbox.layer.data.Effects;
 import io.signalbox.layer.data.Snapshot;
@@ -18,6 +19,7 @@ final class Fold {
   private Draft previous;
   private Draft draft;
   private Effects effects;
+  private Transaction transaction;
   private boolean abandoned;
 
   /** The previous draft, if there is one, must have committed before this fold is sent. */
@@ -62,6 +64,9 @@ final class Fold {
       previous = null;
       draft = attempt;
       effects = result;
+      if (!result.changeNothing() && result.sizeBytes() <= Limits.MAX_TRANSACTION_BYTES) {
+        transaction = result.toTransaction(version(), Math.max(1, attempt.slots()));
+      }
       decided.run();
     }
   }
@@ -97,7 +102,8 @@ final class Fold {
     return effects;
   }
 
-  Transaction toTransaction() {
-    return effects.toTransaction(snapshot.version(), Math.max(1, draft.slots()));
+  /** Null if the fold changes nothing, or too much. */
+  Transaction transaction() {
+    return transaction;
   }
 }

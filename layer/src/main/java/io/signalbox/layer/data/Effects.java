@@ -13,24 +13,27 @@ public final class Effects {
   private final List<Range> ranges = new ArrayList<>();
   private final List<Mutation> mutations = new ArrayList<>();
   private final List<Subject> changed = new ArrayList<>();
-  private long sizeBytes = -1;
+  private long sizeBytes;
 
   void dependOn(Key key) {
     keys.add(key);
+    sizeBytes += Transaction.sizeBytes(key);
   }
 
   void dependOn(Range range) {
     ranges.add(range);
+    sizeBytes += range.sizeBytes();
   }
 
   /** Of the transactions that take a turn at one key from the same version, only one commits. */
   void takeTurn(Key turn) {
-    keys.add(turn);
-    mutations.add(new Mutation.Clear(turn));
+    dependOn(turn);
+    add(new Mutation.Clear(turn));
   }
 
   void add(Mutation mutation) {
     mutations.add(mutation);
+    sizeBytes += mutation.sizeBytes();
   }
 
   /** Whatever changes what a backup holds says so here, for the {@link Trail}. */
@@ -48,17 +51,14 @@ public final class Effects {
     ranges.addAll(other.ranges);
     mutations.addAll(other.mutations);
     changed.addAll(other.changed);
+    sizeBytes += other.sizeBytes;
   }
 
   public boolean changeNothing() {
     return mutations.isEmpty();
   }
 
-  /** Nothing may be added afterwards. */
   public long sizeBytes() {
-    if (sizeBytes < 0) {
-      sizeBytes = Transaction.sizeBytes(keys, ranges, mutations);
-    }
     return sizeBytes;
   }
 
