@@ -1,6 +1,5 @@
 package io.signalbox.layer;
 
-import java.util.function.Function;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.signalbox.contract.Store;
 import io.signalbox.layer.access.Access;
@@ -20,11 +19,12 @@ import io.signalbox.runtime.Network.Acceptor;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /**
- * One server: some loops that serve clients, some that own contended nodes, and one that keeps time and cleans up. It keeps
- * nothing that matters, and its loops share nothing but immutable messages.
+ * One server: some loops that serve clients, some that own contended nodes, and one that keeps time
+ * and cleans up. It keeps nothing that matters, and its loops share nothing but immutable messages.
  */
 public final class Server {
   /** A loop and what is its alone. Session passwords are drawn from the random source. */
@@ -60,7 +60,8 @@ public final class Server {
       MeterRegistry meters) {
     Server server = new Server();
     long id = timekeeping.random.nextLong();
-    Function<Seat, Access> open = seat -> Access.of(seat.loop, seat.store, settings, wallClock, meters);
+    Function<Seat, Access> open =
+        seat -> Access.of(seat.loop, seat.store, settings, wallClock, meters);
     List<Access> owners = owning.stream().map(open).toList();
     List<Clientele> clienteles = new ArrayList<>();
     for (int i = 0; i < serving.size(); i++) {

@@ -29,6 +29,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Hot nodes: marks, homes, folds, and their traps. All times are virtual. */
@@ -38,36 +39,6 @@ class ContentionTest {
   private final Rig rig = new Rig(SERVERS);
   private final Client admin = rig.connect(0);
   private final List<Hammer> hammers = new ArrayList<>();
-
-  /** A client that sends its next request as soon as the last one is answered. */
-  private final class Hammer {
-    private final int server;
-    private final Client client;
-    private final IntFunction<Op> next;
-    private final List<Frame> replies = new ArrayList<>();
-    private Duration longestWait = Duration.ZERO;
-    private Duration sentAt;
-    private int xid;
-
-    Hammer(int server, IntFunction<Op> next) {
-      this.server = server;
-      this.client = rig.connect(server);
-      this.next = next;
-    }
-
-    void poll(boolean goOn) {
-      if (xid != 0 && client.hasReply(xid)) {
-        replies.add(client.reply(xid));
-        Duration wait = rig.now().minus(sentAt);
-        longestWait = wait.compareTo(longestWait) > 0 ? wait : longestWait;
-        xid = 0;
-      }
-      if (xid == 0 && goOn) {
-        sentAt = rig.now();
-        xid = client.send(next.apply(replies.size()));
-      }
-    }
-  }
 
   @BeforeEach
   void createNodes() {
@@ -126,7 +97,7 @@ class ContentionTest {
   void anOwnerThatDiesWithItsAnswersUnsentLosesNone(int victim) {
     IntStream.range(0, 12)
         .filter(i -> i % SERVERS != victim)
-        .forEach(i -> hammers.add(new Hammer(i % SERVERS, _ -> create("/q/", SEQUENTIAL))));
+        .forEach(i -> hammers.add(new Hammer(rig, i % SERVERS, _ -> create("/q/", SEQUENTIAL))));
     run(ofMillis(500));
     ModelStore.Hold fold = rig.store.holdNext(Rig.touching("/q"));
     run(ofMillis(20));
@@ -158,7 +129,7 @@ class ContentionTest {
   void plainCreatesDoNotStarveASequentialOne() {
     for (int i = 0; i < 20; i++) {
       String prefix = "/q/plain-" + i + "-";
-      hammers.add(new Hammer(i % SERVERS, n -> create(prefix + n, PERSISTENT)));
+      hammers.add(new Hammer(rig, i % SERVERS, n -> create(prefix + n, PERSISTENT)));
     }
     assertNeverStarves(_ -> create("/q/", SEQUENTIAL));
   }
@@ -167,7 +138,7 @@ class ContentionTest {
   void childrenComingAndGoingDoNotStarveASetOfTheirParent() {
     for (int i = 0; i < 20; i++) {
       String child = "/q/" + i;
-      hammers.add(new Hammer(i % SERVERS, n -> n % 2 == 0 ? create(child, 0) : delete(child)));
+      hammers.add(new Hammer(rig, i % SERVERS, n -> n % 2 == 0 ? create(child, 0) : delete(child)));
     }
     assertNeverStarves(_ -> set("/q", "v"));
   }
@@ -195,7 +166,7 @@ class ContentionTest {
 
   @Test
   void underOverloadWritesWaitTheirTurnOutsideTheStoreWhileHeartbeatsGoOn() {
-    IntStream.range(0, 1000).forEach(_ -> hammers.add(new Hammer(0, _ -> set("/a", "v"))));
+    IntStream.range(0, 1000).forEach(_ -> hammers.add(new Hammer(rig, 0, _ -> set("/a", "v"))));
     int[] inFlight = new int[1];
     Predicate<Transaction> counted =
         Rig.touching("/a").and(txn -> (inFlight[0] += txn.slots()) > 0);
@@ -269,7 +240,7 @@ class ContentionTest {
     admin.must(set("/a", "between its read and its commit"));
     rig.server(1).pause();
     write.release();
-    hammers.add(new Hammer(0, _ -> set("/a", "v")));
+    hammers.add(new Hammer(rig, 0, _ -> set("/a", "v")));
     run(ofSeconds(13));
     rig.server(1).resume();
     rig.await(() -> !sleeper.isConnected());
@@ -357,21 +328,22 @@ class ContentionTest {
     }
   }
 
+  /** A fault pauses its caller for up to half a second, so only a long run has a steady rate. */
   @ParameterizedTest
-  @ValueSource(longs = {0, 2})
-  void everyWriteIsJudgedByTheAclThatItsZxidFollows(long faultPercent) {
+  @CsvSource({"0, 3, 20", "2, 30, 150"})
+  void everyWriteIsJudgedByTheAclThatItsZxidFollows(long faultPercent, int seconds, int minFlips) {
     hammer(1, i -> Client.setAcl("/q", AclTest.anyone(i % 2 == 0 ? AclTest.ADMIN : AclTest.ALL)));
     hammer(8, _ -> create("/q/", SEQUENTIAL));
     hammer(4, _ -> set("/q", "v"));
     hammer(4, _ -> delete("/q/none"));
     hammer(4, _ -> get("/q", false));
     rig.store.setProbabilityOfEveryFault(faultPercent / 100.0);
-    run(ofSeconds(3));
+    run(ofSeconds(seconds));
     rig.store.setProbabilityOfEveryFault(0);
     settle();
 
     List<Frame> flips = hammers.getFirst().replies;
-    assertThat(flips).hasSizeGreaterThan(20).allMatch(flip -> flip.error() == ErrorCode.OK);
+    assertThat(flips).hasSizeGreaterThan(minFlips).allMatch(flip -> flip.error() == ErrorCode.OK);
     for (Hammer hammer : hammers.subList(1, hammers.size())) {
       assertThat(hammer.replies).extracting(Frame::error).contains(ErrorCode.NO_AUTH);
       for (Frame reply : hammer.replies) {
@@ -385,7 +357,7 @@ class ContentionTest {
 
   private void assertNeverStarves(IntFunction<Op> request) {
     run(ofMillis(300));
-    Hammer victim = new Hammer(1, request);
+    Hammer victim = new Hammer(rig, 1, request);
     run(ofMillis(100));
     hammers.add(victim);
     run(ofSeconds(2));
@@ -407,22 +379,15 @@ class ContentionTest {
   }
 
   private void hammer(int clients, IntFunction<Op> request) {
-    IntStream.range(0, clients).forEach(i -> hammers.add(new Hammer(i % SERVERS, request)));
+    IntStream.range(0, clients).forEach(i -> hammers.add(new Hammer(rig, i % SERVERS, request)));
   }
 
   private void run(Duration duration) {
-    for (long left = duration.toMillis(); left > 0; left--) {
-      hammers.forEach(hammer -> hammer.poll(true));
-      rig.runFor(ofMillis(1));
-    }
+    Hammer.run(rig, hammers, duration);
   }
 
   private void settle() {
-    rig.await(
-        () -> {
-          hammers.forEach(hammer -> hammer.poll(false));
-          return hammers.stream().allMatch(hammer -> hammer.xid == 0);
-        });
+    Hammer.settle(rig, hammers);
   }
 
   private List<Frame> replies() {

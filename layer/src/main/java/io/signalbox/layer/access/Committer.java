@@ -1,11 +1,8 @@
 package io.signalbox.layer.access;
 
-import java.util.function.Consumer;
-import java.util.OptionalLong;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.signalbox.contract.Limits;
 import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Store;
 import io.signalbox.layer.Tuning;
@@ -20,6 +17,8 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /**
  * Takes one loop's {@link Work} through read, decide and commit, until it has happened.
@@ -240,10 +239,11 @@ public final class Committer {
               committedBytes.record(fold.effects().sizeBytes());
               folded.increment(fold.works().size() - 1);
               versions.learn(version);
-              finish(work -> {
-                work.stamped(firstStamp);
-                work.done(version);
-              });
+              finish(
+                  work -> {
+                    work.stamped(firstStamp);
+                    work.done(version);
+                  });
             } else if (outcome == Outcome.Aborted.CONFLICT) {
               onConflict();
             } else if (outcome == Outcome.Aborted.TOO_LARGE) {

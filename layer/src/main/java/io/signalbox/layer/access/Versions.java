@@ -1,9 +1,9 @@
 package io.signalbox.layer.access;
 
-import java.util.OptionalLong;
 import io.signalbox.contract.Store;
 import io.signalbox.runtime.Loop;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 
 /** The newest version that one loop knows of. */
@@ -54,7 +54,9 @@ final class Versions {
   }
 
   OptionalLong recent() {
-    return loop.nowNanos() - learnedNanos < RECENT.toNanos() ? OptionalLong.of(newest) : OptionalLong.empty();
+    return loop.nowNanos() - learnedNanos < RECENT.toNanos()
+        ? OptionalLong.of(newest)
+        : OptionalLong.empty();
   }
 
   /** Gets a version that is good enough to start a transaction from, perhaps inside this call. */

@@ -1,11 +1,10 @@
 package io.signalbox.layer.data;
 
-import java.util.function.LongPredicate;
-import static java.util.stream.Collectors.toSet;
 import static io.signalbox.layer.data.Keyspace.BELL;
 import static io.signalbox.layer.data.Keyspace.LOG;
 import static io.signalbox.layer.data.Keyspace.PRESENT;
 import static io.signalbox.layer.data.Keyspace.TRIMMED;
+import static java.util.stream.Collectors.toSet;
 
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
@@ -14,6 +13,7 @@ import io.signalbox.contract.Row;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /**
  * How servers learn what concerns their sessions, without looking at each of them.
@@ -31,10 +31,10 @@ public final class Feeds {
    * A feed that nobody tails. It names every session that is fenced, and every one whose order was
    * done a second way, so that an owner can trust an origin's word about all the others.
    */
-  public static final int DOUBTS = COUNT;
+  public static final int DOUBTS = COUNT + 1;
 
   /** The feed that every loop tails, for changes that a crowd follows. */
-  public static final int SHARED = COUNT + 1;
+  public static final int SHARED = COUNT;
 
   /** With this many doubts, reading a session is cheaper than reading on. */
   private static final int MAX_DOUBTS = 64;

@@ -63,7 +63,10 @@ public final class Logs {
     into.dependOn(Range.startingWith(Keyspace.followers(watch)));
   }
 
-  /** Whether anybody follows the data of a child that {@linkplain Paths#looksNumbered looks numbered}. */
+  /**
+   * Whether anybody follows the data of a child that {@linkplain Paths#looksNumbered looks
+   * numbered}.
+   */
   public Part<Boolean> followsNumbered(String parent) {
     return new Part<>(
         Range.startingWith(Keyspace.followersOfNumbered(parent)), 1, rows -> !rows.isEmpty());
@@ -207,7 +210,10 @@ public final class Logs {
     return end;
   }
 
-  /** A follow is listed under the watch, for writers, and under the session, for cleaners. One that a sequential create could fire is also listed under the parent. */
+  /**
+   * A follow is listed under the watch, for writers, and under the session, for cleaners. One that
+   * a sequential create could fire is also listed under the parent.
+   */
   private static List<Key> followKeys(long session, Watch watch) {
     String path = watch.path();
     Key underWatch = Keyspace.withId(Keyspace.followers(watch), session);
@@ -218,7 +224,8 @@ public final class Logs {
     if (watch.kind() != Watch.Kind.DATA || !Paths.looksNumbered(path)) {
       return List.of(underWatch, underSession);
     }
-    Key child = Keyspace.followersOfNumbered(Paths.parent(path)).append(Paths.name(path).getBytes(UTF_8));
+    Key child =
+        Keyspace.followersOfNumbered(Paths.parent(path)).append(Paths.name(path).getBytes(UTF_8));
     return List.of(underWatch, underSession, Keyspace.withId(child, session));
   }
 }

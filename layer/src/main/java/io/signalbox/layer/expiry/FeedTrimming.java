@@ -21,7 +21,8 @@ record FeedTrimming(int slice, long throughZxid, long minVersion) implements Wor
   }
 
   private IntStream feeds() {
-    return IntStream.iterate(slice, feed -> feed <= Feeds.DOUBTS, feed -> feed + Expiry.SLICES);
+    return IntStream.iterate(slice, feed -> feed <= Feeds.DOUBTS, feed -> feed + Expiry.SLICES)
+        .filter(feed -> feed != Feeds.SHARED);
   }
 
   private boolean hasOldEnd(int feed, Draft draft) {

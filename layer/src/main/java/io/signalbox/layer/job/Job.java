@@ -193,7 +193,8 @@ final class Job implements Work {
   }
 
   private boolean isVouchedFor(Draft draft) {
-    return vouched || (attempts == 1 && order.vouch().holds(order.id().session(), draft.snapshot()));
+    return vouched
+        || (attempts == 1 && order.vouch().holds(order.id().session(), draft.snapshot()));
   }
 
   private boolean isFirstAttempt() {

@@ -17,8 +17,14 @@ import java.util.List;
  * @param calls consecutive reads and writes, or none
  */
 public record Order(
-    JobId id, Credentials credentials, long minVersion, List<Call> calls, Upkeep upkeep, Vouch vouch) {
-  public Order(JobId id, Credentials credentials, long minVersion, List<Call> calls, Upkeep upkeep) {
+    JobId id,
+    Credentials credentials,
+    long minVersion,
+    List<Call> calls,
+    Upkeep upkeep,
+    Vouch vouch) {
+  public Order(
+      JobId id, Credentials credentials, long minVersion, List<Call> calls, Upkeep upkeep) {
     this(id, credentials, minVersion, calls, upkeep, Vouch.NONE);
   }
 

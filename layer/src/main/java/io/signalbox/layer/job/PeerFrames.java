@@ -53,7 +53,11 @@ public final class PeerFrames {
     }
     ByteBuffer frame = ByteBuffer.allocate(bytes).putLong(forwarded.ticket);
     frame.putLong(order.id().session()).putLong(order.id().epoch()).putLong(order.id().sequence());
-    frame.putLong(order.minVersion()).putLong(order.vouch().throughVersion()).putInt(home.length).put(home);
+    frame
+        .putLong(order.minVersion())
+        .putLong(order.vouch().throughVersion())
+        .putInt(home.length)
+        .put(home);
     frame.put((byte) order.upkeep().feed()).putInt(order.upkeep().follow().size());
     for (Watch watch : order.upkeep().follow()) {
       byte[] path = watch.path().getBytes(UTF_8);
@@ -87,7 +91,12 @@ public final class PeerFrames {
       }
       Order order =
           new Order(
-              id, new Credentials(ids), minVersion, calls, Order.Upkeep.following(feed, follow), vouch);
+              id,
+              new Credentials(ids),
+              minVersion,
+              calls,
+              Order.Upkeep.following(feed, follow),
+              vouch);
       return makesSense(order) ? Optional.of(new Forwarded(ticket, order, home)) : Optional.empty();
     } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
       return Optional.empty();

@@ -10,8 +10,8 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
- * One serving loop's way to the <i>owning</i> loops, which do the jobs whose homes this server owns.
- * They serve no client, because a home goes no faster than its one loop.
+ * One serving loop's way to the <i>owning</i> loops, which do the jobs whose homes this server
+ * owns. They serve no client, because a home goes no faster than its one loop.
  */
 public final class Workshop {
   private record Bench(Access owner, Executor there, Executor back) {}

@@ -225,7 +225,9 @@ public final class Draft {
     return next == null ? OptionalLong.empty() : OptionalLong.of(next - 1);
   }
 
-  /** Asks ahead of need for all that a sequential create will read, if that is as little as can be. */
+  /**
+   * Asks ahead of need for all that a sequential create will read, if that is as little as can be.
+   */
   boolean expectsVacancy(String parent, String prefix) {
     return vacancies.get(parent) instanceof Vacancies next && next.cover(prefix);
   }

@@ -38,7 +38,8 @@ final class Vacancies {
    * @param justNamed paths that look numbered, of the previous transaction's plain creates
    * @param previous that transaction's, or null
    */
-  Vacancies(Snapshot snapshot, String parent, long first, Set<String> justNamed, Vacancies previous) {
+  Vacancies(
+      Snapshot snapshot, String parent, long first, Set<String> justNamed, Vacancies previous) {
     this.snapshot = snapshot;
     this.parent = parent;
     this.first = first;
