@@ -10,10 +10,12 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.layer.Client.Frame;
+import io.signalbox.layer.data.Feeds;
 import io.signalbox.wire.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +32,7 @@ class StormTest {
   private final Rig rig = new Rig(SERVERS);
   private final Client admin = rig.connect(0);
   private final List<Hammer> hammers = new ArrayList<>();
+  private final List<String> named = new ArrayList<>();
 
   @BeforeEach
   void beginStorm() {
@@ -51,14 +54,14 @@ class StormTest {
 
   @Test
   void aNumberedNameThatIsTakenIsNeverGivenOutAgain() {
-    for (int i = 0; i < SERVERS; i++) {
-      // From the fold that it joins itself to some folds later.
-      hammers.add(new Hammer(rig, i, n -> create(numbered(answered() + n * 37 % 600), PERSISTENT)));
+    for (int ahead = 100; ahead < 700; ahead += 20) {
+      createOutright(numbered(nextNumber() + ahead));
+      // As in ZooKeeper, a refused create takes no number: only a plain one gets past the name.
+      createOutright("/q/plain-" + ahead);
     }
-    run(ofSeconds(1));
 
     assertEachCreateHappenedOnce();
-    assertThat(hammers.subList(0, CREATORS))
+    assertThat(hammers)
         .flatExtracting(hammer -> hammer.replies)
         .extracting(Frame::error)
         .contains(ErrorCode.NODE_EXISTS);
@@ -70,7 +73,7 @@ class StormTest {
     for (int ahead = 100; ahead < 700; ahead += 50) {
       Client watcher = rig.connect(ahead % SERVERS);
       run(ofMillis(30));
-      String path = numbered(answered() + ahead);
+      String path = numbered(nextNumber() + ahead);
       int xid = watcher.send(exists(path, true));
       run(ofMillis(80));
       if (watcher.reply(xid).error() == ErrorCode.NO_NODE) {
@@ -86,13 +89,16 @@ class StormTest {
 
   /** The longer sleep outlasts the doubts that would have warned it. */
   @ParameterizedTest
-  @CsvSource({"1, 1", "2, 1", "0, 1", "1, 14", "2, 14", "0, 14"})
+  @CsvSource({"1, 1", "2, 1", "0, 1", "1, 30", "2, 30", "0, 30"})
   void anOwnerThatWakesRepeatsNoOrderThatWasVouchedFor(int victim, int sleepSeconds) {
     Hammer.settle(rig, hammers);
     List<Hammer> few = hammers.stream().filter(hammer -> hammer.server != victim).limit(8).toList();
     rig.server(victim).pause();
     Hammer.run(rig, few, ofMillis(1));
     rig.runFor(ofSeconds(sleepSeconds));
+    if (sleepSeconds > 1) {
+      assertThat(rig.keys(key -> key.startsWith("z" + Feeds.DOUBTS + "\\x00l"))).isEmpty();
+    }
     rig.server(victim).resume();
     rig.runFor(ofSeconds(1));
 
@@ -115,11 +121,19 @@ class StormTest {
     assertThat(mover.call(exists("/q", false)).stat().getNumChildren()).isEqualTo(children);
   }
 
+  private void createOutright(String path) {
+    int xid = admin.send(create(path, PERSISTENT));
+    run(ofMillis(40));
+    if (admin.reply(xid).error() == ErrorCode.OK) {
+      named.add(path);
+    }
+  }
+
   private void assertEachCreateHappenedOnce() {
     Hammer.settle(rig, hammers);
     Client auditor = rig.connect(0);
     assertThat(auditor.call(list("/q", false)).children().stream().map("/q/"::concat).sorted())
-        .isEqualTo(created().stream().sorted().toList());
+        .isEqualTo(Stream.concat(created().stream(), named.stream()).sorted().toList());
   }
 
   private List<String> created() {
@@ -130,13 +144,9 @@ class StormTest {
         .toList();
   }
 
-  private int answered() {
-    return hammers.stream()
-        .mapToInt(
-            hammer ->
-                (int)
-                    hammer.replies.stream().filter(reply -> reply.error() == ErrorCode.OK).count())
-        .sum();
+  /** As far as the clients know. */
+  private int nextNumber() {
+    return created().size() + named.size();
   }
 
   private static String numbered(int number) {
