@@ -23,8 +23,9 @@ entries call the *shared log* is now the shared feed. In tables, `a / b / c` are
 - [The key layout](key-layout.md)
 - [Exactly once, by receipts](exactly-once.md)
 - [Watches](watches.md), and [persistent and recursive ones](standing-watches.md)
+- [Catching up a page at a time](catching-up.md)
 - [Containers and TTL nodes](containers-and-ttl.md)
-- [Time and expiry](time-and-expiry.md)
+- [Time and expiry](time-and-expiry.md), and [a dead client's backlog](a-dead-clients-backlog.md)
 - [Access control](access-control.md), and [what TLS costs](tls.md)
 - [What all of these cost the main job](what-the-features-cost.md)
 

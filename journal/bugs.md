@@ -46,8 +46,10 @@ entries on speed.
 | | A loop that had missed more of the shared feed than it could read in a version's 5 s never served again. | `FeedTest` |
 | | After a stall, an event held up a connection with a full inbox until its client gave up. | `SessionLifeTest` |
 | | A store could find a job of thousands of short watches too large, and it was tried for ever. | `TooLargeTest` |
-| | **Not fixed:** a session's catch-up that cannot be read in 5 s is tried for ever. | [limits](../docs/guarantees.md#persistent-and-recursive-watches) |
-| chaos with `fleet` beside it | At an overloaded server, a dead client's unanswered requests **kept its lock alive**. Not fixed past 16 kB of them. | [checking](checking-the-promises.md#what-it-found-a-dead-clients-backlog-kept-its-lock) |
+| | A session whose catch-up, or list of follows, could not be read in 5 s was never served. | [catching up](catching-up.md) |
+| chaos with `fleet` beside it | At an overloaded server, a dead client's unanswered requests **kept its lock alive**. The first fix covered only 16 kB of them. | [checking](checking-the-promises.md#what-it-found-a-dead-clients-backlog-kept-its-lock) |
+| testing that limit | Past it no overload was needed: one deep pipeline **kept a dead client's lock alive**. | [backlog](a-dead-clients-backlog.md) |
+| reading the host | A timer that an eager task had cancelled could still fire. | `HostLoopTest` |
 | the fuzzer | Nothing. | [simulator](simulator.md#fuzzing) |
 
 Three of those found by reading the store had survived 10,000 seeds. The late close needs real files, and the

@@ -169,9 +169,9 @@ heartbeat when it was at last delivered. In a scripted test a lock with a timeou
 | Hang up on whoever has been held back for seconds. | Thousands would reconnect to an overloaded service. |
 | **Ask the link when bytes last came.** | A paused link already reads 16 kB ahead, to see a close. |
 
-Only the last was built (fa07a90). The server still presumes if those 16 kB are full, so a client that dies
-with more than that unread can outlast the deadline. That is now among the promise's limits. No light run
-could have found this: it takes 16 MB of calls waiting at one loop.
+Only the last was built (fa07a90). The server still presumed if those 16 kB were full, and
+[a second fix](a-dead-clients-backlog.md) replaced this one. No light run could have found it: with so few requests
+unanswered, it takes 16 MB of calls waiting at one loop.
 
 ### The runs
 
@@ -196,9 +196,11 @@ The run on afd689d had two. "Recorded" counts answered requests, the reads that 
 
 No other promise was broken, `fleet` had no wrong answer, and no node stopped by itself. The run on afd689d
 began before the fix was written. Its ten late sessions had 40 to 77 requests unanswered, like the first three.
-**One of them is not fully explained.** Client 16 fell silent at 184 s, and its nodes were still read at 364 s, after
-every server had been killed, which no backlog survives. It may have resumed its overdue session and kept it alive.
-That was not checked in the history.
+One looked worse: client 16 fell silent at 184.5 s, and its nodes were still read at 364 s, after every server had
+been killed. The history shows the same bug, and no other. Four creates from its backlog were first seen between
+190.8 and 192.7 s, and each reply counted as a heartbeat, so the session was not due before about 199 s. The client came back at
+197.8, was admitted, and used the session until 359.6. After its next silence it was told "expired". The checker
+had named the last sighting of a node, but not that the silence had ended. It now does.
 In that run 2,037 of the fleet's sessions also ended. Nearly all went when a stalled server, a killed store
 and killed servers left their clients without an answer for 4T/3.
 
@@ -245,7 +247,7 @@ was written by the code's authors, and was not repeated for this list.
 | The real Go client and kazoo | guarantees | Ours only behave as those do on the wire. |
 | Long TTLs, five minutes or a million changes of catching up, a multi of 10 MB, suffixes past 2^31, null data | guarantees | Scripted tests, for some. |
 | Commits resume within a second; slow, full, corrupt or foreign disks; `force-rejoin` | store | `NodeFaultsTest`, `DiskFaultsTest`, `OperatorTest`, `bench store` |
-| Events withheld by an ACL; `ip`, `x509` and SASL; TLS for clients; strangers kept out; the limits | security | `AclTest`, `AccessTest`, `TlsTest`, `ClientLimitsTest` |
+| Events withheld by an ACL (recorded since, for a persistent watch); `ip`, `x509` and SASL; TLS for clients; strangers kept out; the limits | security | `AclTest`, `AccessTest`, `TlsTest`, `ClientLimitsTest` |
 | A drain exits with 0 within 10 s, and a request that it cuts off had no effect; `/live` and `/ready` | deploying | The checker allows such a request either outcome. `DrainTest`, `RollingRestartTest`, `MonitoringTest` |
 | Import and restore, also when killed; sessions carried over; `--above` | migrating | `ImportTest`, `BackupAndRestoreTest`, `LoadTest` |
 | FoundationDB cut off or losing disks; its rules for zxids | its guide | Nothing for the first. `FoundationDbTrapsTest` |

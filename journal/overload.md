@@ -33,13 +33,13 @@ The target was 50 ms at first, which a healthy store on crowded machines needs a
 98 ms, and with 200 ms it kept 85% of that under overload. Hence 100.
 
 **Memory.** A connection could have 2,048 calls or 2 MB waiting, which for 15,000 connections is no bound
-at all. Past 16 MB in one loop, a connection is now read only when it has nothing waiting (`Clientele`).
+at all. Past 16 MB in one loop, a connection's next call is now decoded only when it has none waiting (`Clientele`).
 That is also fair: each session gets one step at a time, however much it has sent. At first it let
 [a dead client keep its lock](checking-the-promises.md#what-it-found-a-dead-clients-backlog-kept-its-lock).
 
 That bound brought a bug with it. A connection that is not being read was presumed alive, so a dead client's lock
-lasted as long as its backlog: 18 s with a timeout of 6, in a chaos run under load. The link now says when the
-client last sent anything (fa07a90). Behind more than 16 kB of unread requests it still cannot tell.
+lasted as long as its backlog: 18 s with a timeout of 6, in a chaos run under load. Connections are now
+[always read](a-dead-clients-backlog.md).
 
 **Heartbeats and cleanup** wait at none of these gates. Heartbeats are committed directly, and cleanup has a
 loop of its own.

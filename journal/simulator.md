@@ -152,8 +152,10 @@ and did not. Writing its scripted test showed why.
 
 **ACLs.** Clients log in as one of two users, for one connection only, and keep giving one node to either
 or to all. The checker knows the ACL between two acknowledged `setACL`s whose versions are consecutive, and
-wants a refusal exactly when that ACL says so: some 50 refusals a seed. It found nothing in Signalbox. The
-node is never watched, so ACLs on events are left to `AclTest`.
+wants a refusal exactly when that ACL says so: some 50 refusals a seed. It found nothing in Signalbox. Later
+the node got persistent watches. A stranger must not hear of a request's change, and a client whose login is
+known to have counted must: some 35 such events a seed. That found nothing either in 300 seeds. Sending all
+events, or none of the guarded ones, each failed 12 seeds of 14. One-shot watches are left to `AclTest`.
 
 With all this, seeds 1 to 700 passed just before commit 3e300a5 and 701 to 3,000 on it, at about a second
 of a core each.

@@ -88,6 +88,6 @@ highest version that any had asked for. One order with an impossible version thu
 each waits only for its own. Fixing that showed a second fault: a slow load of the whole copy was
 thrown away if a later read of the end had overtaken it, and so under load would have been repeated for ever.
 
-Not done: a backlog is read whole, up to a million changes for a watch. A recursive watch with more than
+A backlog was read whole at first, and is now [read in pages](catching-up.md). Not done: a recursive watch with more than
 eight followers puts every change below it in the shared feed, which all loops read. On `/` at the full
 rate that would be the limit of the cluster.
