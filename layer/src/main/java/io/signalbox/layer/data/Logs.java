@@ -89,7 +89,7 @@ public final class Logs {
   /** The next watches that a session follows. */
   public Part<List<Watch>> followsAfter(long session, Watch last, int limit) {
     Range all = Range.startingWith(Keyspace.belongings(session, FOLLOW));
-    return follows(session, all.after(followKeys(session, last).getLast()), limit);
+    return follows(session, all.after(keyUnderSession(session, last)), limit);
   }
 
   private static Part<List<Watch>> follows(long session, Range range, int limit) {
@@ -217,15 +217,18 @@ public final class Logs {
   private static List<Key> followKeys(long session, Watch watch) {
     String path = watch.path();
     Key underWatch = Keyspace.withId(Keyspace.followers(watch), session);
-    Key underSession =
-        Keyspace.belongings(session, FOLLOW)
-            .append((byte) watch.kind().ordinal())
-            .append(path.getBytes(UTF_8));
+    Key underSession = keyUnderSession(session, watch);
     if (watch.kind() != Watch.Kind.DATA || !Paths.looksNumbered(path)) {
       return List.of(underWatch, underSession);
     }
     Key child =
         Keyspace.followersOfNumbered(Paths.parent(path)).append(Paths.name(path).getBytes(UTF_8));
     return List.of(underWatch, underSession, Keyspace.withId(child, session));
+  }
+
+  private static Key keyUnderSession(long session, Watch watch) {
+    return Keyspace.belongings(session, FOLLOW)
+        .append((byte) watch.kind().ordinal())
+        .append(watch.path().getBytes(UTF_8));
   }
 }
