@@ -4,7 +4,6 @@ import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Transaction;
-import io.signalbox.store.protocol.BatchFormat;
 import io.signalbox.store.protocol.Calls;
 import io.signalbox.store.protocol.Codec;
 import io.signalbox.store.protocol.Rounds;
@@ -35,7 +34,7 @@ public final class CommitCall extends Call {
         heaviest = mutation;
       }
     }
-    return heaviest == null ? null : BatchFormat.keyOf(heaviest);
+    return heaviest == null ? null : heaviest.leastKey();
   }
 
   @Override

@@ -62,7 +62,7 @@ public final class BatchFormat {
     Writer run = new Writer(256);
     Key group = null;
     for (Mutation mutation : transaction.mutations()) {
-      Key next = isWide(mutation) ? NO_GROUP : groupOf(keyOf(mutation), group);
+      Key next = isWide(mutation) ? NO_GROUP : groupOf(mutation.leastKey(), group);
       if (next != group) {
         putRun(out, group, run, layout);
         group = next;
@@ -176,7 +176,7 @@ public final class BatchFormat {
       footprints[count++] = footprint(~layout.hashOfGroup(range.begin()), READ);
     }
     for (Mutation mutation : transaction.mutations()) {
-      Key key = keyOf(mutation);
+      Key key = mutation.leastKey();
       if (mutation instanceof Mutation.ClearRange || mutation instanceof Mutation.SetStampedKey) {
         footprints[count++] = footprint(~layout.hashOfGroup(key), WRITE | SWEEP);
       } else {
@@ -216,18 +216,6 @@ public final class BatchFormat {
   private static Key groupOf(Key key, Key previous) {
     Key group = new Key(Arrays.copyOf(key.bytes(), key.groupLength()));
     return previous != NO_GROUP && group.equals(previous) ? previous : group;
-  }
-
-  /** A key in the group that the mutation changes. */
-  public static Key keyOf(Mutation mutation) {
-    return switch (mutation) {
-      case Mutation.Set set -> set.key();
-      case Mutation.Clear clear -> clear.key();
-      case Mutation.ClearRange clear -> clear.range().begin();
-      case Mutation.Add add -> add.key();
-      case Mutation.SetStampedKey set -> set.prefix();
-      case Mutation.SetStampedValue set -> set.key();
-    };
   }
 
   private static int flags(Transaction transaction) {

@@ -4,7 +4,6 @@ import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Range;
 import io.signalbox.contract.Row;
-import io.signalbox.store.protocol.BatchFormat;
 import io.signalbox.store.protocol.Codec;
 import io.signalbox.store.protocol.GroupName;
 import io.signalbox.store.protocol.Layout;
@@ -25,7 +24,7 @@ final class WholeKeys {
       partition.clearWide(range, Rounds.ofVersion(stamp));
       return;
     }
-    GroupName name = nameOf(BatchFormat.keyOf(mutation));
+    GroupName name = nameOf(mutation.leastKey());
     Writer out = new Writer(64);
     Codec.putMutation(out, mutation, name.bytes().length);
     partition.apply(name, out.finish(), stamp);
