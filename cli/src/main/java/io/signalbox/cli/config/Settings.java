@@ -65,7 +65,7 @@ public final class Settings {
           "store.lanes",
           Values.between(0, 8),
           "0",
-          "How many logs the store has, for good. 0 means one a node, up to 8.");
+          "How many logs the store has, for good. 0 means one a node, up to 16.");
 
   public static final Setting<Integer> STORE_FRONT_LOOPS =
       new Setting<>(
