@@ -32,3 +32,31 @@ maven() {
   MAVEN_OPTS="--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${MAVEN_OPTS:-}" \
     mvn --batch-mode --no-transfer-progress --threads 1C "$@"
 }
+
+# A virtual machine's disk may send all its interrupts to one core. The scheduler takes that core for
+# as good as any, and a busy loop that it leaves there falls behind for seconds. So a process with
+# 16 cores or more keeps off the core of a device that makes most of the machine's interrupts.
+avoid_interrupted_core() {
+  local line cores
+  command -v taskset >/dev/null && [[ -r /proc/interrupts ]] || return 0
+  line=$(awk 'NR == 1 { cores = NF }
+    $1 ~ /^[0-9]+:$/ {
+      count = 0
+      for (i = 2; i <= cores + 1; i++) count += $i
+      all += count
+      if (count > most) { most = count; line = $1 + 0 }
+    }
+    END { if (most > all / 2) print line }' /proc/interrupts)
+  [[ $line && -r /proc/irq/$line/effective_affinity_list ]] || return 0
+  cores=$(awk -F '[\t,]' -v busy="$(<"/proc/irq/$line/effective_affinity_list")" '/^Cpus_allowed_list/ {
+      for (i = 2; i <= NF; i++) {
+        ends = split($i, range, "-")
+        for (core = range[1] + 0; core <= range[ends] + 0; core++) {
+          count++
+          if (core "" != busy "") others = others "," core
+        }
+      }
+    }
+    END { if (count >= 16) print substr(others, 2) }' /proc/$$/status)
+  [[ ! $cores ]] || taskset -cp "$cores" $$ >/dev/null || true
+}
