@@ -11,6 +11,7 @@ entries on speed.
 | | Pings that a partition had held up counted as receipts for events. | |
 | | A Go client's watches were dropped while a piece of its list waited. | |
 | | A watch list was taken to have ended while its next piece waited for the lease, so events came out of order. | |
+| | On a slow network, the same befell a client that cuts its list smaller than any stock one. | |
 | the chaos run | A session's backlog starved in one big transaction, with its events behind it. | [promises](checking-the-promises.md#what-it-found-in-signalbox) |
 | the store's simulated faults | A follower that was copying from a dead leader withheld its vote. | [store](checking-the-store.md#what-they-found) |
 | | Commits waited for a node that waited for a dead peer's checkpoint. | |

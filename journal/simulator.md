@@ -44,6 +44,7 @@ longest timeout were shrunk. Four of the first five bugs lost or delayed a watch
 | 12652, 13400 | "Heard from a timeout later" was taken as a receipt for events. A partition delivered old pings after the client had hung up, and the log was trimmed. | A silence counts for half a timeout at most. `aPingThatWasHeldUpDoesNotAcknowledgeAnEvent` |
 | 29620 | A piece of a Go client's list waited four seconds behind its requests, and its watches were dropped as unused meanwhile. | No upkeep while a list may still be coming. `goKeepsItsWatchesWhileItsListWaitsBehindSlowRequests` |
 | 385, much later | A watch list ends after 250 ms of silence. But the silence could be the server's: the next piece sat in its inbox while the first one's reply waited for the lease. Events then came out of order. It showed soon after reads were first held back. | No end while a call is waiting. `aPieceThatWaitsForTheLeaseIsNotTakenForSilence` |
+| 61, later still | Or the silence could be the network's: the next piece came 311 ms after the first. No stock client has a next piece then, but ours cut their lists small. | The wait grows by three times the round trip that the first piece took. A stall that begins between two such pieces still gets past it. `aClientWhoseFirstPieceWasSlowIsGivenLongerForItsNext` |
 
 Seeds 6932 and 8034 were **the checker's** mistake. It took the sending of an unanswered request for the
 latest time at which that could have had its effect, and so accused an honest close. Both pass on their

@@ -33,7 +33,7 @@ those it did miss. The trouble is that nothing marks the end of that list.
 **Chosen:** deliver in commit order for as long as the next change is one that the client has asked
 for, and stop at one that it may yet ask for. The server knows what may yet come, because it knows the
 follows. Usually all are listed and nothing waits. If those that remain could not fill another piece,
-250 ms of quiet ends the list; otherwise only another request does. Go may send requests before its
+a quiet of 250 ms and three round trips ends the list; otherwise only another request does. Go may send requests before its
 list, and gets the last option.
 
 ZooKeeper's rule (compare the node with the client's zxid) is applied as well, as an extra entry that

@@ -170,6 +170,21 @@ class WatchTest {
   }
 
   @Test
+  void aClientWhoseFirstPieceWasSlowIsGivenLongerForItsNext() {
+    watcher.must(get("/a", true), get("/b", true));
+    watcher.cut();
+    writer.must(set("/a", "v"), set("/b", "v"));
+
+    watcher.connect(2);
+    rig.runFor(Duration.ofMillis(300));
+    watcher.must(watcher.setWatches(List.of("/b"), NONE, NONE));
+    rig.runFor(Duration.ofMillis(600));
+    watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "DATA_CHANGED /b");
+  }
+
+  @Test
   void aPieceThatWaitsForTheLeaseIsNotTakenForSilence() {
     watcher.must(get("/a", true), get("/b", true));
     watcher.cut();

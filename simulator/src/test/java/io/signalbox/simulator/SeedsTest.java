@@ -16,7 +16,9 @@ class SeedsTest {
    * Every seed that ever failed: journal/simulator.md says why. Any change to the code changes what
    * a seed does, so each bug has a scripted test of its own as well.
    */
-  private static final long[] ONCE_FAILED = {6, 72, 372, 385, 839, 6932, 8034, 12652, 13400, 29620};
+  private static final long[] ONCE_FAILED = {
+    6, 61, 72, 372, 385, 839, 6932, 8034, 12652, 13400, 29620
+  };
 
   private static final List<String> RARE_PATHS =
       List.of(

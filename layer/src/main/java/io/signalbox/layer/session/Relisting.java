@@ -36,6 +36,9 @@ final class Relisting {
   /** How long to wait for another piece when no stock client would send one. */
   private static final Duration QUIET = Duration.ofMillis(250);
 
+  /** On a slow network a silence says less, so the wait is longer by this many round trips. */
+  private static final int QUIET_ROUND_TRIPS = 3;
+
   /**
    * A listed watch.
    *
@@ -51,6 +54,11 @@ final class Relisting {
   private final Watches watches;
   private final CatchUp catchUp;
   private final Runnable ended;
+  private final long welcomedNanos;
+
+  /** Null until the first piece has shown how long a round trip takes. */
+  private Duration patience;
+
   private boolean mayListLate;
   private boolean open;
   private boolean owesReply;
@@ -71,6 +79,7 @@ final class Relisting {
     this.catchUp = catchUp;
     this.mayListLate = !handshake.hasReadOnlyByte();
     this.ended = ended;
+    this.welcomedNanos = loop.nowNanos();
   }
 
   /** Begins to wait, once the session's follows have been restored. */
@@ -87,9 +96,14 @@ final class Relisting {
     return !mayListLate;
   }
 
-  /** Another piece has arrived. */
-  void keepWaiting(int xid) {
-    mayListLate &= xid != XID_OF_A_LIST_SENT_FIRST;
+  /** The connection's next call is another piece. */
+  void keepWaiting() {
+    Connection.Waiting piece = connection.waiting().iterator().next();
+    mayListLate &= piece.call().xid() != XID_OF_A_LIST_SENT_FIRST;
+    if (patience == null) {
+      patience =
+          QUIET.plusNanos(QUIET_ROUND_TRIPS * Math.max(0, piece.arrivedNanos() - welcomedNanos));
+    }
     quiet.cancel();
   }
 
@@ -132,14 +146,14 @@ final class Relisting {
     // A zxid here would tell the client that it has had the later pieces' events too.
     connection.answer(0, Reply.EMPTY);
     if (open && watches.unlistedPathChars() < PIECE_CHARS) {
-      quiet = loop.schedule(QUIET, this::onQuiet);
+      quiet = loop.schedule(patience, this::onQuiet);
     }
   }
 
   /** A call that has not had its turn may be the next piece. Then the delay is this server's. */
   private void onQuiet() {
     if (connection.isServing() && connection.hasCalls()) {
-      quiet = loop.schedule(QUIET, this::onQuiet);
+      quiet = loop.schedule(patience, this::onQuiet);
     } else {
       end();
       ended.run();

@@ -317,7 +317,7 @@ final class Session implements FeedReader.Listener {
   }
 
   private void relist(Request.SetWatches piece) {
-    relisting.keepWaiting(connection.nextCall().xid());
+    relisting.keepWaiting();
     housekeeping.postpone();
     List<Watch> unknown = watches.follow(Relisting.watchesOf(piece), MAX_UPKEEP_PATH_CHARS);
     if (!unknown.isEmpty()) {
