@@ -199,7 +199,7 @@ final class ClientLink implements Caller {
 
   private void onCommits(Lane lane, ByteBuffer frame) {
     while (frame.hasRemaining()) {
-      Writer body = new Writer(Math.min(2 * frame.remaining(), 1 << 20));
+      Writer body = new Writer(Math.min(frame.remaining() + frame.remaining() / 4, 1 << 20));
       LongStream.Builder ids = LongStream.builder();
       int slots = 0;
       // Any one transaction more still fits in a batch.

@@ -5,6 +5,9 @@ import java.util.Arrays;
 
 /** A buffer that grows as it is written to. */
 public final class Writer {
+  /** A large part is often followed by a few small ones, which should not double the buffer. */
+  private static final int TRAILER_BYTES = 64;
+
   private ByteBuffer buffer;
 
   public Writer(int expectedBytes) {
@@ -88,7 +91,7 @@ public final class Writer {
 
   private ByteBuffer room(int bytes) {
     if (buffer.remaining() < bytes) {
-      int capacity = Math.max(size() + bytes, 2 * buffer.capacity());
+      int capacity = Math.max(size() + bytes + TRAILER_BYTES, 2 * buffer.capacity());
       buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
     }
     return buffer;
