@@ -27,8 +27,15 @@ public final class Oversight {
   private final Timekeeper timekeeper;
   private final TreeSurvey survey;
   private final List<Clientele> clienteles;
+  private final List<Loop> owning;
 
-  Oversight(Loop loop, Timekeeper timekeeper, TreeSurvey survey, List<Clientele> clienteles) {
+  Oversight(
+      Loop loop,
+      Timekeeper timekeeper,
+      TreeSurvey survey,
+      List<Clientele> clienteles,
+      List<Loop> owning) {
+    this.owning = owning;
     this.loop = loop;
     this.timekeeper = timekeeper;
     this.survey = survey;
@@ -45,7 +52,15 @@ public final class Oversight {
 
   /** Calls back once every loop has had a turn, and without any cost that grows with clients. */
   public void ping(Runnable done) {
-    askAll((_, answer) -> answer.accept(true), _ -> done.run());
+    pingFrom(0, done);
+  }
+
+  private void pingFrom(int owner, Runnable done) {
+    if (owner < owning.size()) {
+      owning.get(owner).execute(() -> pingFrom(owner + 1, done));
+    } else {
+      askAll((_, answer) -> answer.accept(true), _ -> done.run());
+    }
   }
 
   public void census(Consumer<Census> done) {

@@ -87,7 +87,12 @@ public final class Server {
             wallClock,
             server::announce);
     server.oversight =
-        new Oversight(keeping.loop(), timekeeper, new TreeSurvey(keeping), clienteles);
+        new Oversight(
+            keeping.loop(),
+            timekeeper,
+            new TreeSurvey(keeping),
+            clienteles,
+            owning.stream().map(Seat::loop).toList());
     timekeeping.loop.execute(timekeeper::pulse);
     return server;
   }

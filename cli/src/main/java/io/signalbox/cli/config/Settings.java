@@ -199,7 +199,7 @@ public final class Settings {
           "server.loops",
           Values.between(0, 256),
           "0",
-          "Threads that serve clients. 0 means three for every four cores, up to 16.");
+          "Threads that serve clients. 0 means three for every four cores, up to 16. Half as many again own contended nodes.");
 
   public static final Setting<Duration> SERVER_DRAIN_TIME =
       new Setting<>(
