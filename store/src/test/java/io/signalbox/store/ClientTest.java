@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.checker.Client;
 import io.signalbox.contract.Key;
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Query;
+import io.signalbox.contract.Transaction;
 import io.signalbox.store.protocol.StoreTuning;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** Where a client sends its calls, which the contract leaves open. */
@@ -40,6 +44,25 @@ class ClientTest {
       cluster.simulation.runFor(Duration.ofMillis(4));
     }
     assertThat(answers).isEqualTo(59);
+  }
+
+  @Test
+  void commitsThatWaitForLookupsLeaveWithoutThem() {
+    Story story = new Story(6, 6, StoreTuning.DEFAULT);
+    story.write(1);
+    story.letPass(100);
+    Client client = story.client;
+    for (int wave = 0; wave < 2; wave++) {
+      for (int i = 0; i < 1000; i++) {
+        Transaction clear = Transaction.blind(List.of(new Mutation.Clear(Story.key(i))));
+        Consumer<Outcome> count =
+            outcome -> answers += outcome instanceof Outcome.Committed ? 1 : 0;
+        client.loop().execute(() -> client.store().commit(clear, count));
+      }
+      story.cluster.simulation.runFor(Duration.ofNanos(100_000));
+    }
+    story.letPass(200);
+    assertThat(answers).isEqualTo(2000);
   }
 
   private long freshVersion(Client client) {

@@ -24,6 +24,11 @@ final class Connection implements Link.Receiver {
   /** A frame is sent once it is this full, so that a node can start on it. */
   private static final int FULL_FRAME_BYTES = 64 << 10;
 
+  /**
+   * Lookups go to a third of the nodes in turn, so their turn has come by then if there are any.
+   */
+  private static final int MAX_SENDS_MISSED = 3;
+
   private final Dispatcher dispatcher;
   private final Link link;
 
@@ -37,6 +42,7 @@ final class Connection implements Link.Receiver {
   private Writer lookups;
   private Writer commits;
   private int commitsLane;
+  private int sendsMissed;
   private long lastId;
   private long sendNanos;
 
@@ -121,7 +127,20 @@ final class Connection implements Link.Receiver {
     lookups().putLong(watch.id).putShort(watch.partition).putByte(Calls.CANCEL);
   }
 
-  void flush() {
+  /**
+   * Tells whether all has been sent. If they may, commits wait a little to share a packet with
+   * lookups. They lose little, since a busy lane would have kept them for its next batch anyway.
+   */
+  boolean endSend(boolean commitsMayWait) {
+    if (commitsMayWait && commits != null && lookups == null && sendsMissed++ < MAX_SENDS_MISSED) {
+      return false;
+    }
+    flush();
+    return true;
+  }
+
+  private void flush() {
+    sendsMissed = 0;
     if (lookups != null) {
       link.send(lookups.finish());
       lookups = null;

@@ -236,7 +236,11 @@ public final class Dispatcher {
         sendOrBlock(call);
       }
     }
-    nodes.connections().forEach(Connection::flush);
+    for (Connection connection : nodes.connections()) {
+      if (!connection.endSend(sortsCommits())) {
+        scheduleFlush();
+      }
+    }
   }
 
   private void sendOrBlock(Call call) {
@@ -327,9 +331,7 @@ public final class Dispatcher {
    */
   private int laneFor(CommitCall commit) {
     Layout layout = nodes.layout();
-    if (meanCommits >= MIN_COMMITS_TO_SORT
-        && layout.nodes() > layout.copies()
-        && commit.heaviestKey() instanceof Key key) {
+    if (sortsCommits() && commit.heaviestKey() instanceof Key key) {
       int lane = layout.laneNear(layout.partitionOf(layout.hashOfGroup(key)));
       Connection leader = nodes.leaderOf(lane);
       if (leader != null && leader.commitsUnderWay / 2 < meanCommits) {
@@ -337,6 +339,10 @@ public final class Dispatcher {
       }
     }
     return nextLane;
+  }
+
+  private boolean sortsCommits() {
+    return meanCommits >= MIN_COMMITS_TO_SORT && nodes.layout().nodes() > nodes.layout().copies();
   }
 
   /** Any lane will do, if the chosen one cannot take the call. */

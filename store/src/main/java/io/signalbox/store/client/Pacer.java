@@ -16,14 +16,8 @@ final class Pacer {
 
   private static final int GAPS_PER_ANSWER = 3;
 
-  /** Each step of a request may wait this long, however slow the answers, unless thousands do. */
-  private static final long USUAL_LIMIT_NANOS = Duration.ofMillis(2).toNanos();
-
-  /** Thousands take tens of milliseconds anyway, and each send of theirs goes to every node. */
-  private static final long LIMIT_PER_REQUEST_NANOS = Duration.ofNanos(2_000).toNanos();
-
-  /** Past this the packets are too few to matter. */
-  private static final long MAX_GAP_NANOS = Duration.ofMillis(8).toNanos();
+  /** Past this the packets are too few to matter. Each step of a request may wait this long. */
+  private static final long MAX_GAP_NANOS = Duration.ofMillis(2).toNanos();
 
   /** About how many frames of answers the mean looks back over. */
   private static final int SMOOTHING = 32;
@@ -39,7 +33,6 @@ final class Pacer {
 
   private long sentNanos;
   private long meanAnswerNanos;
-  private long limitNanos = USUAL_LIMIT_NANOS;
 
   Pacer(Loop loop, Runnable send) {
     this.loop = loop;
@@ -57,7 +50,7 @@ final class Pacer {
 
   /** Notes how long a node took to answer a read. One stall must not widen the gap for long. */
   void onAnswer(long tookNanos) {
-    long countedNanos = Math.min(tookNanos, 2 * GAPS_PER_ANSWER * limitNanos);
+    long countedNanos = Math.min(tookNanos, 2 * GAPS_PER_ANSWER * MAX_GAP_NANOS);
     meanAnswerNanos += (countedNanos - meanAnswerNanos) / SMOOTHING;
   }
 
@@ -67,9 +60,7 @@ final class Pacer {
       return;
     }
     scheduled = true;
-    limitNanos =
-        Math.clamp(requestsUnderWay * LIMIT_PER_REQUEST_NANOS, USUAL_LIMIT_NANOS, MAX_GAP_NANOS);
-    long widestNanos = Math.min(limitNanos, meanAnswerNanos / GAPS_PER_ANSWER);
+    long widestNanos = Math.min(MAX_GAP_NANOS, meanAnswerNanos / GAPS_PER_ANSWER);
     long gapNanos = Math.min(widestNanos, (requestsUnderWay - 1) * GAP_PER_REQUEST_NANOS);
     long waitNanos = sentNanos + gapNanos - loop.nowNanos();
     if (waitNanos > 0) {

@@ -28,18 +28,12 @@ class PacerTest {
     assertThat(sendsOf400In100Millis(100, Duration.ofSeconds(1))).isBetween(45, 51);
   }
 
-  @Test
-  void thousandsWithSlowAnswersWaitLonger() {
-    assertThat(sendsOf400In100Millis(10_000, Duration.ofSeconds(1))).isBetween(11, 14);
-  }
-
   private int sendsOf400In100Millis(int requestsUnderWay, Duration answerTime) {
     for (int answer = 0; answer < 500; answer++) {
       pacer.onAnswer(answerTime.toNanos());
     }
     for (int call = 0; call < 400; call++) {
       loop.execute(() -> pacer.sendSoon(requestsUnderWay));
-      pacer.onAnswer(answerTime.toNanos());
       simulation.runFor(Duration.ofNanos(250_000));
     }
     return sends;
