@@ -58,7 +58,19 @@ record TappedStore(
 
   @Override
   public void commit(Transaction transaction, Consumer<Outcome> done) {
-    after(transaction.isBlind() ? Duration.ZERO : commitHolds.get(), () -> send(transaction, done));
+    commit(transaction, _ -> {}, done);
+  }
+
+  @Override
+  public void commit(Transaction transaction, LongConsumer foreseen, Consumer<Outcome> done) {
+    after(
+        transaction.isBlind() ? Duration.ZERO : commitHolds.get(),
+        () -> send(transaction, foreseen, done));
+  }
+
+  @Override
+  public void readAhead(long version, List<Query> queries, Consumer<ReadResult> done) {
+    after(readHolds.get(), () -> store.readAhead(version, queries, done));
   }
 
   private void after(Duration hold, Runnable call) {
@@ -69,9 +81,10 @@ record TappedStore(
     }
   }
 
-  private void send(Transaction transaction, Consumer<Outcome> done) {
+  private void send(Transaction transaction, LongConsumer foreseen, Consumer<Outcome> done) {
     store.commit(
         transaction,
+        foreseen,
         outcome -> {
           if (outcome instanceof Outcome.Aborted reason) {
             counters.count("contract: commit " + reason);

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +42,10 @@ final class Connection implements Link.Receiver {
   private final Map<Long, Call> watches = new HashMap<>();
   private Writer lookups;
   private Writer commits;
+
+  /** Reads ahead, by version. A frame is answered whole, so each version needs one of its own. */
+  private final Map<Long, Writer> ahead = new TreeMap<>();
+
   private int commitsLane;
   private int sendsMissed;
   private long lastId;
@@ -88,8 +93,12 @@ final class Connection implements Link.Receiver {
   }
 
   void send(PartitionCall call) {
-    call.put(lookups().putLong(register(call)));
-    if (lookups.size() >= FULL_FRAME_BYTES) {
+    Writer out =
+        call instanceof ReadCall read && read.isAhead()
+            ? ahead.computeIfAbsent(read.version(), _ -> newLookups())
+            : lookups();
+    call.put(out.putLong(register(call)));
+    if (out.size() >= FULL_FRAME_BYTES) {
       flush();
     }
   }
@@ -145,6 +154,8 @@ final class Connection implements Link.Receiver {
       link.send(lookups.finish());
       lookups = null;
     }
+    ahead.values().forEach(frame -> link.send(frame.finish()));
+    ahead.clear();
     if (commits != null) {
       link.send(commits.finish());
       commits = null;
@@ -242,6 +253,10 @@ final class Connection implements Link.Receiver {
       skip(answer, in);
       return () -> {};
     }
+    if (answer == Calls.FORESEEN && call instanceof CommitCall commit) {
+      long version = in.getLong();
+      return () -> commit.foreseen.accept(version);
+    }
     Call answered = call;
     if (answer == Calls.ELSEWHERE || answer == Calls.BUSY) {
       remove(call);
@@ -256,7 +271,7 @@ final class Connection implements Link.Receiver {
   private static void skip(byte answer, ByteBuffer in) {
     switch (answer) {
       case Calls.VALUE -> Codec.valueOrNull(in);
-      case Calls.VERSION, Calls.COMMITTED -> in.getLong();
+      case Calls.VERSION, Calls.FORESEEN, Calls.COMMITTED -> in.getLong();
       case Calls.ROWS -> {
         Codec.list(in, Codec::row);
         in.get();
@@ -267,9 +282,13 @@ final class Connection implements Link.Receiver {
 
   private Writer lookups() {
     if (lookups == null) {
-      lookups = new Writer(1024).putByte(Calls.LOOKUPS);
+      lookups = newLookups();
     }
     return lookups;
+  }
+
+  private static Writer newLookups() {
+    return new Writer(1024).putByte(Calls.LOOKUPS);
   }
 
   private long register(Call call) {
@@ -281,7 +300,11 @@ final class Connection implements Link.Receiver {
   }
 
   private Map<Long, Call> tableOf(Call call) {
-    return call instanceof ReadCall ? reads : call instanceof WatchCall ? watches : calls;
+    return switch (call) {
+      case ReadCall read when !read.isAhead() -> reads;
+      case WatchCall _ -> watches;
+      default -> calls;
+    };
   }
 
   private Call remove(Call call) {
