@@ -58,19 +58,7 @@ record TappedStore(
 
   @Override
   public void commit(Transaction transaction, Consumer<Outcome> done) {
-    commit(transaction, _ -> {}, done);
-  }
-
-  @Override
-  public void commit(Transaction transaction, LongConsumer foreseen, Consumer<Outcome> done) {
-    after(
-        transaction.isBlind() ? Duration.ZERO : commitHolds.get(),
-        () -> send(transaction, foreseen, done));
-  }
-
-  @Override
-  public void readAhead(long version, List<Query> queries, Consumer<ReadResult> done) {
-    after(readHolds.get(), () -> store.readAhead(version, queries, done));
+    after(transaction.isBlind() ? Duration.ZERO : commitHolds.get(), () -> send(transaction, done));
   }
 
   private void after(Duration hold, Runnable call) {
@@ -81,10 +69,9 @@ record TappedStore(
     }
   }
 
-  private void send(Transaction transaction, LongConsumer foreseen, Consumer<Outcome> done) {
+  private void send(Transaction transaction, Consumer<Outcome> done) {
     store.commit(
         transaction,
-        foreseen,
         outcome -> {
           if (outcome instanceof Outcome.Aborted reason) {
             counters.count("contract: commit " + reason);

@@ -46,22 +46,6 @@ public interface Store {
   void commit(Transaction transaction, Consumer<Outcome> done);
 
   /**
-   * Commits, and may say beforehand which version the outcome is likely to name. That is only a
-   * hint, good for nothing but {@link #readAhead}. A store need never give it.
-   */
-  default void commit(Transaction transaction, LongConsumer foreseen, Consumer<Outcome> done) {
-    commit(transaction, done);
-  }
-
-  /**
-   * Reads at a foreseen version as soon as there is such a version, so that the read overlaps the
-   * commit. It holds up no other read, and fails if it would have to wait long.
-   */
-  default void readAhead(long version, List<Query> queries, Consumer<ReadResult> done) {
-    read(version, queries, done);
-  }
-
-  /**
    * Waits for a key to change. It fires once, with a version at which to look. It may fire when
    * nothing has changed, and may miss a change that is undone, so write stamps to a watched key. It
    * outlasts any outage of the store.

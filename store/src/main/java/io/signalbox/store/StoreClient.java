@@ -77,41 +77,22 @@ public final class StoreClient implements Store, AutoCloseable {
 
   @Override
   public void read(long version, List<Query> queries, Consumer<ReadResult> done) {
-    read(version, false, queries, done);
-  }
-
-  @Override
-  public void readAhead(long version, List<Query> queries, Consumer<ReadResult> done) {
-    read(version, true, queries, done);
-  }
-
-  private void read(long version, boolean isAhead, List<Query> queries, Consumer<ReadResult> done) {
     if (queries.isEmpty()) {
       loop.execute(() -> done.accept(new ReadResult.Found(List.of())));
     } else {
       List<Query> asked = List.copyOf(queries);
       toDispatcher.execute(
-          () -> ReadCall.submitAll(dispatcher, version, isAhead, asked, onCallersLoop(done)));
+          () -> ReadCall.submitAll(dispatcher, version, asked, onCallersLoop(done)));
     }
   }
 
   @Override
   public void commit(Transaction transaction, Consumer<Outcome> done) {
-    submitCommit(transaction, _ -> {}, done);
-  }
-
-  @Override
-  public void commit(Transaction transaction, LongConsumer foreseen, Consumer<Outcome> done) {
-    submitCommit(transaction, version -> toCaller.execute(() -> foreseen.accept(version)), done);
-  }
-
-  private void submitCommit(
-      Transaction transaction, LongConsumer foreseen, Consumer<Outcome> done) {
     if (transaction.slots() > stamps().maxSlots()) {
       throw new IllegalArgumentException(
           transaction.slots() + " slots; the limit is " + stamps().maxSlots());
     }
-    submit(new CommitCall(transaction, foreseen, onCallersLoop(done)));
+    submit(new CommitCall(transaction, onCallersLoop(done)));
   }
 
   @Override

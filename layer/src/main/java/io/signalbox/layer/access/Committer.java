@@ -233,7 +233,6 @@ public final class Committer {
       attempts.increment();
       store.commit(
           fold.transaction(),
-          foreseen -> fold.works().forEach(work -> work.foresee(foreseen)),
           outcome -> {
             committed = outcome instanceof Outcome.Committed ? fold.draft() : null;
             if (outcome instanceof Outcome.Committed(long firstStamp, long version)) {

@@ -8,8 +8,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -30,9 +28,6 @@ public final class Reader {
   /** The same for readings that come in herds: few enough that others do not feel them. */
   private static final int MAX_IN_HERD = 192;
 
-  /** More rounds than a store has under way. */
-  private static final int MAX_PREVIEWS = 32;
-
   private final Loop loop;
   private final Store store;
   private final Tables tables;
@@ -40,8 +35,6 @@ public final class Reader {
   private final Gate ordinary = new Gate(MAX_UNDER_WAY);
   private final Gate herd = new Gate(MAX_IN_HERD);
 
-  private final NavigableMap<Long, Preview> previews = new TreeMap<>();
-  private Consumer<Snapshot> onEachPreview = _ -> {};
   private LongConsumer onEachVersion = _ -> {};
 
   private List<Reading<?>> ready = new ArrayList<>();
@@ -105,11 +98,7 @@ public final class Reader {
     } else {
       // It finishes a step or confirms a heartbeat, and so does not wait.
       ordinary.room--;
-      if (previews.get(version) instanceof Preview preview) {
-        preview.add(reading);
-      } else {
-        makeReady(version, List.of(reading));
-      }
+      makeReady(version, List.of(reading));
     }
     scheduleStart();
   }
@@ -124,29 +113,6 @@ public final class Reader {
   /** Tells the one listener of each version that is about to be read at. */
   public void onEachVersion(LongConsumer listener) {
     onEachVersion = listener;
-  }
-
-  /**
-   * A snapshot at a version that a commit is only foreseen to have. What is wanted of it in this
-   * turn is read meanwhile, and then serves any {@link #read} at just that version.
-   */
-  public Snapshot preview(long version) {
-    Preview preview = previews.get(version);
-    if (preview == null) {
-      if (previews.size() == MAX_PREVIEWS) {
-        previews.pollFirstEntry();
-      }
-      preview = new Preview(new Snapshot(store, tables, version));
-      previews.put(version, preview);
-      onEachPreview.accept(preview.snapshot);
-      loop.execute(preview::load);
-    }
-    return preview.snapshot;
-  }
-
-  /** Lets the one listener say what it wants of each new preview. */
-  public void onEachPreview(Consumer<Snapshot> listener) {
-    onEachPreview = listener;
   }
 
   private void makeReady(long version, List<Reading<?>> readings) {
@@ -224,38 +190,5 @@ public final class Reader {
     }
     scheduleStart();
     return unfinished;
-  }
-
-  /** It is loaded only once. A reading that needs more than came goes the usual way. */
-  private final class Preview {
-    private final Snapshot snapshot;
-    private List<Reading<?>> waiting = new ArrayList<>();
-    private boolean loading = true;
-
-    Preview(Snapshot snapshot) {
-      this.snapshot = snapshot;
-    }
-
-    void load() {
-      snapshot.loadAhead(this::serve);
-    }
-
-    void add(Reading<?> reading) {
-      waiting.add(reading);
-      if (!loading && waiting.size() == 1) {
-        loop.execute(this::serve);
-      }
-    }
-
-    private void serve() {
-      loading = false;
-      List<Reading<?>> readings = waiting;
-      waiting = new ArrayList<>();
-      List<Reading<?>> unfinished = dropFinished(readings, reading -> reading.attempt(snapshot));
-      if (!unfinished.isEmpty()) {
-        makeReady(snapshot.version(), unfinished);
-        scheduleStart();
-      }
-    }
   }
 }

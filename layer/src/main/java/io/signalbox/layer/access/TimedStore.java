@@ -59,17 +59,6 @@ final class TimedStore implements Store {
   }
 
   @Override
-  public void commit(Transaction transaction, LongConsumer foreseen, Consumer<Outcome> done) {
-    store.commit(transaction, foreseen, timed(commits, done));
-  }
-
-  @Override
-  public void readAhead(long version, List<Query> queries, Consumer<ReadResult> done) {
-    queried.increment(queries.size());
-    store.readAhead(version, queries, done);
-  }
-
-  @Override
   public Watch watch(Key key, byte[] value, long version, LongConsumer fired) {
     return store.watch(key, value, version, fired);
   }

@@ -18,9 +18,6 @@ public interface Work {
   /** Decides and drafts. Of all its runs only the last one counts. */
   void apply(Draft draft);
 
-  /** The last run is being committed, and will probably be done at this version. */
-  default void foresee(long version) {}
-
   /** The last run has committed, with stamps from this one on. {@link #done} comes next. */
   default void stamped(long firstStamp) {}
 

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -83,24 +82,11 @@ public final class Snapshot {
 
   /** Reads a page of each part that is wanted, then runs one of the two callbacks. */
   public void load(Runnable loaded, Runnable failed) {
-    load(store::read, loaded, failed);
-  }
-
-  /** As {@link #load}, at a version that is only foreseen. What fails to come stays missing. */
-  public void loadAhead(Runnable over) {
-    load(store::readAhead, over, over);
-  }
-
-  private interface Source {
-    void read(long version, List<Query> queries, Consumer<ReadResult> done);
-  }
-
-  private void load(Source source, Runnable loaded, Runnable failed) {
     List<Reading> batch = wanted;
     wanted = new ArrayList<>();
     List<Query> queries = new ArrayList<>(batch.size());
     batch.forEach(reading -> queries.add(reading.nextPage()));
-    source.read(
+    store.read(
         version,
         queries,
         result -> {

@@ -11,7 +11,6 @@ import io.signalbox.layer.data.Logs.Follower;
 import io.signalbox.layer.data.Receipt;
 import io.signalbox.layer.data.Sessions;
 import io.signalbox.layer.data.Watch;
-import io.signalbox.layer.tree.Corrections;
 import io.signalbox.layer.tree.Draft;
 import io.signalbox.layer.tree.Operation;
 import io.signalbox.wire.Call;
@@ -267,15 +266,6 @@ final class Job implements Work {
     order = order.halved();
     touches = Touch.of(order.calls());
     weightBytes = order.weightBytes();
-  }
-
-  /** A job that runs at its origin reads now what its session would have to read afterwards. */
-  @Override
-  public void foresee(long version) {
-    if (home == null && placement != null && !isMisplaced()) {
-      Corrections.prefetch(
-          order.calls(), attemptedVersion, version, access.reader().preview(version));
-    }
   }
 
   @Override

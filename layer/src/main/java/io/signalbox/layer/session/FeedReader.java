@@ -18,10 +18,8 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.TreeMap;
 
 /**
  * Tails one loop's {@linkplain Feeds feed} and the shared one, and hands what it finds to the
@@ -82,9 +80,6 @@ final class FeedReader {
   private final SequencedSet<Listener> untold = new LinkedHashSet<>();
   private final Deque<Stretch> reads = new ArrayDeque<>();
 
-  /** For each foreseen version that is being read ahead, the one after which that read begins. */
-  private final NavigableMap<Long, Long> previewed = new TreeMap<>();
-
   /** Bounded by the sessions: each takes one step at a time, and has one heartbeat under way. */
   private List<Waiter> waiters = new ArrayList<>();
 
@@ -110,9 +105,8 @@ final class FeedReader {
       asked = freshVersion;
       wanted = freshVersion;
       movedNanos = access.loop().nowNanos();
-      read(freshVersion, freshVersion);
+      read();
       // Reading ahead of need saves each step a round trip.
-      access.reader().onEachPreview(this::preview);
       access.reader().onEachVersion(this::readThrough);
       keepUp();
     }
@@ -169,40 +163,22 @@ final class FeedReader {
             _ -> access.loop().schedule(KEEP_UP, this::keepUp));
   }
 
-  private void preview(Snapshot at) {
-    if (at.version() > asked && previewed.size() < MAX_READS) {
-      Long before = previewed.lowerKey(at.version());
-      long after = before == null ? asked : Math.max(asked, before);
-      if (previewed.putIfAbsent(at.version(), after) == null) {
-        at.want(at.tables().feeds().after(feed, after));
-        at.want(at.tables().feeds().after(Feeds.SHARED, after));
-      }
-    }
-  }
-
-  /** Goes by way of the previews, in order, so that each read begins within those before it. */
   private void readThrough(long version) {
     wanted = Math.max(wanted, version);
-    while (wanted > asked && reads.size() < MAX_READS) {
-      if (previewed.isEmpty() || previewed.firstKey() > wanted) {
-        read(asked, wanted);
-      } else {
-        Map.Entry<Long, Long> next = previewed.pollFirstEntry();
-        if (next.getKey() > asked) {
-          read(next.getValue(), next.getKey());
-        }
-      }
+    if (wanted > asked && reads.size() < MAX_READS) {
+      read();
     }
   }
 
-  private void read(long after, long through) {
+  private void read() {
+    long after = asked;
     Stretch stretch = new Stretch();
     reads.add(stretch);
-    asked = through;
+    asked = wanted;
     access
         .reader()
         .read(
-            through,
+            asked,
             () -> true,
             at -> new Seen(at.version(), news(feed, after, at), news(Feeds.SHARED, after, at)),
             seen -> {

@@ -59,7 +59,6 @@ final class Heartbeats {
         .store()
         .commit(
             beats.toTransaction(0, 1),
-            access.reader()::preview,
             outcome -> {
               if (outcome instanceof Outcome.Committed committed) {
                 feedReader.whenThrough(

@@ -10,17 +10,14 @@ import io.signalbox.store.protocol.Rounds;
 import io.signalbox.store.protocol.Writer;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 
 /** A transaction, for the leader of any lane. */
 public final class CommitCall extends Call {
   private final Transaction transaction;
-  final LongConsumer foreseen;
   private final Consumer<Outcome> done;
   private final int costBytes;
 
-  public CommitCall(Transaction transaction, LongConsumer foreseen, Consumer<Outcome> done) {
-    this.foreseen = foreseen;
+  public CommitCall(Transaction transaction, Consumer<Outcome> done) {
     this.transaction = transaction;
     this.done = done;
     long bytes =

@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,10 +41,6 @@ final class Connection implements Link.Receiver {
   private final Map<Long, Call> watches = new HashMap<>();
   private Writer lookups;
   private Writer commits;
-
-  /** Reads ahead, by version. A frame is answered whole, so each version needs one of its own. */
-  private final Map<Long, Writer> ahead = new TreeMap<>();
-
   private int commitsLane;
   private int sendsMissed;
   private long lastId;
@@ -93,12 +88,8 @@ final class Connection implements Link.Receiver {
   }
 
   void send(PartitionCall call) {
-    Writer out =
-        call instanceof ReadCall read && read.isAhead()
-            ? ahead.computeIfAbsent(read.version(), _ -> newLookups())
-            : lookups();
-    call.put(out.putLong(register(call)));
-    if (out.size() >= FULL_FRAME_BYTES) {
+    call.put(lookups().putLong(register(call)));
+    if (lookups.size() >= FULL_FRAME_BYTES) {
       flush();
     }
   }
@@ -154,8 +145,6 @@ final class Connection implements Link.Receiver {
       link.send(lookups.finish());
       lookups = null;
     }
-    ahead.values().forEach(frame -> link.send(frame.finish()));
-    ahead.clear();
     if (commits != null) {
       link.send(commits.finish());
       commits = null;
@@ -253,10 +242,6 @@ final class Connection implements Link.Receiver {
       skip(answer, in);
       return () -> {};
     }
-    if (answer == Calls.FORESEEN && call instanceof CommitCall commit) {
-      long version = in.getLong();
-      return () -> commit.foreseen.accept(version);
-    }
     Call answered = call;
     if (answer == Calls.ELSEWHERE || answer == Calls.BUSY) {
       remove(call);
@@ -271,7 +256,7 @@ final class Connection implements Link.Receiver {
   private static void skip(byte answer, ByteBuffer in) {
     switch (answer) {
       case Calls.VALUE -> Codec.valueOrNull(in);
-      case Calls.VERSION, Calls.FORESEEN, Calls.COMMITTED -> in.getLong();
+      case Calls.VERSION, Calls.COMMITTED -> in.getLong();
       case Calls.ROWS -> {
         Codec.list(in, Codec::row);
         in.get();
@@ -282,13 +267,9 @@ final class Connection implements Link.Receiver {
 
   private Writer lookups() {
     if (lookups == null) {
-      lookups = newLookups();
+      lookups = new Writer(1024).putByte(Calls.LOOKUPS);
     }
     return lookups;
-  }
-
-  private static Writer newLookups() {
-    return new Writer(1024).putByte(Calls.LOOKUPS);
   }
 
   private long register(Call call) {
@@ -300,11 +281,7 @@ final class Connection implements Link.Receiver {
   }
 
   private Map<Long, Call> tableOf(Call call) {
-    return switch (call) {
-      case ReadCall read when !read.isAhead() -> reads;
-      case WatchCall _ -> watches;
-      default -> calls;
-    };
+    return call instanceof ReadCall ? reads : call instanceof WatchCall ? watches : calls;
   }
 
   private Call remove(Call call) {

@@ -140,8 +140,6 @@ public final class Dispatcher {
     if (call instanceof Poll) {
       settle(call);
       retry();
-    } else if (call instanceof ReadCall read && read.isAhead()) {
-      refuseSoon(call);
     } else if (call instanceof PartitionCall) {
       if (answer == Calls.ELSEWHERE) {
         nodes.shun(connection);

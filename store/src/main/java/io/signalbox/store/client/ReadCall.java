@@ -24,13 +24,11 @@ public final class ReadCall extends PartitionCall {
   /** Gathers the pages of one read. */
   private static final class Read {
     final long version;
-    final boolean isAhead;
     final Page[] pages;
     Consumer<ReadResult> done;
     int unanswered;
 
-    Read(long version, boolean isAhead, int queries, Consumer<ReadResult> done) {
-      this.isAhead = isAhead;
+    Read(long version, int queries, Consumer<ReadResult> done) {
       this.version = version;
       this.pages = new Page[queries];
       this.done = done;
@@ -53,27 +51,12 @@ public final class ReadCall extends PartitionCall {
   }
 
   public static void submitAll(
-      Dispatcher dispatcher,
-      long version,
-      boolean isAhead,
-      List<Query> queries,
-      Consumer<ReadResult> done) {
-    Read read = new Read(version, isAhead, queries.size(), done);
+      Dispatcher dispatcher, long version, List<Query> queries, Consumer<ReadResult> done) {
+    Read read = new Read(version, queries.size(), done);
     int index = 0;
     for (Query query : queries) {
       dispatcher.submit(new ReadCall(read, index++, query));
     }
-  }
-
-  /**
-   * Whether its version is only foreseen, so that a node is not to blame for keeping it waiting.
-   */
-  boolean isAhead() {
-    return read.isAhead;
-  }
-
-  long version() {
-    return read.version;
   }
 
   boolean needsEveryPartition() {
@@ -93,7 +76,7 @@ public final class ReadCall extends PartitionCall {
 
   @Override
   int requests() {
-    return index == 0 && !read.isAhead ? 1 : 0;
+    return index == 0 ? 1 : 0;
   }
 
   @Override

@@ -215,7 +215,6 @@ final class Leader {
       }
     }
     if (!tickets.isEmpty()) {
-      tickets.forEach(ticket -> ticket.foresee(Rounds.version(round)));
       unjudgedBytes += bytes;
       long sentNanos = lastAppendNanos;
       Runnable judged =

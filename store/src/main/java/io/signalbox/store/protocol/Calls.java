@@ -16,7 +16,7 @@ package io.signalbox.store.protocol;
  * NEWS     {@link Message.News}
  * ANSWERS  (id, VALUE, value or none
  *         | id, ROWS, count, (key, value)*, more
- *         | id, VERSION or FORESEEN, version
+ *         | id, VERSION, version
  *         | id, COMMITTED, first stamp
  *         | id, any other answer)*
  * </pre>
@@ -60,9 +60,6 @@ public final class Calls {
 
   /** A polled replica is in that term, but has no version to give. */
   public static final byte SAME_TERM = 10;
-
-  /** Ends nothing: the commit is in the log of a leader, for the round with this version. */
-  public static final byte FORESEEN = 11;
 
   private Calls() {}
 

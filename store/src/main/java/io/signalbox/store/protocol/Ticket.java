@@ -6,15 +6,6 @@ package io.signalbox.store.protocol;
  * @param cost what answering them settles: see {@link Caller#answer}
  */
 public record Ticket(Caller caller, long[] ids, int cost) {
-  /** Tells the callers in which version their commits will end, unless the leader fails. */
-  public void foresee(long version) {
-    Writer out = Calls.answers(ids.length * (2 * Long.BYTES + 1));
-    for (long id : ids) {
-      out.putLong(id).putByte(Calls.FORESEEN).putLong(version);
-    }
-    caller.answer(out.finish(), 0);
-  }
-
   /** Gives every call the same answer, one that carries nothing. */
   public void answerAll(byte answer) {
     Writer out = Calls.answers(ids.length * (Long.BYTES + 1));
