@@ -47,10 +47,87 @@ Single runs, on 18 cores of a busy machine:
 | later, a fold's reads sent in pieces while it still asks; not kept | 51,000 and 56,000, against 55,000 without |
 
 Two commits cannot be under way: conflicts can say only "not if that was written", never "only if", so a second
-fold that overtook a failed first would leave a gap in the numbers, which ZooKeeper never does. Two folds could be
-*reading* at once, and that is the next thing to try, though the owner's thread would then stop it near 70,000. After
-that, three scans a create could be one, if followers lay in their node's group and an origin could vouch for its
-session to an owner.
+fold that overtook a failed first would leave a gap in the numbers, which ZooKeeper never does.
 
-**Where it stands** (f5daf1a, three runs). 44,300 to 48,400 creates a second, to ZooKeeper's 40,700 to 42,600. That is
-1.09 to 1.18 times, and **still misses 1.5**. Pausing the owner cost 368 to 427 ms, and killing it 167 to 204.
+That left f5daf1a at 44,300 to 48,400 creates a second, to ZooKeeper's 40,700 to 42,600, on the whole quiet machine:
+1.09 to 1.18 times. I meant to try two folds reading at once. It was better not to read.
+
+## Reading nothing for a create
+
+All figures from here on are from 17 or 18 cores of a machine whose other cores were overloaded. That costs both
+systems a third, so **only the ratios carry over**. The rate is 5,000 sessions divided by the time of one create and
+one delete, so I timed every stage. Means of single runs, in ms:
+
+| | creates in a fold | asking | reading | deciding | waiting | committing | kB |
+|---|---|---|---|---|---|---|---|
+| before | 1,190 | 2.5 | 13.6 | 10.3 | 2.0 | 23.5 | 850 |
+| no reads (126dc61) | 1,000 | 1.5 | 7.2 | 5.9 | 5.2 | 22.1 | 545 |
+| a loop of its own (8f83526) | 820 | 1.2 | 5.3 | 5.1 | 5.5 | 16.8 | 450 |
+| less between two commits (01f90d3) | 780 | 0.9 | 3.9 | 3.9 | 3.8 | 12.6 | 430 |
+
+The load on the machine differed from row to row, so they show where the time goes and not what each step gained.
+
+A create made three scans: its session, its new node, and that node's followers.
+
+**The session: a vouch.** An origin already knows that its session was live through the tail of its feed. It now tells
+the owner so. What the owner cannot know is whether, since then, the session was fenced or another copy of the order
+committed. So both of those append the session's id to one more feed, of *doubts*, and a fold reads the end of that.
+A session that is named there, or any at all if the feed is long or trimmed, is read as before. The conflict on the
+session stays. Only an order's first copy bears a vouch. The simulator repeats frames on a link, which would have
+made two first copies, so the receiver withdraws the vouch of a ticket that it has seen.
+
+**The node and its followers: `Vacancies`.** While a lead holds, nobody else can create a child. So one look at the
+parent's list shows the next 4,096 names of a prefix free, but for those that the last fold named outright. A follow of a
+name that ends in ten digits is also listed under the parent, and one look shows that there are none. A lock's queue
+always has some, and goes the old way, at the price of one more key for each follow. Curator's unique prefixes
+still cost one scan a create, in place of three.
+
+**The owner's loop.** With the reads gone the rate hardly moved. The owner's thread was 81% busy, half of that with its own
+clients, and an outcome waited behind them. Owners now have loops that serve nobody. Last, a transaction is sized and built
+when it is decided, and its receipts are stamped after the next one has left.
+
+| considered | |
+|---|---|
+| Followers in their node's group. | One scan for two, but conflicts go by group: every follow would abort the node's writers, or need a tripwire. |
+| Only list follows of numbers yet to come. | A follow outlasts its node, and a parent that is created anew counts from zero again. |
+| A flag on the parent for names that only look numbered. | An import would have to work it out. The list of children already says. |
+| One stamp of doubt for each feed. | Sessions end all the time, so most folds would need a second round trip. |
+| One conflict on the doubts, not one for each session. | Saves 40 bytes in 550, and any expiry would abort the fold. |
+| Links to the store for the owner alone. | Built: 40,100 against 47,700, in single runs. Its thread then does the encoding. |
+
+Smaller gains drown in this machine's noise. So for these the variant changed every 600 ms within one run, some fifteen
+times each. None was kept.
+
+| | against none |
+|---|---|
+| Decide the next fold as late as possible, so that more join it. | +1% |
+| Encode a large commit on the owner's thread. | +4% |
+| Send it without waiting for the pacer. | +6% |
+| Those three together. | -1% |
+| Folds of at most 690 creates. | +17%, and in a second run +3%. It would be a ceiling on a slow network. |
+| The same with the early encoding and sending. | +3% |
+| Folds of at most 490. | -6% |
+| Folds of at most half, or 36%, of what the owner holds. | -2%, -1% |
+
+**Wrong guesses.** That reading was the one slow stage: committing was as slow, and hid behind it. That convoys cost much:
+evening out the folds gave nothing. And the 17%, which I believed for one run.
+
+## Where it stands
+
+Warm clusters took turns, 3 + 4 s a run. Thousands of sequential creates a second:
+
+| | Signalbox | before these changes | ZooKeeper | times ZooKeeper |
+|---|---|---|---|---|
+| 12f9467 | 47.9, 51.6, 45.3 | 29.4, 30.4, 30.5 | 23.8, 29.2, 25.9 | 2.01, 1.77, 1.75 |
+| a little later, under more load | 44.5, 47.6, 46.5 | 26.4, 27.9, 29.5 | 25.6, 28.1, 27.0 | 1.74, 1.70, 1.72 |
+| 25ae4f6 | 47.7, 47.7, 53.7 | | 25.9, 27.1, 27.9 | 1.84, 1.76, 1.93 |
+
+That **meets the goal of 1.5**. [The figures](../docs/performance.md) for the whole machine are taken apart from these. Pausing the owner
+cost 456 ms and killing it 256, in one run each, at 1.001 attempts a commit.
+
+Nothing else lost that I could measure, in three turns each, old against new: `hot-keys` 201,000 to 241,000 against 215,000
+to 231,000, `pipeline` 199,000 to 255,000 against 239,000 to 271,000, and a small `fleet` at 40,000 writes a second took 132 to
+135 s of CPU against 130 to 135. Its latencies were all noise. On FoundationDB a small storm is right, with a pause too.
+
+The limit is now the commit: one at a time, each passing whole through eight threads of which none is half busy. Of a session's 95
+ms, 45 go on the create, 19 on the delete, 10 on reading feeds and 20 in the client and its sockets.
