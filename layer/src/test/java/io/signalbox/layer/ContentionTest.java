@@ -330,7 +330,7 @@ class ContentionTest {
 
   /** A fault pauses its caller for up to half a second, so only a long run has a steady rate. */
   @ParameterizedTest
-  @CsvSource({"0, 3, 20", "2, 30, 150"})
+  @CsvSource({"0, 3, 20", "2, 30, 200"})
   void everyWriteIsJudgedByTheAclThatItsZxidFollows(long faultPercent, int seconds, int minFlips) {
     hammer(1, i -> Client.setAcl("/q", AclTest.anyone(i % 2 == 0 ? AclTest.ADMIN : AclTest.ALL)));
     hammer(8, _ -> create("/q/", SEQUENTIAL));

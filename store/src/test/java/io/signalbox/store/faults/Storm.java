@@ -57,10 +57,12 @@ final class Storm {
 
   /**
    * A flipped bit is found only when it is read. Were it left, the next storm could harm another
-   * node's disk, and two would be damaged at once.
+   * node's disk, and two would be damaged at once. The store must commit again first, or the
+   * restart could cure what the storm had left stuck.
    */
   void uncoverDamage() {
     trial.awaitRecovery();
+    trial.expectCommitsFor(trial.between(0, 1500), NetworkFaults.MAX_GAP);
     trial.kill(unlucky);
     trial.start(unlucky);
   }
