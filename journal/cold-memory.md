@@ -1,0 +1,54 @@
+# Cold memory: the store's shards, the generator and the collector
+
+Half-size `fleet` at 22,000 writes a second, on 18 cores of a busy Intel machine. Runs of one build differed by
+more than any change here. So old and new ran **side by side in one run**: one store node, server or generator
+process of the new build among those of the old. Figures are percent of a core, from the profiler.
+
+## Applying
+
+Applying was the store's largest part, 17 us a write in each copy. Counting showed why `bench store` is so much
+cheaper: a write of `fleet` is nine mutations in seven or eight groups. A third are appends to logs, and a sixth
+are heartbeats in the middle of large groups (at 10,000 a second). Nearly all the time is cache misses.
+
+- **Mutations are applied from their bytes.** As objects they were over a third of a node's 7 kB of garbage a write.
+- **An append needs no search.** A page remembers its newest row, and only the lines after that are fetched.
+- **A page of a large group is made at its full size.** It grew by a quarter at a time, a dozen times over.
+- **A record stays in one page**, up to 8 kB. One value over 900 bytes gave a node a tree of pages, and the busiest
+  nodes all had one: a quarter of the writes to nodes.
+- Answers are put together in a buffer that is used again, and so are the history's chunks.
+
+PAIRS
+
+With 3 million nodes and 12,000 sessions a store node holds 1.9 GB, as before. It restarted in 24 s on cores that were
+all busy with other work.
+
+**I expected more of fetching a checkpoint's groups 32 buckets at a time.** The walk's own misses shrank, but a
+checkpoint still takes 12 to 14% of a core while it runs, which is no change that we could measure.
+
+## The generator, and every link
+
+Half of the generator is the kernel, mostly one `send` for each request. A fifth was Netty's objects for each
+socket, which are cold when a session speaks three times a second. Now a small turn goes **straight to the kernel**,
+and Netty gets only what that has no room for. A server's loops gained about 7% by it, in one run. And `fleet`'s threads
+keep [a beat](a-servers-beat.md) of 0.5 ms, which counts against the service, ZooKeeper's too.
+
+GENS
+
+Receiving past Netty too would save another eighth of the generator, but needs a second kind of link. Not built.
+
+## Collectors and flags: nothing changed
+
+ZGC's heap is shared memory, for which this kernel allows no huge pages. The other collectors can have them.
+One run each, unless several figures are given.
+
+| against ZGC | own code | collector | |
+|---|---|---|---|
+| G1, huge pages | about 10% less | | Pauses of 12 to 35 ms, several a second. |
+| Generational Shenandoah, huge pages: a server | 10, 12 and 17% less | 6, 8 and 12, against 2, 4 and 6 | 0 to 7% less in all, and longer pauses. |
+| the same: a store node whose heap is half full | 10% less | 41 against 7 | |
+| Huge pages for compiled code alone | 0 to 3% less | | Within the noise, and the JVM warns. |
+| Deeper inlining | 0 to 4% less | | Three or more times the compiling. |
+| Promoting after one collection: a store node | | 7 and 6, against 7 and 10; 19 against 17 at full size | No clear gain. |
+
+**I had expected huge pages to be the large gain, and the collector to be the p99.** Once a store node has promoted
+its data, its collector takes under a tenth of a core. The p99 was [something else](the-interrupted-core.md).
