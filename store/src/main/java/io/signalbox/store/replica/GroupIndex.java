@@ -71,16 +71,6 @@ final class GroupIndex {
     return firstHash + (1L << shift);
   }
 
-  /** Reads the first group of each of some buckets: see {@link Prefetch}. */
-  int touchBuckets(long firstHash, int count) {
-    int sum = 0;
-    int first = bucketOf(firstHash);
-    for (int bucket = first; bucket < Math.min(first + count, buckets.length); bucket++) {
-      sum += buckets[bucket] == null ? 0 : (int) buckets[bucket].hash + buckets[bucket].sizeBytes();
-    }
-    return sum;
-  }
-
   void forEach(Consumer<Group> visitor) {
     long hash = 0;
     do {

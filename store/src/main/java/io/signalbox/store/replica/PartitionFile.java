@@ -17,19 +17,15 @@ final class PartitionFile {
   static final String PREFIX = "partition-";
 
   private static final byte[] FIRST_KEY = {};
-  private static final int BUCKETS_AT_ONCE = 32;
 
   private final Partition partition;
   private final long round;
   private final int blockBytes;
-  private final ArrayDeque<Group> taken = new ArrayDeque<>();
+  private final ArrayDeque<Group> bucket = new ArrayDeque<>();
   private boolean begun;
   private long nextHash;
   private boolean lastBucket;
   private byte[] nextKey = FIRST_KEY;
-
-  /** Keeps the compiler from dropping loads whose results nobody wants. */
-  int sink;
 
   PartitionFile(Partition partition, long round, int blockBytes) {
     this.partition = partition;
@@ -65,9 +61,10 @@ final class PartitionFile {
       return new Writer(16).putLong(round).putInt(partition.groups.size()).finish();
     }
     Writer out = new Writer(blockBytes + blockBytes / 8);
-    while (out.size() < blockBytes && !(lastBucket && taken.isEmpty())) {
-      if (taken.isEmpty()) {
-        takeBuckets();
+    while (out.size() < blockBytes && !(lastBucket && bucket.isEmpty())) {
+      if (bucket.isEmpty()) {
+        nextHash = partition.groups.visitBucket(nextHash, bucket::add);
+        lastBucket = nextHash == 0;
       } else {
         putRows(out);
       }
@@ -78,22 +75,11 @@ final class PartitionFile {
     return out.finish();
   }
 
-  /** Takes several at once, so that their cache misses overlap: see {@link Prefetch}. */
-  private void takeBuckets() {
-    sink += partition.groups.touchBuckets(nextHash, BUCKETS_AT_ONCE);
-    for (int count = 0; count < BUCKETS_AT_ONCE && !lastBucket; count++) {
-      nextHash = partition.groups.visitBucket(nextHash, taken::add);
-      lastBucket = nextHash == 0;
-    }
-    taken.forEach(group -> sink += group.touchLabel());
-    taken.forEach(group -> sink += group.touchRows(false));
-  }
-
-  /** Goes on with the first group that was taken, until that or the block runs out. */
+  /** Goes on with the first group of the bucket, until that or the block runs out. */
   private void putRows(Writer out) {
     byte[] begin = nextKey;
     nextKey = FIRST_KEY;
-    Group group = taken.peek();
+    Group group = bucket.peek();
     group.scan(
         begin,
         null,
@@ -110,7 +96,7 @@ final class PartitionFile {
         });
 
     if (nextKey == FIRST_KEY) {
-      taken.remove();
+      bucket.remove();
     }
   }
 }
