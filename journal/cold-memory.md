@@ -17,13 +17,17 @@ are heartbeats in the middle of large groups (at 10,000 a second). Nearly all th
   nodes all had one: a quarter of the writes to nodes.
 - Answers are put together in a buffer that is used again, and so are the history's chunks.
 
-PAIRS
+| three runs | old | new |
+|---|---|---|
+| applying | 38 / 38 / 38 | 29 / 30 / 30 |
+
+That is about a twentieth of a node, whose other costs are spread thin: the kernel is over a quarter.
 
 With 3 million nodes and 12,000 sessions a store node holds 1.9 GB, as before. It restarted in 24 s on cores that were
 all busy with other work.
 
-**I expected more of fetching a checkpoint's groups 32 buckets at a time.** The walk's own misses shrank, but a
-checkpoint still takes 12 to 14% of a core while it runs, which is no change that we could measure.
+**Fetching a checkpoint's groups 32 buckets at a time gained nothing** that we could measure: a checkpoint takes 9 to 15%
+of a core either way. `13f7035` has it, and `d41a863` removes it.
 
 ## The generator, and every link
 
@@ -32,7 +36,9 @@ socket, which are cold when a session speaks three times a second. Now a small t
 and Netty gets only what that has no room for. A server's loops gained about 7% by it, in one run. And `fleet`'s threads
 keep [a beat](a-servers-beat.md) of 0.5 ms, which counts against the service, ZooKeeper's too.
 
-GENS
+| three runs | old | new |
+|---|---|---|
+| a generator process, of two | 151 / 151 / 142 | 124 / 132 / 121 |
 
 Receiving past Netty too would save another eighth of the generator, but needs a second kind of link. Not built.
 
@@ -44,8 +50,8 @@ One run each, unless several figures are given.
 | against ZGC | own code | collector | |
 |---|---|---|---|
 | G1, huge pages | about 10% less | | Pauses of 12 to 35 ms, several a second. |
-| Generational Shenandoah, huge pages: a server | 10, 12 and 17% less | 6, 8 and 12, against 2, 4 and 6 | 0 to 7% less in all, and longer pauses. |
-| the same: a store node whose heap is half full | 10% less | 41 against 7 | |
+| Generational Shenandoah, huge pages: a server | 10, 12 and 17% less | 6, 8 and 12, against 2, 4 and 6 | 0 to 7% less in all. |
+| the same: a store node whose heap is half full | about 10% less | 41 against 7 | |
 | Huge pages for compiled code alone | 0 to 3% less | | Within the noise, and the JVM warns. |
 | Deeper inlining | 0 to 4% less | | Three or more times the compiling. |
 | Promoting after one collection: a store node | | 7 and 6, against 7 and 10; 19 against 17 at full size | No clear gain. |

@@ -20,18 +20,28 @@ running, and takes that core for as good as any. We noted who was on it, twenty 
 
 | of 30 seconds | write p99, ms | samples in which one loop was on core 31, of 20 |
 |---|---|---|
-| 12 | 85 to 492 | 8 to 20 |
-| 18 | 13 to 65 | 1 to 4, and once 10 |
+| 13 | 85 to 492 | 8 to 20 |
+| 17 | 13 to 65 | 1 to 4, and once 10 |
 
 A loop has a sixth of the sessions there, so that one slow loop sets the p99.
 
 | option | write p99 by second, ms: median, worst | |
 |---|---|---|
-| As it was, three runs | 53, 561; 40, 303; 53, 492 | |
-| Write zeros ahead of a log, so that a sync need not grow its file | 26, 201 | A third fewer operations, for twice the bytes. A loop on that core still fell behind. Not kept. |
+| As it was, three runs | 42, 635; 40, 303; 53, 492 | |
+| Write zeros ahead of a log, so that a sync need not grow its file | 27, 201 | Three tenths fewer operations, for twice the bytes. A loop on that core still fell behind. Not kept. |
 | **Keep off that core**, with one core fewer | 18, 45; 17, 60 | Chosen. The second run was at 20,000. |
 
-The machine's other 14 cores were busy with other work in all of these.
+Later, with and without that core in turn, on fresh clusters:
+
+| write p99 by second, ms | with it | without |
+|---|---|---|
+| median | 122 / 57 / 14 | 43 / 38 / 43 |
+| worst | 438 / 283 / 44 | 79 / 67 / 80 |
+| one cluster, changing every 5 s: median | 121 | 57 |
+
+**It removes the long stalls, and does not by itself meet the target.** One run with the core was the best of all, and
+three under the profiler, without it, had medians of 53 to 120 ms. The machine's other 14 cores, and its disk, were busy
+with other work throughout.
 
 So `bin/signalbox` looks for a device that has made most of the machine's interrupts, and a process with 16 cores
 or more leaves that device's core alone. A smaller one cannot spare it. The generator and the reference ZooKeeper do
