@@ -51,6 +51,7 @@ entries on speed.
 | chaos with `fleet` beside it | At an overloaded server, a dead client's unanswered requests **kept its lock alive**. The first fix covered only 16 kB of them. | [checking](checking-the-promises.md#what-it-found-a-dead-clients-backlog-kept-its-lock) |
 | testing that limit | Past it no overload was needed: one deep pipeline **kept a dead client's lock alive**. | [backlog](a-dead-clients-backlog.md) |
 | reading the host | A timer that an eager task had cancelled could still fire. | `HostLoopTest` |
+| reading the paged catch-up | If silence ended a watch list in the instant in which a login was answered, the next **reply overtook the missed events** after their first page. | `CatchUpTest` |
 | the fuzzer | Nothing. | [simulator](simulator.md#fuzzing) |
 
 Three of those found by reading the store had survived 10,000 seeds. The late close needs real files, and the

@@ -2,6 +2,7 @@ package io.signalbox.layer;
 
 import static io.signalbox.layer.Client.PERSISTENT;
 import static io.signalbox.layer.Client.addWatch;
+import static io.signalbox.layer.Client.auth;
 import static io.signalbox.layer.Client.create;
 import static io.signalbox.layer.Client.exists;
 import static io.signalbox.layer.Client.multi;
@@ -12,7 +13,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,6 +91,36 @@ class CatchUpTest {
     watcher.reply(read);
 
     assertThat(watcher.events()).containsExactly("CREATED " + paths.getLast());
+  }
+
+  /**
+   * A spent watch holds all back until silence ends the list. Here that happens while the server is
+   * held up after one of the steps that it takes for a login.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void aListThatEndsDuringALoginStillHasItsEventsAheadOfAnyReply(int stalledStep) {
+    watcher.must(addWatch("/a", true), exists("/b", true));
+    writer.must(set("/b", "spends the watch"));
+    rig.await(() -> !watcher.events().isEmpty());
+    watcher.cut();
+    int missed = Tuning.DEFAULTS.catchUpRows() + 1;
+    writer.must(multi(Collections.nCopies(missed, set("/a", "v")).toArray(Client.Op[]::new)));
+    watcher.connect(2);
+    watcher.call(watcher.setStandingWatches(NONE, List.of("/a")));
+
+    AtomicInteger steps = new AtomicInteger();
+    rig.server(2)
+        .process()
+        .afterEachStep(
+            loop -> loop.stall(ofSeconds(steps.incrementAndGet() == stalledStep ? 1 : 0)));
+    watcher.call(auth("digest", "ann:secret"));
+    int read = watcher.send(exists("/", false));
+    watcher.reply(read);
+    rig.runFor(ofSeconds(1));
+
+    assertThat(watcher.events()).hasSize(1 + missed);
+    assertThat(watcher.transcript().getLast()).isEqualTo("reply " + read);
   }
 
   /** A multi's changes share a zxid, and pages end in the middle of one. */

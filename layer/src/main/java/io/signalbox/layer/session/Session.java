@@ -195,7 +195,7 @@ final class Session implements FeedReader.Listener {
     }
     if (relisting.owesReply()) {
       relisting.reply();
-      finishQuietly();
+      finishStep();
       return true;
     }
     Call call = connection.nextCall();
@@ -394,7 +394,7 @@ final class Session implements FeedReader.Listener {
   private void prove(Request.Proof proof) {
     Reply reply = connection.login().answer(proof);
     connection.answer(0, reply);
-    access.loop().execute(this::finishQuietly);
+    access.loop().execute(this::finishStep);
     if (!reply.isOk()) {
       access.meters().counter("signalbox.auth.failed").increment();
       connection.closeAfterQueued();
@@ -408,7 +408,7 @@ final class Session implements FeedReader.Listener {
   /** Answers a call that needs nothing of the store. */
   private void refuse(ErrorCode error) {
     connection.answer(0, Reply.refusal(error));
-    access.loop().execute(this::finishQuietly);
+    access.loop().execute(this::finishStep);
   }
 
   private void refuseAndHangUp(ErrorCode error) {
@@ -463,12 +463,9 @@ final class Session implements FeedReader.Listener {
     }
   }
 
+  /** Even a step that read nothing delivers, since a watch list may have ended meanwhile. */
   private void finishStep() {
     watches.deliver(cursor, connection::tell);
-    finishQuietly();
-  }
-
-  private void finishQuietly() {
     stepping = false;
     connection.flush();
   }
