@@ -52,6 +52,7 @@ entries on speed.
 | testing that limit | Past it no overload was needed: one deep pipeline **kept a dead client's lock alive**. | [backlog](a-dead-clients-backlog.md) |
 | reading the host | A timer that an eager task had cancelled could still fire. | `HostLoopTest` |
 | reading the paged catch-up | If silence ended a watch list in the instant in which a login was answered, the next **reply overtook the missed events** after their first page. | `CatchUpTest` |
+| the comparison with ZooKeeper, on FoundationDB | A server that had drained could crash in FoundationDB's client library as it exited. | [FoundationDB](foundationdb.md#a-crash-at-the-exit) |
 | the fuzzer | Nothing. | [simulator](simulator.md#fuzzing) |
 
 Three of those found by reading the store had survived 10,000 seeds. The late close needs real files, and the

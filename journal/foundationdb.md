@@ -31,7 +31,7 @@ one range, the whole prefix, for all its writes. All three then fit. It aborts w
 | 10,000 watches. | Raised to a million. A refused watch is set again, so a test that only waits for it to fire cannot fail: ours counts those that the server holds. |
 | A watch takes no value. | The key is read first, and watched only if it is unchanged. |
 | The default executor. | Futures complete on the loop. What a callback throws inside a future is swallowed, so each gets a task of its own. |
-| The binding's shutdown hook. | Off: it would take the store from a server that is draining. |
+| The binding's shutdown hook. | It would take the store from a server that is draining, so a server [does its work itself](#a-crash-at-the-exit), afterwards. |
 | One network thread. | One for each loop, by the library's own copies of itself. |
 
 **Threads.** At first each loop had its own, and the storm made 3,837 / 4,481 / 4,765 creates a second. But one loop owns
@@ -48,6 +48,18 @@ were found committed and 1,983 lost.
 The contract's suite once got `Unknown` where nothing was being harmed. The traces of six new clusters each showed a second
 recovery, 0.3 s after the first, to move roles to better places. So the answer was right, and the fixture now waits for
 FoundationDB to settle after a start.
+
+## A crash at the exit
+
+One server left a crash report: a jump to address 0 on a network thread of the client library. The report broke off
+after 100 lines, and the table of methods that it had called through was a pointer into the heap, as in freed memory.
+So the process was already exiting. I had turned the binding's shutdown hook off and put nothing in its place, and
+even `Runtime.halt` runs the library's destructors, under threads that still use what they free.
+
+A small program with eight busy network threads crashed so in 21 of 24 exits, and in none of 24 if it stopped
+the network first. Now commands keep the hook, and a server stops the network after its drain. Nothing was at risk but
+the exit status. A server that halts on a broken invariant, or cannot finish its drain, still skips this, and may leave
+such a report below its own message.
 
 ## Not tried
 

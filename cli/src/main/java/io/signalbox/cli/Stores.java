@@ -23,6 +23,11 @@ public interface Stores {
     return newStore(loop);
   }
 
+  /** Keeps the handles working while the process shuts down, and returns what to run after. */
+  default Runnable keepThroughShutdown() {
+    return () -> {};
+  }
+
   /**
    * The configured store. For FoundationDB it blocks until the cluster has served.
    *
@@ -44,7 +49,20 @@ public interface Stores {
                 configuration.get(Settings.FOUNDATIONDB_LIBRARY),
                 threads > 0 ? threads : loops,
                 configuration.get(Settings.FOUNDATIONDB_CONNECT_TIMEOUT)));
-    return foundationDb::newStore;
+    return new OnFoundationDb(foundationDb);
+  }
+
+  /** Handles on FoundationDB, whose calls all take turns at the client's network threads. */
+  record OnFoundationDb(FoundationDb foundationDb) implements Stores {
+    @Override
+    public Store newStore(Loop loop) {
+      return foundationDb.newStore(loop);
+    }
+
+    @Override
+    public Runnable keepThroughShutdown() {
+      return foundationDb.keepThroughShutdown();
+    }
   }
 
   /** Handles on the built-in store. */

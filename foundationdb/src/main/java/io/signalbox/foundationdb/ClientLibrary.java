@@ -44,8 +44,6 @@ final class ClientLibrary {
 
   private static FDB start(Path library, int threads) {
     FDB client = FDB.selectAPIVersion(API_VERSION);
-    // Its hook would take the store away from a server that is still saying goodbye.
-    client.disableShutdownHook();
     if (threads > 1) {
       // The library has one network thread. For more, it loads copies of itself.
       client.options().setExternalClientLibrary(library.toString());

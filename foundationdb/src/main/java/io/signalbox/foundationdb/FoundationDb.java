@@ -55,6 +55,17 @@ public final class FoundationDb implements AutoCloseable {
     return new FoundationDbStore(new Context(loop, this::nextDatabase, prefix, line));
   }
 
+  /**
+   * The binding stops its network threads as soon as the process begins to shut down. This leaves
+   * that to the caller, who must run the result before the process ends: an exit destroys the
+   * library's globals, and a thread that is still running then crashes on them.
+   */
+  public Runnable keepThroughShutdown() {
+    FDB client = FDB.instance();
+    client.disableShutdownHook();
+    return client::stopNetwork;
+  }
+
   /** The handles' loops must have stopped. */
   @Override
   public void close() {

@@ -30,6 +30,7 @@ public final class Vigil {
               + " a hung disk");
 
   private final List<Role> roles;
+  private final Runnable lastly;
   private final Duration maxStopping;
   private final List<Tally> tallies;
   private final Map<Role, Role.Readiness> logged = new HashMap<>();
@@ -38,10 +39,12 @@ public final class Vigil {
   /**
    * Roles stop in the opposite order to the list's.
    *
+   * @param lastly what to do once they have stopped
    * @param maxStopping after this long the process ends even if its loops are stuck
    */
-  public Vigil(List<Role> roles, Duration maxStopping, MeterRegistry meters) {
+  public Vigil(List<Role> roles, Runnable lastly, Duration maxStopping, MeterRegistry meters) {
     this.roles = List.copyOf(roles);
+    this.lastly = lastly;
     this.maxStopping = maxStopping;
     this.tallies =
         List.of(
@@ -73,10 +76,7 @@ public final class Vigil {
 
   private void stop() {
     stopping = true;
-    Thread work =
-        Thread.ofPlatform()
-            .name("drain")
-            .start(() -> roles.reversed().forEach(Role::prepareToStop));
+    Thread work = Thread.ofPlatform().name("drain").start(this::drain);
     try {
       if (work.join(maxStopping)) {
         // Service managers take the JVM's own status after a signal for a failure.
@@ -86,6 +86,11 @@ public final class Vigil {
     } catch (InterruptedException impossible) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private void drain() {
+    roles.reversed().forEach(Role::prepareToStop);
+    lastly.run();
   }
 
   /** A count of things that are too many for a line each. */

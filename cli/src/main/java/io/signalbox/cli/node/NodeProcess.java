@@ -70,6 +70,7 @@ final class NodeProcess {
   private final PrometheusMeterRegistry meters =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final List<Role> roles = new ArrayList<>();
+  private Runnable leaveStore = () -> {};
 
   NodeProcess(Configuration configuration, Supervision supervision) {
     this.configuration = configuration;
@@ -125,6 +126,7 @@ final class NodeProcess {
                 server.clientAcceptors(),
                 new FourLetterWords(server.oversight(), configuration, meters, port).answers());
     port.complete(listener.address().port());
+    leaveStore = stores.keepThroughShutdown();
     roles.add(
         new ServerRole(
             server.oversight(), listener::close, configuration.get(Settings.SERVER_DRAIN_TIME)));
@@ -149,8 +151,8 @@ final class NodeProcess {
     Address wanted =
         new Address(configuration.get(Settings.HTTP_HOST), configuration.get(httpPort));
     Address http = HttpPort.open(wanted, roles, meters);
-    Vigil vigil =
-        new Vigil(roles, configuration.get(Settings.SERVER_DRAIN_TIME).plus(MAX_STOPPING), meters);
+    Duration maxStopping = configuration.get(Settings.SERVER_DRAIN_TIME).plus(MAX_STOPPING);
+    Vigil vigil = new Vigil(roles, leaveStore, maxStopping, meters);
     System.out.println(announcement);
     System.out.println("Its /live, /ready and /metrics are at http://" + http);
     supervision.announceListening();

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.ZooDefs.OpCode;
 import org.apache.zookeeper.proto.ConnectResponse;
@@ -71,6 +72,18 @@ class FoundationDbServerTest {
       cluster.up();
 
       assertThat(Clients.exists(cluster.connectString(), "/kept")).isTrue();
+    }
+  }
+
+  /** The more copies of the library, the longer an exit takes to destroy their globals. */
+  @Test
+  void aServerDrainsAndEndsWithoutCrashingTheClientLibrary() throws Exception {
+    try (var cluster = LocalCluster.onFoundationDb(directory, 2, "foundationdb.threads=32")) {
+      cluster.down();
+
+      for (String server : List.of("server-1", "server-2")) {
+        assertThat(cluster.log(server)).contains("Drained").doesNotContain("SIGSEGV", "ERROR");
+      }
     }
   }
 
