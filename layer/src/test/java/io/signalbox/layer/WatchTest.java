@@ -13,11 +13,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Transaction;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.wire.OpCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.zookeeper.proto.AuthPacket;
 import org.junit.jupiter.api.BeforeEach;
@@ -194,12 +196,16 @@ class WatchTest {
     watcher.connect(2);
     rig.runFor(ofSeconds(2));
 
-    ModelStore.Hold heartbeat = rig.store.holdNext(Rig::isHeartbeat);
+    // A heartbeat that is held for long is sent again.
+    Duration end = rig.now().plusSeconds(7);
+    Predicate<Transaction> isHeld = txn -> Rig.isHeartbeat(txn) && rig.now().compareTo(end) < 0;
+    var held = IntStream.range(0, 100).mapToObj(_ -> rig.store.holdNext(isHeld)).toList();
     watcher.send(watcher.setWatches(List.of("/b"), NONE, NONE));
     int last = watcher.send(watcher.setWatches(List.of("/a"), NONE, NONE));
-    rig.runFor(ofSeconds(1));
+    // Longer than the patience that so late a first piece earns.
+    rig.runFor(ofSeconds(7));
     assertThat(watcher.hasReply(last - 1)).isFalse();
-    heartbeat.release();
+    held.stream().filter(ModelStore.Hold::hasCaught).forEach(ModelStore.Hold::release);
     watcher.reply(last);
 
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "DATA_CHANGED /b");
