@@ -72,6 +72,19 @@ public final class Logs {
         Range.startingWith(Keyspace.followersOfNumbered(parent)), 1, rows -> !rows.isEmpty());
   }
 
+  /** Of the numbered paths from one through a sibling, the first names, once for each follower. */
+  public Part<List<String>> followedBetween(String first, String last, int limit) {
+    int known = Keyspace.followersOfNumbered(Paths.parent(first)).length();
+    return new Part<>(
+        new Range(underParent(first), Range.startingWith(underParent(last)).end()),
+        limit,
+        rows ->
+            rows.stream()
+                .map(row -> row.key().bytes())
+                .map(key -> new String(key, known, key.length - known - Long.BYTES, UTF_8))
+                .toList());
+  }
+
   public void dependOnFollowsOfNumbered(String parent, Effects into) {
     into.dependOn(followsNumbered(parent).range());
   }
@@ -221,9 +234,12 @@ public final class Logs {
     if (watch.kind() != Watch.Kind.DATA || !Paths.looksNumbered(path)) {
       return List.of(underWatch, underSession);
     }
-    Key child =
-        Keyspace.followersOfNumbered(Paths.parent(path)).append(Paths.name(path).getBytes(UTF_8));
-    return List.of(underWatch, underSession, Keyspace.withId(child, session));
+    return List.of(underWatch, underSession, Keyspace.withId(underParent(path), session));
+  }
+
+  private static Key underParent(String path) {
+    return Keyspace.followersOfNumbered(Paths.parent(path))
+        .append(Paths.name(path).getBytes(UTF_8));
   }
 
   private static Key keyUnderSession(long session, Watch watch) {

@@ -127,6 +127,15 @@ public final class Nodes {
         new Range(listing(first), listing(last).successor()), 1, rows -> !rows.isEmpty());
   }
 
+  /** The names of the first nodes from one path through a sibling's. */
+  public Part<List<String>> namesBetween(String first, String last, int limit) {
+    int known = Keyspace.children(Paths.parent(first)).length();
+    return new Part<>(
+        new Range(listing(first), listing(last).successor()),
+        limit,
+        rows -> rows.stream().map(row -> Keyspace.textAfter(known, row.key())).toList());
+  }
+
   /** The paths of a session's first ephemerals after the given one, which may be empty. */
   public Part<List<String>> ephemerals(long session, String after, int limit) {
     Key prefix = Keyspace.belongings(session, EPHEMERAL);

@@ -54,6 +54,13 @@ public final class Snapshot {
     reading(part);
   }
 
+  /** Saves the read of a part that other parts of this snapshot have shown to have no rows. */
+  public void deduceEmpty(Part<?> part) {
+    Reading reading = new Reading(part);
+    reading.complete = true;
+    readings.putIfAbsent(part, reading);
+  }
+
   @SuppressWarnings("unchecked") // Equal parts have the same meaning.
   public <T> T get(Part<T> part) {
     Reading reading = reading(part);

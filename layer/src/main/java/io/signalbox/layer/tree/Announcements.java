@@ -62,6 +62,10 @@ final class Announcements {
     wantStanding(type, path);
   }
 
+  void deduceUnfollowed(Watch watch) {
+    snapshot.deduceEmpty(logs.followers(watch, crowd + 1));
+  }
+
   void wantStanding(EventType type, String path) {
     standingFiredBy(type, path).forEach(watch -> snapshot.want(logs.followers(watch, crowd + 1)));
   }

@@ -33,6 +33,8 @@ record Create(Request.Create request) implements Operation {
       draft.want(request.path(), EventType.CREATED);
     } else if (number.isPresent()) {
       draft.want(Paths.numbered(request.path(), number.getAsLong()), EventType.CREATED);
+    } else {
+      Namesakes.want(draft.snapshot(), request.path());
     }
   }
 

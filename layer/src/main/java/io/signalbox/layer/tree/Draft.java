@@ -259,6 +259,9 @@ public final class Draft {
     String path = Paths.numbered(prefix, number);
     if (entry.isLed && vacancies.get(parent).include(prefix, number, path)) {
       entries.computeIfAbsent(path, _ -> Entry.vacant());
+    } else if (!expectedChildren.containsKey(parent) && Namesakes.ruleOut(snapshot, prefix, path)) {
+      snapshot.deduceEmpty(tables().nodes().node(path));
+      announcements.deduceUnfollowed(Watch.data(path));
     }
     return path;
   }
