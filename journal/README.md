@@ -37,7 +37,9 @@ entries call the *shared log* is now the shared feed. In tables, `a / b / c` are
 
 **The main job**, one bottleneck after another
 - [One feed for each loop](feeds.md), [what a server's time goes on](a-servers-beat.md) and [overload](overload.md)
-- On one machine: [cold memory](cold-memory.md) and [the interrupted core](the-interrupted-core.md)
+- [Fewer round trips for a write](reading-ahead.md)
+- On one machine: [cold memory](cold-memory.md), [the interrupted core](the-interrupted-core.md) and
+  [why it stops near 50,000](a-full-machine.md)
 - On separate machines: [packets](packets.md), [bytes between two machines](bytes-between-two-machines.md),
   [the slowest machine](the-slowest-machine.md) and [a growing heap](taking-the-heap.md)
 
