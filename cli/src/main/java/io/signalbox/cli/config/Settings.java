@@ -63,7 +63,7 @@ public final class Settings {
   public static final Setting<Integer> STORE_LANES =
       new Setting<>(
           "store.lanes",
-          Values.between(0, 8),
+          Values.between(0, 16),
           "0",
           "How many logs the store has, for good. 0 means one a node, up to 16.");
 
