@@ -16,6 +16,7 @@ entries call the *shared log* is now the shared feed. In tables, `a / b / c` are
 - [The same layer on FoundationDB](foundationdb.md), and [its stamps as zxids](zxids-on-foundationdb.md)
 - [Coming back with an old or empty disk](rejoin.md)
 - Its speed [on one machine](store-bottlenecks.md) and [on several](store-on-separate-machines.md)
+- [Twice the nodes, 1.7 times the rate](scaling-the-store.md)
 - Its later bottlenecks: [wake-ups and pages](store-wake-ups.md), [round trips](pipelined-lanes.md) and
   [freeing files](freeing-files.md)
 

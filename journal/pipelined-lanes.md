@@ -64,7 +64,7 @@ was 16 s, and 24 to 35 s [in a rolling restart](../docs/separate-machines.md#fau
 
 Applying halves as it should. What stays is about 110 bytes of hashes and 0.7 microseconds for each
 transaction, and the packets of each round. So a doubling divides a node's bytes by 1.44 and then 1.6,
-and **where the network is the limit, 1.7 is out of this design's reach.**
+and **where the network is the limit, 1.7 is out of this design's reach.** ([That was wrong](scaling-the-store.md).)
 
 A resolver divided among the nodes would shrink both. It was not built: verdicts would need a further
 exchange between all nodes in each round, and `fleet` is short of round trips long before it is short of

@@ -2,7 +2,7 @@
 
 All figures here were measured with `bench store`, on one afternoon, in two rounds. This table is where
 the second round ended (578e80a). Its runs are in [the last section](#second-round), and the sections
-before that are the first round's.
+before that are the first round's. [A later entry](scaling-the-store.md) has newer figures for all of them.
 
 | target | result | met |
 |---|---|---|
