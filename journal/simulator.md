@@ -56,72 +56,86 @@ are evidence, not proof.
 ## Can it fail?
 
 `bin/plant-defects` applies each patch of `simulator/defects` to a scratch copy, and counts it as caught
-only under the name that the patch gives. The seeds are those of commit afd689d, and all were caught
-again with the change to leases that followed it (fa07a90).
+only under the name that the patch gives. The seeds are those of commit f300184. Without a defect, seeds
+1 to 640 pass there.
 
 | caught as | defect | first seed | whose |
 |---|---|---|---|
-| durable | forwarded-copy-does-not-conflict | 14 | fdb-zk |
-| durable | forwarded-twice-into-one-fold | 34 |  |
+| durable | forwarded-copy-does-not-conflict | 35 | fdb-zk |
+| durable | forwarded-twice-into-one-fold | 3 |  |
 | durable | reaper-ignores-a-set | 1 |  |
-| durable | reaper-misses-a-new-child | 14 |  |
-| durable | second-attempt-has-a-brief-receipt | 45 |  |
-| durable | store-forgets-pushed-out-writes | 11 |  |
-| durable | store-never-syncs-its-log | 33 |  |
-| durable | store-trusts-an-old-disk | 172 | Raft libraries |
-| durable | write-retried-without-a-receipt | 3 |  |
+| durable | reaper-misses-a-new-child | 11 |  |
+| durable | second-attempt-has-a-brief-receipt | 36 |  |
+| durable | store-forgets-pushed-out-writes | 213 |  |
+| durable | store-never-syncs-its-log | 4 |  |
+| durable | store-trusts-an-old-disk | 131 | Raft libraries |
+| durable | vouch-withdrawn-leaves-no-doubt | 58 |  |
+| durable | write-retried-without-a-receipt | 1 |  |
 | atomic | multi-keeps-its-first-steps | 1 |  |
-| atomic | version-of-a-blind-set-uncorrected | 3 |  |
-| ordered | job-vouched-for-past-the-tail | 2 |  |
+| atomic | version-of-a-blind-set-uncorrected | 2 |  |
+| ordered | catch-up-holds-nothing-back | 1 |  |
+| ordered | job-vouched-for-past-the-tail | 39 |  |
 | ordered | later-event-overtakes-reply | 1 |  |
-| ordered | reconnect-does-not-fence | 13 |  |
-| ordered | reconnect-leaves-no-fence | 27 |  |
+| ordered | reconnect-does-not-fence | 5 |  |
+| ordered | reconnect-leaves-no-fence | 32 |  |
 | ordered | standing-watch-hears-twice | 1 |  |
+| ordered | vouch-ignores-doubts | 78 |  |
 | event-first | crowd-misses-what-it-is-arming | 1 |  |
 | event-first | crowd-reply-ignores-the-shared-log | 2 |  |
 | event-first | events-overwrite-each-other | 1 | fdb-zk |
 | event-first | reconnect-keeps-the-old-feed | 1 |  |
 | event-first | reply-overtakes-event | 1 | fdb-zk |
-| event-first | trimmed-feed-goes-unnoticed | 28 |  |
-| event-first | writer-misses-a-new-standing-watch | 1 |  |
-| event-first | writer-misses-a-new-watcher | 2 |  |
+| event-first | trimmed-feed-goes-unnoticed | 126 |  |
+| event-first | writer-misses-a-new-standing-watch | 3 |  |
+| event-first | writer-misses-a-new-watcher | 5 |  |
 | event-first | writer-misses-a-watch-on-an-ancestor | 1 |  |
 | event-first | writer-uses-old-notices | 1 |  |
-| resumable | crowd-has-no-history | 2 |  |
-| resumable | crowd-trimmed-by-age-alone | 5 | ours |
-| resumable | log-cleared-once-sent | 3 | fdb-zk |
+| resumable | catch-up-stops-after-a-page | 1 |  |
+| resumable | crowd-has-no-history | 1 |  |
+| resumable | crowd-trimmed-by-age-alone | 2 | ours |
+| resumable | log-cleared-once-sent | 5 | fdb-zk |
 | resumable | standing-watch-catches-up-once | 5 |  |
-| resumable | watch-list-reply-has-a-zxid | 1 | ZooKeeper |
-| no-early-expiry | cleaner-deletes-the-next-owners-node | 1 | fdb-zk |
-| no-early-expiry | cleaner-trusts-its-scan | 4 | fdb-zk |
-| no-early-expiry | expiry-ignores-a-racing-heartbeat | 581 |  |
-| prompt-cleanup | emptied-container-has-no-reminder | 1 |  |
+| resumable | watch-list-reply-has-a-zxid | 5 | ZooKeeper |
+| no-early-expiry | cleaner-deletes-the-next-owners-node | 6 | fdb-zk |
+| no-early-expiry | cleaner-trusts-its-scan | 1 | fdb-zk |
+| no-early-expiry | expiry-ignores-a-racing-heartbeat | 56 |  |
+| prompt-cleanup | emptied-container-has-no-reminder | 2 |  |
 | prompt-cleanup | ending-leaves-ephemerals | 1 | fdb-zk |
 | prompt-cleanup | ending-leaves-watches | 1 | fdb-zk |
-| prompt-cleanup | slice-of-a-dead-cleaner-stays-claimed | 10 |  |
-| prompt-cleanup | sweep-stops-early | 1 |  |
-| final | ending-leaves-no-fence | 3 |  |
-| final | heartbeat-counts-without-the-feed | 160 |  |
-| final | heartbeat-revives-a-session | 18 | fdb-zk |
-| final | reconnect-revives-a-session | 131 | fdb-zk |
-| sequential | suffix-counts-living-children | 2 |  |
-| sequential | suffix-read-without-a-conflict | 3 |  |
-| sequential | suffix-run-ahead-past-a-stranger | 786 |  |
-| fresh | read-at-a-recent-version | 1 |  |
-| fresh | store-deposed-leader-gives-versions | 34 | Raft libraries |
-| fresh | store-version-from-the-leader-alone | 1,492 |  |
-| lock-exclusion | pings-answered-without-a-lease | 143 |  |
-| recovery | forwarded-order-dies-with-its-owner | 23 |  |
-| access | create-misses-a-new-acl | 14 |  |
-| access | forwarded-order-loses-its-ids | 3 |  |
+| prompt-cleanup | slice-of-a-dead-cleaner-stays-claimed | 5 |  |
+| prompt-cleanup | sweep-stops-early | 12 |  |
+| final | ending-leaves-no-fence | 14 |  |
+| final | heartbeat-counts-without-the-feed | 105 |  |
+| final | heartbeat-revives-a-session | 9 | fdb-zk |
+| final | reconnect-revives-a-session | 148 | fdb-zk |
+| sequential | suffix-counts-living-children | 1 |  |
+| sequential | suffix-read-without-a-conflict | 6 |  |
+| sequential | suffix-run-ahead-past-a-stranger | 407 |  |
+| fresh | read-at-a-recent-version | 2 |  |
+| fresh | store-deposed-leader-gives-versions | 5 | Raft libraries |
+| fresh | store-version-from-the-leader-alone | 640 |  |
+| lock-exclusion | pings-answered-without-a-lease | 270 |  |
+| recovery | forwarded-order-dies-with-its-owner | 13 |  |
+| access | create-misses-a-new-acl | 85 |  |
+| access | event-ignores-the-acl | 1 |  |
+| access | forwarded-order-loses-its-ids | 2 |  |
 | access | read-ignores-the-acl | 1 |  |
-| access | write-misses-a-new-acl | 10 |  |
+| access | write-misses-a-new-acl | 6 |  |
+| a test | backlog-keeps-a-dead-client-alive |  | ours |
+| a test | backlog-stays-in-the-socket |  |  |
 | a test | ending-races-a-write |  |  |
 | a test | list-ends-while-a-piece-waits |  | ours |
+| a test | namesakes-trusts-a-cut-list |  |  |
+| a test | vacancy-ignores-a-follower |  |  |
+| a test | vacancy-ignores-a-taken-name |  |  |
 
-That is 55 of 57 by seeds. The three seeds past 500 come from a search that began at 201. Two patches
-name a scripted test instead, since seeds reach them too seldom: each was caught by a seed once, on an
-earlier commit, and `ending-races-a-write` then escaped a search of ten minutes.
+All 67 were caught, 60 of them by seeds. Seven patches name a scripted test instead. Seeds reach
+`ending-races-a-write` and `list-ends-while-a-piece-waits` too seldom: each was caught by a seed once, on an
+earlier commit, and the first then escaped a search of ten minutes. The other five were not tried against
+seeds: they need a backlog of megabytes, or a client that names a numbered node outright.
+
+A first seed is partly luck. A few commits earlier, on 83b79c2, `heartbeat-counts-without-the-feed` took 1,625,
+`store-trusts-an-old-disk` 1,098 and `job-vouched-for-past-the-tail` 306.
 
 Six were missed at first, or caught too seldom. Each showed a hole in the simulator:
 
@@ -160,6 +174,29 @@ events, or none of the guarded ones, each failed 12 seeds of 14. One-shot watche
 
 With all this, seeds 1 to 700 passed just before commit 3e300a5 and 701 to 3,000 on it, at about a second
 of a core each.
+
+### After the storm, the backlog and the paged catch-up
+
+Ten of 58 patches no longer applied. All were rewritten and none was dropped, and nine were added: for
+vouches, vacancies, namesakes, backlogs and pages. Two were missed at first:
+
+| missed | why | what changed |
+|---|---|---|
+| list-ends-while-a-piece-waits | The fix for seed 61 gave its test's client over 6 s of patience, and the test held a piece for 1 s. It still passed, but could not fail. | It holds the piece for 7 s. |
+| backlog-stays-in-the-socket | A wrong guess at its harm. We named the test of a dead client's lock, but a link that is left unread cuts off a *live* client. | It names the live client's test. `backlog-keeps-a-dead-client-alive` is the other harm. |
+
+Somebody who had written none of them also read every change to a fault test since f54c07c. Two more had slackened:
+
+- `everyWriteIsJudgedByTheAclThatItsZxidFollows` asked for over 20 flips of an ACL in 3 s of faults, which a
+  quarter of all seeds miss. It was changed to 150 in 30 s, a lower rate. That hid no slowdown:
+  24 seeds made 219 to 320 flips on f54c07c, and 193 to 317 on fb8c3bd. It now asks for the old rate, 200 in 30 s,
+  which one of those 48 runs missed.
+- The store's `STORM` now ends by restarting the node whose disk it harmed. That is right: without it, one seed
+  in 251 left a flipped bit unread until another replica's disk was emptied, and the store waited for its operator, as it
+  should. But the restart came before any commit was demanded, and could have cured a stuck node. Commits are now demanded before it as
+  well. Seeds 0 to 99 of `STORM` and `STORM_WITH_MESSAGES_ASTRAY` pass on f300184.
+
+Seeds read a catch-up eight rows at a time, always. The real size of a page is left to `CatchUpTest` and the chaos run.
 
 ## Fuzzing
 
