@@ -37,6 +37,7 @@ one range, the whole prefix, for all its writes. All three then fit. It aborts w
 **Threads.** At first each loop had its own, and the storm made 3,837 / 4,481 / 4,765 creates a second. But one loop owns
 the parent, and reads three ranges for each create, so its thread was the busiest by far. With every call taking the
 next thread in turn it made 5,587 / 5,010 / 5,076. The [machine was shared](../docs/performance.md#on-both-stores).
+Later an owner [stopped reading for each create](sequential-storm.md), and the storm made 6,524 / 6,360 / 6,105.
 On cores with five times more work than they could do, the storm made 681: it is one round trip after another.
 
 ## Faults
@@ -44,6 +45,7 @@ On cores with five times more work than they could do, the storm made 681: it is
 A five-minute chaos run on five processes had 44 faults: FoundationDB's processes killed, frozen, and nine times all
 killed at once, and the servers' own. Every promise held over 115,627 requests. Of the writes that got no answer, 1,125
 were found committed and 1,983 lost.
+At `f300184` another had 49 faults, and every promise held over 186,358 requests.
 
 The contract's suite once got `Unknown` where nothing was being harmed. The traces of six new clusters each showed a second
 recovery, 0.3 s after the first, to move roles to better places. So the answer was right, and the fixture now waits for

@@ -61,9 +61,10 @@ store nodes and the import shared 14 cores with other work, which left almost no
 | the same, at its calmest | 9 | 4 | 15 | 11 | **40** |
 | the same, from a Snappy snapshot of it | 6 | 6 | 19 | 11 | 42 |
 | the same, into a small FoundationDB | 10 | 5 | 106 | 168 | 290 |
-| a directory like it, on 18 quiet cores, three times | 7 to 8 | 4 to 5 | 8 | 6 to 7 | **29, 27, 27** |
+| a directory like it, on 18 quiet cores, three times | 7 to 8 | 4 to 5 | 8 | 6 to 7 | 29, 27, 27 |
+| a third such directory, on 17 quiet cores, at `f300184` | 7 | 4 | 9 | 6 to 7 | **26, 27, 27** |
 
 The goal was a minute, and FoundationDB misses it. The rows differ more by the neighbours than by the batches.
-All but the writing is one thread's work, so more cores would not get much below 27 s. That is longer than the fleet's
+All but the writing is one thread's work, so more cores would not get much below 26 s. That is longer than the fleet's
 18 s timeout. Sessions survive it in the store, but a client that gives up by itself does not. Doing
 better means importing a snapshot early and only the log's tail at the cut-over, which is not built.
