@@ -26,6 +26,23 @@ class FileDiskTest {
     FileDisk.open(directory).close();
   }
 
+  /** As happens to the finished files of a checkpoint's copy that is given up. */
+  @Test
+  void aFileMayBeClosedAgainAndThenDeleted() {
+    try (FileDisk disk = FileDisk.open(directory)) {
+      Disk.File file = disk.create("draft");
+      file.append(bytes(1, 2, 3));
+      file.sync();
+      file.close();
+
+      file.close();
+
+      assertThat(disk.open("draft").read(0, 3)).isEqualTo(bytes(1, 2, 3));
+      disk.delete("draft");
+      assertThat(disk.list()).isEmpty();
+    }
+  }
+
   @Test
   void appendsGoToTheEndAfterACutAndAfterReopening() {
     try (FileDisk disk = FileDisk.open(directory.resolve("made/on/demand"))) {

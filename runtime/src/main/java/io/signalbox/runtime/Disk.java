@@ -46,6 +46,7 @@ public interface Disk {
     /** Makes durable all that was appended before this call. */
     void sync();
 
+    /** Harmless if it is closed already. */
     @Override
     void close();
   }
