@@ -131,6 +131,9 @@ final class DirectFile implements Disk.File {
 
   @Override
   public synchronized void close() {
+    if (!channel.isOpen()) {
+      return;
+    }
     write();
     onClose.accept(this);
     if (freesOnClose) {
