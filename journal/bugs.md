@@ -53,6 +53,7 @@ entries on speed.
 | reading the host | A timer that an eager task had cancelled could still fire. | `HostLoopTest` |
 | reading the paged catch-up | If silence ended a watch list in the instant in which a login was answered, the next **reply overtook the missed events** after their first page. | `CatchUpTest` |
 | the comparison with ZooKeeper, on FoundationDB | A server that had drained could crash in FoundationDB's client library as it exited. | [FoundationDB](foundationdb.md#a-crash-at-the-exit) |
+| chaos on six store nodes | A node that gave up a checkpoint's copy closed a file twice, and **halted**. The simulated disk had always allowed it. | `FileDiskTest`, ed6f499 |
 | the fuzzer | Nothing. | [simulator](simulator.md#fuzzing) |
 
 Three of those found by reading the store had survived 10,000 seeds. The late close needs real files, and the
@@ -62,3 +63,11 @@ simulator never forces a rejoin or loses more than one disk at a time.
 and its text was lost. `fleet` had a bug that accuses an honest service when 90% of a rate is
 acknowledged, and that run had 36.0 of 40 thousand. It is reproduced and fixed, and no fault of the
 system was found. [What is proved and what is not](a-false-wrong-answer.md).
+
+**Known, and not fixed.**
+
+- A server's latency and its count of outstanding requests leave out a connection's [backlog](a-dead-clients-backlog.md).
+- Soon after a frozen store node woke, commits once [stopped again for 1,020 ms](scaling-the-store.md). In the simulator a
+  leader that can speak but for 700 ms cannot hear gives 740 to 930 ms, so the machine's network may have been the trigger.
+- A client that cuts its watch list smaller than any stock client, and stalls between two pieces, can get events out of order.
+- `local up` still chooses at most eight lanes.
