@@ -70,4 +70,3 @@ system was found. [What is proved and what is not](a-false-wrong-answer.md).
 - Soon after a frozen store node woke, commits once [stopped again for 1,020 ms](scaling-the-store.md). In the simulator a
   leader that can speak but for 700 ms cannot hear gives 740 to 930 ms, so the machine's network may have been the trigger.
 - A client that cuts its watch list smaller than any stock client, and stalls between two pieces, can get events out of order.
-- `local up` still chooses at most eight lanes.
