@@ -44,4 +44,4 @@ lasted as long as its backlog: 18 s with a timeout of 6, in a chaos run under lo
 **Heartbeats and cleanup** wait at none of these gates. Heartbeats are committed directly, and cleanup has a
 loop of its own.
 
-With both changes, one run kept [91% of its peak](../docs/separate-machines.md) at twice the peak.
+With both changes, one run kept 91% of its peak at twice the peak, and [a later one](../docs/separate-machines.md) 94%.
