@@ -74,6 +74,6 @@ rare loss, nor one in the very build that failed, and pairs that share a restart
 follow to event found nothing that loses one. It did find [other bugs](bugs.md), none of which this scenario can reach.
 
 Later somebody else read the test and that path again, and found no way to lose the watch either. They also ran Curator's own test
-class, unchanged, with a helper that kills and restarts `dev` (a build of 1f18175's layer). Each run had its own client process and server,
+class, unchanged, with a script that kills and restarts `dev` (a build of 1f18175's layer). Each run had its own client process and server,
 twenty at a time on busy cores, and half had up to 5 s more of outage. **All 505 passed**, so it now fails less than once in 160, with 95%
 confidence. The one failure stays unexplained.

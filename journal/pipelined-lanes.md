@@ -49,7 +49,7 @@ those from the leader, which also fed it the same batches, over a pair of machin
 Now a lane keeps up to 2 GB while a node is away, the copy comes from the follower, and the node is fed from
 its copy. On one machine, with `bench store` at 150,000 a second and the history checked, a node that was down
 for 10 s had caught up 11 s after its start. On separate machines, under `fleet` at 150,000, it
-was 16 s, and 24 to 35 s [in a rolling restart](../docs/separate-machines.md#faults).
+was 16 s, and 24 to 35 s in a rolling restart (246143f).
 
 ## What does not shrink as nodes are added
 
