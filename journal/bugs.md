@@ -70,3 +70,6 @@ system was found. [What is proved and what is not](a-false-wrong-answer.md).
 - Soon after a frozen store node woke, commits once [stopped again for 1,020 ms](scaling-the-store.md). In the simulator a
   leader that can speak but for 700 ms cannot hear gives 740 to 930 ms, so the machine's network may have been the trigger.
 - A client that cuts its watch list smaller than any stock client, and stalls between two pieces, can get events out of order.
+- On a machine with a load of 45 to 50, two of four runs of `ClusterOnSocketsTest` had a commit end as unknown in a cluster's
+  first half second. The logs show lanes changing leader then; why was not established. The contract allows that outcome, so
+  the test now lets a new cluster settle, and allows it two such outcomes meanwhile. A restarted cluster gets no such grace.

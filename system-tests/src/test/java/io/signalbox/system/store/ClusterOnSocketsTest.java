@@ -15,8 +15,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** The contract, on four nodes with two lanes in real time. */
 class ClusterOnSocketsTest extends StoreSuite {
-  /** On a busy machine a rival deposed a new lane's first leader up to a third of this later. */
+  /** On a busy machine a new lane was seen to change its leader up to a third of this later. */
   private static final Duration SETTLED = Duration.ofMillis(350);
+
+  /** One for each lane. More would be no first election, but a defect. */
+  private static final int MAX_UNKNOWN = 2;
 
   private static final Transaction NO_CHANGE =
       Transaction.blind(List.of(new Mutation.Clear(new Key(new byte[] {'?'}))));
@@ -30,26 +33,31 @@ class ClusterOnSocketsTest extends StoreSuite {
     HostedStore store = new HostedStore(4, 2);
     Client client = store.connect();
     CompletableFuture<Void> settled = new CompletableFuture<Void>().orTimeout(60, SECONDS);
-    client.loop().execute(() -> commitUntilSettled(client, null, settled));
+    client.loop().execute(() -> commitUntilSettled(client, null, 0, settled));
     settled.join();
     return store;
   }
 
   /** {@code sinceNanos} is when the present run of successes began, or null. */
   private static void commitUntilSettled(
-      Client client, Long sinceNanos, CompletableFuture<Void> settled) {
+      Client client, Long sinceNanos, int unknown, CompletableFuture<Void> settled) {
     client
         .store()
         .commit(
             NO_CHANGE,
             outcome -> {
               long nowNanos = client.loop().nowNanos();
-              if (!(outcome instanceof Outcome.Committed)) {
-                commitUntilSettled(client, null, settled);
+              if (outcome == Outcome.Aborted.REFUSED) {
+                commitUntilSettled(client, null, unknown, settled);
+              } else if (outcome instanceof Outcome.Unknown && unknown < MAX_UNKNOWN) {
+                commitUntilSettled(client, null, unknown + 1, settled);
+              } else if (!(outcome instanceof Outcome.Committed)) {
+                settled.completeExceptionally(
+                    new AssertionError("a new store answered " + outcome));
               } else if (sinceNanos == null) {
-                commitUntilSettled(client, nowNanos, settled);
+                commitUntilSettled(client, nowNanos, unknown, settled);
               } else if (nowNanos - sinceNanos < SETTLED.toNanos()) {
-                commitUntilSettled(client, sinceNanos, settled);
+                commitUntilSettled(client, sinceNanos, unknown, settled);
               } else {
                 settled.complete(null);
               }
