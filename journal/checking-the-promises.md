@@ -222,8 +222,8 @@ was written by the code's authors, and was not repeated for this list.
 
 | promise | where | under faults and load |
 |---|---|---|
-| The ten promises | the brief | Recorded. `fleet` checks most of them again, less exactly. |
-| An old or empty disk catches up before it answers or votes | the brief | Recorded, by its effects: no lost write, no stale read. |
+| The ten promises | guarantees | Recorded. `fleet` checks most of them again, less exactly. |
+| An old or empty disk catches up before it answers or votes | guarantees, store | Recorded, by its effects: no lost write, no stale read. |
 | One holder of a lock, and rising czxids | guarantees | Recorded, and by `fleet`. |
 | Standing watches miss nothing, and repeat only after a reconnect | guarantees | Recorded. |
 | Containers and TTL nodes go neither early nor late | guarantees | Recorded, for a TTL of 1.5 s. |
@@ -240,9 +240,12 @@ was written by the code's authors, and was not repeated for this list.
 
 | promise | where | what there is instead |
 |---|---|---|
-| 150,000 writes a second, and any latency | the brief | The benchmarks. Here `fleet` offered a tenth of that. |
+| 150,000 writes a second, and any latency | performance | The benchmarks. Here `fleet` offered a tenth of that. |
 | Synced writes survive a loss of power | guarantees | The simulator, and the first round's run on separate machines. |
 | An outage does not count against a session; the 2T/3 rule | guarantees | `SessionLifeTest` |
+| A server that is too far behind hangs up, and the session lives on | guarantees | `BacklogTest` |
+| Cleanup in time of 100,000 ephemerals, or of thousands of sessions at once | guarantees | `bench rack-loss`, without faults of nodes |
+| A jump of a clock harms no promise | guarantees | The simulator. |
 | Standing watches, containers, TTLs, read-only multis and ACLs with the *official* client | guarantees | Here only our own clients use them. `CuratorTest`, `DifferentialTest` |
 | The real Go client and kazoo | guarantees | Ours only behave as those do on the wire. |
 | Long TTLs, five minutes or a million changes of catching up, a multi of 10 MB, suffixes past 2^31, null data | guarantees | Scripted tests, for some. |
@@ -251,6 +254,42 @@ was written by the code's authors, and was not repeated for this list.
 | A drain exits with 0 within 10 s, and a request that it cuts off had no effect; `/live` and `/ready` | deploying | The checker allows such a request either outcome. `DrainTest`, `RollingRestartTest`, `MonitoringTest` |
 | Import and restore, also when killed; sessions carried over; `--above` | migrating | `ImportTest`, `BackupAndRestoreTest`, `LoadTest` |
 | FoundationDB cut off or losing disks; its rules for zxids | its guide | Nothing for the first. `FoundationDbTrapsTest` |
+
+## After the last round's fixes
+
+Two people who wrote none of the code ran these, one for each commit, each run once. All had `--all-faults`.
+The `fleet` runs are the command above. Beside the others ran `bench storm` and `bench pipeline`, both
+`--strict`, and official clients whose watches fall far behind.
+
+| commit | store and load | minutes | node faults | recorded | backups | result |
+|---|---|---|---|---|---|---|
+| f300184 | 3 nodes, 3 lanes, TLS, `fleet` | 30 | 192 | 1,438,000 | 35 | held |
+| f300184 | 6 nodes, seed 394150 | 10 | 72 | 459,000 | 12 | **a store node halted**; all 13 checks held |
+| f300184 | 16 nodes, 16 lanes | 5 | 34 | 200,000 | | held |
+| f300184 | 3 nodes, pipelines 300,000 deep | 3 | 23 | 141,000 | | held |
+| **ed6f499** | 3 nodes, 3 lanes, TLS, `fleet` | 18 | 109 | 753,000 | 20 | held |
+| **ed6f499** | 6 nodes, seed 394150 | 10 | 70 | 475,000 | 12 | held |
+
+The simulator passed seeds 200001 to 210000 on f300184, and 210001 to 220000 on ed6f499. No load had a wrong
+answer. On six nodes the storm and the pipelines had 26 and 10.7 million writes acknowledged, and after the fix
+23 and 9.2 million. `fleet` had about 11,000 a second of the 15,000 offered, both times.
+
+**The halt.** A node that gave up the copy of a checkpoint closed its finished files a second time, which the
+simulated disk allowed and the real one did not. The repeated run does not show the fix: a seed does not fix the
+timing, and of the six copies that we saw it make, none was given up. So we forced one. We emptied one node of
+six, and paused the others for 7 s once its first file had arrived. On f300184 it halted with the same error.
+On ed6f499 it dropped its drafts, copied again and served.
+
+**Sessions that ended.** In the 30 minutes on f300184, all 6,000 of the fleet's sessions ended once, when the whole
+store and then all servers were killed. On 16 nodes one pipeline's session ended, 53 s after its server was killed, amid
+further faults. Both fit the clients' own rule of 4T/3, but those clients' frames are not recorded. On ed6f499 none of the loads' sessions ended.
+
+**Not covered.**
+
+- The last commit had 18 minutes under `fleet`, not 30, for lack of time. It was not run on 16 lanes.
+- The simulator draws at most 3 lanes, and formed no backlog in 200 seeds that were sampled.
+- The deep pipelines were meant to make a server hang up on a backlog. Line coverage shows that none did.
+- All ran on one machine and the built-in store: no power loss, and no FoundationDB.
 
 ## What we got wrong
 
