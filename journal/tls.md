@@ -15,7 +15,26 @@ kept every promise.
 | One port, whose first byte tells TLS from plaintext. | ZooKeeper's second port. | Netty's own handler for this waits for five bytes, and `ruok` has four. |
 | Bouncy Castle, to make certificates. | `keytool`, or `openssl`. | The JDK has no public way to sign one, and a command should need nothing but the JDK. |
 
-## The cost
+## The cost at saturation
+
+**TLS on every link took 22% off the most that a cluster carries.** Commit `ed6f499`, a plaintext cluster and one with TLS
+at once, each on 15 cores, [as for the other features](what-the-features-cost.md#again-on-the-final-code). The generator
+shares those cores, and its own TLS took 0.5 to 0.7 of one more at saturation. No run waited 2 core-seconds for the host, and
+all exited 0.
+
+| of 60,000 offered, writes a second: plaintext | TLS | it costs | at 20,000, write p50 / p99 in ms: plaintext | TLS |
+|---|---|---|---|---|
+| 31,260 | 23,907 | 24% | 7.8 / 32 | 58 / 348 |
+| 30,244 | 23,664 | 22% | 9.7 / 37 | 86 / 348 |
+| 32,134 | 25,642 | 20% | 7.1 / 15 | 31 / 111 |
+
+With TLS, 20,000 is four fifths of the most, and latency shows it. I had expected less than the 13% below at a high rate,
+and was wrong.
+
+An earlier set was spoilt by a crowded host (283 to 422 core-seconds of waiting in each run). Offered 20,000, plaintext
+carried 20,223 / 14,535 / 13,380 and TLS 17,562 / 15,031 / 17,988. The first went on to 28,087.
+
+## The cost at a low rate, measured earlier
 
 `fleet` at 5,000 writes and 10,000 reads a second, with 2,000 sessions, three store nodes and two servers, all on
 14 cores that other work kept several times oversubscribed. Every link had TLS.

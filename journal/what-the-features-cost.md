@@ -31,3 +31,25 @@ backup's key once for each loop and version, and not in each transaction. We lef
 
 This is the cost to those who use none of it. In `fleet` every node has the open ACL, nobody has a
 standing watch, and no backup runs. [TLS](tls.md) and [a running backup](backup.md) cost more.
+
+## Again, on the final code
+
+Commit `ed6f499`, against a scratch build of it without the ACL checks, the notices, the backup's key, the look at
+lifespans, the timing and the hot paths. Two fresh clusters ran at once, each on 15 cores with its generator, and swapped
+cores each time. Each had three store nodes and one server of three loops, and ran
+
+    bin/signalbox bench fleet --connect ... --strict --keep --sessions 12000 --nodes 200000 --threads 4 \
+      --rate 10000,20000,60000 --seconds 7 --warmup-seconds 3
+
+| core-seconds waited for the host | of 60,000 offered, writes a second: with | without | they cost | at 20,000, write p50 / p99 in ms: with | without |
+|---|---|---|---|---|---|
+| 61 | 27,807 | 29,294 | 5.1% | 15.6 / 71 | 12.2 / 44 |
+| 12 | 29,888 | 30,292 | 1.3% | 11.0 / 35 | 9.6 / 23 |
+| 1 | 32,088 | 31,613 | -1.5% | 7.2 / 17 | 6.9 / 14 |
+
+All runs exited 0. **The median is 1.3%, and one pair of the three is just over the limit**: the one with the busiest
+host. That agrees with the estimate above, and does not sharpen it. Latency was higher with the features in every pair.
+
+An earlier set was spoilt by a crowded host (351 to 480 core-seconds of waiting in each run), so we took the one above.
+It began at 20,000 with no gentler stage, and five of its six clusters could not carry that: 15,503 / 13,229 / 17,982
+with the features, and 15,337 / 12,331 / 20,006 without. The last went on to 22,786.
