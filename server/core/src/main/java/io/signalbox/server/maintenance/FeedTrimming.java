@@ -33,7 +33,7 @@ record FeedTrimming(int slice, long throughZxid, long minVersion) implements Uni
 
   /** The next claim on the slice tries again. */
   @Override
-  public boolean isWanted() {
+  public boolean shouldRetry() {
     return false;
   }
 

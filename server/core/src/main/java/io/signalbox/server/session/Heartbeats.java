@@ -103,6 +103,6 @@ final class Heartbeats {
   }
 
   private void retryLater(List<Lease> leases) {
-    pauseDetector.afterContact(() -> leases.stream().filter(Lease::isWanted).forEach(this::send));
+    pauseDetector.afterContact(() -> leases.stream().filter(Lease::isServing).forEach(this::send));
   }
 }

@@ -77,7 +77,7 @@ final class Lease {
     received = Math.max(received, zxid);
   }
 
-  boolean isWanted() {
+  boolean isServing() {
     return connection.isServing();
   }
 
@@ -127,7 +127,7 @@ final class Lease {
   }
 
   void renewed(long sentNanos) {
-    if (isWanted()) {
+    if (isServing()) {
       renewing = false;
       heartbeatNanos = sentNanos;
       renewIfDue();

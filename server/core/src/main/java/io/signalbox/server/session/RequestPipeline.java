@@ -275,7 +275,7 @@ final class RequestPipeline {
     }
 
     @Override
-    public boolean isWanted() {
+    public boolean isAwaitingResult() {
       return connection.isOpen();
     }
 

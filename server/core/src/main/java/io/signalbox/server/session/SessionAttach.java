@@ -97,7 +97,7 @@ final class SessionAttach implements UnitOfWork {
   }
 
   @Override
-  public boolean isWanted() {
+  public boolean shouldRetry() {
     return wanted.getAsBoolean();
   }
 
@@ -121,7 +121,7 @@ final class SessionAttach implements UnitOfWork {
     locked =
         !importLock.admitsClients(migration.awaitImport()) || (resumes && mayBeAbandoned(state));
     // A client that has hung up may be on another server by now, and must not be taken from it.
-    granted = !locked && isWanted() && (resumes || (claim.isNew && state == SessionState.NONE));
+    granted = !locked && wanted.getAsBoolean() && (resumes || (claim.isNew && state == SessionState.NONE));
     if (granted) {
       missedWrites |= knowsNothingOf(entry.lastWritingEpoch()) && !state.turnedAway();
       epoch = Math.max(state.epoch() + 1, txn.view().version());
@@ -177,7 +177,7 @@ final class SessionAttach implements UnitOfWork {
 
   @Override
   public void done(long version) {
-    if (!isWanted()) {
+    if (!wanted.getAsBoolean()) {
       return;
     }
     if (granted && mustTurnAway()) {

@@ -400,9 +400,9 @@ public final class TransactionRunner {
     /** A fresh version is sure to show whatever aborted the last attempt. */
     private void retry() {
       ungroup();
-      List<UnitOfWork> unwanted = new ArrayList<>();
-      waiting.removeIf(work -> !work.isWanted() && unwanted.add(work));
-      unwanted.forEach(UnitOfWork::dropped);
+      List<UnitOfWork> givenUp = new ArrayList<>();
+      waiting.removeIf(work -> !work.shouldRetry() && givenUp.add(work));
+      givenUp.forEach(UnitOfWork::dropped);
       if (waiting.isEmpty()) {
         makeRoom();
       } else {

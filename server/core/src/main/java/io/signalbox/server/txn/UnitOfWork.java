@@ -42,8 +42,8 @@ public interface UnitOfWork {
   /** Even alone it was too big for a transaction, and must attempt less. */
   void shrink();
 
-  /** Asked after each failure. Work that is no longer wanted is dropped. */
-  default boolean isWanted() {
+  /** Called after each failed attempt. If it says no, the work is {@linkplain #dropped dropped}. */
+  default boolean shouldRetry() {
     return true;
   }
 

@@ -159,7 +159,7 @@ public final class Resubscription {
     }
 
     @Override
-    public boolean isWanted() {
+    public boolean shouldRetry() {
       return wanted.getAsBoolean();
     }
 

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BatchExecution implements UnitOfWork {
   /** After failing for this long it goes back to its origin, which knows if it is still wanted. */
-  private static final Duration MAX_STAY = Duration.ofSeconds(2);
+  private static final Duration MAX_RETRY_TIME = Duration.ofSeconds(2);
 
   /** The most that any batch may read on a serving loop, as a read view weighs it: some 10 MB. */
   private static final long MAX_SERVING_READ_BYTES = 32 << 20;
@@ -383,12 +383,12 @@ final class BatchExecution implements UnitOfWork {
   }
 
   @Override
-  public boolean isWanted() {
+  public boolean shouldRetry() {
     if (!failing) {
       failing = true;
       failingSinceNanos = context.loop().nowNanos();
     }
-    return context.loop().nowNanos() - failingSinceNanos < MAX_STAY.toNanos();
+    return context.loop().nowNanos() - failingSinceNanos < MAX_RETRY_TIME.toNanos();
   }
 
   @Override

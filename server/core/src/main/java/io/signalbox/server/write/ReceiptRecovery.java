@@ -51,7 +51,7 @@ final class ReceiptRecovery {
         .readRunner()
         .read(
             settledVersion,
-            listener::isWanted,
+            listener::isAwaitingResult,
             view -> new Seen(view.version(), view.get(entry)),
             this::examine);
   }
@@ -77,7 +77,7 @@ final class ReceiptRecovery {
   }
 
   private void advance() {
-    while (asking < MAX_ASKING && !unasked.isEmpty() && !isForgotten && listener.isWanted()) {
+    while (asking < MAX_ASKING && !unasked.isEmpty() && !isForgotten && listener.isAwaitingResult()) {
       ask(unasked.remove());
     }
     if (asking > 0) {

@@ -289,7 +289,7 @@ public final class Router {
     }
 
     private void sendAgain(Route destination, boolean isLastCopyOver) {
-      if (listener.isWanted()) {
+      if (listener.isAwaitingResult()) {
         retrying();
         batch = batch.with(batch.hint().next(isLastCopyOver));
         sendTo(destination);

@@ -3,7 +3,7 @@ package io.signalbox.server.write;
 /** The session's side of a batch that the {@link Router} is seeing through. */
 public interface WriteListener {
   /** The router keeps trying only for as long as this holds. */
-  boolean isWanted();
+  boolean isAwaitingResult();
 
   void executed(BatchResult.Executed result);
 

@@ -92,7 +92,7 @@ final class Reads {
       this.pass = read.pass;
     }
 
-    boolean isWanted() {
+    boolean isOutstanding() {
       return !answered && !read.ended && pass == read.pass;
     }
   }
@@ -155,9 +155,9 @@ final class Reads {
     // The broadcast partition may share its set with others, and yet can be read in more places.
     Map<Integer, Optional<Connection>> chosen = new HashMap<>();
     for (Lookup lookup : lookups) {
-      if (lookup.isWanted() && !lookup.lacking.isEmpty()) {
+      if (lookup.isOutstanding() && !lookup.lacking.isEmpty()) {
         sendToAnother(lookup, nowNanos);
-      } else if (lookup.isWanted()) {
+      } else if (lookup.isOutstanding()) {
         int kind =
             lookup.partition == sets.layout().broadcastPartition()
                 ? -1
@@ -192,7 +192,7 @@ final class Reads {
     Read.Answer answer = lookup.read.parse(lookup.index, in);
     from.reads.remove(id);
     lookup.attempts--;
-    if (!lookup.isWanted()) {
+    if (!lookup.isOutstanding()) {
       return () -> {};
     }
     if (answer.kind() == LookupFormat.ELSEWHERE) {
@@ -337,7 +337,7 @@ final class Reads {
       Map<Integer, Optional<Connection>> chosen = new HashMap<>();
       for (Attempt attempt : slow.reads.values()) {
         long ageNanos = nowNanos - attempt.sentNanos;
-        if (attempt.hedged || !attempt.lookup.isWanted()) {
+        if (attempt.hedged || !attempt.lookup.isOutstanding()) {
           continue;
         }
         waiting = true;

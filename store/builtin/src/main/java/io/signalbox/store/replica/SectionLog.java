@@ -280,11 +280,11 @@ final class SectionLog {
     while (!cache.isEmpty()) {
       Cached oldest = cache.firstEntry().getValue();
       long age = ticks - oldest.sinceTicks;
-      boolean isWanted =
+      boolean staysCached =
           cachedBytes <= context.tuning().cacheBytes()
               && age < MAX_CACHED_TICKS
               && (age < CACHED_TICKS || !isOrdered(oldest.section.id()));
-      if (isWanted || oldest.count > wal.syncedCount()) {
+      if (staysCached || oldest.count > wal.syncedCount()) {
         return;
       }
       cache.pollFirstEntry();
