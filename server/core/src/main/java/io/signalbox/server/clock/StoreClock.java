@@ -27,9 +27,9 @@ public final class StoreClock {
   static final Duration MAX_SLOW_STEP = Limits.VERSION_LIFETIME;
 
   /** Ages are told apart for this long past the horizon too, but only roughly. */
-  public static final Duration TAIL = Duration.ofMinutes(5);
+  public static final Duration COARSE_SPAN = Duration.ofMinutes(5);
 
-  private static final int TAIL_INTERVALS = 50;
+  private static final int COARSE_INTERVALS = 50;
 
   /** Observations are kept this close together, which is by how much an age may be too low. */
   private static final Duration FINEST = Duration.ofMillis(150);
@@ -150,14 +150,14 @@ public final class StoreClock {
   /** Drops observations that are not needed. That can only make a versionstamp seem younger. */
   private void thin() {
     long fineNanos =
-        Math.max(FINEST.toNanos(), horizonNanos / (MAX_INTERVALS - 2 * TAIL_INTERVALS));
+        Math.max(FINEST.toNanos(), horizonNanos / (MAX_INTERVALS - 2 * COARSE_INTERVALS));
     List<Observation> kept = new ArrayList<>();
     for (int i = 0; i < observations.size() - 1; i++) {
       long nextNanos = observations.get(i + 1).seenNanos;
       long pastHorizonNanos = clockNanos - nextNanos - horizonNanos;
-      long spacingNanos = pastHorizonNanos > 0 ? TAIL.toNanos() / TAIL_INTERVALS : fineNanos;
+      long spacingNanos = pastHorizonNanos > 0 ? COARSE_SPAN.toNanos() / COARSE_INTERVALS : fineNanos;
       boolean dense = !kept.isEmpty() && nextNanos - kept.getLast().seenNanos <= spacingNanos;
-      if (pastHorizonNanos <= TAIL.toNanos() && !dense) {
+      if (pastHorizonNanos <= COARSE_SPAN.toNanos() && !dense) {
         kept.add(observations.get(i));
       }
     }

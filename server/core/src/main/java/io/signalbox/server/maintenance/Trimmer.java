@@ -21,7 +21,7 @@ public final class Trimmer {
    * A session can stay alive without ever catching up, and the shared feed waits for it. But not
    * past this: the log must be bounded, and the session then gets what ZooKeeper would give it.
    */
-  private static final Duration MAX_WAIT_FOR_A_SESSION = StoreClock.TAIL;
+  private static final Duration MAX_WAIT_FOR_A_SESSION = StoreClock.COARSE_SPAN;
 
   private final StoreContext context;
   private final StoreClock clock;
