@@ -206,11 +206,11 @@ final class RequestPipeline {
   }
 
   private <T> void ask(
-      ReadBatch batch, long version, boolean inHerd, Function<ReadView, T> look, Consumer<T> done) {
-    if (inHerd) {
+      ReadBatch batch, long version, boolean rearms, Function<ReadView, T> look, Consumer<T> done) {
+    if (rearms) {
       String listed =
           batch.calls().getFirst().request() instanceof Request.GetChildren get ? get.path() : null;
-      context.readRunner().readInHerd(listed, version, connection::isOpen, look, done);
+      context.readRunner().readAtLowPriority(listed, version, connection::isOpen, look, done);
     } else {
       context.readRunner().read(version, connection::isOpen, look, done);
     }

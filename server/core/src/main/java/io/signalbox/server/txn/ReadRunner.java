@@ -27,8 +27,8 @@ public final class ReadRunner {
   /** Past this many readings under way, those that need a fresh version wait. */
   private static final int MAX_UNDER_WAY = 1024;
 
-  /** The same for readings that come in herds: few enough that others do not feel them. */
-  private static final int MAX_IN_HERD = 192;
+  /** The same for reads at low priority: few enough that the other reads do not feel them. */
+  private static final int MAX_AT_LOW_PRIORITY = 192;
 
   /** The room that a listing takes there, unless the one before it lists the same directory. */
   private static final int LISTING_COST = 8;
@@ -38,7 +38,7 @@ public final class ReadRunner {
   private final Tables tables;
   private final int budgetBytes;
   private final Pool ordinary = new Pool(MAX_UNDER_WAY);
-  private final Pool herd = new Pool(MAX_IN_HERD);
+  private final Pool lowPriority = new Pool(MAX_AT_LOW_PRIORITY);
 
   private final Pool weighed;
   private final List<Pool> gates;
@@ -92,7 +92,7 @@ public final class ReadRunner {
   ReadRunner(Loop loop, Store store, Tables tables, int budgetBytes) {
     this.budgetBytes = budgetBytes;
     this.weighed = new Pool(budgetBytes);
-    this.gates = List.of(ordinary, herd, weighed);
+    this.gates = List.of(ordinary, lowPriority, weighed);
     this.loop = loop;
     this.store = store;
     this.tables = tables;
@@ -118,11 +118,12 @@ public final class ReadRunner {
   }
 
   /**
-   * As {@link #read}, for what thousands of sessions may be made to want by one change.
+   * As {@link #read}, but behind a much tighter limit. It is for the reads with which clients set a
+   * watch again, because one change can make thousands of sessions do that at once.
    *
    * @param listed the directory that it lists, if any. Listings of one directory share their rows.
    */
-  public <T> void readInHerd(
+  public <T> void readAtLowPriority(
       @Nullable String listed,
       long version,
       BooleanSupplier wanted,
@@ -130,7 +131,7 @@ public final class ReadRunner {
       Consumer<T> done) {
     int cost = listed == null || listed.equals(lastListed) ? 1 : LISTING_COST;
     lastListed = listed == null ? lastListed : listed;
-    herd.waiting.add(new Reading<>(herd, cost, version, wanted, look, done));
+    lowPriority.waiting.add(new Reading<>(lowPriority, cost, version, wanted, look, done));
     scheduleStart();
   }
 
@@ -150,9 +151,9 @@ public final class ReadRunner {
     scheduleStart();
   }
 
-  /** While they are held, the readings of a herd wait, and all others go on. */
-  public void holdHerd(boolean isHeld) {
-    herd.isHeld = isHeld;
+  /** While they are held, reads at low priority wait, and all others go on. */
+  public void holdLowPriority(boolean isHeld) {
+    lowPriority.isHeld = isHeld;
     scheduleStart();
   }
 
@@ -174,7 +175,7 @@ public final class ReadRunner {
 
   private void scheduleStart() {
     if (!startScheduled
-        && (!ready.isEmpty() || ordinary.canAdmit() || herd.canAdmit() || weighed.canAdmit())) {
+        && (!ready.isEmpty() || ordinary.canAdmit() || lowPriority.canAdmit() || weighed.canAdmit())) {
       startScheduled = true;
       loop.execute(this::start);
     }

@@ -109,7 +109,7 @@ public final class FeedReader {
       aheadOfReads = Math.max(0, aheadOfReads - 1);
       untold.removeFirst().offeredThrough(context.tail().watermark());
     }
-    context.readRunner().holdHerd(aheadOfReads > 0);
+    context.readRunner().holdLowPriority(aheadOfReads > 0);
     if (!untold.isEmpty()) {
       context.loop().execute(this::tellSome);
     }

@@ -30,14 +30,14 @@ class ReadRunnerTest {
   void aHeldHerdHoldsUpNobodyElseAndGoesOnWhenItIsLetGo() {
     loop.execute(
         () -> {
-          runner.holdHerd(true);
-          runner.readInHerd(null, ReadRunner.FRESH, () -> true, _ -> "herd", answered::add);
+          runner.holdLowPriority(true);
+          runner.readAtLowPriority(null, ReadRunner.FRESH, () -> true, _ -> "herd", answered::add);
           runner.read(ReadRunner.FRESH, () -> true, _ -> "bystander", answered::add);
         });
     simulation.runFor(ofSeconds(1));
     assertThat(answered).containsExactly("bystander");
 
-    loop.execute(() -> runner.holdHerd(false));
+    loop.execute(() -> runner.holdLowPriority(false));
     simulation.runFor(ofSeconds(1));
     assertThat(answered).containsExactly("bystander", "herd");
   }
@@ -52,7 +52,7 @@ class ReadRunnerTest {
     Map<ReadView, Set<Integer>> sharing = new LinkedHashMap<>();
     for (int i = 0; i < 1000; i++) {
       int number = i;
-      runner.readInHerd(
+      runner.readAtLowPriority(
           directory.apply(number),
           ReadRunner.FRESH,
           () -> true,
