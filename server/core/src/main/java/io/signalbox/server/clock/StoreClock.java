@@ -155,7 +155,8 @@ public final class StoreClock {
     for (int i = 0; i < observations.size() - 1; i++) {
       long nextNanos = observations.get(i + 1).seenNanos;
       long pastHorizonNanos = clockNanos - nextNanos - horizonNanos;
-      long spacingNanos = pastHorizonNanos > 0 ? COARSE_SPAN.toNanos() / COARSE_INTERVALS : fineNanos;
+      long spacingNanos =
+          pastHorizonNanos > 0 ? COARSE_SPAN.toNanos() / COARSE_INTERVALS : fineNanos;
       boolean dense = !kept.isEmpty() && nextNanos - kept.getLast().seenNanos <= spacingNanos;
       if (pastHorizonNanos <= COARSE_SPAN.toNanos() && !dense) {
         kept.add(observations.get(i));

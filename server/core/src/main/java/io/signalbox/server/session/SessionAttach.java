@@ -121,7 +121,10 @@ final class SessionAttach implements UnitOfWork {
     locked =
         !importLock.admitsClients(migration.awaitImport()) || (resumes && mayBeAbandoned(state));
     // A client that has hung up may be on another server by now, and must not be taken from it.
-    granted = !locked && wanted.getAsBoolean() && (resumes || (claim.isNew && state == SessionState.NONE));
+    granted =
+        !locked
+            && wanted.getAsBoolean()
+            && (resumes || (claim.isNew && state == SessionState.NONE));
     if (granted) {
       missedWrites |= knowsNothingOf(entry.lastWritingEpoch()) && !state.turnedAway();
       epoch = Math.max(state.epoch() + 1, txn.view().version());

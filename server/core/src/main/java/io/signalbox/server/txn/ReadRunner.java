@@ -175,7 +175,10 @@ public final class ReadRunner {
 
   private void scheduleStart() {
     if (!startScheduled
-        && (!ready.isEmpty() || ordinary.canAdmit() || lowPriority.canAdmit() || weighed.canAdmit())) {
+        && (!ready.isEmpty()
+            || ordinary.canAdmit()
+            || lowPriority.canAdmit()
+            || weighed.canAdmit())) {
       startScheduled = true;
       loop.execute(this::start);
     }

@@ -77,7 +77,10 @@ final class ReceiptRecovery {
   }
 
   private void advance() {
-    while (asking < MAX_ASKING && !unasked.isEmpty() && !isForgotten && listener.isAwaitingResult()) {
+    while (asking < MAX_ASKING
+        && !unasked.isEmpty()
+        && !isForgotten
+        && listener.isAwaitingResult()) {
       ask(unasked.remove());
     }
     if (asking > 0) {
