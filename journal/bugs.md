@@ -75,8 +75,6 @@ system was found. [What is proved and what is not](a-false-wrong-answer.md).
 The second round's bugs are told in its own entries, under their wrong guesses. These are open at its end:
 
 - [Live sessions expire when a zone is lost](main-job-second-round.md#what-was-measured), up to 0.8% of that zone's. Near saturation a backlog lasts for minutes, and a quick rolling restart makes one.
-- **The last chaos run [broke *event-first* once](second-fault-check.md)**, on `3fee223` with seed 7181. A contended multi waited 9 s, and an event waited behind it. The machine was overloaded, but the cause is not established.
-  Nothing bounds the whole wait of such a write while [its owner is slow](forwarding.md#when-a-slow-server-is-the-owner).
 - [A founder whose `store.nodes` names only itself](layout.md#a-founder-that-names-only-itself) still serves from an empty or old disk, for as long as no other member can reach it.
 - On FoundationDB, a light `fleet` costs the servers [5% more CPU than in 0.1, and its events' p99 is a few milliseconds higher](foundationdb.md#is-the-second-design-slower-here).
 - Pipelined deletes, checks and small sets of nodes that hold 4 to 16 kB are [over 30 and up to 130 times slower](byte-limits.md#what-it-costs) in virtual time since their reads were bounded in bytes.

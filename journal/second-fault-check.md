@@ -93,7 +93,7 @@ and the cleanup of 20,000 ephemerals. A later probe makes each server lose 8% of
 | `ae1a1bf` | No verdict: stopped after about 280 s. | No verdict, likewise. | Not run. |
 | `3fee223`, the last fix | **Broke *event-first* once**: 64 faults, 567,754. | Held: 53 faults, 479,130. | All passed. With lost packets the longest wait was 1.4 s, and the cleanup took 9.9 s. |
 
-**The last check therefore failed. That breach is neither explained nor mended, and the run was not repeated.** During it the load reached 234 on 32 cores, and memory ran out, so that the kernel killed two processes left over from an earlier check. Neither is shown to be the cause. `fleet` found no wrong answer in any run that finished.
+**That check therefore failed.** The breach was [explained and mended later](pings-and-events.md). During it the load reached 234 on 32 cores, and memory ran out, so that the kernel killed two processes left over from an earlier check. Neither is shown to be the cause. `fleet` found no wrong answer in any run that finished.
 
 ### What it found
 

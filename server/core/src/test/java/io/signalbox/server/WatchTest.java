@@ -51,6 +51,44 @@ class WatchTest {
     }
   }
 
+  /** A client that gets answers to its pings takes its watches for up to date. */
+  @Test
+  void aPingIsNotAnsweredWhileAnOlderEventWaitsBehindASlowWrite() {
+    watcher.must(get("/a", true));
+    rig.store.setPartialOutage(_ -> false, key -> key.toString().startsWith("n/b"));
+    int write = watcher.send(set("/b", "slow"));
+    rig.runFor(ofSeconds(7));
+    assertThat(watcher.lastHeard).as("no event waits yet").isGreaterThan(ofSeconds(7));
+
+    writer.must(set("/a", "changed"));
+    rig.runFor(ofSeconds(2));
+    Duration heard = watcher.lastHeard;
+    rig.runFor(ofSeconds(15));
+    assertThat(watcher.events()).isEmpty();
+    assertThat(watcher.lastHeard).isEqualTo(heard);
+
+    rig.store.setPartialOutage(_ -> false, _ -> false);
+    watcher.reply(write);
+    assertThat(watcher.transcript()).endsWith("DATA_CHANGED /a", "reply " + write);
+    rig.runFor(ofSeconds(20));
+    assertThat(watcher.lastHeard).isGreaterThan(rig.now().minusSeconds(4));
+  }
+
+  @Test
+  void aClientThatLeavesASlowWriteKeepsItsSessionAndGetsTheEventElsewhere() {
+    watcher.must(get("/a", true));
+    rig.store.setPartialOutage(_ -> false, key -> key.toString().startsWith("n/b"));
+    watcher.send(set("/b", "slow"));
+    writer.must(set("/a", "changed"));
+    rig.runFor(ofSeconds(30));
+    assertThat(watcher.events()).isEmpty();
+    watcher.cut();
+
+    assertThat(watcher.connect(2)).isTrue();
+    watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
   @Test
   void aBatchedPipelineGetsEachEventBetweenTheRightReplies() {
     watcher.send(get("/", false));

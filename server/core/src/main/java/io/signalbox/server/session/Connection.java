@@ -25,11 +25,13 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One client's link: the calls that wait for its session, and the frames that wait in its {@link
- * Outbox}. It answers pings itself, ahead of slower replies, as all clients allow.
+ * Outbox}. It answers pings itself, ahead of slower replies, as all clients allow, but not ahead of
+ * older events.
  *
  * <p>Both queues are bounded. Calls that find the inbox full wait in the {@link Backlog}. The
  * session takes no step while anything is unsent, so a client that never reads gets no service and
@@ -76,6 +78,7 @@ final class Connection implements Link.Receiver {
   private @Nullable ConnectionAudit audit;
   private @Nullable Lease lease;
   private Runnable onChange = () -> {};
+  private LongPredicate delaysEventsThrough = _ -> false;
   private Loop.Timer watchdog;
   private long waitingBytes;
   private boolean processScheduled;
@@ -373,6 +376,21 @@ final class Connection implements Link.Receiver {
     }
     recount();
     onChange.run();
+    answerPings();
+  }
+
+  /**
+   * A client that gets an answer to a ping takes its watches for up to date. So the answer waits
+   * for the events from before the heartbeat that covers it. If those take long, the client hears
+   * nothing and tries another server.
+   */
+  private void answerPings() {
+    if (state == State.SERVING
+        && outbox.owesPong()
+        && lease().allowsFrameAt(loop.nowNanos())
+        && !delaysEventsThrough.test(lease().heartbeatVersion())) {
+      outbox.sendCoveredPongs(lease());
+    }
   }
 
   /** Hangs up on a client that has been silent, or deaf, for longer than its session can last. */
@@ -402,8 +420,12 @@ final class Connection implements Link.Receiver {
     flush();
   }
 
-  void showWatches(HeldWatches held) {
+  /**
+   * @param delaysEvents tells whether events through a version are waiting for this server
+   */
+  void showWatches(HeldWatches held, LongPredicate delaysEvents) {
     watches = held;
+    delaysEventsThrough = delaysEvents;
   }
 
   boolean matches(SessionQuery query) {

@@ -95,7 +95,8 @@ final class Heartbeats {
                     .tail()
                     .whenReached(
                         committed.version(),
-                        () -> batch.forEach(lease -> lease.renewed(sentNanos)));
+                        () ->
+                            batch.forEach(lease -> lease.renewed(sentNanos, committed.version())));
               } else {
                 retryLater(batch);
               }

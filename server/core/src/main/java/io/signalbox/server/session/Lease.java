@@ -28,6 +28,9 @@ final class Lease {
   /** When the last heartbeat that is known to have counted was sent. */
   private long heartbeatNanos;
 
+  /** The version at which that heartbeat committed, or zero if it was the handshake's. */
+  private long heartbeatVersion;
+
   private long received;
   private OptionalLong staleSinceNanos = OptionalLong.empty();
 
@@ -62,6 +65,10 @@ final class Lease {
 
   int timeoutMillis() {
     return timeoutMillis;
+  }
+
+  long heartbeatVersion() {
+    return heartbeatVersion;
   }
 
   long timeoutNanos() {
@@ -123,13 +130,14 @@ final class Lease {
 
   /** From now on the connection is closed as soon as its loop learns that it is fenced. */
   void enrolled() {
-    renewed(heartbeatNanos);
+    renewed(heartbeatNanos, heartbeatVersion);
   }
 
-  void renewed(long sentNanos) {
+  void renewed(long sentNanos, long version) {
     if (isServing()) {
       renewing = false;
       heartbeatNanos = sentNanos;
+      heartbeatVersion = version;
       renewIfDue();
       connection.flush();
     }

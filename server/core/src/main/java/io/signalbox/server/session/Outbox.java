@@ -55,7 +55,7 @@ final class Outbox {
     newestPingNanos = pingNanos;
   }
 
-  /** Sends what the lease covers, and tells whether that reached the end. */
+  /** Sends the replies and events that the lease covers, and tells whether that reached the end. */
   boolean sendCovered(Lease lease) {
     while (!queue.isEmpty() && lease.coversRequestAt(queue.getFirst().answersNanos())) {
       if (!(queue.remove() instanceof Unsent.Frame unsent)) {
@@ -66,13 +66,20 @@ final class Outbox {
       sentFrames++;
       sentZxid = Math.max(sentZxid, unsent.zxid());
     }
+    return false;
+  }
+
+  boolean owesPong() {
+    return pongsOwed > 0;
+  }
+
+  void sendCoveredPongs(Lease lease) {
     while (pongsOwed > 0 && link.isWritable() && lease.coversRequestAt(oldestPingNanos)) {
       link.send(Frames.pong(sentZxid));
       sentFrames++;
       pongsOwed--;
       oldestPingNanos = newestPingNanos;
     }
-    return false;
   }
 
   /** Pongs aside. */

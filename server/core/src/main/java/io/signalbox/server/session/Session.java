@@ -83,7 +83,7 @@ final class Session implements FeedReader.Listener {
     this.context = context;
     this.router = router;
     this.connection = connection;
-    connection.showWatches(watches);
+    connection.showWatches(watches, this::delaysEventsThrough);
     this.lease = lease;
     this.id = lease.session();
     this.lastZxidSeen = Math.max(0, handshake.lastZxidSeen());
@@ -103,7 +103,7 @@ final class Session implements FeedReader.Listener {
         new SubscriptionGc(
             id, lease.timeoutNanos(), connection::processedNanos, watches, isResumed);
     feedReader.enrol(fence(), this);
-    beginBackgroundStep();
+    backgroundStep = steps.beginRestoring();
   }
 
   /** Picks up where earlier connections left off, at a version that shows this one attached. */
@@ -170,8 +170,16 @@ final class Session implements FeedReader.Listener {
   @Override
   public void offeredThrough(long version) {
     offeredThrough = version;
-    advance();
-    connection.recount();
+    connection.flush();
+  }
+
+  /**
+   * Restoring watches does not count, since it would begin again if the client left. Nor do events
+   * that wait for the client's list of watches.
+   */
+  private boolean delaysEventsThrough(long version) {
+    return watches.hasUndeliveredThrough(version)
+        && (steps.isIdle() ? feedReader.hasYetToTell(this) : !steps.isRestoring());
   }
 
   /** It will reconnect, and be told the truth by the handshake. */
@@ -187,7 +195,7 @@ final class Session implements FeedReader.Listener {
       steps.advanceTo(offeredThrough);
       steps.finish();
     } else if (catchUp.isDue()) {
-      beginBackgroundStep();
+      backgroundStep = steps.beginRestoring();
       catchUp.readOn(steps.cursor(), connection::isOpen, steps::finish);
     } else if (setWatchesHandler.owesReply()) {
       // A zxid here would tell the client that it has had the later pieces' events too.
@@ -207,7 +215,11 @@ final class Session implements FeedReader.Listener {
       serve(requests.nextBatch());
       return;
     }
-    beginBackgroundStep();
+    if (call.request() instanceof Request.SetWatches) {
+      backgroundStep = steps.beginRestoring();
+    } else {
+      beginBackgroundStep();
+    }
     switch (call.request()) {
       case Request.SetWatches piece
           when checkRoomFor(SetWatchesHandler.watchesOf(piece)) == ErrorCode.OK ->

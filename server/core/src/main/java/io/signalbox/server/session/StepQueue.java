@@ -29,6 +29,7 @@ final class StepQueue {
   static final class Step {
     private final List<Call> calls;
     private final Predecessor progress = new Predecessor();
+    private boolean isRestoring;
 
     /** What it does once it is the oldest, or null while it is waiting for the store. */
     private @Nullable Runnable turn;
@@ -94,6 +95,18 @@ final class StepQueue {
       next = step;
     }
     return step;
+  }
+
+  /** Begins a step that restores watches, or finds the events that they have missed. */
+  Step beginRestoring() {
+    Invariant.check(isIdle(), "only reads and writes overlap");
+    Step step = begin(List.of());
+    step.isRestoring = true;
+    return step;
+  }
+
+  boolean isRestoring() {
+    return oldest != null && oldest.isRestoring;
   }
 
   /** Ends the oldest step by looking at the given version or a later one. */

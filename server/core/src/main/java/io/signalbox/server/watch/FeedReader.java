@@ -62,6 +62,11 @@ public final class FeedReader {
     sessions.remove(fence);
   }
 
+  /** Whether the listener has taken changes, and is waiting for its turn to give them out. */
+  public boolean hasYetToTell(Listener listener) {
+    return untold.contains(listener);
+  }
+
   void listen(Watch watch, Listener listener) {
     listeners.computeIfAbsent(watch, _ -> new LinkedHashSet<>(2)).add(listener);
   }

@@ -382,6 +382,10 @@ public final class SessionWatches implements HeldWatches {
     return !changes.isEmpty();
   }
 
+  public boolean hasUndeliveredThrough(long zxid) {
+    return !changes.isEmpty() && changes.peek().zxid() <= zxid;
+  }
+
   boolean hasUndeliveredThrough(LogPosition last) {
     return !changes.isEmpty() && changes.peek().compareTo(last) <= 0;
   }

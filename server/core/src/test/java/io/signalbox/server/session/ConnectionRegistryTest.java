@@ -56,7 +56,7 @@ class ConnectionRegistryTest {
 
   private Connection accept(Link link) {
     Connection connection = new Connection(registry, link, context.settings(), (_, _) -> {});
-    connection.showWatches(new TooManyToWalk());
+    connection.showWatches(new TooManyToWalk(), _ -> false);
     return connection;
   }
 
