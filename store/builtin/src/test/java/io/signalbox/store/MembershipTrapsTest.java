@@ -1,5 +1,6 @@
 package io.signalbox.store;
 
+import static io.signalbox.store.SimulatedCluster.address;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.contract.Mutation;
@@ -54,6 +55,58 @@ class MembershipTrapsTest {
     story.assertNothingLost();
   }
 
+  /** Two of the last three voters are a majority, and the other two know only of four voters. */
+  @Test
+  void aVoterWithAnOldDiskDoesNotTrustHalfOfFourVoters() {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    SimulatedCluster cluster = story.cluster;
+    story.write(5);
+    int added = cluster.add();
+    story.letPass(500);
+    int leader = story.leader();
+    int leaving = (leader + 1) % 3;
+    int forgetful = (leader + 2) % 3;
+    story.remove(leaving);
+    awaitVoters(story, 4);
+    story.letPass(700);
+    SimulatedDisk old = cluster.disks[forgetful].copy();
+
+    separate(cluster, List.of(leader, forgetful), List.of(leaving, added));
+    awaitVoters(story, 3);
+    story.write(5);
+
+    assertNoWrongAnswerAfterOldDisk(story, forgetful, old, leader);
+
+    cluster.network.healAll();
+    story.letPass(5000);
+    story.write(5);
+    story.assertNothingLost();
+  }
+
+  /**
+   * The first and the third voter are a majority, and the second knows only of two voters. The data
+   * still has one copy, so the last writes are gone, but the store must not go on without them.
+   */
+  @Test
+  void aVoterWithAnOldDiskDoesNotTrustTheOtherOfTwoVoters() {
+    Story story = new Story(1, Story.NO_CHECKPOINTS);
+    SimulatedCluster cluster = story.cluster;
+    story.write(5);
+    cluster.add();
+    cluster.add();
+    awaitVoters(story, 2);
+    int second = story.view().layout().member(1).orElseThrow().address().equals(address(1)) ? 1 : 2;
+    int third = 3 - second;
+    story.letPass(700);
+    SimulatedDisk old = cluster.disks[0].copy();
+
+    separate(cluster, List.of(0, third), List.of(second));
+    awaitVoters(story, 3);
+    story.write(5);
+
+    assertNoWrongAnswerAfterOldDisk(story, 0, old, third);
+  }
+
   @Test
   void theFounderDoesNotServeAloneFromADiskOfWhenItWasAlone() {
     Story story = new Story(1, Story.NO_CHECKPOINTS);
@@ -92,6 +145,41 @@ class MembershipTrapsTest {
     story.letPass(3000);
     story.awaitCaughtUp();
     story.assertNothingLost();
+  }
+
+  /** The node comes back while the only other one with the last writes cannot be reached. */
+  private static void assertNoWrongAnswerAfterOldDisk(
+      Story story, int node, SimulatedDisk old, int witness) {
+    SimulatedCluster cluster = story.cluster;
+    cluster.losePower(node);
+    cluster.network.isolate(SimulatedCluster.host(witness));
+    cluster.disks[node] = old;
+    for (int other = 0; other < cluster.addresses().size(); other++) {
+      if (other != witness) {
+        cluster.network.reset(SimulatedCluster.host(node), SimulatedCluster.host(other));
+        cluster.network.heal(SimulatedCluster.host(node), SimulatedCluster.host(other));
+      }
+    }
+    cluster.start(node);
+    story.letPass(5000);
+    story.client = cluster.connect();
+    if (story.tryFreshVersion().isPresent()) {
+      story.assertNothingLost();
+    }
+  }
+
+  private static void awaitVoters(Story story, int count) {
+    for (int waited = 0; story.view().layout().voters().size() != count; waited++) {
+      assertThat(waited).isLessThan(1000);
+      story.letPass(10);
+    }
+  }
+
+  private static void separate(SimulatedCluster cluster, List<Integer> some, List<Integer> others) {
+    for (int one : some) {
+      others.forEach(
+          other -> cluster.network.cut(SimulatedCluster.host(one), SimulatedCluster.host(other)));
+    }
   }
 
   private static void growToThree(Story story) {

@@ -22,7 +22,8 @@ import java.util.stream.Stream;
  * <i>joined</i> once its own is. Two things make that floor cover whatever it once acknowledged.
  *
  * <ul>
- *   <li>Enough have answered: all the others, or so many joined ones that every majority has one.
+ *   <li>Enough have answered: all the others, or a majority that are joined. Half of four would not
+ *       do. They may have missed a change to three voters, whose majority is the other half.
  *   <li>No old acknowledgement can still help to commit something else. Either the leader has
  *       answered, and so has all that it could be for, or those who answer first move to a new
  *       term.
@@ -77,7 +78,7 @@ final class Rejoin {
     } else if (floor.isPresent()) {
       return "catching up with the order log";
     }
-    Stream<Integer> awaited = peers().findAny().isPresent() ? peers() : otherMembers();
+    Stream<Integer> awaited = isAmongFewVoters() ? otherMembers() : peers();
     List<String> silent =
         awaited.filter(it -> !answers.containsKey(it)).map(it -> "node " + (it + 1)).toList();
     return !silent.isEmpty()
@@ -187,10 +188,15 @@ final class Rejoin {
   private boolean hasHeardEnough() {
     return forced
         || (voterSets().stream().allMatch(this::hasHeardEnoughOf)
-            && (peers().findAny().isPresent() || hasHeardAllMembers()));
+            && (!isAmongFewVoters() || hasHeardAllMembers()));
   }
 
-  /** A log that names no other voter may be from before the store grew, and only they can tell. */
+  /** One of one or two voters can make a majority with a new voter, which may be any member. */
+  private boolean isAmongFewVoters() {
+    List<Integer> voters = voterSets().getLast();
+    return voters.size() <= 2 && voters.contains(context.self());
+  }
+
   private boolean hasHeardAllMembers() {
     return view.isPresent() && otherMembers().allMatch(answers::containsKey);
   }
@@ -206,13 +212,13 @@ final class Rejoin {
         voters.stream().filter(answers::containsKey).map(answers::get).toList();
     boolean isVoter = voters.contains(context.self());
     int majority = Layout.majority(voters);
-    if (heard.stream().filter(it -> it.joined()).count() > voters.size() - majority) {
+    if (heard.stream().filter(it -> it.joined()).count() >= majority) {
       return true;
     }
     long whole =
         heard.stream().filter(it -> it.whole()).count() + (isVoter && log.isWhole() ? 1 : 0);
     return heard.size() + (isVoter ? 1 : 0) == voters.size()
-        && (whole >= majority || showsNewStore());
+        && (whole > voters.size() - majority || showsNewStore());
   }
 
   /** Emptied disks look like a new store too, unless some node has seen an entry. */
