@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -101,13 +102,14 @@ final class Gossip {
     return reports;
   }
 
-  GossipView view(Layout layout, Report own) {
+  GossipView view(Layout layout, Report own, Predicate<Address> mayAdmit) {
     Map<Integer, Report> reports = members(own.clusterId(), layout, own.self().id());
     reports.put(own.self().id(), own);
     List<Member> applicants =
         peers().stream()
             .filter(it -> it.joining() == own.clusterId() && it.release().supports(layout.format()))
             .map(Report::self)
+            .filter(it -> mayAdmit.test(it.address()))
             .toList();
     return new GossipView(
         layout, Collections.unmodifiableMap(reports), lagDetector.requiredRound(), applicants);

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,14 +30,15 @@ import java.util.stream.Stream;
  * Keeps a node's identity on its disk: which store the disk belongs to, as which member, and the
  * newest layout that it has seen. Names repeat, so a store also has a random id, which its first
  * seed draws when all the seeds have empty disks. A node touches none of its data until most
- * members have shown the same id, and stops if most show another.
+ * members or most voters have shown the same id, and stops if most show another.
  *
  * <p>A node with an empty disk becomes the member that has its address. If there is none, it asks
  * to be admitted, and then there will be.
  *
- * <p>A node that is its own only seed has nobody to ask whether the store has grown since its disk
- * was emptied or copied. But any other members keep calling it, so it listens before it begins
- * alone. If they get through only later, it stops.
+ * <p>A store's only voter has nobody but its seeds to ask whether the store has grown since its
+ * disk was emptied or copied. So it admits only nodes that are among them, and at its start it
+ * waits to hear from them all. Its list may have gone back with its disk, but any other members
+ * keep calling it, so it listens before it begins alone. If they get through only later, it stops.
  */
 final class Identity {
   static final RecordCodec<Stored> RECORDS = new RecordCodec<>(Stored.class);
@@ -51,6 +53,7 @@ final class Identity {
   private final Disk disk;
   private final Map<Long, Message.Introduction> introductions = new TreeMap<>();
   private Optional<Stored> stored = Optional.empty();
+  private volatile List<Address> nextSeeds;
   private long joining;
   private int ticksToListen;
   private String obstacle = "";
@@ -66,6 +69,7 @@ final class Identity {
     this.settings = settings;
     this.ticksToListen = hasFixedPort && settings.seeds().size() == 1 ? LISTENING_TICKS : 0;
     this.disk = disk;
+    this.nextSeeds = settings.seeds();
     disk.list().stream().filter(name -> name.endsWith(BlockFile.TEMP_SUFFIX)).forEach(disk::delete);
     try {
       stored = Optional.of(RECORDS.decode(BlockFile.readFirstBlock(disk, FILE)));
@@ -76,6 +80,16 @@ final class Identity {
         throw missingOrCorrupt;
       }
     }
+  }
+
+  /** Any thread may call it. */
+  void setNextSeeds(List<Address> seeds) {
+    nextSeeds = List.copyOf(seeds);
+  }
+
+  /** Whether this node, if it leads, may admit a node at the address. */
+  boolean mayAdmit(Address applicant) {
+    return !isOnlyVoter() || nextSeeds.contains(applicant);
   }
 
   /** Zero while it has none. */
@@ -199,7 +213,7 @@ final class Identity {
                 .formatted(settings.cluster(), clusterId(), peer.clusterId()));
       }
     }
-    if (members == 1 && !isStillAlone(peers)) {
+    if (isOnlyVoter() && !isStillOnlyVoter(peers)) {
       obstacle = "waiting to hear from the other store.nodes whether the store has grown";
       return false;
     }
@@ -207,14 +221,28 @@ final class Identity {
     if (clusterId() < 0) {
       throw outgrown();
     }
-    return 1 + count(peers, clusterId()) > members / 2;
+    return isSharedByMost(stored.get().latest.ids(), peers)
+        || isSharedByMost(stored.get().latest.voters(), peers);
   }
 
-  /** A disk that knows of no other member may be an old copy, from before there were any. */
-  private boolean isStillAlone(Collection<Report> peers) {
+  private boolean isSharedByMost(List<Integer> nodes, Collection<Report> peers) {
+    IntPredicate shares =
+        node ->
+            node == node()
+                || peers.stream()
+                    .anyMatch(it -> it.clusterId() == clusterId() && it.self().id() == node);
+    return !Planner.losesMajority(nodes, shares.negate());
+  }
+
+  private boolean isOnlyVoter() {
+    return stored.orElseThrow().latest.voters().equals(List.of(node()));
+  }
+
+  /** A disk that knows of no other voter may be an old copy, from before there were any. */
+  private boolean isStillOnlyVoter(Collection<Report> peers) {
     long epoch = stored.orElseThrow().latest.epoch();
     return hasListened()
-        && peers.size() >= settings.seeds().size() - 1
+        && otherSeeds(peers).stream().allMatch(Optional::isPresent)
         && peers.stream()
             .noneMatch(it -> it.clusterId() == clusterId() && it.layoutEpoch() > epoch);
   }
@@ -236,11 +264,7 @@ final class Identity {
   private void find(Collection<Report> peers, Member self, RandomGenerator random) {
     List<Long> ids =
         peers.stream().map(Report::clusterId).filter(id -> id != 0).distinct().toList();
-    List<Optional<Report>> seeds =
-        settings.seeds().stream()
-            .filter(seed -> !seed.equals(settings.address()))
-            .map(seed -> peers.stream().filter(it -> it.self().address().equals(seed)).findAny())
-            .toList();
+    List<Optional<Report>> seeds = otherSeeds(peers);
     // A seed that is not one of the first members may go by another name than the one given here.
     boolean heardAll =
         seeds.stream().allMatch(Optional::isPresent)
@@ -249,7 +273,7 @@ final class Identity {
       if (introductions.get(id) instanceof Message.Introduction it
           && (joining == id || mostOthersAreIn(it, peers) || (heardAll && ids.size() == 1))) {
         joining = id;
-        obstacle = "waiting to be admitted";
+        obstacle = "waiting to be admitted" + conditionOfAdmission(it.latest());
         it.latest()
             .memberAt(settings.address())
             .ifPresent(member -> adopt(id, member.id(), it.first(), it.latest()));
@@ -266,6 +290,21 @@ final class Identity {
           seeds.stream().allMatch(it -> it.orElseThrow().founding() == settings.founding()),
           random);
     }
+  }
+
+  /** The report of each, if it is heard. */
+  private List<Optional<Report>> otherSeeds(Collection<Report> peers) {
+    return settings.seeds().stream()
+        .filter(seed -> !seed.equals(settings.address()))
+        .map(seed -> peers.stream().filter(it -> it.self().address().equals(seed)).findAny())
+        .toList();
+  }
+
+  private static String conditionOfAdmission(Layout layout) {
+    return layout.voters().size() > 1
+        ? ""
+        : ", for which store.nodes on %s must name it"
+            .formatted(layout.member(layout.voters().getFirst()).orElseThrow().address());
   }
 
   /** It cannot vouch for the store itself, so its own admission must not raise the bar. */

@@ -149,6 +149,11 @@ public final class StoreNode {
     loop.execute(() -> done.accept(currentStatus()));
   }
 
+  /** Tells it, from any thread, the seeds that its next start will have: see {@link Identity}. */
+  public void setSeeds(List<Address> seeds) {
+    identity.setNextSeeds(seeds);
+  }
+
   /** Runs the task, on a loop, once the node has been drained and is no member any more. */
   public void whenRemoved(Runnable task) {
     loop.execute(() -> removalListeners.add(task));
@@ -256,7 +261,7 @@ public final class StoreNode {
   }
 
   private GossipView view() {
-    return gossip.view(identity.layout().orElseThrow(), report());
+    return gossip.view(identity.layout().orElseThrow(), report(), identity::mayAdmit);
   }
 
   private Member self() {

@@ -12,8 +12,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A store has grown from one node to three, and nobody has told its founder's {@code store.nodes}.
- * The founder then comes back with an empty disk, or with one from when it was alone.
+ * A store has grown from one node to three. Its founder then comes back with an empty disk or one
+ * from when it was alone, and with the {@code store.nodes} of that time too.
  */
 class FounderTest {
   private final Story story = new Story(1, Story.NO_CHECKPOINTS);

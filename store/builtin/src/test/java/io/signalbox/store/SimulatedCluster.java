@@ -63,11 +63,14 @@ public final class SimulatedCluster implements StoreUnderTest {
     return new Address(host(node), 2281);
   }
 
-  /** Starts one more node, with an empty disk, and tells its number. */
+  /** Starts one more node with an empty disk, lists it on the others, and tells its number. */
   public int add() {
-    wipe(size);
-    start(size);
-    return size++;
+    int added = size;
+    wipe(added);
+    start(added);
+    size++;
+    nodes.values().forEach(node -> node.setSeeds(addresses()));
+    return added;
   }
 
   /** Of every node that there has ever been. */

@@ -56,6 +56,24 @@ class ZoneTest {
     assertThat(subscribed).map(this::zoneOf).hasSize(2).containsOnlyOnce("a");
   }
 
+  /** The lost zone has half of the members, but only one of the voters. */
+  @Test
+  void aNodeRestartsCleanlyWhileTheLargestZoneIsLost() {
+    Story story = new Story(new Shape(4, 3, 3, 0), SimulatedCluster.TINY);
+    story.write(5);
+    story.cluster.losePower(0);
+    story.cluster.losePower(3);
+    story.letPass(1000);
+    story.write(5);
+
+    assertThat(story.stop(1).sealed()).isTrue();
+    story.cluster.start(1);
+    story.letPass(3000);
+
+    story.write(5);
+    story.assertNothingLost();
+  }
+
   private void onSent(Link link, ByteBuffer frame) {
     switch (Message.CODEC.decode(frame.duplicate())) {
       case Message.Lookups _ -> read.add(link.peer());

@@ -110,6 +110,7 @@ final class BuiltInBackend implements Backend {
     StoreMachine machine =
         newMachine(() -> knowsAll || !seeds().contains(seed) ? seeds() : List.of(seed));
     machine.start();
+    machines.forEach(it -> it.node().setSeeds(seeds()));
     return machine;
   }
 

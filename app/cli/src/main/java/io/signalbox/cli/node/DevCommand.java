@@ -45,7 +45,7 @@ public final class DevCommand implements Runnable {
     }
     NodeProcess process = new NodeProcess(configuration, new Supervision());
     Address anyPort = new Address("127.0.0.1", 0);
-    List<Address> store = List.of(process.startStore(List.of(anyPort), anyPort));
+    List<Address> store = List.of(process.startStore(List.of(anyPort), anyPort).address());
     process.awaitStore(store);
     Address address = process.startServer(store);
     Path data = Path.of(configuration.get(Settings.STORE_DIR)).toAbsolutePath();

@@ -82,6 +82,7 @@ final class NodeProcess {
   /** What is left to do once the roles have stopped. */
   private final List<Runnable> lastSteps = new ArrayList<>();
 
+  private final List<Runnable> chores = new ArrayList<>();
   private final CertificateWatcher certificates = new CertificateWatcher();
   private Optional<HttpHandler> console = Optional.empty();
   private volatile boolean removed;
@@ -97,8 +98,8 @@ final class NodeProcess {
         supervision.betweenNodes(Networks.betweenNodes(host, configuration, certificates));
   }
 
-  /** Starts a store node, and tells where it listens. */
-  Address startStore(List<Address> seeds, Address self) {
+  /** Starts a store node. */
+  StoreNode startStore(List<Address> seeds, Address self) {
     StoreSettings settings = storeSettings(seeds, self);
     FileDisk disk = FileDisk.open(Path.of(configuration.get(Settings.STORE_DIR)));
     StoreNode node =
@@ -106,7 +107,12 @@ final class NodeProcess {
             settings, host::newLoop, betweenNodes, supervision.disk(disk), new SecureRandom());
     roles.add(new StoreRole(node));
     node.whenRemoved(() -> removed = true);
-    return node.address();
+    return node;
+  }
+
+  /** Has {@link #run} do this about once a second. */
+  void repeat(Runnable chore) {
+    chores.add(chore);
   }
 
   /** Starts a server, and tells where it listens for clients. */
@@ -188,6 +194,7 @@ final class NodeProcess {
       while (!removed) {
         healthMonitor.keep();
         certificates.reloadChanged();
+        chores.forEach(Runnable::run);
       }
     } finally {
       Reference.reachabilityFence(supervision);

@@ -6,12 +6,14 @@ import io.signalbox.cli.config.ConfigurationOptions;
 import io.signalbox.cli.config.Settings;
 import io.signalbox.cli.local.Supervision;
 import io.signalbox.runtime.Address;
+import io.signalbox.store.StoreNode;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -72,8 +74,19 @@ public final class StoreCommand implements Runnable {
               + ": give it another with --address");
     }
     NodeProcess process = new NodeProcess(configuration, supervision);
-    process.startStore(nodes, self);
+    StoreNode node = process.startStore(nodes, self);
+    process.repeat(() -> rereadNodes().ifPresent(node::setSeeds));
     process.run("The store node is listening on " + self, Settings.STORE_HTTP_PORT);
+  }
+
+  /** A store of one node grows only once its list has, and should need no restart for that. */
+  private Optional<List<Address>> rereadNodes() {
+    try {
+      return Optional.of(
+          options.load().with(Settings.STORE_NODES, seeds).get(Settings.STORE_NODES));
+    } catch (RuntimeException halfEdited) {
+      return Optional.empty();
+    }
   }
 
   private static Address nth(List<Address> nodes, int number) {

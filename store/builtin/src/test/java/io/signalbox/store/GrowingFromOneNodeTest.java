@@ -1,0 +1,84 @@
+package io.signalbox.store;
+
+import static io.signalbox.store.SimulatedCluster.address;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.fakes.SimulatedDisk;
+import io.signalbox.runtime.Address;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A store's only voter must know whom to ask at its next start, whatever its disk then is. */
+class GrowingFromOneNodeTest {
+  private final Story story = new Story(1, Story.NO_CHECKPOINTS);
+  private final SimulatedCluster cluster = story.cluster;
+
+  @Test
+  void theOnlyVoterAdmitsOnlyNodesThatItsListNames() {
+    story.write(5);
+    cluster.add();
+    cluster.add();
+    cluster.node(0).setSeeds(List.of(address(0), address(1)));
+    story.letPass(5000);
+    assertThat(story.view().layout().members()).hasSize(2);
+    assertThat(story.status().render())
+        .contains("waiting to be admitted, for which store.nodes on store-1:2281 must name it");
+
+    cluster.node(0).setSeeds(cluster.addresses());
+    story.letPass(1000);
+    story.writeUntilBalanced();
+    assertThat(story.view().layout().voters()).hasSize(3);
+    story.assertNothingLost();
+  }
+
+  @Test
+  void newNodesDoNotSpeakForThoseOfItsList() {
+    SimulatedDisk old = cluster.disks[0].copy();
+    cluster.add();
+    cluster.add();
+    story.letPass(1000);
+    story.writeUntilBalanced();
+    List<Address> list = cluster.addresses();
+
+    cluster.losePower(0);
+    cluster.network.isolate(SimulatedCluster.host(1));
+    cluster.network.isolate(SimulatedCluster.host(2));
+    cluster.add();
+    cluster.add();
+
+    assertDoesNotServeFrom(old, list);
+  }
+
+  @Test
+  void aMemberThatHasLongBeenCutOffDoesNotSpeakForThemEither() {
+    cluster.add();
+    story.letPass(1000);
+    SimulatedDisk old = cluster.disks[0].copy();
+    cluster.network.isolate(SimulatedCluster.host(1));
+    cluster.add();
+    cluster.add();
+    story.letPass(30_000);
+    assertThat(story.view().layout().voters()).containsExactly(0, 2, 3);
+    story.write(5);
+
+    cluster.losePower(0);
+    cluster.network.isolate(SimulatedCluster.host(2));
+    cluster.network.isolate(SimulatedCluster.host(3));
+    cluster.network.reset(SimulatedCluster.host(0), SimulatedCluster.host(1));
+    cluster.network.heal(SimulatedCluster.host(1));
+
+    assertDoesNotServeFrom(old, cluster.addresses());
+  }
+
+  private void assertDoesNotServeFrom(SimulatedDisk old, List<Address> list) {
+    cluster.disks[0] = old;
+    cluster.start(0, list, cluster.tuning);
+    story.letPass(5000);
+    story.client = cluster.connect();
+    assertThat(story.tryFreshVersion()).isEmpty();
+
+    cluster.network.healAll();
+    story.letPass(5000);
+    story.assertNothingLost();
+  }
+}
