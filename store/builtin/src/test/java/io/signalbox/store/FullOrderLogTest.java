@@ -116,6 +116,22 @@ class FullOrderLogTest {
     assertThat(story.view().order(deaf).logBytes()).isLessThan(BOUND_BYTES);
   }
 
+  /** The others checkpoint and trim, so the leader's bound does not hold the log back. */
+  @Test
+  void itStopsGrowingOnAFollowerWhoseDiskHangs() {
+    Story story = new Story(3, TUNING);
+    story.write(50);
+    int follower = (story.leader() + 1) % 3;
+    story.cluster.loops(follower).get("store-sync-order").stall(Duration.ofSeconds(120));
+
+    story.write(2 * WRITES);
+    assertThat(story.view().order(follower).logBytes()).isLessThan(BOUND_BYTES);
+
+    story.letPass(120_000);
+    story.awaitCaughtUp();
+    story.assertNothingLost();
+  }
+
   private static void writeUntilRefused(Story story, Transaction write) {
     for (int i = 0; story.commit(write) instanceof Outcome.Committed; i++) {
       assertThat(i).as("writes that the order log took").isLessThan(WRITES);

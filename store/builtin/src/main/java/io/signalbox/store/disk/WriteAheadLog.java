@@ -47,6 +47,7 @@ public final class WriteAheadLog {
   private final SyncTimes syncTimes;
 
   private List<ByteBuffer> unwritten = new ArrayList<>();
+  private long unwrittenBytes;
   private long firstSegment = 1;
 
   /** All the segments before this one are finished. */
@@ -141,6 +142,7 @@ public final class WriteAheadLog {
     Location location = next;
     Invariant.check(body.hasRemaining(), "only the end of a segment is an empty record");
     unwritten.add(body);
+    unwrittenBytes += body.remaining();
     appendedCount++;
     next =
         new Location(
@@ -158,6 +160,11 @@ public final class WriteAheadLog {
     return syncedCount;
   }
 
+  /** Of the records that wait for the next sync to begin. */
+  public long unwrittenBytes() {
+    return unwrittenBytes;
+  }
+
   public long syncMicros() {
     return syncTimes.meanMicros();
   }
@@ -172,6 +179,7 @@ public final class WriteAheadLog {
     syncTimes.begin();
     List<ByteBuffer> records = unwritten;
     unwritten = new ArrayList<>();
+    unwrittenBytes = 0;
     long segment = next.segment;
     Optional<Segment> successor = takeSpareIfDue();
     loops.syncs.execute(

@@ -112,7 +112,8 @@ final class Consensus {
   }
 
   void onAppend(int node, OrderMessage.Append append) {
-    if (!follows(node, append.term(), append.attempt())) {
+    // Without answers the leader soon sends only heartbeats, so a hung disk fills no heap.
+    if (!follows(node, append.term(), append.attempt()) || log.isCongested()) {
       return;
     }
     requireSameHistory(append.previous());

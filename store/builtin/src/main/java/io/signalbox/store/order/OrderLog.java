@@ -28,9 +28,13 @@ final class OrderLog {
   private static final Logger LOG = LoggerFactory.getLogger(OrderLog.class);
   static final RecordCodec<LogRecord> RECORDS = new RecordCodec<>(LogRecord.class);
 
+  /** An entry takes several times as much heap as its record has bytes. */
+  private static final int ORDER_BYTES_PER_UNWRITTEN_BYTE = 16;
+
   private final WriteAheadLog wal;
   private final Layout firstLayout;
   private final Runnable onSynced;
+  private final long maxUnwrittenBytes;
 
   /** What has been appended and is not synced yet, oldest first. */
   private final ArrayDeque<Unsynced> unsynced = new ArrayDeque<>();
@@ -94,6 +98,7 @@ final class OrderLog {
   OrderLog(NodeContext context, WriteAheadLog.Loops loops, Runnable onSynced) {
     this.firstLayout = context.firstLayout();
     this.onSynced = onSynced;
+    this.maxUnwrittenBytes = context.tuning().maxOrderBytes() / ORDER_BYTES_PER_UNWRITTEN_BYTE;
     this.entries = new EntryList(firstLayout);
     this.wal =
         new WriteAheadLog(
@@ -131,8 +136,9 @@ final class OrderLog {
       commitRound = 0;
       seal = Optional.empty();
     }
-    requireKnownFormat(entries.layout());
     commitRound = Math.max(commitRound, entries.base().round());
+    // A later layout may be from an upgrade that was never confirmed, and is about to be replaced.
+    requireKnownFormat(committedLayout());
     syncedRound = entries.last().round();
   }
 
@@ -177,6 +183,11 @@ final class OrderLog {
 
   boolean isSynced() {
     return wal.syncedCount() == wal.appendedCount();
+  }
+
+  /** Whether so much waits for the disk that it should take no more entries. */
+  boolean isCongested() {
+    return wal.unwrittenBytes() > maxUnwrittenBytes;
   }
 
   Position committed() {
@@ -235,7 +246,10 @@ final class OrderLog {
 
   void commit(long round) {
     Invariant.check(round <= last().round(), "a committed entry is in the log");
-    commitRound = Math.max(commitRound, round);
+    if (round > commitRound) {
+      requireKnownFormat(entries.layoutAfter(round));
+      commitRound = round;
+    }
   }
 
   void sync() {
