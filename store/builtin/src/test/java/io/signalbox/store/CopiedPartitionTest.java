@@ -3,6 +3,7 @@ package io.signalbox.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.contract.ReadResult;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
 
@@ -59,5 +60,22 @@ class CopiedPartitionTest {
       assertThat(story.readAll(fourSecondsOld)).isInstanceOf(ReadResult.Found.class);
       story.letPass(200);
     }
+  }
+
+  @Test
+  void aVersionThatOnlyADeadReplicaHadIsTooOldAtOnce() {
+    Story story = new Story(3, SimulatedCluster.TINY);
+    story.write(1);
+    long version = story.tryFreshVersion().orElseThrow();
+    story.write(300);
+    story.letPass(200);
+    story.cluster.crash();
+    story.cluster.restart();
+    story.awaitCaughtUp();
+    story.cluster.losePower(2);
+
+    Duration took =
+        story.time(() -> assertThat(story.readAll(version)).isEqualTo(ReadResult.Failed.TOO_OLD));
+    assertThat(took).isLessThan(Duration.ofMillis(100));
   }
 }

@@ -2,10 +2,16 @@ package io.signalbox.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Transaction;
 import io.signalbox.runtime.SlowSender;
+import io.signalbox.storechecker.Client;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -92,5 +98,28 @@ class FailoverTest {
     story.write(20);
     story.letPass(1000 + phaseMillis);
     return story;
+  }
+
+  /** The two voters then seldom give the same answer, and nothing is pushed to this client. */
+  @Test
+  void aClientThatOnlyReadsGetsFreshVersionsPromptlyFromABusyStoreWithOneVoterDown() {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    story.cluster.losePower((story.leader() + 1) % 3);
+    Client writer = story.client;
+    var write = Transaction.blind(List.of(new Mutation.Set(Story.key(0), new byte[1])));
+    for (int i = 0; i < 3000; i++) {
+      writer.loop().schedule(Duration.ofMillis(i), () -> writer.store().commit(write, _ -> {}));
+    }
+    story.client = story.cluster.connect();
+    // A client makes its links when it is first used.
+    story.tryFreshVersion();
+    story.letPass(500);
+
+    List<Duration> waits = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      waits.add(story.time(() -> assertThat(story.tryFreshVersion()).isPresent()));
+      story.letPass(1);
+    }
+    assertThat(Collections.max(waits)).isLessThan(Duration.ofMillis(10));
   }
 }

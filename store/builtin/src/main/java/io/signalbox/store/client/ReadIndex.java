@@ -5,6 +5,7 @@ import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.Position;
 import io.signalbox.store.protocol.Rounds;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
@@ -25,6 +26,12 @@ import java.util.function.Consumer;
  * <p>All who ask between two sends share one poll.
  */
 final class ReadIndex {
+  /** About the time of a sync. */
+  private static final Duration REPEAT_PAUSE = Duration.ofMillis(2);
+
+  /** After so many the store is not merely busy, and polls are repeated at the pace of ticks. */
+  private static final int MAX_QUICK_REPEATS = 8;
+
   private final Dispatcher dispatcher;
   private final Nodes nodes;
   private final TreeMap<Long, Poll> polls = new TreeMap<>();
@@ -42,6 +49,7 @@ final class ReadIndex {
   private static final class Poll {
     final Map<Integer, Message.PollAnswer> answers = new HashMap<>();
     Optional<Position> bound = Optional.empty();
+    int asked;
     int ticks;
   }
 
@@ -74,9 +82,13 @@ final class ReadIndex {
       nodes.leader().ifPresent(leader -> leader.send(new Message.Skip(skipRound)));
     }
     ByteBuffer frame = new Message.Poll(nextPoll).encode();
-    polls.put(nextPoll++, new Poll());
+    Poll poll = new Poll();
+    polls.put(nextPoll++, poll);
     for (int voter : nodes.layout().orElseThrow().voters()) {
-      nodes.alive(voter).filter(it -> !it.isSaturated()).ifPresent(it -> it.send(frame));
+      if (nodes.alive(voter).orElse(null) instanceof Connection link && !link.isSaturated()) {
+        link.send(frame);
+        poll.asked++;
+      }
     }
   }
 
@@ -102,15 +114,42 @@ final class ReadIndex {
     }
     Position bound = answers.get(majority - 1).synced();
     poll.bound = Optional.of(bound);
-    long syncedInItsTerm =
+    Position reachedByMajority = answers.get(answers.size() - majority).synced();
+    boolean isCommitted =
         answers.stream()
-            .filter(it -> it.term() == bound.term() && !it.synced().isBefore(bound))
-            .count();
-    if (syncedInItsTerm >= majority) {
-      nodes.onCommitted(bound);
+                .filter(it -> it.term() == reachedByMajority.term())
+                .filter(it -> !it.synced().isBefore(reachedByMajority))
+                .count()
+            >= majority;
+    if (isCommitted) {
+      nodes.onCommitted(reachedByMajority);
+    }
+    if (isCommitted && !reachedByMajority.isBefore(bound)) {
       finish(answer.id(), bound);
     } else {
       onCommitted();
+      repeatIfUndecided(answer.id());
+    }
+  }
+
+  /**
+   * With a voter down the others seldom agree, and a client that follows no log is not told at once
+   * when the greater answer commits. The next poll's lesser answer shows that.
+   */
+  private void repeatIfUndecided(long id) {
+    if (polls.get(id) instanceof Poll poll
+        && poll.answers.size() == poll.asked
+        && polls.size() <= MAX_QUICK_REPEATS) {
+      dispatcher
+          .loop()
+          .schedule(
+              REPEAT_PAUSE,
+              () -> {
+                if (polls.containsKey(id) && polls.lastKey() == id) {
+                  wantsPoll = true;
+                  dispatcher.sendSoon();
+                }
+              });
     }
   }
 

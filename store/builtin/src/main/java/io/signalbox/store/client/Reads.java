@@ -272,7 +272,8 @@ final class Reads {
     lookup.lacking.add(from.node);
     long round = Rounds.ofVersion(lookup.read.version.orElseThrow());
     if (round < Rounds.oldestAlive(nodes.committed().round())
-        || lookup.lacking.containsAll(nodes.readable(lookup.partition))) {
+        || nodes.readable(lookup.partition).stream()
+            .allMatch(node -> lookup.lacking.contains(node) || nodes.alive(node).isEmpty())) {
       end(lookup.read, ReadResult.Failed.TOO_OLD);
     } else if (lookup.attempts == 0) {
       ready.add(lookup);
