@@ -75,7 +75,8 @@ system was found. [What is proved and what is not](a-false-wrong-answer.md).
 The second round's bugs are told in its own entries, under their wrong guesses. These are open at its end:
 
 - [Live sessions expire when a zone is lost](main-job-second-round.md#what-was-measured), up to 0.8% of that zone's. Near saturation a backlog lasts for minutes, and a quick rolling restart makes one.
-- [A founder whose `store.nodes` names only itself](layout.md#a-founder-that-names-only-itself) still serves from an empty or old disk, for as long as no other member can reach it.
+- A founder whose disk and `store.nodes` [both go back to when it was alone](closing-review-of-the-store.md#the-founder) serves from that disk, for as long as no other member can reach it.
+- A zone that is lost in the second or two when [it has two of four voters](closing-review-of-the-store.md#what-is-left) stops the store until one of those is back.
 - On FoundationDB, a light `fleet` costs the servers [5% more CPU than in 0.1, and its events' p99 is a few milliseconds higher](foundationdb.md#is-the-second-design-slower-here).
 - Pipelined deletes, checks and small sets of nodes that hold 4 to 16 kB are [over 30 and up to 130 times slower](byte-limits.md#what-it-costs) in virtual time since their reads were bounded in bytes.
 - On one machine, `fleet` takes [more CPU than in 0.1, and at half load its writes take 2 ms longer](cpu-of-a-write.md#the-last-run). A lost rack's last node goes later too.

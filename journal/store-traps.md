@@ -75,7 +75,8 @@ recorded and checked, and "simulate" those of the whole system. Where it is empt
 | Five copies survive any two failures. | `ALL_THAT_MAY_FAIL` | `DurabilityTest` | `store-two-of-five-copies-are-enough` |
 | A replica that is no voter restarts without word from its peers. No code waits, so there is nothing to plant. | `KILL` | `OperatorTest` |  |
 | A voter trusts no disk after a crash. | `OLD_DISK`, `EMPTY_DISK` | `DurabilityTest`, `OperatorTest`, `RejoinTest` | `store-old-disk-is-trusted`, `store-empty-disks-make-a-majority`, `store-rejoin-hears-too-few`, `store-rejoining-voter-acks`, `store-rejoining-voter-votes`, `store-vote-ignores-the-floor` |
-| Nor does the founder of a store that has grown. |  | `FounderTest` | `store-founder-does-not-listen`, `store-founders-own-log-is-taken-in`, `store-client-believes-a-lone-founder` |
+| Nor does it trust half of the voters, while they change. |  | `MembershipTrapsTest` | `store-rejoin-trusts-half-of-four`, `store-rejoin-trusts-the-other-of-two` |
+| The founder of a store that has grown trusts no disk either. |  | `FounderTest`, `GrowingFromOneNodeTest` | `store-only-voter-admits-anybody`, `store-only-voter-hears-any-peers`, `store-founder-does-not-listen`, `store-founders-own-log-is-taken-in`, `store-client-believes-a-lone-founder` |
 | A seal works once, at a majority of its witnesses. | `CLEAN_RESTART` | `CleanStopTest` | `store-seal-needs-one-witness`, `store-seal-works-twice`, `store-seal-outlives-a-rejoin`, `store-seal-before-rejoining`, `store-stopping-voter-promises` |
 
 ### The review's fifteen rules

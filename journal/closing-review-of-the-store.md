@@ -1,0 +1,59 @@
+# The closing review of the store
+
+2027-01-05 · current
+
+Every figure here was measured in virtual time.
+
+## Problem
+
+The checkers pass, and yet [the last check](second-fault-check.md#what-is-still-open) left three suspicions about the store, and [one known wrong answer](layout.md#a-founder-that-names-only-itself).
+Random faults seldom strike in the one second during which a store is between two layouts. So somebody who wrote none of the code read it against the promises.
+A suspicion counted only once a test failed.
+
+## What was checked
+
+| Promise | What was read |
+|---|---|
+| An acknowledged commit survives a loss of power, and one old or empty disk | The write-ahead log's recovery, the rejoin, seals, the trimming of both logs, and checkpoints |
+| It also survives a resize and the loss of a zone | Changes of voters, the three steps of a move, the planner, and a node's identity |
+| No read is stale, and no commit is made twice | Polls, reads in one trip, tails, and the rules for sending a bundle again |
+| Nothing stalls for good or grows without a bound, even beside a slow disk or link | Every queue of a node and of a client |
+| A node can be rolled back until an upgrade is confirmed | The checks of formats |
+| FoundationDB keeps the same contract | The adapter's errors, versions and watches, and the derived counts and tails. Nothing was found, and nothing was run. |
+
+## What it found
+
+| Defect | Mended by | Test |
+|---|---|---|
+| **Acknowledged writes were lost** if a voter came back with an old disk, after a partition that began while there were four voters, or two. | [A larger quorum](#half-of-the-voters-is-not-enough) for the rejoin. | `MembershipTrapsTest` |
+| **A founder served from an old disk** though its `store.nodes` was right, if it heard as many new nodes as the list had others, or a member that had long been cut off. | It waits for the very nodes of its list, whenever its disk says that it is the only voter. | `GrowingFromOneNodeTest` |
+| **A founder that names only itself could grow**, and then trusted any disk. | [It admits only nodes that it lists](#the-founder). | `GrowingFromOneNodeTest` |
+| With half of the members in a lost zone, a node that was stopped cleanly never served again. It waited for most members to confirm the store's id. | Most of the voters will do too. | `ZoneTest` |
+| A follower whose disk hung kept the whole order log in its heap: 2.9 MB and growing, where the test's bound is 1 MB. | It ignores entries while too many wait for the disk. | `FullOrderLogTest` |
+| A node could not be rolled back if its log ended in a raise of the format that never committed. | It stops only when that entry commits. | `InterruptedUpgradeTest` |
+| With one voter down in a busy store, 37 of 100 fresh versions took 20 to 68 ms, for a client that follows no log. | It polls again after 2 ms. The longest wait is 3 ms. | `FailoverTest` |
+| A read waited out its 3 s if only a dead replica had its version. | It ends as too old once every living replica has said so. | `CopiedPartitionTest` |
+
+### Half of the voters is not enough
+
+A voter that has restarted asked so many of the others that every majority had one of them: two of four. But those two may have missed the change from four voters to three, which
+the other two are enough to commit. If one of these forgot, three of the old four could elect a leader that lacked all the writes since.
+
+One cure is Raft's joint consensus, in which a change needs a majority of the old voters too. That would have changed the rule for commits in every node and client. We chose to make the rejoin hear a majority
+of the voters, or all of the others. With three or five voters that is the same number as before. One of two voters must hear every member, since any may have become the third.
+The price is that a crash beside a dead voter still stops the store in the second or two when there are four, as it does when there are three.
+
+### The founder
+
+An empty disk and a list of one are what a new store has, so no rule at the start can tell them apart. The only sound rule is that a node with such a list is never one of several.
+So a store's only voter admits only nodes that its `store.nodes` names. It reads that setting again every second, so growing needs no restart.
+
+## What is left
+
+- A machine that is restored from an image of when it was alone has its old list too. It is then the same in every byte as it was when it was right to serve, so no design can stop it while it hears nobody.
+- While a vote moves within a zone, that zone has two of four voters. Its loss in that second or two stops the store until one of them is back, and loses nothing. Joint consensus would mend it. This was read, and not reproduced.
+- The simulated network has no limit on bandwidth. By reading, a node whose link needs over a second for one piece of a copy (about half a megabyte) might never catch up. That was not tried.
+
+## Wrong guesses
+
+**That a quorum which meets every majority of the voters meets every majority that can commit.** It must also meet those of the next voters, of whom it may know nothing.
