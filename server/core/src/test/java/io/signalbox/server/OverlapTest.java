@@ -4,11 +4,17 @@ import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.create;
 import static io.signalbox.server.Client.exists;
 import static io.signalbox.server.Client.get;
+import static io.signalbox.server.Client.list;
 import static io.signalbox.server.Client.set;
+import static io.signalbox.server.Client.times;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.fakes.ModelStore;
+import io.signalbox.protocol.ErrorCode;
+import io.signalbox.server.config.ClientLimits;
+import io.signalbox.server.config.MemoryShares;
+import io.signalbox.server.config.ServerSettings;
 import io.signalbox.wireclient.Op;
 import java.time.Duration;
 import java.util.List;
@@ -142,6 +148,31 @@ class OverlapTest {
       assertThat(client.reply(write).stat().getVersion()).isEqualTo(round + 1);
     }
     assertThat(rig.count("commit.pipelined")).isGreaterThan(100);
+  }
+
+  /** The server runs in fits, so that a ping comes in the same turn as the refusal. */
+  @Test
+  void twoWritesBehindAReadThatIsTooLargeHappenOnceInOrder() {
+    MemoryShares small = new MemoryShares(64 << 20, 64 << 20, 64 << 20);
+    int server =
+        rig.startServer(
+            ServerSettings.DEFAULTS.withLimits(ClientLimits.DEFAULTS.withMemory(small)));
+    rig.runFor(ofMillis(500));
+    client.connect(server);
+    client.must(times(3000, i -> create("/c/" + "x".repeat(8000) + i, PERSISTENT)));
+    int listing = client.send(list("/c", false));
+    Pair pair = new Pair(client.send(set("/a", "1")), client.send(set("/b", "2")), null, 0);
+    while (!client.hasReply(listing)) {
+      rig.server(server).process().pause();
+      rig.runFor(ofMillis(10));
+      client.ping();
+      rig.runFor(ofMillis(5));
+      rig.server(server).process().resume();
+      rig.runFor(Duration.ofNanos(1));
+    }
+
+    assertThat(client.reply(listing).error()).isEqualTo(ErrorCode.BAD_ARGUMENTS);
+    assertHappenedOnceInOrder(pair);
   }
 
   private record Pair(int first, int second, ModelStore.Hold hold, double pipelinedBefore) {}

@@ -178,8 +178,7 @@ final class RequestPipeline {
           } else if (batch.calls().size() > 1) {
             read(step, batch.firstAlone(), ReadRunner.FRESH, false);
           } else {
-            connection.answer(0, Reply.refusal(ErrorCode.BAD_ARGUMENTS));
-            context.loop().execute(steps::finish);
+            answer(step, seen.version(), List.of(Reply.refusal(ErrorCode.BAD_ARGUMENTS)));
           }
         });
   }

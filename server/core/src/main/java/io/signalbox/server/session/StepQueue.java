@@ -88,6 +88,9 @@ final class StepQueue {
   Step begin(List<Call> calls) {
     Invariant.check(next == null, "a session has two steps under way at most");
     Invariant.check(oldest == null || oldest.calls.size() == 1, "only a single call is overlapped");
+    Invariant.check(
+        oldest == null || oldest.calls.getFirst().equals(connection.nextCall()),
+        "a step's calls stay unanswered until it ends");
     Step step = new Step(calls);
     if (oldest == null) {
       oldest = step;
