@@ -12,6 +12,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.fakes.ModelStore;
+import io.signalbox.protocol.ErrorCode;
 import io.signalbox.server.report.ServerStatus;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -123,6 +124,23 @@ class DrainTest {
     assertThat(rig.<ServerStatus>ask(rig.server(1).admin()::status).servers()).isEqualTo(1);
     assertThat(rig.<ServerStatus>ask(rig.server(0).admin()::status).isReady()).isFalse();
     assertThat(rivals.getFirst().call(list("/q0", false)).children()).hasSize(12);
+  }
+
+  @Test
+  void serversThatAllDrainAtOnceStillReleaseADeadClientsLock() {
+    Client holder = new Client(rig, 4000);
+    holder.connect(0);
+    IntStream.range(0, 1400).forEach(i -> rig.connect(i % 2));
+    Client waiter = rig.connect(0);
+    holder.must(create("/lock", EPHEMERAL));
+    holder.cut();
+    Duration limit = rig.now().plusSeconds(4 + 5);
+    rig.runFor(ofMillis(2500));
+
+    drain(ofSeconds(7));
+    rig.server(1).admin().drain(ofSeconds(7), _ -> {});
+    rig.runFor(limit.minus(rig.now()));
+    assertThat(waiter.call(exists("/lock", false)).error()).isEqualTo(ErrorCode.NO_NODE);
   }
 
   private double forwardedBy(Client client, List<String> parents) {

@@ -79,7 +79,9 @@ public final class Timekeeper {
     this.tickedNanos = context.loop().nowNanos();
   }
 
-  /** From the next tick on, this server is no member, and claims no more cleaning. */
+  /**
+   * From the next tick on, this server is no member, and leaves the cleaning to any that still is.
+   */
   public void resign() {
     resigned = true;
   }
@@ -124,7 +126,7 @@ public final class Timekeeper {
       clock.learn(membership.ages(), learnedAgesVersionstamp);
     }
     transfers.onTick(tickedVersion);
-    if (!resigned) {
+    if (!resigned || alive.isEmpty()) {
       expirer.consult(membership, tickedVersion, tick.count());
     }
     expirer.expireDue();
