@@ -11,6 +11,7 @@ import static io.signalbox.server.Client.get;
 import static io.signalbox.server.Client.list;
 import static io.signalbox.server.Client.multi;
 import static io.signalbox.server.Client.multiRead;
+import static io.signalbox.server.Client.set;
 import static io.signalbox.server.Client.setAcl;
 import static io.signalbox.server.Client.times;
 import static java.time.Duration.ofMillis;
@@ -29,6 +30,8 @@ import java.util.stream.IntStream;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No request, and no flood of requests, may take all of a loop or of its links. */
 class BoundedWorkTest {
@@ -166,6 +169,28 @@ class BoundedWorkTest {
 
     assertThat(owner.reply(listing).children()).hasSize(4999).contains("1");
     assertThat(owner.events()).containsExactly("CHILDREN_CHANGED /d");
+  }
+
+  /** Among the writes it would be read with no limit, and be copied into their receipt. */
+  @ParameterizedTest
+  @ValueSource(strings = {"/big", ""})
+  void largeDataBetweenTwoWritesTakeTheirTurnAsALargeRead(String path) {
+    String data = "v".repeat(1_000_000);
+    owner.must(create("/a", PERSISTENT), create("/big", PERSISTENT), set("/big", data));
+    owner.must(set("/", data));
+    List<Client> greedy = clients(20);
+    rig.network.setDelay(Duration.ZERO, Duration.ofNanos(1));
+    rig.server(0).pause();
+    for (Client client : greedy) {
+      List.of(set("/a", ""), get(path, false), set("/a", "")).forEach(client::send);
+    }
+    rig.runFor(ofMillis(10));
+    rig.server(0).resume();
+
+    assertThat(greedy).allMatch(client -> client.reply(2).text().equals(data));
+    assertThat(greedy).allMatch(client -> client.reply(3).error() == OK);
+    assertThat(rig.count("reads.large")).isEqualTo(greedy.size());
+    assertThat(rig.meters.summary("signalbox.commit.bytes").totalAmount()).isLessThan(3_000_000);
   }
 
   @Test

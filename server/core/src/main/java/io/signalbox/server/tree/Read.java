@@ -7,6 +7,7 @@ import io.signalbox.server.auth.Caller;
 import io.signalbox.server.auth.Permission;
 import io.signalbox.server.schema.Acls;
 import io.signalbox.server.schema.Node;
+import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Nodes.Aspect;
 import io.signalbox.server.schema.Paths;
 import org.apache.zookeeper.proto.ExistsResponse;
@@ -80,6 +81,12 @@ record Read(Request.Lookup request) implements ReadOperation {
       }
       default -> false;
     };
+  }
+
+  @Override
+  public boolean readsBigData(Tree tree) {
+    Node node = request instanceof Request.GetData ? tree.node(path(), Aspect.IDENTITY) : Node.NONE;
+    return node.exists() && Nodes.isBig(node.content().length());
   }
 
   /** To ZooKeeper's reads, the empty path is another name for the root. */

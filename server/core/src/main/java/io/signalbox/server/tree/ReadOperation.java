@@ -16,6 +16,11 @@ public interface ReadOperation extends Operation {
     return false;
   }
 
+  /** Whether its answer needs data that do not come with their node. It may miss. */
+  default boolean readsBigData(Tree tree) {
+    return false;
+  }
+
   @Override
   default void prefetch(TreeTransaction txn) {
     want(txn);

@@ -306,7 +306,6 @@ final class BatchExecution implements UnitOfWork {
         // Its reply goes into the receipt.
         txn.builder().grow();
       }
-      long misses = txn.view().misses();
       txn.nextSlot();
       Watch.askedFor(call.request()).ifPresent(txn::arm);
       Reply reply =
@@ -315,7 +314,7 @@ final class BatchExecution implements UnitOfWork {
               : Operation.of(call.request()).apply(txn, caller);
       replies.add(reply);
       replyBytes += reply.body().length;
-      if (Batching.endsAfter(call, caller, replyBytes, txn.view().misses() != misses)) {
+      if (Batching.endsAfter(caller, replyBytes)) {
         break;
       }
     }

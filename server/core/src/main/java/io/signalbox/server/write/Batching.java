@@ -5,6 +5,7 @@ import io.signalbox.protocol.Request;
 import io.signalbox.server.auth.Caller;
 import io.signalbox.server.limits.ClientWork;
 import io.signalbox.server.schema.Node;
+import io.signalbox.server.tree.ReadOperation;
 import io.signalbox.server.tree.TreeTransaction;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -20,7 +21,7 @@ import java.util.List;
  *   <li>It is {@linkplain #afterSetbacks halved} if it is too large, or keeps meeting rivals.
  *   <li>It {@linkplain #endsAfter ends} once its replies are large, or its ACLs have been costly.
  *   <li>It ends before a read {@linkplain #endsBeforeRead of a busy node}, or {@linkplain
- *       #endsBefore in a full store}.
+ *       #endsBefore of large data or in a full store}.
  *   <li>It ends before a call that {@linkplain #endsBeforeSecondOwner needs a second owner}.
  *   <li>Its {@linkplain #firstAlone first call goes alone} if the whole has been refused.
  * </ul>
@@ -118,9 +119,13 @@ public final class Batching {
     return calls.subList(0, 1);
   }
 
-  /** Whether a batch ends before a read whose reply a full store has no room for in the receipt. */
+  /**
+   * Whether a batch ends before a read whose reply must not go into the receipt. A full store has
+   * no room for any, and large data have to be read within the limits of a batch of reads.
+   */
   static boolean endsBefore(Call call, TreeTransaction txn) {
-    return call.request() instanceof Request.Read && txn.refusesGrowth();
+    return call.request() instanceof Request.Read read
+        && (txn.refusesGrowth() || ReadOperation.of(read).readsBigData(txn));
   }
 
   /** Whether a batch ends before a read of a node that others have written since the version. */
@@ -137,12 +142,9 @@ public final class Batching {
    * Whether a batch ends with the call that has just been executed.
    *
    * @param replyBytes of all its calls so far
-   * @param missed whether the call lacked rows, so that a read's reply could be of any size
    */
-  static boolean endsAfter(Call call, Caller caller, int replyBytes, boolean missed) {
-    return replyBytes > MAX_REPLY_BYTES
-        || caller.effort() > Caller.MAX_EFFORT
-        || (missed && call.request() instanceof Request.Read);
+  static boolean endsAfter(Caller caller, int replyBytes) {
+    return replyBytes > MAX_REPLY_BYTES || caller.effort() > Caller.MAX_EFFORT;
   }
 
   /** A guess at what the calls add to a transaction. */
