@@ -9,6 +9,7 @@ import static io.signalbox.server.Client.list;
 import static io.signalbox.server.Client.multi;
 import static io.signalbox.server.Client.set;
 import static io.signalbox.server.Client.setAcl;
+import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.protocol.ErrorCode;
@@ -65,5 +66,26 @@ class LargeAclTest {
 
     assertThat(owner.call(sets).error()).isEqualTo(ErrorCode.BAD_ARGUMENTS);
     owner.must(set("/a", "v"));
+  }
+
+  /** They are trimmed on the loop that keeps time, which also expires sessions. */
+  @Test
+  void oldChangesAreReadAFewAtATimeToBeTrimmed() {
+    owner.must(create("/a", PERSISTENT), setAcl("/a", LARGE), addWatch("/a", false));
+    owner.cut();
+    Client writer = rig.connect(0);
+    Op sets = multi(Collections.nCopies(100, set("/a", "")).toArray(Op[]::new));
+    IntStream.range(0, 10).forEach(_ -> writer.must(sets));
+    writer.must(Client.close());
+
+    long mostBytes = 0;
+    while (rig.count("feeds.trimmed") < 1000) {
+      long before = rig.store.scannedBytes();
+      double trimmed = rig.count("feeds.trimmed");
+      assertThat(rig.simulation.runUntil(() -> rig.count("feeds.trimmed") > trimmed, ofMinutes(2)))
+          .isTrue();
+      mostBytes = Math.max(mostBytes, rig.store.scannedBytes() - before);
+    }
+    assertThat(mostBytes).isLessThan(16 << 20);
   }
 }

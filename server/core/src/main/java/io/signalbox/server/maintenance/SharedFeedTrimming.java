@@ -2,7 +2,6 @@ package io.signalbox.server.maintenance;
 
 import io.signalbox.runtime.Invariant;
 import io.signalbox.server.schema.ChangeFeeds;
-import io.signalbox.server.schema.RangeRead;
 import io.signalbox.server.tree.TreeTransaction;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
@@ -10,8 +9,11 @@ import java.util.List;
 
 /** Drops the old end of the shared feed, and with it of each watch's history, in bounded steps. */
 final class SharedFeedTrimming implements UnitOfWork {
-  /** Keeps a step to a few hundred kB. */
+  /** Usually a few hundred kB. */
   private static final int MAX_STEP_ENTRIES = 2000;
+
+  /** Clients choose how long paths and ACLs are. This is the weight of some 20 of the longest. */
+  private static final int MAX_STEP_BYTES = 4 << 20;
 
   private final StoreContext context;
   private final long throughZxid;
@@ -34,12 +36,12 @@ final class SharedFeedTrimming implements UnitOfWork {
 
   @Override
   public void prefetch(TreeTransaction txn) {
-    txn.view().want(oldest(txn));
+    oldest(txn);
   }
 
   @Override
   public void apply(TreeTransaction txn) {
-    List<ChangeFeeds.Entry> entries = txn.view().get(oldest(txn)).entries();
+    List<ChangeFeeds.Entry> entries = oldest(txn);
     entriesDrafted = entries.size();
     if (!entries.isEmpty()) {
       txn.tables().watchTables().trimHistories(entries, txn.builder());
@@ -47,8 +49,15 @@ final class SharedFeedTrimming implements UnitOfWork {
     }
   }
 
-  private RangeRead<ChangeFeeds.Page> oldest(TreeTransaction txn) {
-    return txn.tables().feeds().oldest(ChangeFeeds.SHARED, throughZxid, stepEntries);
+  /** Shortens the step until its entries fit in their allowance. It may miss. */
+  private List<ChangeFeeds.Entry> oldest(TreeTransaction txn) {
+    var rows = txn.tables().feeds().oldest(ChangeFeeds.SHARED, throughZxid, stepEntries);
+    var page = txn.view().weigh(MAX_STEP_BYTES, view -> view.get(rows));
+    if (page.isOverweight()) {
+      shrink();
+      return oldest(txn);
+    }
+    return page.result().entries();
   }
 
   @Override
@@ -62,6 +71,7 @@ final class SharedFeedTrimming implements UnitOfWork {
     minVersion = version;
     context.meters().counter("signalbox.feeds.trimmed").increment(entriesDrafted);
     if (entriesDrafted >= stepEntries) {
+      stepEntries = Math.min(MAX_STEP_ENTRIES, 2 * stepEntries);
       context.transactionRunner().submit(this);
     } else {
       finished.run();
