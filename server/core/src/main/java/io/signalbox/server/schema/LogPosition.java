@@ -2,11 +2,14 @@ package io.signalbox.server.schema;
 
 /** A place in the commit order of changes: that of a change, or the end of a zxid. */
 public sealed interface LogPosition extends Comparable<LogPosition>
-    permits Change, LogPosition.EndOf {
+    permits Change, LogPosition.At, LogPosition.EndOf {
   long zxid();
 
   /** Orders the changes that share a zxid. */
   int ordinal();
+
+  /** A change's place alone, which keeps neither its path nor its ACL in the heap. */
+  record At(long zxid, int ordinal) implements LogPosition {}
 
   /** After all the changes that have the zxid. */
   record EndOf(long zxid) implements LogPosition {

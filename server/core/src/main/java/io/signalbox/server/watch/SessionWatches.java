@@ -65,7 +65,7 @@ public final class SessionWatches implements HeldWatches {
     private boolean listening;
 
     /** The last change that the client was told of, if the watch is a persistent one. */
-    private @Nullable Change told;
+    private @Nullable LogPosition told;
 
     LocalSubscription(Watch watch) {
       this.pathChars = watch.path().length();
@@ -448,7 +448,7 @@ public final class SessionWatches implements HeldWatches {
     if (watch.isPersistent()) {
       // One that is not listed yet has had all that came before, since delivery waits for it.
       if (local.state != State.IDLE && (local.told == null || change.compareTo(local.told) > 0)) {
-        local.told = change;
+        local.told = new LogPosition.At(change.zxid(), change.ordinal());
       }
     } else {
       setState(local, State.IDLE);

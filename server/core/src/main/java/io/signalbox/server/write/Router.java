@@ -26,6 +26,9 @@ public final class Router {
   /** Routing keys that are remembered. A forgotten one costs a look at its mark. */
   private static final int MAX_KNOWN_ROUTES = 16_384;
 
+  /** Clients choose how long paths are, so the key of a longer one is never remembered. */
+  private static final int MAX_KNOWN_PATH_CHARS = 256;
+
   /** An owner gives up after two seconds. With fewer ticks than this, the store was out. */
   private static final int MIN_TICKS_TO_BLAME_OWNER = 4;
 
@@ -300,7 +303,7 @@ public final class Router {
      * Only a batch that accesses one node in one way tells which node the routing key belongs to.
      */
     private void remember(Route found) {
-      if (accesses.isEmpty()) {
+      if (accesses.isEmpty() || accesses.getFirst().path().length() > MAX_KNOWN_PATH_CHARS) {
         return;
       }
       NodeAccess.Kind kind = accesses.getFirst().kind();
