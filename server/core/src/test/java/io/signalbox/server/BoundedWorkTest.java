@@ -123,6 +123,21 @@ class BoundedWorkTest {
   }
 
   @Test
+  void multisThatEachReadMuchDoNotShareATransaction() {
+    List<Client> greedy = clients(20);
+    owner.must(times(20 * 170, i -> create("/" + i, new byte[16_000], PERSISTENT)));
+    for (int number = 0; number < greedy.size(); number++) {
+      int first = 170 * number;
+      greedy.get(number).send(multi(times(170, i -> check("/" + (first + i), -1))));
+    }
+
+    // The share for reads counts each row three times.
+    assertThat(rig.mostBytesUnderWay(0, () -> greedy.stream().allMatch(it -> it.hasReply(1))))
+        .isLessThan(SMALL.limits().memory().readBytes() / 3);
+    assertThat(greedy).allMatch(client -> client.reply(1).error() == OK);
+  }
+
+  @Test
   void aHerdThatListsAHugeDirectorySharesItsReads() {
     fillDirectory(20_000, "");
     List<Client> herd = clients(100);

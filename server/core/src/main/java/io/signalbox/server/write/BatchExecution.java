@@ -56,6 +56,9 @@ final class BatchExecution implements UnitOfWork {
   /** So many nodes with the longest ACLs weigh as much as a serving loop may read. */
   private static final int MAX_SERVING_NODES = 160;
 
+  /** Heavy batches share a commit queue, so that only one group of them is in memory at a time. */
+  private static final String BULK_QUEUE = "bulk";
+
   /** Hears of an execution, on the loop that does it. */
   interface Listener {
     void ended(BatchResult result);
@@ -89,6 +92,10 @@ final class BatchExecution implements UnitOfWork {
   private long failingSinceNanos;
   private boolean tooBig;
   private boolean tooHeavy;
+
+  /** Whether its one call reads so much that it needs a transaction to itself. */
+  private boolean isAlone;
+
   private boolean wasPrefetched;
   private long attemptedVersion = RoutingDecision.NEVER_ABORTED;
   private long abortedVersion = RoutingDecision.NEVER_ABORTED;
@@ -139,6 +146,8 @@ final class BatchExecution implements UnitOfWork {
     TransactionRunner transactionRunner = context.transactionRunner();
     if (route instanceof Route.Owned owned) {
       transactionRunner.submit(owned.key(), this);
+    } else if (!listener.isOnServingLoop()) {
+      transactionRunner.submit(BULK_QUEUE, this);
     } else if (NodeAccess.areCompatible(accesses)) {
       transactionRunner.submitShared(this);
     } else if (accesses.size() == 1) {
@@ -161,7 +170,7 @@ final class BatchExecution implements UnitOfWork {
 
   @Override
   public int weightBytes() {
-    return weightBytes;
+    return isAlone ? Integer.MAX_VALUE : weightBytes;
   }
 
   @Override
@@ -191,9 +200,8 @@ final class BatchExecution implements UnitOfWork {
     return accesses.size() > MAX_UNWEIGHED_ACCESSES;
   }
 
-  /** Only a single call, which cannot be cut, gets more on a loop that serves nobody. */
   private long allowanceBytes() {
-    if (batch.calls().size() == 1 && !listener.isOnServingLoop()) {
+    if (isAlone) {
       return context.settings().limits().memory().readBytes();
     }
     long lightBytes = context.settings().tuning().lightReadBytes();
@@ -212,7 +220,8 @@ final class BatchExecution implements UnitOfWork {
 
   /**
    * Cuts the batch down to what its allowance has room for, and tells whether that has been read. A
-   * single call that needs more is left to another loop, or is refused.
+   * single call that needs more is left to a loop that serves nobody, and there to a transaction of
+   * its own. If even that will not do, it is refused.
    */
   private boolean fitAllowance(TreeTransaction txn) {
     ReadView view = txn.view();
@@ -222,7 +231,7 @@ final class BatchExecution implements UnitOfWork {
     }
     long misses = view.misses();
     while (!tooHeavy && isWeighed() && outweighsAllowance(txn.scratch())) {
-      if (batch.calls().size() == 1 && listener.isOnServingLoop()) {
+      if (batch.calls().size() == 1 && !isAlone) {
         tooHeavy = true;
       } else {
         shrink();
@@ -364,8 +373,11 @@ final class BatchExecution implements UnitOfWork {
       long firstZxid = firstVersionstamp + receipt.firstSlot();
       listener.ended(
           new BatchResult.Executed(version, firstZxid, replies, requireNonNull(routing).route()));
-    } else if (tooHeavy) {
+    } else if (tooHeavy && listener.isOnServingLoop()) {
       listener.tooHeavy();
+    } else if (tooHeavy) {
+      isAlone = true;
+      submit();
     } else if (routing == null) {
       listener.ended(new BatchResult.Settled(version, route));
     } else if (routing.moves().isEmpty()) {

@@ -16,9 +16,6 @@ import java.util.function.Consumer;
  * key, but are too heavy for a serving loop.
  */
 public final class OwnerPool {
-  /** Heavy batches share a commit queue, so that only one group of them is in memory at a time. */
-  private static final String BULK_QUEUE = "bulk";
-
   private record Owner(StoreContext context, Executor there, Executor back) {
     Owner(Loop asker, StoreContext context) {
       this(
@@ -56,10 +53,6 @@ public final class OwnerPool {
 
   /** As {@link #execute}, for a batch that has no routing key. */
   void executeInBulk(WriteBatch batch, ClusterView clusterView, Consumer<BatchResult> done) {
-    bulk.there.execute(
-        () ->
-            bulk.context
-                .transactionRunner()
-                .submit(BULK_QUEUE, bulk.newExecution(batch, Route.ANYWHERE, clusterView, done)));
+    bulk.there.execute(bulk.newExecution(batch, Route.ANYWHERE, clusterView, done)::submit);
   }
 }
