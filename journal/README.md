@@ -96,6 +96,7 @@ new store rides out a slow node, and grows and shrinks while it serves. Its comm
 - [Checking the promises from outside](checking-the-promises.md), on real processes under faults
 - [Checking the promises again](second-fault-check.md), on the second store and the new request path
 - [The closing review of the store](closing-review-of-the-store.md), which found writes lost while the voters change
+- [Reading the servers once more](closing-review-of-the-layer.md): seven defects that the checkers had passed
 - [Checking the store](checking-the-store.md), and [each trap of its design with what would notice it](store-traps.md)
 - [Comparing with a real ZooKeeper](comparing-with-zookeeper.md)
 - [Stock clients, and other people's tests](other-peoples-tests.md)

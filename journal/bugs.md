@@ -57,6 +57,9 @@ explained on their own page.
 | testing that limit | Past it no overload was needed: one deep pipeline **kept a dead client's lock alive**. | [backlog](a-dead-clients-backlog.md) |
 | reading the event loop | A timer that an eager task had cancelled could still fire. | `NettyLoopTest` |
 | reading the paged catch-up | If silence ended a watch list in the instant in which a login was answered, the next **reply overtook the missed events** after their first page. | `CatchUpTest` |
+| a last reading of the layer | Behind a read that was refused as too large, **one write was acknowledged but not made, and the next made twice**. | [the review](closing-review-of-the-layer.md#what-was-found) |
+| | While all servers drained, **a dead client's lock stayed**. | |
+| | In five ways a client could make a server use more heap than its budgets allow. | |
 | the comparison with ZooKeeper, on FoundationDB | A server that had drained could crash in FoundationDB's client library as it exited. | [FoundationDB](foundationdb.md#a-crash-at-the-exit) |
 | chaos on six store nodes | A node that gave up a checkpoint's copy closed a file twice, and **halted**. The simulated disk had always allowed it. | `FileDiskTest`, ed6f499 |
 | NullAway | A null in a peer's answer, a backup or a file error was not expected. None could reach a client. | [nulls](nulls.md) |
