@@ -4,6 +4,8 @@ import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
 
@@ -28,7 +30,19 @@ final class EventLoop extends SingleThreadIoEventLoop {
   /** After a flooded turn the tasks get about as long as the sockets have had. */
   private static final Duration TASK_RUN_AFTER_A_FLOOD = Duration.ofMillis(100);
 
+  /**
+   * Once a turn has read this much, a socket that is far from the end of its frame waits in line.
+   * One read from each of a thousand such sockets would take up to a second, and any other client's
+   * request needs several turns.
+   */
+  private static final long MAX_BYTES_BEFORE_LONG_FRAMES_WAIT = 1 << 20;
+
+  private static final int RESUMED_SOCKETS_OF_A_TURN = 16;
+
   private final long pollIntervalNanos;
+
+  /** What resumes each waiting socket, of which none is here twice. */
+  private final Queue<Runnable> waitingSockets = new ArrayDeque<>();
 
   private long turnBeganNanos;
   private int socketsOfTurn;
@@ -47,6 +61,7 @@ final class EventLoop extends SingleThreadIoEventLoop {
 
   @Override
   protected int runIo() {
+    resumeSomeSockets();
     if (pollIntervalNanos > 0 && !hasTasks()) {
       if (socketsOfTurn >= MIN_SOCKETS_OF_A_BUSY_TURN) {
         LockSupport.parkNanos(turnBeganNanos + pollIntervalNanos - System.nanoTime());
@@ -67,5 +82,24 @@ final class EventLoop extends SingleThreadIoEventLoop {
   boolean noteRead(int bytes) {
     bytesOfTurn += bytes;
     return bytesOfTurn <= MAX_BYTES_OF_A_TURN;
+  }
+
+  boolean hasRoomForLongFrames() {
+    return bytesOfTurn <= MAX_BYTES_BEFORE_LONG_FRAMES_WAIT;
+  }
+
+  /** Runs the task at the start of a later turn, after those of the sockets that wait already. */
+  void waitInLine(Runnable resume) {
+    waitingSockets.add(resume);
+  }
+
+  private void resumeSomeSockets() {
+    for (int left = Math.min(RESUMED_SOCKETS_OF_A_TURN, waitingSockets.size()); left > 0; left--) {
+      waitingSockets.remove().run();
+    }
+    if (!waitingSockets.isEmpty()) {
+      // The resumed sockets may bring nothing, and only a task keeps the loop from sleeping then.
+      execute(() -> {});
+    }
   }
 }

@@ -55,6 +55,11 @@ final class FrameReader {
     return body == null ? 0 : body.length;
   }
 
+  /** What has yet to arrive of a frame that has not ended. */
+  int missingBytes() {
+    return body == null ? 0 : length - bodyBytesRead;
+  }
+
   /** Frees what it holds. It must be given nothing more. */
   void discard() {
     body = null;

@@ -47,6 +47,9 @@ final class NettyLink implements Link {
   /** Frames share a buffer up to this size, which the allocator still serves from its pool. */
   static final int MAX_BATCH_BYTES = 64 * 1024;
 
+  /** A frame that lacks more than this needs more than one read. */
+  private static final int LONG_FRAME_BYTES = 64 * 1024;
+
   /** How far a paused link reads on. */
   private static final int MAX_READ_AHEAD_BYTES = 16 * 1024;
 
@@ -421,17 +424,37 @@ final class NettyLink implements Link {
 
   private final class Events extends ChannelInboundHandlerAdapter {
     private boolean hasYielded;
+    private boolean isInLine;
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       ByteBuf input = (ByteBuf) message;
-      boolean mayGoOn = loop.noteRead(input.readableBytes());
+      boolean mayGoOn = loop.events().noteRead(input.readableBytes());
       loop.runGuarded(() -> read(input));
       input.release();
-      if (!mayGoOn && socket().config().isAutoRead()) {
+      boolean mustWait =
+          reader.missingBytes() > LONG_FRAME_BYTES && !loop.events().hasRoomForLongFrames();
+      if ((mustWait || !mayGoOn) && socket().config().isAutoRead()) {
         // That ends Netty's run of reads from this socket.
-        hasYielded = true;
         socket().config().setAutoRead(false);
+        if (!mustWait) {
+          hasYielded = true;
+        } else if (!isInLine) {
+          isInLine = true;
+          loop.events().waitInLine(this::leaveLine);
+        }
+      }
+    }
+
+    private void leaveLine() {
+      isInLine = false;
+      readOn();
+    }
+
+    private void readOn() {
+      if (socket().isOpen()) {
+        loop.runGuarded(
+            () -> socket().config().setAutoRead(closed || readAheadBytes < MAX_READ_AHEAD_BYTES));
       }
     }
 
@@ -439,8 +462,7 @@ final class NettyLink implements Link {
     public void channelReadComplete(ChannelHandlerContext context) {
       if (hasYielded) {
         hasYielded = false;
-        loop.runGuarded(
-            () -> socket().config().setAutoRead(closed || readAheadBytes < MAX_READ_AHEAD_BYTES));
+        readOn();
       }
     }
 

@@ -107,9 +107,9 @@ final class NettyLoop implements Loop {
     return sendBuffer.clear();
   }
 
-  /** See {@link EventLoop#noteRead}. Only this loop's own thread may call it. */
-  boolean noteRead(int bytes) {
-    return events.noteRead(bytes);
+  /** What shares a turn's reading among the sockets. Only this loop's own thread may use it. */
+  EventLoop events() {
+    return events;
   }
 
   ChannelFuture register(Channel channel) {

@@ -11,8 +11,10 @@ import io.signalbox.runtime.Network;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +23,7 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -198,6 +201,34 @@ class NettyNetworkTest {
   }
 
   @Test
+  void aTurnReadsLittleOfLongFramesHoweverManySocketsBringThem() throws Exception {
+    List<SocketChannel> senders = new ArrayList<>();
+    List<End> ends = new ArrayList<>();
+    for (int number = 0; number < 200; number++) {
+      senders.add(
+          SocketChannel.open(new InetSocketAddress("127.0.0.1", listener.address().port())));
+      ends.add(accepted.take());
+    }
+    List<ByteBuffer> frames = new ArrayList<>();
+    LongAccumulator mostOfATurn = new LongAccumulator(Math::max, 0);
+    onLoop(
+        () -> {
+          // The loop is held up meanwhile, so its next turn finds every socket ready.
+          senders.forEach(sender -> frames.add(beginLongFrame(sender)));
+          watchTurns(ends, 0, mostOfATurn);
+        });
+
+    for (int number = 0; number < senders.size(); number++) {
+      try (SocketChannel sender = senders.get(number)) {
+        sender.configureBlocking(true);
+        sender.write(frames.get(number).limit(Integer.BYTES + MAX_FRAME_BYTES));
+        assertThat(ends.get(number).heard.take()).isEqualTo(ByteBuffer.allocate(MAX_FRAME_BYTES));
+      }
+    }
+    assertThat(mostOfATurn.get()).isBetween(1L, 8L << 20);
+  }
+
+  @Test
   void aTaskOrAReceiverThatThrowsIsReported() throws Exception {
     IllegalStateException failure = new IllegalStateException();
     Runnable throwing =
@@ -221,6 +252,25 @@ class NettyNetworkTest {
           loop.schedule(Duration.ofMillis(1), () -> ran.add("kept"));
         });
     assertThat(ran.take()).isEqualTo("kept");
+  }
+
+  /** Sends as much of the frame as the kernel takes, short of its last byte. */
+  private static ByteBuffer beginLongFrame(SocketChannel sender) {
+    ByteBuffer frame = ByteBuffer.allocate(Integer.BYTES + MAX_FRAME_BYTES);
+    try {
+      sender.configureBlocking(false);
+      sender.write(frame.putInt(0, MAX_FRAME_BYTES).limit(MAX_FRAME_BYTES));
+      return frame;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Notes by how much the unfinished frames grow between one turn's tasks and the next's. */
+  private void watchTurns(List<End> ends, long bytesBefore, LongAccumulator growth) {
+    long bytes = ends.stream().mapToLong(end -> end.link.unfinishedBytes()).sum();
+    growth.accumulate(bytes - bytesBefore);
+    loop.execute(() -> watchTurns(ends, bytes, growth));
   }
 
   private Socket socket() throws IOException {

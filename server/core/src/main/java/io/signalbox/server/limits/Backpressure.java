@@ -4,8 +4,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Counts the times that a server's clients asked for more than it allows: a connection was evicted,
- * a reply waited for room, or a large request found its queue's turns all taken. Any loop may use
- * it.
+ * a reply waited for room, unfinished frames flooded a loop, a handshake was far too long, or a
+ * large request found its queue's turns all taken. Any loop may use it.
  */
 public final class Backpressure {
   private final AtomicLong count = new AtomicLong();

@@ -25,6 +25,9 @@ public final class BufferBudget {
   /** However small the heap, a few deep pipelines that are being served must fit. */
   private static final long MIN_LIMIT_BYTES = 32 << 20;
 
+  /** So much in unfinished frames is a flood, which slows the loop long before the pool fills. */
+  private static final long FLOOD_BYTES = 16 << 20;
+
   private static final Duration TICK = Duration.ofMillis(250);
 
   /** A client that takes less of its reply in a tick is not reading. */
@@ -43,6 +46,7 @@ public final class BufferBudget {
   private final Map<Object, Waiter> waiters = new LinkedHashMap<>();
   private Map<ClientAccount, Long> sentAtLastTick = Map.of();
   private long heldBytes;
+  private long unfinishedBytes;
   private long grantedBytes;
   private boolean isEvicting;
   private boolean isTicking;
@@ -73,6 +77,18 @@ public final class BufferBudget {
     }
     if (heldBytes > limitBytes && !isEvicting) {
       evictWorst();
+    }
+  }
+
+  /** Its connection is closed at once, but to discard a flood of them slows the loop too. */
+  public void noteOversizedHandshake() {
+    backpressure.note();
+  }
+
+  void noteUnfinished(long addedBytes) {
+    unfinishedBytes += addedBytes;
+    if (addedBytes > 0 && unfinishedBytes > FLOOD_BYTES) {
+      backpressure.note();
     }
   }
 

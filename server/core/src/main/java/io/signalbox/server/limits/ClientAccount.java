@@ -21,6 +21,7 @@ public final class ClientAccount {
   /** What must be given back if the connection closes first. */
   private final List<Runnable> claims = new ArrayList<>(0);
 
+  private long unfinishedBytes;
   private long incomingBytes;
   private long outgoingBytes;
   private long unsentBytes;
@@ -54,6 +55,7 @@ public final class ClientAccount {
    * @param unsent what it has given to its link
    */
   public void hold(long unfinished, long waiting, long queued, long unsent) {
+    chargeUnfinished(isClosed ? 0 : unfinished);
     long incoming = inGrains(unfinished + waiting);
     long outgoing = inGrains(queued + unsent);
     isWaitingForClient = unfinished > 0 || outgoing > 0;
@@ -104,6 +106,7 @@ public final class ClientAccount {
 
   public void close() {
     isClosed = true;
+    chargeUnfinished(0);
     charge();
     while (!claims.isEmpty()) {
       claims.removeLast().run();
@@ -136,6 +139,13 @@ public final class ClientAccount {
   void evict() {
     hangUp.run();
     close();
+  }
+
+  private void chargeUnfinished(long bytes) {
+    if (bytes != unfinishedBytes) {
+      budget.noteUnfinished(bytes - unfinishedBytes);
+      unfinishedBytes = bytes;
+    }
   }
 
   private void charge() {

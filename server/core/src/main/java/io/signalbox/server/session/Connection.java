@@ -184,6 +184,7 @@ final class Connection implements Link.Receiver {
   public void onBuffersChanged() {
     if (state == State.NEW) {
       // No handshake is as long as a grain.
+      registry.buffers().noteOversizedHandshake();
       close();
     } else {
       recount();
