@@ -26,6 +26,9 @@ import org.apache.zookeeper.proto.SetWatches;
 public final class Session {
   public static final String EXPIRED = "sessions expired";
 
+  /** Those of the expired that no server called so: the client had heard nothing for too long. */
+  private static final String GIVEN_UP = "sessions given up";
+
   /** Sessions whose close was never answered, and whose ephemerals may therefore linger. */
   public static final String LEFT_BEHIND = "sessions left behind";
 
@@ -189,7 +192,7 @@ public final class Session {
 
   private void onHandshake(ConnectResponse response) {
     if (response.getTimeOut() <= 0) {
-      expire();
+      expire(false);
       giveUp();
       return;
     }
@@ -256,7 +259,7 @@ public final class Session {
       clients.tally().count(DISCONNECTED);
     }
     if (id != 0 && clients.nowNanos() - lastHeardNanos > timeoutNanos * 4 / 3) {
-      expire();
+      expire(true);
     }
     disconnect(clients.random().nextLong(MAX_RECONNECT_PAUSE_NANOS));
   }
@@ -276,7 +279,7 @@ public final class Session {
     lost.forEach(call -> finish(call, Reply.LOST));
   }
 
-  private void expire() {
+  private void expire(boolean isGivenUp) {
     Tally tally = clients.tally();
     boolean wasClosing =
         calls.stream().anyMatch(call -> call.request.opCode() == OpCode.CLOSE_SESSION);
@@ -285,6 +288,9 @@ public final class Session {
     }
     if (id != 0 && !wasClosing) {
       tally.count(EXPIRED);
+      if (isGivenUp) {
+        tally.count(GIVEN_UP);
+      }
       clients.loop().execute(onReplaced);
     }
     id = 0;
