@@ -27,16 +27,7 @@ class ClientLimitsTest {
   private static final ServerSettings USUAL = ServerSettings.DEFAULTS;
 
   private final Rig rig =
-      new Rig(
-          1,
-          1,
-          new ServerSettings(
-              USUAL.minSessionTimeout(),
-              USUAL.maxSessionTimeout(),
-              USUAL.containerGrace(),
-              USUAL.secrets(),
-              new ClientLimits(3, 5, USUAL.limits().memory()),
-              USUAL.tuning()));
+      new Rig(1, 1, USUAL.withLimits(new ClientLimits(3, 5, USUAL.limits().memory())));
   private final Client client = rig.connect(0);
 
   @Test

@@ -1,5 +1,6 @@
 package io.signalbox.fakes;
 
+import io.signalbox.contract.BigEndianVersionstamps;
 import io.signalbox.contract.CountResult;
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
@@ -14,7 +15,6 @@ import io.signalbox.contract.Tail;
 import io.signalbox.contract.Transaction;
 import io.signalbox.contract.VersionstampFormat;
 import io.signalbox.runtime.Loop;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -58,7 +58,7 @@ public final class LatencyModel {
 
   private final Simulation simulation;
   private final Latencies latencies;
-  private final VersionstampFormat versionstamps = new PlainVersionstamps();
+  private final VersionstampFormat versionstamps = new BigEndianVersionstamps(4096);
   private final VersionedMap data = new VersionedMap(versionstamps);
   private final GroupConflicts conflicts = new GroupConflicts();
   private final CountHistory counts;
@@ -395,28 +395,6 @@ public final class LatencyModel {
     @Override
     public void close() {
       closed = true;
-    }
-  }
-
-  private static final class PlainVersionstamps implements VersionstampFormat {
-    @Override
-    public int length() {
-      return Long.BYTES;
-    }
-
-    @Override
-    public int maxSlots() {
-      return 4096;
-    }
-
-    @Override
-    public long decode(byte[] bytes, int offset) {
-      return ByteBuffer.wrap(bytes).getLong(offset);
-    }
-
-    @Override
-    public byte[] encode(long versionstamp) {
-      return ByteBuffer.allocate(Long.BYTES).putLong(versionstamp).array();
     }
   }
 }

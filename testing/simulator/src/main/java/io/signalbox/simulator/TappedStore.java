@@ -1,32 +1,40 @@
 package io.signalbox.simulator;
 
-import io.signalbox.contract.CountResult;
-import io.signalbox.contract.Key;
+import io.signalbox.contract.ForwardingStore;
 import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Query;
 import io.signalbox.contract.ReadResult;
 import io.signalbox.contract.Store;
 import io.signalbox.contract.Tail;
 import io.signalbox.contract.Transaction;
-import io.signalbox.contract.VersionstampFormat;
 import io.signalbox.runtime.Loop;
-import io.signalbox.server.schema.Watch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** Counts the bad news that one loop gets from its store, and can hold its calls back. */
-record TappedStore(
-    Store store,
-    Loop loop,
-    Supplier<Duration> commitHolds,
-    Supplier<Duration> readHolds,
-    Counters counters)
-    implements Store {
+final class TappedStore extends ForwardingStore {
+  private final Loop loop;
+  private final Supplier<Duration> commitHolds;
+  private final Supplier<Duration> readHolds;
+  private final Counters counters;
+
+  TappedStore(
+      Store store,
+      Loop loop,
+      Supplier<Duration> commitHolds,
+      Supplier<Duration> readHolds,
+      Counters counters) {
+    super(store);
+    this.loop = loop;
+    this.commitHolds = commitHolds;
+    this.readHolds = readHolds;
+    this.counters = counters;
+  }
+
   @Override
   public void freshVersion(Consumer<OptionalLong> done) {
     store.freshVersion(
@@ -36,11 +44,6 @@ record TappedStore(
           }
           done.accept(version);
         });
-  }
-
-  @Override
-  public void skipPast(long versionstamp, Consumer<OptionalLong> done) {
-    store.skipPast(versionstamp, done);
   }
 
   @Override
@@ -70,24 +73,8 @@ record TappedStore(
   }
 
   @Override
-  public void counted(
-      Key key, long readVersion, long firstVersionstamp, Consumer<CountResult> done) {
-    store.counted(key, readVersion, firstVersionstamp, done);
-  }
-
-  @Override
   public Tail tail(List<Tail.Log> logs, long afterVersion, Tail.Listener listener) {
     return new HeldTail(loop, readHolds, listener).following(store, logs, afterVersion);
-  }
-
-  @Override
-  public Watch watch(Key key, byte[] value, long version, LongConsumer fired) {
-    return store.watch(key, value, version, fired);
-  }
-
-  @Override
-  public VersionstampFormat versionstamps() {
-    return store.versionstamps();
   }
 
   private Duration holdOf(Transaction transaction) {

@@ -155,7 +155,7 @@ final class Defects {
         name,
         Rule.EXACT_READS,
         store ->
-            new ForwardingStore(store) {
+            new DefectiveStore(store) {
               @Override
               public void read(long version, List<Query> queries, Consumer<ReadResult> done) {
                 sound.read(
@@ -176,7 +176,7 @@ final class Defects {
         name,
         Rule.WATCHES,
         store ->
-            new ForwardingStore(store) {
+            new DefectiveStore(store) {
               @Override
               public Watch watch(Key key, byte[] value, long version, LongConsumer fired) {
                 return sound.watch(key, value, version, strikes() ? rewire.apply(fired) : fired);
@@ -195,7 +195,7 @@ final class Defects {
   /**
    * For stores that lie about commits: the model throws if asked about a count that it never made.
    */
-  private static class WithoutFigures extends ForwardingStore {
+  private static class WithoutFigures extends DefectiveStore {
     WithoutFigures(Store sound) {
       super(sound);
     }
@@ -210,7 +210,7 @@ final class Defects {
   /**
    * Takes one versionstamp for a transaction that asked for more, if its mutations need no more.
    */
-  private static final class OneSlot extends ForwardingStore {
+  private static final class OneSlot extends DefectiveStore {
     OneSlot(Store sound) {
       super(sound);
     }
@@ -231,7 +231,7 @@ final class Defects {
   }
 
   /** What a deposed leader does: it answers with the last version that it knew. */
-  private static final class StaleVersion extends ForwardingStore {
+  private static final class StaleVersion extends DefectiveStore {
     private OptionalLong last = OptionalLong.empty();
 
     StaleVersion(Store sound) {
@@ -280,7 +280,7 @@ final class Defects {
     }
   }
 
-  private static final class LatestRead extends ForwardingStore {
+  private static final class LatestRead extends DefectiveStore {
     LatestRead(Store sound) {
       super(sound);
     }
@@ -296,7 +296,7 @@ final class Defects {
   }
 
   /** Starts a watch from what the key holds a little later, not from what the watcher saw. */
-  private static final class LateWatch extends ForwardingStore {
+  private static final class LateWatch extends DefectiveStore {
     LateWatch(Store sound) {
       super(sound);
     }
@@ -319,7 +319,7 @@ final class Defects {
     }
   }
 
-  private static final class NoCancel extends ForwardingStore {
+  private static final class NoCancel extends DefectiveStore {
     NoCancel(Store sound) {
       super(sound);
     }

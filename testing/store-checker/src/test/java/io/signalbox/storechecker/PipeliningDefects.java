@@ -36,7 +36,7 @@ final class PipeliningDefects {
         name,
         Rule.COUNTS,
         store ->
-            new ForwardingStore(store) {
+            new DefectiveStore(store) {
               @Override
               public Pending commit(Transaction asked, Consumer<Outcome> done) {
                 return sound.commit(asked, outcome -> done.accept(rewritten(outcome)));
@@ -59,7 +59,7 @@ final class PipeliningDefects {
         name,
         Rule.COUNTS,
         store ->
-            new ForwardingStore(store) {
+            new DefectiveStore(store) {
               @Override
               public void counted(
                   Key key, long version, long versionstamp, Consumer<CountResult> done) {
@@ -69,7 +69,7 @@ final class PipeliningDefects {
             });
   }
 
-  private static final class Independent extends ForwardingStore {
+  private static final class Independent extends DefectiveStore {
     Independent(Store sound) {
       super(sound);
     }
@@ -81,7 +81,7 @@ final class PipeliningDefects {
   }
 
   /** What a replica does that answers from what it has applied, without asking anyone. */
-  private static final class StaleFreshRead extends ForwardingStore {
+  private static final class StaleFreshRead extends DefectiveStore {
     private long last;
 
     StaleFreshRead(Store sound) {
@@ -100,7 +100,7 @@ final class PipeliningDefects {
   }
 
   /** Reads at one version, and names a later one. */
-  private static final class MisnamedVersion extends ForwardingStore {
+  private static final class MisnamedVersion extends DefectiveStore {
     MisnamedVersion(Store sound) {
       super(sound);
     }

@@ -36,7 +36,7 @@ final class TailDefects {
   }
 
   private interface Opener {
-    Tail open(ForwardingStore store, List<Tail.Log> logs, long after, Tail.Listener listener);
+    Tail open(DefectiveStore store, List<Tail.Log> logs, long after, Tail.Listener listener);
   }
 
   private static Defect tails(String name, Opener faulty) {
@@ -44,7 +44,7 @@ final class TailDefects {
         name,
         Rule.TAILS,
         sound ->
-            new ForwardingStore(sound) {
+            new DefectiveStore(sound) {
               @Override
               public Tail tail(List<Tail.Log> logs, long afterVersion, Tail.Listener listener) {
                 return faulty.open(this, logs, afterVersion, listener);
@@ -75,10 +75,10 @@ final class TailDefects {
 
   /** What a store does whose rows and watermarks travel in separate streams. */
   private static final class LateEntries extends ForwardingTail {
-    private final ForwardingStore store;
+    private final DefectiveStore store;
     private final List<Runnable> held = new ArrayList<>();
 
-    LateEntries(ForwardingStore store, List<Log> logs, long after, Tail.Listener listener) {
+    LateEntries(DefectiveStore store, List<Log> logs, long after, Tail.Listener listener) {
       super(store.sound, logs, after, listener);
       this.store = store;
     }
@@ -101,9 +101,9 @@ final class TailDefects {
   }
 
   private static final class StaleMarkers extends ForwardingTail {
-    private final ForwardingStore store;
+    private final DefectiveStore store;
 
-    StaleMarkers(ForwardingStore store, List<Log> logs, long after, Tail.Listener listener) {
+    StaleMarkers(DefectiveStore store, List<Log> logs, long after, Tail.Listener listener) {
       super(store.sound, logs, after, listener);
       this.store = store;
     }
@@ -117,9 +117,9 @@ final class TailDefects {
   }
 
   private static final class RepeatedWatermark extends ForwardingTail {
-    private final ForwardingStore store;
+    private final DefectiveStore store;
 
-    RepeatedWatermark(ForwardingStore store, List<Log> logs, long after, Tail.Listener listener) {
+    RepeatedWatermark(DefectiveStore store, List<Log> logs, long after, Tail.Listener listener) {
       super(store.sound, logs, after, listener);
       this.store = store;
     }
@@ -134,7 +134,7 @@ final class TailDefects {
   }
 
   private static final class NeverClosed extends ForwardingTail {
-    NeverClosed(ForwardingStore store, List<Log> logs, long after, Tail.Listener listener) {
+    NeverClosed(DefectiveStore store, List<Log> logs, long after, Tail.Listener listener) {
       super(store.sound, logs, after, listener);
     }
 

@@ -3,29 +3,23 @@ package io.signalbox.server.txn;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
-import io.signalbox.contract.CountResult;
-import io.signalbox.contract.Key;
+import io.signalbox.contract.ForwardingStore;
 import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Query;
 import io.signalbox.contract.ReadResult;
 import io.signalbox.contract.Store;
-import io.signalbox.contract.Tail;
 import io.signalbox.contract.Transaction;
-import io.signalbox.contract.VersionstampFormat;
 import io.signalbox.runtime.Loop;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /** Times one loop's calls to the store, which tells a slow store from a slow server. */
-final class TimedStore implements Store {
+final class TimedStore extends ForwardingStore {
   private final Loop loop;
-  private final Store store;
   private final Timer fresh;
   private final Timer reads;
   private final Timer freshReads;
@@ -33,8 +27,8 @@ final class TimedStore implements Store {
   private final Counter queried;
 
   TimedStore(Loop loop, Store store, MeterRegistry meters) {
+    super(store);
     this.loop = loop;
-    this.store = store;
     this.fresh = timer("fresh", meters);
     this.reads = timer("read", meters);
     this.freshReads = timer("fresh_read", meters);
@@ -45,11 +39,6 @@ final class TimedStore implements Store {
   @Override
   public void freshVersion(Consumer<OptionalLong> done) {
     store.freshVersion(timed(fresh, done));
-  }
-
-  @Override
-  public void skipPast(long versionstamp, Consumer<OptionalLong> done) {
-    store.skipPast(versionstamp, done);
   }
 
   @Override
@@ -72,27 +61,6 @@ final class TimedStore implements Store {
   @Override
   public Pending commitAfter(Pending earlier, Transaction transaction, Consumer<Outcome> done) {
     return store.commitAfter(earlier, transaction, timed(commits, done));
-  }
-
-  @Override
-  public void counted(
-      Key key, long readVersion, long firstVersionstamp, Consumer<CountResult> done) {
-    store.counted(key, readVersion, firstVersionstamp, done);
-  }
-
-  @Override
-  public Tail tail(List<Tail.Log> logs, long afterVersion, Tail.Listener listener) {
-    return store.tail(logs, afterVersion, listener);
-  }
-
-  @Override
-  public Watch watch(Key key, byte @Nullable [] value, long version, LongConsumer fired) {
-    return store.watch(key, value, version, fired);
-  }
-
-  @Override
-  public VersionstampFormat versionstamps() {
-    return store.versionstamps();
   }
 
   private static Timer timer(String call, MeterRegistry meters) {

@@ -1,8 +1,8 @@
 package io.signalbox.store.protocol;
 
+import io.signalbox.contract.BigEndianVersionstamps;
 import io.signalbox.contract.Limits;
 import io.signalbox.contract.VersionstampFormat;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 
 /**
@@ -21,7 +21,7 @@ public final class Rounds {
 
   public static final int MAX_ROUND_SLOTS = 1 << POSITION_BITS;
   public static final Duration PERIOD = Limits.VERSION_LIFETIME.dividedBy(PERIODS_KEPT);
-  public static final VersionstampFormat VERSIONSTAMPS = new BigEndianVersionstamps();
+  public static final VersionstampFormat VERSIONSTAMPS = new BigEndianVersionstamps(1 << 13);
 
   private Rounds() {}
 
@@ -55,27 +55,5 @@ public final class Rounds {
   public static long before(long round, Duration time) {
     // Every read comes here, and Duration's own division goes through BigDecimal.
     return firstOfPeriod(Math.max(0, period(round) - time.toNanos() / PERIOD.toNanos()));
-  }
-
-  private static final class BigEndianVersionstamps implements VersionstampFormat {
-    @Override
-    public int length() {
-      return Long.BYTES;
-    }
-
-    @Override
-    public int maxSlots() {
-      return 1 << 13;
-    }
-
-    @Override
-    public long decode(byte[] bytes, int offset) {
-      return ByteBuffer.wrap(bytes).getLong(offset);
-    }
-
-    @Override
-    public byte[] encode(long versionstamp) {
-      return ByteBuffer.allocate(Long.BYTES).putLong(versionstamp).array();
-    }
   }
 }
