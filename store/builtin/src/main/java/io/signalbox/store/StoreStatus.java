@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 
 /** How a store stands, from one report of each node that answers. Immutable. */
 public final class StoreStatus {
+  private final long clusterId;
   private final List<Address> seeds;
   private final List<Report> all;
 
@@ -35,6 +36,7 @@ public final class StoreStatus {
   }
 
   StoreStatus(long clusterId, Optional<Layout> layout, List<Address> seeds, List<Report> reports) {
+    this.clusterId = clusterId;
     this.seeds = seeds;
     this.all = reports;
     Map<Integer, Report> members = new TreeMap<>();
@@ -197,7 +199,7 @@ public final class StoreStatus {
     if (!report.obstacle().isEmpty()) {
       return report.obstacle();
     } else if (view.flatMap(it -> it.report(node)).filter(report::equals).isEmpty()) {
-      return "belongs to another cluster";
+      return report.clusterId() == clusterId ? "not a member" : "belongs to another cluster";
     } else if (!report.order().isJoined()) {
       return "rejoining: " + report.order().obstacle();
     } else if (!report.data().obstacle().isEmpty()) {

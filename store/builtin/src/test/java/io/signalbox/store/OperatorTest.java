@@ -36,6 +36,19 @@ class OperatorTest {
     story.assertNothingLost();
   }
 
+  @Test
+  void aNodeThatHasYetToHearOfItsRemovalIsNotTakenForAnotherClusters() {
+    Story story = new Story(4, SimulatedCluster.TINY);
+    story.write(5);
+    for (int node = 0; node < 3; node++) {
+      story.cluster.network.cut(SimulatedCluster.host(node), SimulatedCluster.host(3));
+    }
+    story.remove(3);
+    story.writeUntilBalanced();
+
+    assertThat(story.status().render()).contains("not a member").doesNotContain("another cluster");
+  }
+
   /** The order log tells it what it must hold. */
   @Test
   void aReplicaThatIsNoVoterNeedsNoWordFromALostPeerOfItsSet() {
