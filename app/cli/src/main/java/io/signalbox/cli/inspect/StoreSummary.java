@@ -71,7 +71,8 @@ public record StoreSummary(
       health = Health.UNKNOWN;
       notes.add(
           "The store may well be serving. Check store.nodes, cluster.name and cluster.tls-dir, and"
-              + " that this machine can reach the nodes.");
+              + " that this machine can reach the nodes. A command has only the defaults for those"
+              + " unless you give it --config FILE, or --dir for a local cluster.");
     } else if (!alive.isEmpty() && health != Health.REDUNDANT) {
       String others =
           health == Health.FRAGILE

@@ -99,7 +99,12 @@ public final class StoreCommand implements Runnable {
   private static Address findSelf(List<Address> nodes) {
     List<Address> here =
         nodes.size() == 1 ? nodes : nodes.stream().filter(StoreCommand::isHere).toList();
-    if (here.size() != 1) {
+    if (here.isEmpty()) {
+      throw new CommandFailure(
+          "none of store.nodes "
+              + nodes
+              + " resolves to this machine: correct the list, or use --join for a new node");
+    } else if (here.size() > 1) {
       throw new CommandFailure(
           here.size()
               + " of store.nodes are on this machine: say with --id which one this is, or use --join");

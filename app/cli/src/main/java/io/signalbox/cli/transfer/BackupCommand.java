@@ -35,6 +35,9 @@ public final class BackupCommand implements Runnable {
     if (Files.exists(file) && !Files.isRegularFile(file)) {
       throw new CommandFailure("cannot write " + file + ": it is not a file");
     }
+    if (!Files.isDirectory(file.toAbsolutePath().resolveSibling("."))) {
+      throw new CommandFailure("cannot write " + file + ": its directory does not exist");
+    }
     try (Target target = new Target(cluster.configuration());
         Spool spool = new Spool(newFileBeside())) {
       long zxid = target.copyTo(spool, report);

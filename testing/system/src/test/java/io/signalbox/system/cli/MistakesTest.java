@@ -24,6 +24,8 @@ class MistakesTest {
           dev --port 70000                                 | server.port=70000: expected
           store --config /no/such/file                     | cannot read /no/such/file: no such file
           store --set store.nodes=127.0.0.1:1,127.0.0.1:2,127.0.0.1:3 | say with --id
+          store --set store.nodes=240.0.0.1:1,240.0.0.2:1,240.0.0.3:1 | resolves to this machine
+          backup /no/such/directory/file                   | its directory does not exist
           store --id 2                                     | --id must be from 1 to 1
           store --dir target/unused --set store.nodes=0.0.0.0:1 | cluster.allow-plaintext=true
           store --join 127.0.0.1:1                         | say with --address
