@@ -12,7 +12,10 @@ public interface Link {
   /** With this much unsent a link is no longer {@linkplain #isWritable writable}. */
   int MAX_UNSENT_BYTES = 256 * 1024;
 
-  /** A link counts its buffers in whole multiples of this, so that small frames cost no notice. */
+  /**
+   * A link counts its buffers in whole multiples of this, so that small frames cause no call of
+   * {@code onBuffersChanged}.
+   */
   int GRAIN_BYTES = 4096;
 
   /**

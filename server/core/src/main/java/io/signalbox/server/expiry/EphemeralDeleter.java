@@ -120,7 +120,10 @@ final class EphemeralDeleter {
     context.transactionRunner().submitWithin(maxNodeBytes(step.paths.size(), context), step);
   }
 
-  /** It commits nothing, and is work only so as to be within the budget. */
+  /**
+   * Reads a page of paths. It commits nothing, and is a unit of work only so that the {@code
+   * ReadBudget} bounds it.
+   */
   private final class Listing implements UnitOfWork {
     private final RangeRead<List<String>> page;
     private @Nullable List<String> paths;

@@ -38,13 +38,13 @@ import org.jspecify.annotations.Nullable;
  * changes for every watch that could exist}. That depends on no subscription, and loses no event.
  */
 public final class SessionTermination implements UnitOfWork {
-  /** A step takes along the session's watches if they add less than one part in so many to it. */
+  /** A step takes along the session's watches if they make it less than 1/64 larger. */
   private static final int WATCH_SHARE = 64;
 
-  /** A step first looks for this many times fewer ephemerals than it may remove. */
+  /** A step's first scan asks for only 1/64 of the ephemerals that it may remove. */
   private static final int FIRST_LOOK_SHARE = 64;
 
-  /** Each time that it finds no end to them, it looks for this many times more. */
+  /** If that scan does not reach the last ephemeral, the next is this many times longer. */
   private static final int LOOK_GROWTH = 4;
 
   /** Decides whether a live session ends, and makes the transaction depend on why. */

@@ -196,7 +196,10 @@ final class Connection implements Link.Receiver {
     registry.noteTooLong(link.peer(), length);
   }
 
-  /** Tells its account what it holds, which may close it or another. */
+  /**
+   * Reports the memory that it holds to its {@code ClientAccount}. If the budget is exceeded, that
+   * may close this connection or another.
+   */
   void recount() {
     // Events that wait only for the lease of a quiet client are not that client's fault.
     boolean isHeldUp = outbox.isEmpty() || !link.isWritable();
@@ -394,7 +397,10 @@ final class Connection implements Link.Receiver {
     }
   }
 
-  /** Hangs up on a client that has been silent, or deaf, for longer than its session can last. */
+  /**
+   * Hangs up on a client that has been silent, or has read nothing, for longer than its session can
+   * last.
+   */
   private void watchForSilence() {
     long nowNanos = loop.nowNanos();
     long deafNanos = link.isWritable() ? 0 : nowNanos - writableNanos;
@@ -486,7 +492,7 @@ final class Connection implements Link.Receiver {
       if (link.unsentBytes() <= 2 * Link.MAX_UNSENT_BYTES || retiring) {
         link.close();
       } else {
-        // What lingers in a closed link is in nobody's account.
+        // A closed link would keep these bytes, and no budget would count them.
         link.abort();
       }
       onChange.run();

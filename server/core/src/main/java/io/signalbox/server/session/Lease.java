@@ -34,7 +34,10 @@ final class Lease {
   private long received;
   private OptionalLong staleSinceNanos = OptionalLong.empty();
 
-  /** Set from the start: until its session is enrolled, nobody would hear of an expiry. */
+  /**
+   * True from the start, so that no heartbeat is sent before the session listens for its fence.
+   * Until then nobody would hear of an expiry.
+   */
   private boolean renewing = true;
 
   Lease(

@@ -111,10 +111,10 @@ final class Session implements FeedReader.Listener {
     var state = context.tables().sessions().state(id);
     var trimmed = context.tables().watchTables().trimmedThrough(id);
     // A session that keeps moving never stays anywhere for long enough to collect its garbage.
-    long needless = Math.max(lastZxidSeen, router.clusterView().overdueThrough());
+    long trimThrough = Math.max(lastZxidSeen, router.clusterView().overdueThrough());
     var resubscription =
         new Resubscription(
-            context, fence(), lastZxidSeen, needless, watches, connection::isOpen, this::resume);
+            context, fence(), lastZxidSeen, trimThrough, watches, connection::isOpen, this::resume);
     context
         .readRunner()
         .forHandshakes()
@@ -124,7 +124,7 @@ final class Session implements FeedReader.Listener {
             at -> new Found(at.get(state), at.get(trimmed), resubscription.firstPage(at)),
             found -> {
               if (found.state.admits(lease.epoch())) {
-                trimmedZxid = Math.max(found.trimmedZxid, needless);
+                trimmedZxid = Math.max(found.trimmedZxid, trimThrough);
                 lease.enrolled();
                 resubscription.accept(found.subscriptions);
               } else {
@@ -182,7 +182,7 @@ final class Session implements FeedReader.Listener {
         && (steps.isIdle() ? feedReader.hasYetToTell(this) : !steps.isRestoring());
   }
 
-  /** It will reconnect, and be told the truth by the handshake. */
+  /** The client will reconnect, and learn from the handshake whether its session is still live. */
   @Override
   public void dismissed() {
     connection.close();

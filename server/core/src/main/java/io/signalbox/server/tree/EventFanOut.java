@@ -49,7 +49,7 @@ final class EventFanOut {
   private final PersistentWatchRegistry.Copy registrations;
 
   /** The persistent watches that this transaction registers. */
-  private final Set<Watch> posted = new HashSet<>();
+  private final Set<Watch> registered = new HashSet<>();
 
   private int kept;
   private int keptChanges;
@@ -113,7 +113,7 @@ final class EventFanOut {
       if (!first.isEmpty()) {
         // The registration stays for as long as the watch is never without a subscriber.
         watchTables.dependOnSubscriber(watch, first.getFirst().session(), into);
-      } else if (posted.add(watch)) {
+      } else if (registered.add(watch)) {
         view.tables().registrations().register(watch, into);
       }
     }
@@ -215,11 +215,11 @@ final class EventFanOut {
   /** Those that may have subscribers. */
   private List<Watch> persistentFiredBy(EventType type, String path) {
     WatchFilter persistent = registrations.watches();
-    if (persistent.isEmpty() && posted.isEmpty()) {
+    if (persistent.isEmpty() && registered.isEmpty()) {
       return List.of();
     }
     return Watch.persistentFiredBy(type, path).stream()
-        .filter(watch -> persistent.mayContain(watch) || posted.contains(watch))
+        .filter(watch -> persistent.mayContain(watch) || registered.contains(watch))
         .toList();
   }
 }

@@ -19,7 +19,7 @@ final class ConcurrencyLimiter {
   /** Keeps a store that is slow by nature from being starved. */
   private static final int MIN_WORKS = 64;
 
-  /** About the target's worth of a loop's own time. */
+  /** About as much work as one loop can process within {@link #TARGET}. */
   private static final int MAX_WORKS = 512;
 
   private int size = MAX_WORKS;
@@ -29,7 +29,7 @@ final class ConcurrencyLimiter {
     return underWay < size;
   }
 
-  /** Whether it is so far from full that work may be spent on saving time. */
+  /** Whether so little is under way that extra commits may be spent on lowering latency. */
   boolean isSlack() {
     return underWay < size / 4;
   }

@@ -24,13 +24,16 @@ public final class ReadRunner {
   /** In place of a version: one that includes everything that anyone has seen by now. */
   public static final long FRESH = ReadView.FRESH;
 
-  /** Past this many readings under way, those that need a fresh version wait. */
+  /** Past this many reads under way, those that need a fresh version wait. */
   private static final int MAX_UNDER_WAY = 1024;
 
   /** The same for reads at low priority: few enough that the other reads do not feel them. */
   private static final int MAX_AT_LOW_PRIORITY = 192;
 
-  /** The room that a listing takes there, unless the one before it lists the same directory. */
+  /**
+   * The room that a listing takes at low priority, unless the one before it lists the same
+   * directory.
+   */
   private static final int LISTING_COST = 8;
 
   private final Loop loop;
@@ -41,7 +44,7 @@ public final class ReadRunner {
   private final Pool lowPriority = new Pool(MAX_AT_LOW_PRIORITY);
 
   private final Pool weighed;
-  private final List<Pool> gates;
+  private final List<Pool> pools;
   private List<Reading<?>> ready = new ArrayList<>();
   private long readyVersion;
 
@@ -49,7 +52,7 @@ public final class ReadRunner {
   private boolean startScheduled;
   private @Nullable ReadRunner forHandshakes;
 
-  /** Readings wait here for room. There are no more of them than sessions. */
+  /** Reads wait here for room. There are no more of them than sessions. */
   private static final class Pool {
     private final Deque<Reading<?>> waiting = new ArrayDeque<>();
     private int room;
@@ -64,7 +67,9 @@ public final class ReadRunner {
     }
   }
 
-  /** Its cost is the room that it takes: one, or at the gate for weighed readings its allowance. */
+  /**
+   * One caller's read. Its cost is the room that it takes in its pool, in bytes if it is weighed.
+   */
   private record Reading<T>(
       Pool pool,
       int cost,
@@ -92,15 +97,15 @@ public final class ReadRunner {
   ReadRunner(Loop loop, Store store, Tables tables, int budgetBytes) {
     this.budgetBytes = budgetBytes;
     this.weighed = new Pool(budgetBytes);
-    this.gates = List.of(ordinary, lowPriority, weighed);
+    this.pools = List.of(ordinary, lowPriority, weighed);
     this.loop = loop;
     this.store = store;
     this.tables = tables;
   }
 
   /**
-   * Looks at the given version or a later one, and keeps trying for as long as the result is
-   * wanted. No callback runs inside this call.
+   * Runs {@code look} on a view of the store at the given version or a later one, and keeps trying
+   * for as long as the result is wanted. No callback runs inside this call.
    *
    * @param look must change nothing: it is run until it has no misses
    */
@@ -186,7 +191,7 @@ public final class ReadRunner {
 
   private void start() {
     List<Reading<?>> asking = new ArrayList<>();
-    gates.forEach(pool -> admit(pool, asking));
+    pools.forEach(pool -> admit(pool, asking));
     startScheduled = false;
     askFresh(asking);
     if (!ready.isEmpty()) {
@@ -223,7 +228,7 @@ public final class ReadRunner {
 
   private void retry(List<Reading<?>> readings) {
     Predicate<Reading<?>> unwanted = reading -> !reading.wanted.getAsBoolean();
-    gates.forEach(pool -> pool.waiting.removeIf(unwanted));
+    pools.forEach(pool -> pool.waiting.removeIf(unwanted));
     askFresh(dropFinished(readings, unwanted));
   }
 

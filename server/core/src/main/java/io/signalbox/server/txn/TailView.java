@@ -108,7 +108,10 @@ public final class TailView {
     return isRecent && newest >= minVersion ? newest : ReadView.FRESH;
   }
 
-  /** The copy, which goes on changing. A later one serves an earlier version just as well. */
+  /**
+   * This loop's copy of the registry, which goes on changing. It is good for any version up to the
+   * watermark.
+   */
   PersistentWatchRegistry.Copy registrations() {
     return new PersistentWatchRegistry.Copy(
         watches.filter(), loop.nowNanos() - perPathUntilNanos < 0);

@@ -97,8 +97,8 @@ public final class TransactionRunner {
   }
 
   /**
-   * The same, once the {@link ReadBudget} has room. It is for work that reads whatever clients have
-   * left in the store, which no request's size bounds.
+   * Gives the work a transaction of its own, once the {@link ReadBudget} has room. It is for work
+   * that reads whatever clients have left in the store, which no request's size bounds.
    */
   public void submitWithin(long maxReadBytes, UnitOfWork work) {
     budget.reserve(
@@ -214,7 +214,7 @@ public final class TransactionRunner {
 
     private boolean active;
 
-    /** Its share of what is under way. */
+    /** How much of the concurrency limit it holds. */
     private int share;
 
     private long startedNanos;

@@ -12,7 +12,7 @@ import java.util.Map;
  * from the store that it has already happened, and must conflict with its own earlier attempts.
  */
 public interface UnitOfWork {
-  /** The least version at which it makes sense. */
+  /** The oldest read version at which it may be decided. */
   long minVersion();
 
   /** Begins an attempt, by asking for what {@link #apply} is likely to read. */
@@ -50,7 +50,7 @@ public interface UnitOfWork {
   /** It was dropped. An earlier attempt may have committed, or may yet. */
   default void dropped() {}
 
-  /** The most slots that it takes. */
+  /** The most versionstamps that it takes within its transaction, which is one for each request. */
   default int slots() {
     return 1;
   }

@@ -18,11 +18,12 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
- * Reads what a session missed while no feed told it: its own log, merged with the histories of its
- * watches. That may be more than a version lasts for or a heap holds, so it is read a page at a
- * time, each at any version, and a page only when the last has been given out. {@link
- * SessionWatches} is told how far all sources have been read, and gives out nothing past there. A
- * page is bounded in bytes too: see {@link PageSize}.
+ * Reads what a session missed while no feed told it: its own log, merged with the <i>histories</i>
+ * of its watches. A history is the log that one watch has for the changes that went to the shared
+ * feed. That may be more than a version lasts for or a heap holds, so it is read a page at a time,
+ * each at any version, and a page only when the last has been given out. {@link SessionWatches} is
+ * told how far all sources have been read, and gives out nothing past there. A page is bounded in
+ * bytes too: see {@link PageSize}.
  *
  * <p>The shared feed holds the same changes as all the histories together. So a session with many
  * watches reads that in their place, unless it turns out to be the longer way.

@@ -19,8 +19,8 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Arms the watches in one piece of a client's list, and sees to it that they get what they have
- * missed.
+ * Arms the watches of one SetWatches request, and finds the events that they have missed. A client
+ * may send its list of watches in several such requests, which are called <i>pieces</i>.
  *
  * <p>The log tells exactly what each watch has missed. But a watch may be older than the log, or
  * unknown to it, so ZooKeeper's rule is applied as well: compare the node with the client's zxid.
@@ -144,7 +144,7 @@ public final class Examination {
   private @Nullable Change missed(Listed each, Node node, long version) {
     String path = each.watch.path();
     if (!node.exists()) {
-      // That a node is not there is no secret: any read would say so.
+      // A missing node needs no ACL check, because any read would say that it is missing.
       return each.kind == Kind.EXISTENCE
           ? null
           : new Change(version, Change.INFERRED, EventType.DELETED, path, Acls.OPEN);

@@ -43,8 +43,8 @@ public final class FeedReader {
   private final SequencedSet<Listener> untold = new LinkedHashSet<>();
 
   /**
-   * So many are still to be told before those who have been may read again. Later changes do not
-   * add to it, or a stream of them could hold those reads for ever.
+   * How many listeners have yet to send their events before reads at low priority may go on. Later
+   * changes do not add to it, or a stream of them could hold those reads for ever.
    */
   private int aheadOfReads;
 

@@ -70,7 +70,7 @@ public final class Resubscription {
     this.pageRows = context.settings().tuning().catchUpRows();
   }
 
-  /** The first page, for {@link #accept}. It may miss. */
+  /** The first page, for {@link #accept}. It is valid only if the view had no miss. */
   public Page firstPage(ReadView view) {
     var first = context.tables().watchTables().subscriptions(session, pageRows);
     return new Page(view.get(first), view.version());

@@ -66,7 +66,8 @@ public final class SubscriptionGc {
   }
 
   /**
-   * Go's list may wait long behind its requests, and until it ends no subscription is known unused.
+   * Puts off the next round. The Go client's list of watches may wait long behind its requests, and
+   * until that list ends no subscription is known to be unused.
    */
   public void postpone() {
     roundNanos = processedNanos.getAsLong();

@@ -102,7 +102,7 @@ final class BatchExecution implements UnitOfWork {
   private AclVersions attemptedAcls = AclVersions.UNKNOWN;
   private AclVersions abortedAcls = AclVersions.UNKNOWN;
 
-  /** As the last run found it, or null if that found nothing left to do. */
+  /** Where the last attempt found that the batch should run, or null if nothing was left to do. */
   private @Nullable RoutingDecision routing;
 
   /** What the last run drafted, or null if it executed nothing. */
@@ -208,7 +208,7 @@ final class BatchExecution implements UnitOfWork {
     return Math.min(MAX_SERVING_READ_BYTES, lightBytes + (long) READ_FACTOR * weightBytes);
   }
 
-  /** If it does not, as much as the allowance has room for is asked for. */
+  /** Whether the calls need more than the allowance. It also prefetches what there is room for. */
   private boolean outweighsAllowance(TreeTransaction txn) {
     Function<ReadView, TreeTransaction> look =
         _ -> {

@@ -50,7 +50,8 @@ public final class Batching {
   private final int maxCalls;
 
   /**
-   * A batch that does only its first calls has read for the rest in vain. This follows what fits.
+   * Adapts to how many calls of recent batches were executed, because a batch that is cut short has
+   * read for the rest in vain.
    */
   private int maxWriteCalls;
 
@@ -114,7 +115,7 @@ public final class Batching {
     return batch.calls().size() < 2 ? batch : batch.first(batch.calls().size() / 2);
   }
 
-  /** For calls that together need more watches than there is room for, as the first may not. */
+  /** Just the first call. It may have room for its watch even if the calls together have none. */
   public static List<Call> firstAlone(List<Call> calls) {
     return calls.subList(0, 1);
   }

@@ -27,7 +27,7 @@ public sealed interface LivenessHint {
     return this instanceof Through(long version) && !tail.mayBeRevokedAfter(version, session);
   }
 
-  /** For the next copy, given whether this one is known to be over. */
+  /** The hint for the next copy of the batch, given whether this copy is known to have ended. */
   default LivenessHint next(boolean isOver) {
     return this instanceof Absent ? this : isOver ? Absent.NONE : Absent.WITHDRAWN;
   }

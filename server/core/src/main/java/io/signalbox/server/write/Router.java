@@ -23,13 +23,16 @@ import org.jspecify.annotations.Nullable;
  * again, since no {@link BatchExecution} can make it take effect twice.
  */
 public final class Router {
-  /** Routing keys that are remembered. A forgotten one costs a look at its mark. */
+  /** How many routing keys are remembered. A forgotten one costs a read of its contention mark. */
   private static final int MAX_KNOWN_ROUTES = 16_384;
 
   /** Clients choose how long paths are, so the key of a longer one is never remembered. */
   private static final int MAX_KNOWN_PATH_CHARS = 256;
 
-  /** An owner gives up after two seconds. With fewer ticks than this, the store was out. */
+  /**
+   * An owner gives up on a batch after two seconds. If the store clock ticked fewer times than this
+   * meanwhile, the store was out and the owner is not to blame.
+   */
   private static final int MIN_TICKS_TO_BLAME_OWNER = 4;
 
   private final StoreContext context;
@@ -48,7 +51,7 @@ public final class Router {
   private ClusterView clusterView = ClusterView.NONE;
   private long ticks;
 
-  /** A server that drains is none, and owns only what no other server answers for. */
+  /** False while this server drains. It then owns a routing key only if no other server answers. */
   private boolean isMember;
 
   /** {@code self} is this server's id among the members. */
@@ -65,7 +68,8 @@ public final class Router {
   }
 
   /**
-   * Keeps at it for as long as it is wanted. No callback runs inside this call.
+   * Tries until the batch has been executed, or the listener no longer awaits the result. No
+   * callback runs inside this call.
    *
    * @param progress is told of each transaction that this loop sends for the batch
    */

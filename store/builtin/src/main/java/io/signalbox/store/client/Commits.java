@@ -336,7 +336,7 @@ final class Commits {
     }
   }
 
-  /** The replica sets in which most replicas are dead, or have the trouble. */
+  /** The replica sets in which most replicas are dead or match the predicate. */
   private BitSet setsWhereMost(Predicate<Connection> trouble) {
     ReplicaSets sets = nodes.known().sets();
     BitSet failing = new BitSet();

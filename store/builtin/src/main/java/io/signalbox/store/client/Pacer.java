@@ -75,7 +75,7 @@ final class Pacer {
     sentNanos = loop.nowNanos();
     scheduled = false;
     send.run();
-    // What was posted just before the flag fell has woken nobody.
+    // A task that was posted just before the flag was cleared has not woken this loop.
     emptyInbox();
   }
 

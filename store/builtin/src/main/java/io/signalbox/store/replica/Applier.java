@@ -151,7 +151,7 @@ final class Applier {
     advance();
   }
 
-  /** What this node needs of the next entries has changed. */
+  /** Looks at the next entries afresh, because the sections that this node needs have changed. */
   void replan() {
     lookahead.restart(handedOn());
   }

@@ -71,7 +71,10 @@ public final class DataNode {
   private boolean diskIsFull;
   private long ticks;
 
-  /** Once so many sections are synced, the node could come back to that round by itself. */
+  /**
+   * Once so many sections are synced, the node could recover through {@code awaitedRound} from its
+   * own disk.
+   */
   private long awaitedCount;
 
   private long awaitedRound;

@@ -44,7 +44,9 @@ final class Subscriptions {
     /** All its outcomes through this round have been pushed. */
     long pushedRound;
 
-    /** The last rounds through that one had none, and were left out after this one, if any. */
+    /**
+     * If its latest pushes were skipped for having no outcome, the round after which that began.
+     */
     OptionalLong silentAfter = OptionalLong.empty();
 
     boolean hasHadPush;
