@@ -183,7 +183,7 @@ final class Connection implements Link.Receiver {
   @Override
   public void onBuffersChanged() {
     if (state == State.NEW) {
-      // No handshake is as long as a grain.
+      // It has buffered Link.GRAIN_BYTES or more, and no handshake is that long.
       registry.buffers().noteOversizedHandshake();
       close();
     } else {
@@ -196,10 +196,7 @@ final class Connection implements Link.Receiver {
     registry.noteTooLong(link.peer(), length);
   }
 
-  /**
-   * Reports the memory that it holds to its {@code ClientAccount}. If the budget is exceeded, that
-   * may close this connection or another.
-   */
+  /** Reports its memory to the budget, which may then close this connection or another. */
   void recount() {
     // Events that wait only for the lease of a quiet client are not that client's fault.
     boolean isHeldUp = outbox.isEmpty() || !link.isWritable();
