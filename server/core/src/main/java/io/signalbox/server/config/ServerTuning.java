@@ -13,8 +13,8 @@ import java.time.Duration;
  * @param batchCalls the most pipelined calls that a session is served in one step
  * @param terminationItems the most ephemerals, and subscriptions, that one step of a termination
  *     removes
- * @param readBudgetBytes what the terminations on one loop may read at once, and likewise its
- *     reconnects
+ * @param readBudgetBytes what the terminations and the heavy pipelines on one loop may read at
+ *     once, and likewise its reconnects
  * @param catchUpRows about the most subscriptions, or missed changes, that one step of a reconnect
  *     reads
  * @param decideAheadWorks with this many waiting, a group of creates is decided while another
@@ -65,5 +65,10 @@ public record ServerTuning(
         || lightAccesses < 1) {
       throw new IllegalArgumentException("a bound of the layer leaves no room for any work");
     }
+  }
+
+  /** Room for a node with a short ACL, whatever its data: by default, 21 kB of rows. */
+  public int usualNodeBytes() {
+    return lightReadBytes / 8;
   }
 }

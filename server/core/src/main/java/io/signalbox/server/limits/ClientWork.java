@@ -3,6 +3,7 @@ package io.signalbox.server.limits;
 import static java.util.Objects.requireNonNull;
 
 import io.signalbox.runtime.Loop;
+import io.signalbox.server.config.ServerTuning;
 import io.signalbox.server.limits.SizeQueues.SizeClass;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.WeighedResult;
@@ -23,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * have served together. A request that is large by itself waits for its turn in the whole server.
  */
 public final class ClientWork {
-  /** Each further call of a batch adds this part of a read's allowance: room for a usual node. */
-  private static final int CALLS_AN_ALLOWANCE = 8;
-
   /** Smaller replies are queued without asking for room. */
   private static final long MIN_GRANTED_BYTES = 32 * 1024;
 
@@ -62,13 +60,13 @@ public final class ClientWork {
   private final Loop loop;
   private final BufferBudget buffers;
   private final ServerLimits server;
-  private final long allowanceBytes;
+  private final ServerTuning tuning;
   private int readCalls;
   private long writeBytes;
 
   public ClientWork(StoreContext context, BufferBudget buffers, ServerLimits server) {
     this.loop = context.loop();
-    this.allowanceBytes = context.settings().tuning().lightReadBytes();
+    this.tuning = context.settings().tuning();
     this.buffers = buffers;
     this.server = server;
   }
@@ -108,7 +106,7 @@ public final class ClientWork {
     int calls = read.calls > MIN_READ_CALLS ? read.calls : 0;
     readCalls += calls;
     Runnable finish = calls == 0 ? () -> {} : claim(account, () -> readCalls -= calls);
-    long allowance = allowanceBytes + (read.calls - 1) * allowanceBytes / CALLS_AN_ALLOWANCE;
+    long allowance = tuning.lightReadBytes() + (read.calls - 1L) * tuning.usualNodeBytes();
     reader.accept(
         view -> view.weigh(allowance, read.look),
         seen -> {

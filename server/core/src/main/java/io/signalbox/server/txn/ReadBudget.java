@@ -11,17 +11,24 @@ import java.util.function.Consumer;
  * <p>A read is limited in rows, and clients choose how long rows are. So work reserves the most
  * that it may read, and gives back the difference once it has seen the rows. Ordinary rows thus
  * take up much room only while they are read, and not for the much longer time of their commit.
+ *
+ * <p>Work that can be cut short never waits here, but {@linkplain #borrow borrows} what can be
+ * spared. Half of the budget is never lent, and so is left for the work that must wait.
  */
-final class ReadBudget {
+public final class ReadBudget {
+  /** One loan takes this part of what can be spared, so borrowers come to have equal shares. */
+  private static final int LOAN_DIVISOR = 4;
+
   private record Waiter(long bytes, Consumer<Reservation> admitted) {}
 
   /** Bounded by those who submit work. */
   private final Deque<Waiter> waiting = new ArrayDeque<>();
 
+  private final long capacityBytes;
   private long freeBytes;
-  private int holders;
 
   ReadBudget(long bytes) {
+    this.capacityBytes = bytes;
     this.freeBytes = bytes;
   }
 
@@ -31,20 +38,32 @@ final class ReadBudget {
     admit();
   }
 
+  /** Reserves at once as much of so many bytes as can be spared, which may be nothing. */
+  public Reservation borrow(long maxBytes) {
+    long spareBytes = waiting.isEmpty() ? Math.max(0, freeBytes - capacityBytes / 2) : 0;
+    return new Reservation(Math.min(maxBytes, spareBytes / LOAN_DIVISOR));
+  }
+
   private void admit() {
-    while (!waiting.isEmpty() && (holders == 0 || waiting.peek().bytes <= freeBytes)) {
+    while (!waiting.isEmpty()
+        && (freeBytes == capacityBytes || waiting.peek().bytes <= freeBytes)) {
       Waiter next = waiting.remove();
       next.admitted.accept(new Reservation(next.bytes));
     }
   }
 
-  final class Reservation {
+  /** Some of the budget, which must be released. */
+  public final class Reservation {
     private long bytes;
+    private boolean isReleased;
 
     private Reservation(long bytes) {
       this.bytes = bytes;
       freeBytes -= bytes;
-      holders++;
+    }
+
+    public long bytes() {
+      return bytes;
     }
 
     /** It never waits, so the budget is overdrawn if the rows are more than was reserved. */
@@ -54,8 +73,9 @@ final class ReadBudget {
       admit();
     }
 
-    void release() {
-      Invariant.check(holders-- > 0, "a reservation is released once");
+    public void release() {
+      Invariant.check(!isReleased, "a reservation is released once");
+      isReleased = true;
       resize(0);
     }
   }

@@ -110,6 +110,10 @@ public final class TransactionRunner {
         });
   }
 
+  public ReadBudget budget() {
+    return budget;
+  }
+
   /** Puts the work at the end of the key's queue. No callback runs inside this call. */
   public void submit(String key, UnitOfWork work) {
     byKey.computeIfAbsent(key, CommitQueue::new).add(work);

@@ -19,6 +19,7 @@ import io.signalbox.server.schema.Watch;
 import io.signalbox.server.schema.WatchTables.Subscriber;
 import io.signalbox.server.tree.Operation;
 import io.signalbox.server.tree.TreeTransaction;
+import io.signalbox.server.txn.ReadBudget;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.TransactionRunner;
 import io.signalbox.server.txn.UnitOfWork;
@@ -46,7 +47,7 @@ final class BatchExecution implements UnitOfWork {
 
   /**
    * A batch may read this many times its own weight, on top of what a read may. So the bound on the
-   * batches that are under way is also one on what they read.
+   * batches that are under way is also one on what they read without a loan.
    */
   private static final int READ_FACTOR = 16;
 
@@ -101,6 +102,9 @@ final class BatchExecution implements UnitOfWork {
   private long abortedVersion = RoutingDecision.NEVER_ABORTED;
   private AclVersions attemptedAcls = AclVersions.UNKNOWN;
   private AclVersions abortedAcls = AclVersions.UNKNOWN;
+
+  /** Null unless the batch has outweighed its own allowance. It is kept until the batch ends. */
+  private ReadBudget.@Nullable Reservation loan;
 
   /** Where the last attempt found that the batch should run, or null if nothing was left to do. */
   private @Nullable RoutingDecision routing;
@@ -205,7 +209,21 @@ final class BatchExecution implements UnitOfWork {
       return context.settings().limits().memory().readBytes();
     }
     long lightBytes = context.settings().tuning().lightReadBytes();
-    return Math.min(MAX_SERVING_READ_BYTES, lightBytes + (long) READ_FACTOR * weightBytes);
+    long lentBytes = loan == null ? 0 : Math.min(loan.bytes(), usualNodesBytes());
+    return Math.min(
+        MAX_SERVING_READ_BYTES, lightBytes + (long) READ_FACTOR * weightBytes + lentBytes);
+  }
+
+  /** The most that a batch borrows, which is what a pipeline of reads may have for its nodes. */
+  private long usualNodesBytes() {
+    return (long) accesses.size() * context.settings().tuning().usualNodeBytes();
+  }
+
+  private void repay() {
+    if (loan != null) {
+      loan.release();
+      loan = null;
+    }
   }
 
   /** Whether the calls need more than the allowance. It also prefetches what there is room for. */
@@ -219,9 +237,9 @@ final class BatchExecution implements UnitOfWork {
   }
 
   /**
-   * Cuts the batch down to what its allowance has room for, and tells whether that has been read. A
-   * single call that needs more is left to a loop that serves nobody, and there to a transaction of
-   * its own. If even that will not do, it is refused.
+   * Adds to the allowance what the loop can lend, and cuts the batch down to what then has room. It
+   * tells whether that has been read. A single call that needs more is left to a loop that serves
+   * nobody, and there to a transaction of its own. If even that will not do, it is refused.
    */
   private boolean fitAllowance(TreeTransaction txn) {
     ReadView view = txn.view();
@@ -231,7 +249,9 @@ final class BatchExecution implements UnitOfWork {
     }
     long misses = view.misses();
     while (!tooHeavy && isWeighed() && outweighsAllowance(txn.scratch())) {
-      if (batch.calls().size() == 1 && !isAlone) {
+      if (batch.calls().size() > 1 && loan == null) {
+        loan = context.transactionRunner().budget().borrow(usualNodesBytes());
+      } else if (batch.calls().size() == 1 && !isAlone) {
         tooHeavy = true;
       } else {
         shrink();
@@ -367,6 +387,7 @@ final class BatchExecution implements UnitOfWork {
 
   @Override
   public void done(long version) {
+    repay();
     if (receipt != null) {
       Invariant.check(counted != null, "a batch that wrote a receipt is done only by committing");
       List<Reply> replies = Resolution.resolve(batch.calls(), receipt, firstVersionstamp, counted);
@@ -404,6 +425,7 @@ final class BatchExecution implements UnitOfWork {
 
   @Override
   public void dropped() {
+    repay();
     listener.ended(new BatchResult.Abandoned());
   }
 }
