@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.OpCode;
 import io.signalbox.wireclient.Op;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -25,7 +26,7 @@ import org.apache.zookeeper.proto.GetChildrenRequest;
 import org.apache.zookeeper.proto.GetDataRequest;
 import org.apache.zookeeper.proto.SetDataRequest;
 
-/** The kinds of greedy client. Each, in these numbers, once stopped a server or a store. */
+/** The kinds of greedy client. Nearly all, in these numbers, once stopped a server or a store. */
 final class Greed {
   enum Kind {
     /** They ask for 16 MB each, and never read it. */
@@ -44,6 +45,8 @@ final class Greed {
     NESTED_WATCHES,
     /** They keep a deep pipeline of large writes waiting behind a reply that they never read. */
     DEAF_PIPELINES,
+    /** They keep a deep pipeline of tiny requests, for each of which the server reads 16 kB. */
+    HEAVY_PIPELINES,
     /** They watch for 21,200 nodes with the longest paths. */
     LONG_WATCHES,
     /** They add 155,000 persistent watches, on paths of a kilobyte. */
@@ -84,6 +87,7 @@ final class Greed {
       case LONG_ACLS -> longAcls();
       case NESTED_WATCHES -> nestedWatches();
       case DEAF_PIPELINES -> deafPipelines();
+      case HEAVY_PIPELINES -> heavyPipelines();
       case LONG_WATCHES ->
           watch(21_200, 8000, path -> new Op(OpCode.EXISTS, new ExistsRequest(path, true)));
       case PERSISTENT_WATCHES ->
@@ -204,6 +208,29 @@ final class Greed {
             client.send(write);
           }
           linger(client);
+        });
+  }
+
+  /** They name a version, so that no two of them share a transaction and what it has read. */
+  private void heavyPipelines() throws IOException {
+    int nodes = 1000;
+    pantry.createAll(nodes, i -> "heavy-" + i, 16 * 1024, _ -> OPEN);
+    ByteArrayOutputStream pipeline = new ByteArrayOutputStream();
+    for (int i = 0; i < nodes; i++) {
+      Op check = new Op(OpCode.CHECK, new CheckVersionRequest(pantry.path("heavy-" + i), 0));
+      pipeline.writeBytes(RawSession.frame(Op.multi(OpCode.MULTI, 1, _ -> check)));
+    }
+    byte[] frames = pipeline.toByteArray();
+    mob.add(
+        100,
+        client -> {
+          client.openSession();
+          while (true) {
+            client.send(frames);
+            for (int i = 0; i < nodes; i++) {
+              (client.receive().error() == 0 ? mob.answers : mob.refusals).increment();
+            }
+          }
         });
   }
 
