@@ -121,8 +121,8 @@ public final class Server {
     ServerLimits limits = ServerLimits.of(serving.size(), bulky, alarm);
     for (int i = 0; i < serving.size(); i++) {
       StoreContext context = open.apply(serving.get(i));
-      Router router =
-          new Router(context, new OwnerPool(context.loop(), owners, bulky), peering.network, id);
+      OwnerPool pool = new OwnerPool(context.loop(), owners, bulky);
+      Router router = new Router(context, pool, peering.network, limits.backpressure(), id);
       Admission admission = new Admission(context, router, serving.get(i).random, limits, id);
       server.admissions.add(admission);
       server.routers.add(router);

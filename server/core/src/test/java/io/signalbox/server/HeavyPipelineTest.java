@@ -53,7 +53,7 @@ class HeavyPipelineTest {
 
   /** A batch may always read ten of these nodes, and the budget counts each byte three times. */
   @Test
-  void togetherHoldNoMoreThanHalfTheBudgetBeyondTheirOwnAllowances() {
+  void togetherHoldNoMoreThanAQuarterOfTheBudgetBeyondTheirOwnAllowances() {
     startWithLargeNodes();
     long before = rig.store.scannedBytes();
 
@@ -62,7 +62,7 @@ class HeavyPipelineTest {
     long answered = greedy.stream().mapToLong(HeavyPipelineTest::answered).sum();
     long ownBytes = GREEDY * 10L * Nodes.MAX_INLINE_BYTES;
     assertThat(rig.store.scannedBytes() - before - answered * Nodes.MAX_INLINE_BYTES)
-        .isBetween(ownBytes, ownBytes + BUDGET_BYTES / 2 / 3);
+        .isBetween(ownBytes, ownBytes + BUDGET_BYTES / 4 / 3);
   }
 
   @Test

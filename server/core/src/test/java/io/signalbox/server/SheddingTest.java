@@ -3,9 +3,12 @@ package io.signalbox.server;
 import static io.signalbox.server.Client.EPHEMERAL;
 import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.SEQUENTIAL;
+import static io.signalbox.server.Client.check;
 import static io.signalbox.server.Client.create;
 import static io.signalbox.server.Client.exists;
 import static io.signalbox.server.Client.get;
+import static io.signalbox.server.Client.multi;
+import static io.signalbox.server.Client.times;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -202,6 +205,16 @@ class SheddingTest {
   }
 
   @Test
+  void nobodyIsShedForALagWhileManyHeavyPipelinesAreHeldBack() {
+    assertThat(movesFromAServerThatLagsBesideHeavyPipelines(40)).isZero();
+  }
+
+  @Test
+  void oneHeavyPipelineDoesNotHideThatAServerIsStarved() {
+    assertThat(movesFromAServerThatLagsBesideHeavyPipelines(1)).isPositive();
+  }
+
+  @Test
   void nobodyMovesWhenMostServersAreSlow() {
     IntStream.range(0, SERVERS).forEach(server -> connect(server, 300, true));
     IntStream.range(0, SERVERS).forEach(server -> starve(server, ofSeconds(30)));
@@ -280,6 +293,20 @@ class SheddingTest {
       greedy.stream().filter(Client::isConnected).forEach(each -> each.send(get("/big", false)));
       run(ofSeconds(2));
     }
+  }
+
+  private int movesFromAServerThatLagsBesideHeavyPipelines(int count) {
+    IntStream.range(0, SERVERS).forEach(server -> connect(server, 300, true));
+    List<Client> greedy = IntStream.range(0, count).mapToObj(_ -> rig.connect(0)).toList();
+    greedy.getFirst().must(times(64, i -> create("/" + i, new byte[16_000], PERSISTENT)));
+    starve(0, ofSeconds(20));
+    for (int second = 0; second < 20; second += 2) {
+      for (Client client : greedy.stream().filter(Client::isConnected).toList()) {
+        IntStream.range(0, 64).forEach(i -> client.send(multi(check("/" + i, 0))));
+      }
+      run(ofSeconds(2));
+    }
+    return moves();
   }
 
   private void connect(int server, int count, boolean knowsOthers) {

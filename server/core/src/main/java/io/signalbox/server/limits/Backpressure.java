@@ -4,13 +4,14 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Counts the times that a server's clients asked for more than it allows: a connection was evicted,
- * a reply waited for room, unfinished frames flooded a loop, a handshake was far too long, or a
- * large request found its queue's turns all taken. Any loop may use it.
+ * a reply waited for room, unfinished frames flooded a loop, a handshake was far too long, a large
+ * request found its queue's turns all taken, or a heavy pipeline found little left to borrow. Any
+ * loop may use it.
  */
 public final class Backpressure {
   private final AtomicLong count = new AtomicLong();
 
-  void note() {
+  public void note() {
     count.incrementAndGet();
   }
 

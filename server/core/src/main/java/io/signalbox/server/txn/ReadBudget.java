@@ -13,11 +13,11 @@ import java.util.function.Consumer;
  * take up much room only while they are read, and not for the much longer time of their commit.
  *
  * <p>Work that can be cut short never waits here, but {@linkplain #borrow borrows} what can be
- * spared. Half of the budget is never lent, and so is left for the work that must wait.
+ * spared. Most of the budget is never lent, and so is left for the work that must wait.
  */
 public final class ReadBudget {
-  /** One loan takes this part of what can be spared, so borrowers come to have equal shares. */
-  private static final int LOAN_DIVISOR = 4;
+  /** This part can be lent. More would only lengthen the queue on links that all clients share. */
+  private static final int LENDABLE_DIVISOR = 4;
 
   private record Waiter(long bytes, Consumer<Reservation> admitted) {}
 
@@ -38,10 +38,22 @@ public final class ReadBudget {
     admit();
   }
 
-  /** Reserves at once as much of so many bytes as can be spared, which may be nothing. */
+  /**
+   * Reserves at once up to so many bytes, and perhaps none. A loan takes at most half of what can
+   * be spared, so those who keep borrowing come to have equal shares.
+   */
   public Reservation borrow(long maxBytes) {
-    long spareBytes = waiting.isEmpty() ? Math.max(0, freeBytes - capacityBytes / 2) : 0;
-    return new Reservation(Math.min(maxBytes, spareBytes / LOAN_DIVISOR));
+    return new Reservation(Math.min(maxBytes, spareBytes() / 2));
+  }
+
+  /** Whether more has been taken than any two loans can take. */
+  public boolean isScarce() {
+    return spareBytes() < capacityBytes / LENDABLE_DIVISOR / 4;
+  }
+
+  private long spareBytes() {
+    long takenBytes = capacityBytes - freeBytes;
+    return waiting.isEmpty() ? Math.max(0, capacityBytes / LENDABLE_DIVISOR - takenBytes) : 0;
   }
 
   private void admit() {

@@ -70,6 +70,9 @@ final class BatchExecution implements UnitOfWork {
     /** The last attempt has failed, or may have, and another begins. */
     default void retrying() {}
 
+    /** The batch wants to read more than it may, and others have borrowed most of the room. */
+    default void heldBack() {}
+
     /** Whether the loop serves clients, and so should leave a heavy batch to another. */
     default boolean isOnServingLoop() {
       return false;
@@ -219,6 +222,14 @@ final class BatchExecution implements UnitOfWork {
     return (long) accesses.size() * context.settings().tuning().usualNodeBytes();
   }
 
+  private void borrow() {
+    ReadBudget budget = context.transactionRunner().budget();
+    if (budget.isScarce()) {
+      listener.heldBack();
+    }
+    loan = budget.borrow(usualNodesBytes());
+  }
+
   private void repay() {
     if (loan != null) {
       loan.release();
@@ -250,7 +261,7 @@ final class BatchExecution implements UnitOfWork {
     long misses = view.misses();
     while (!tooHeavy && isWeighed() && outweighsAllowance(txn.scratch())) {
       if (batch.calls().size() > 1 && loan == null) {
-        loan = context.transactionRunner().budget().borrow(usualNodesBytes());
+        borrow();
       } else if (batch.calls().size() == 1 && !isAlone) {
         tooHeavy = true;
       } else {

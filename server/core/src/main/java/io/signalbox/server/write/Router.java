@@ -5,6 +5,7 @@ import io.signalbox.contract.Store;
 import io.signalbox.protocol.Call;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Network;
+import io.signalbox.server.limits.Backpressure;
 import io.signalbox.server.schema.ClusterView;
 import io.signalbox.server.schema.Hashes;
 import io.signalbox.server.schema.Member;
@@ -38,6 +39,7 @@ public final class Router {
   private final StoreContext context;
   private final OwnerPool owners;
   private final Network network;
+  private final Backpressure backpressure;
   private final long self;
   private final Map<Member, Peer> peers = new LinkedHashMap<>();
   private final LinkedHashMap<NodeAccess.Kind, Route.Owned> knownRoutes =
@@ -55,10 +57,16 @@ public final class Router {
   private boolean isMember;
 
   /** {@code self} is this server's id among the members. */
-  public Router(StoreContext context, OwnerPool owners, Network network, long self) {
+  public Router(
+      StoreContext context,
+      OwnerPool owners,
+      Network network,
+      Backpressure backpressure,
+      long self) {
     this.context = context;
     this.owners = owners;
     this.network = network;
+    this.backpressure = backpressure;
     this.self = self;
     this.thisServer = (batch, route, done) -> owners.execute(batch, route, clusterView, done);
     this.forwarded = context.meters().counter("signalbox.batches.forwarded");
@@ -234,6 +242,11 @@ public final class Router {
     @Override
     public void sent(Store.Pending commit) {
       progress.sent(commit);
+    }
+
+    @Override
+    public void heldBack() {
+      backpressure.note();
     }
 
     @Override
