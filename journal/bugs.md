@@ -81,7 +81,7 @@ The second round's bugs are told in its own entries, under their wrong guesses. 
 - A founder whose disk and `store.nodes` [both go back to when it was alone](closing-review-of-the-store.md#the-founder) serves from that disk, for as long as no other member can reach it.
 - A zone that is lost in the second or two when [it has two of four voters](closing-review-of-the-store.md#what-is-left) stops the store until one of those is back.
 - On FoundationDB, a light `fleet` costs the servers [5% more CPU than in 0.1, and its events' p99 is a few milliseconds higher](foundationdb.md#is-the-second-design-slower-here).
-- Pipelined deletes, checks and small sets of nodes that hold 4 to 16 kB are [over 30 and up to 130 times slower](byte-limits.md#what-it-costs) in virtual time since their reads were bounded in bytes.
+- Pipelined deletes, checks and small sets of nodes that hold 8 to 16 kB take [up to four times as long](byte-limits.md#a-loan-for-heavy-pipelines) in virtual time as before their reads were bounded in bytes. With ACLs of tens of kB they are still served a few at a time.
 - On one machine, `fleet` takes [more CPU than in 0.1, and at half load its writes take 2 ms longer](cpu-of-a-write.md#the-last-run). A lost rack's last node goes later too.
 
 And these were open at the end of the first:

@@ -30,7 +30,7 @@ fit count towards its weight by their sizes, so a read that is too heavy is foun
 | reader | allowance, in bytes of rows | past it |
 |---|---|---|
 | a client's read | 170 kB, as before | It goes to the loop for large requests. |
-| a batch of writes | 170 kB, and five times its own weight | A pipeline is halved. A multi goes to the loop for large requests. |
+| a batch of writes | 170 kB, and five times its own weight | A pipeline [borrows](#a-loan-for-heavy-pipelines), and is then halved. A multi goes to the loop for large requests. |
 | a page of a catch-up, or of a list of watches | 43 kB, and 680 kB if that is too little | It is tried again with fewer rows (`PageSize`). |
 
 Pages take turns, so that their allowances fit in a loop's budget. A thousand sessions that have missed little can read at once, and a page is shortened only if
@@ -50,7 +50,7 @@ are uneven may take one more trip. The memory of sessions whose batches had prov
 
 ## What it costs
 
-The price is paid by pipelines of small requests on large nodes, which are now served a few at a time. One client deleted 3,000 nodes in one pipeline. The times are
+At first the price was paid by pipelines of small requests on large nodes, which were served a few at a time. One client deleted 3,000 nodes in one pipeline. The times are
 virtual, with reads of 1 ms and commits of 5, and that model charges nothing for bytes, which flatters the old code.
 
 | data in each node | before | after | to create them, before and after |
@@ -60,7 +60,7 @@ virtual, with reads of 1 ms and commits of 5, and that model charges nothing for
 | 4 kB | 25 ms | 658 ms | 163 ms |
 | 16 kB | 27 ms | 3,500 ms | 583 ms |
 
-Deletes are not alone. We measured again with other requests, each kind as one pipeline of 3,000 from a new session. Each cell is before and after, in virtual ms.
+Deletes are not alone. We measured again with other requests, each kind as one pipeline of 3,000 from a new session. Each cell is before and after the limit, in virtual ms.
 
 | data in each node, in bytes | delete | conditional set to one byte | multi of one check | conditional set to the same size | exists |
 |---|---|---|---|---|---|
@@ -70,24 +70,54 @@ Deletes are not alone. We measured again with other requests, each kind as one p
 | 16,384 | 21, 2,626 | 21, 2,626 | 21, 2,625 | 583, 583 | 25, 25 |
 | 20,000 | 19, 19 | 19, 19 | 19, 19 | 721, 721 | 25, 25 |
 
-The cause is the bound itself. Data of up to 16 kB lie [with the Stat](key-layout.md), so every write reads them, and a batch of small requests may read little more
-than 170 kB. That is ten nodes of 16 kB, and a session has one such batch under way. So 3,000 deletes need at least 300 commits in a row, where they took 3.
+The cause was the bound itself. Data of up to 16 kB lie [with the Stat](key-layout.md), so every write reads them, and a batch of small requests could read little more
+than 170 kB. That is ten nodes of 16 kB, and a session has one such batch under way. So 3,000 deletes needed at least 300 commits in a row, where they took 3.
 Halving a batch leaves part of its allowance unused, and how much depends on the length that it began with: we saw both 2,626 and 3,500 ms. Larger data lie in
 chunks, which these requests do not read. A large request brings its own allowance, and so does each read in a pipeline of reads.
 
-We have not fixed this.
+## A loan for heavy pipelines
 
-| option | why not |
+| option | why, or why not |
 |---|---|
-| Shorten a batch by eighths, and not by halves | We tried it. Deletes took 434 ms at 4 kB and 2,101 at 16 kB. That is still a hundred times slower than before, and a batch is weighed about five times as often. |
-| Give small requests a larger allowance, or the loop for large requests | Either lets a pipeline read more at once, which is what the bound is there to prevent. |
-| Do not read data that a request has no use for | This is the remedy, and it is not small. The data's length and last zxid are in the same row, and writes need them. So it takes a new key layout, or a scan that cuts values short on all three stores. |
+| Shorten a batch by eighths, and not by halves | We tried it. Deletes took 434 ms at 4 kB and 2,101 at 16 kB, and a batch was weighed about five times as often. |
+| Send such a batch to the loop for large requests | It would wait there behind huge multis, and all of a server's heavy pipelines would share one commit at a time. |
+| Do not read data that a request has no use for | This alone would remove the whole cost. But the data's length and last zxid are in the same row, and writes need them. So it takes a new key layout, or a scan that cuts values short on all three stores, and a node that has two forms. |
+| **Borrow from the loop's budget for reads** | That [budget](cleanup-budget.md) was there already, so a serving loop's bound does not rise. |
+
+A batch that outweighs its allowance borrows 21 kB of rows for each node that it names, which is what a pipeline of reads may have. It is halved only if that is still too little, as with
+ACLs of 60 kB, so the bounds in the table above stand. A quarter of the budget can be lent, which is 11 MB of rows, and one loan takes at most half of what is left of that. Nobody waits for a loan:
+a batch that gets none is served a few nodes at a time, as before. Expiry runs on a loop that lends nothing, and the largest step of a client's `close` fits in the three quarters that are never lent.
+The loops that own contended nodes and the loop for large requests had no use for their budgets before, and can now hold 11 MB more each.
+
+We measured the same pipelines again. Each cell is before the limit, with it, and with loans, in virtual ms.
+
+| data in each node, in bytes | delete | conditional set to one byte | multi of one check | commits for the deletes | to create the nodes |
+|---|---|---|---|---|---|
+| 1,000 | 19, 43, **22** | 19, 22, **22** | 19, 19, **19** | 3, 6, **3** | 49 |
+| 4,096 | 19, 659, **22** | 19, 652, **22** | 19, 651, **22** | 3, 94, **3** | 157 |
+| 16,384 | 21, 2,626, **85** | 21, 2,626, **85** | 21, 2,625, **85** | 3, 375, **12** | 583 |
+
+The 85 ms are four times the first figure, which read 16 MB in each trip at no charge. The other columns of the earlier table have not changed. `HeavyPipelineTest` counts the commits, and
+the bytes that thirty such sessions hold together.
 
 ## With greedy clients
 
 We ran `bench greedy --seconds 8` once, with every kind, on `d137a1e`: three store nodes and two servers with 2 GB heaps, on a machine whose load was 77 at the end.
 No node died, no honest session expired, and the longest honest wait was 897 ms.
 
+For the loans we added the kind `heavy-pipelines`, in which 100 sessions check nodes of 16 kB. These runs had the same cluster and lasted as long. The machine's load was 40 to 60, so the times are rough.
+
+| code | longest honest wait in each run, ms | runs in which an honest client lost its connection |
+|---|---|---|
+| no loans | 254 / 487 / 1,045 | 1 of 3 |
+| half of the budget can be lent | 963 / 909 | 2 of 2 |
+| **a quarter can be lent, and a loan that finds little left counts as backpressure** | 897 / 598 / 934 | 0 of 3 |
+
+In the two failed runs whose logs we kept, the balancer had taken the server for starved, and had shed sessions. It sheds nobody while greedy clients are held back, but a halved pipeline had never counted as that.
+It does now, if others have borrowed more than two loans can take, so one pipeline cannot hide a starved server. The last code also passed `long-acls`, `huge-multis`, `deaf-pipelines` and the four together, once.
+
 ## Wrong guesses
 
 We [first judged](cleanup-budget.md#options) that a limit in bytes would cost too much, because it changes every store. It took about 100 more lines, the contract included.
+
+We then took it that to give small requests a larger allowance would give up the bound, and left them up to 130 times slower. But the bound that matters is the loop's, and not each batch's.

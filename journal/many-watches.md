@@ -37,6 +37,14 @@ scan for each watch, and brings each node's data with it.
 That last rule has one visible effect. ZooKeeper sends no event for the deletion of a node that the watcher may not read, but does send one if the watcher then
 reconnects. With a long list, Signalbox may not send that second one.
 
+## What is left, counted
+
+We later moved one session alone, in virtual time without jitter, and lengthened each kind of trip in turn to see how many of them lie in a row.
+With 10,000 watches there are 20: thirteen reads, five reads at a fresh version, and two commits. With 100 watches there are 12. The session commits one key for each watch, which is 450 kB in all.
+
+Only the pages of subscriptions could be fewer, and [longer pages were no quicker](cpu-of-a-write.md#catching-up-10000-watches) on one machine, where the time goes into those writes. So we changed nothing.
+To be spared the writes, the new server would have to tail the session's old feed until they were done. We did not build that.
+
 ## Wrong guesses
 
 None yet, since little was measured. What remains is ten trips to read the subscriptions, and 10,000 writes.
