@@ -101,6 +101,19 @@ class HeavyPipelineTest {
     assertThat(commitsFor(CHECKS)).isLessThanOrEqualTo(alone + 1);
   }
 
+  /** They name so many nodes that they begin on the bulk loop, where each must then go alone. */
+  @Test
+  void mayBeCutDownToOneMultiThatIsStillTooHeavy() {
+    startWithLargeNodes();
+    commitsFor(times(600, i -> create("/n" + i, new byte[Nodes.MAX_INLINE_BYTES], PERSISTENT)));
+    Op heavy = multi(times(600, i -> check("/n" + i, -1)));
+    Op light = multi(times(1500, _ -> check("/", -1)));
+
+    commitsFor(new Op[] {CHECKS[0], heavy, light});
+
+    assertThat(rig.count("writes.large")).isPositive();
+  }
+
   private void startWithLargeNodes() {
     rig = new Rig(1, 1, Rig.tuned(BUDGET_BYTES, ServerTuning.DEFAULTS.feedRetention()));
     commitsFor(times(NODES, i -> create("/" + i, new byte[Nodes.MAX_INLINE_BYTES], PERSISTENT)));
