@@ -164,3 +164,4 @@ The new store is among [the shaping decisions](#the-decisions-that-shaped-the-sy
 - [One layout, and the field's words](names-and-layout.md), with the traces that show no change of behaviour
 - [Types in place of nulls](nulls.md), held by NullAway and Error Prone
 - [One client for the test tools](one-test-client.md), which shares no code with the server
+- [Following the guides](following-the-guides.md) from a fresh clone, and the nine things that were wrong
