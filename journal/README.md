@@ -95,6 +95,7 @@ new store rides out a slow node, and grows and shrinks while it serves. Its comm
 - [Every bug, and what found it](bugs.md), and [one wrong answer that was very likely the benchmark's](a-false-wrong-answer.md)
 - [Checking the promises from outside](checking-the-promises.md), on real processes under faults
 - [Checking the promises again](second-fault-check.md), on the second store and the new request path
+- [Checking the promises on separate machines](closing-fault-check.md), under power losses, partitions and greedy clients
 - [The closing review of the store](closing-review-of-the-store.md), which found writes lost while the voters change
 - [Reading the servers once more](closing-review-of-the-layer.md): seven defects that the checkers had passed
 - [Checking the store](checking-the-store.md), and [each trap of its design with what would notice it](store-traps.md)

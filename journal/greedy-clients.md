@@ -86,6 +86,7 @@ The attacked server's collector still stalled its threads about 400 times in the
 - After that it waited 6.4 s, on a busier machine, and only on some loops. Netty reads up to a megabyte from each ready socket before it
   runs any task, and we gave tasks one millisecond a turn. A turn that has read 16 MB now reads each further socket once, and then gives the
   tasks 100 ms. That explanation comes from the pattern of the stalls, and we did not profile it.
+- Reading each further socket once was not enough. On a machine of 8 cores [a turn still took up to a second](closing-fault-check.md#a-flood-of-unfinished-frames), and the server shed its honest clients.
 - We expected the long waits to come from the flood of unfinished frames. The longest began after that flood had been evicted.
 - A large write's turn ended when its connection closed, though the write went on. A client could queue any number by hanging up.
 - The test of a herd that asks for more than fits passed on the old code too, because the simulated network spread the replies out. It now

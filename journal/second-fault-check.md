@@ -104,7 +104,7 @@ and the cleanup of 20,000 ephemerals. A later probe makes each server lose 8% of
 ### What is still open
 
 - One cleanup of 20,000 ephemerals on `0403e24` took just over the 11 s allowed, at a load of 127 on 32 cores. The process that timed it was also parsing the events, but that was not shown to be the cause. Four more runs, timed by another process, took 7.3 to 8.0 s. It is unexplained, and was not tried on a quiet machine.
-- Under seed 7181, `fleet` counted 203 expired sessions on `0403e24`, 545 on `858db11` and 6 on `3fee223`. On `858db11` the backups still held those sessions, so their clients had probably given up by themselves during an outage. That was not proved.
+- Under seed 7181, `fleet` counted 203 expired sessions on `0403e24`, 545 on `858db11` and 6 on `3fee223`. On `858db11` the backups still held those sessions, so their clients had probably given up by themselves during an outage. [Later runs](closing-fault-check.md#the-expired-sessions) bore that out.
 - A review of the store found three things by reading, none of which would give a wrong answer. [All have since been reproduced and mended](closing-review-of-the-store.md).
   - `OrderLog.recover` refuses an uncommitted layout of a newer format, so a node may be unable to roll back after an upgrade's confirmation was interrupted.
   - With one voter down in a busy store, a client that does not follow a log may wait 50 ms for a fresh version.
