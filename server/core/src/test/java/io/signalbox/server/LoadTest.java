@@ -244,6 +244,29 @@ class LoadTest {
     assertThat(rig.connect(0).call(exists("/box", false)).error()).isEqualTo(ErrorCode.NO_NODE);
   }
 
+  @Test
+  void aTtlNodeThatIsSetDuringALongLoadHasItsWholeTimeFromThen() {
+    owner.must(Client.withTtl("/t", Duration.ofSeconds(20)));
+    copy = new Copy(old).finish();
+    BulkLoad load = fillLongRunningStore();
+    rig.runFor(Duration.ofSeconds(30));
+    owner.must(set("/t", "still here"));
+    updateToNow(load);
+    complete(load.open());
+
+    checkIsReapedAfterTwentySeconds("/t");
+  }
+
+  @Test
+  void aLoadedTtlNodeDoesNotGoEarlyWithItsLastChild() {
+    owner.must(Client.withTtl("/t", Duration.ofSeconds(20)), create("/t/child", PERSISTENT));
+    copy = new Copy(old).finish();
+    complete(fillLongRunningStore().open());
+    rig.connect(0).must(delete("/t/child"));
+
+    checkIsReapedAfterTwentySeconds("/t");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"Writing", "Verifying", "Starting sessions"})
   void whatAnInterruptedLoadLeavesIsNeverServedAndTheNextReplacesIt(String stage) {
@@ -329,6 +352,24 @@ class LoadTest {
             .toList();
     complete(load.update(changes, later.zxid.join()));
     copy = later;
+  }
+
+  /** Its versionstamps have long been above all the copy's zxids, as they are above ZooKeeper's. */
+  private BulkLoad fillLongRunningStore() {
+    rig.store.connect(rig.clientLoop).skipPast(1L << 61, _ -> {});
+    rig.runFor(Duration.ofSeconds(30));
+    Loop loop = rig.simulation.newProcess().newLoop();
+    BulkLoad load = new BulkLoad(loop, rig.store.connect(loop), 1, copy.inventory(), _ -> {});
+    complete(load.fill(copy.items.values().iterator(), 0));
+    return load;
+  }
+
+  private void checkIsReapedAfterTwentySeconds(String path) {
+    Client client = rig.connect(0);
+    rig.runFor(Duration.ofSeconds(18));
+    assertThat(client.call(exists(path, false)).error()).isEqualTo(ErrorCode.OK);
+    rig.runFor(Duration.ofSeconds(6));
+    assertThat(client.call(exists(path, false)).error()).isEqualTo(ErrorCode.NO_NODE);
   }
 
   private void complete(CompletableFuture<Void> step) {

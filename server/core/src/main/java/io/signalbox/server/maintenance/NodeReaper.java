@@ -71,13 +71,19 @@ public final class NodeReaper {
     return clock.nanosSince(versionstamp) >= wait.toNanos();
   }
 
-  /** When to come back to a candidate, unless its time has come. */
-  private Optional<Candidate> postponement(String path, Node node) {
+  /**
+   * When to come back to a candidate, unless its time has come. The zxids of an import or a restore
+   * are another service's, and say nothing of age here. So a node that has not been set since then
+   * counts from its candidate, which is no older than the loading of that node.
+   */
+  private Optional<Candidate> postponement(Candidate candidate, Node node, long loadedZxid) {
+    String path = candidate.path();
     Lifespan lifespan = node.identity().lifespan();
     if (!lifespan.hasTtl()) {
       return Optional.empty();
     }
     long mzxid = node.content().mzxid();
+    long since = mzxid > loadedZxid ? mzxid : candidate.versionstamp();
     long nowMillis = wallClock.millis();
     long endMillis = node.content().mtime() + lifespan.ttlMillis();
     if (lifespan.ttlMillis() > MAX_AGE.toMillis() && nowMillis < endMillis) {
@@ -85,11 +91,11 @@ public final class NodeReaper {
       long periodMillis = MAX_POSTPONEMENT.toMillis();
       long nextMillis =
           nowMillis + periodMillis - Math.floorMod(nowMillis - path.hashCode(), periodMillis);
-      return Optional.of(new Candidate(path, Math.min(endMillis, nextMillis), mzxid, lifespan));
+      return Optional.of(new Candidate(path, Math.min(endMillis, nextMillis), since, lifespan));
     }
-    return hasAged(mzxid, lifespan)
+    return hasAged(since, lifespan)
         ? Optional.empty()
-        : Optional.of(new Candidate(path, ReapCandidates.UNDATED, mzxid, lifespan));
+        : Optional.of(new Candidate(path, ReapCandidates.UNDATED, since, lifespan));
   }
 
   /** One walk through a slice, a page of candidates at a time. */
@@ -185,7 +191,8 @@ public final class NodeReaper {
     }
 
     private void reapOrPostpone(Node node, TreeTransaction txn) {
-      Optional<Candidate> later = postponement(candidate.path(), node);
+      long loadedZxid = txn.view().get(txn.tables().importLock().state()).loadedZxid();
+      Optional<Candidate> later = postponement(candidate, node, loadedZxid);
       reaps = later.isEmpty();
       if (reaps) {
         reap.apply(txn);

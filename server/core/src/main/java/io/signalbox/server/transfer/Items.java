@@ -7,6 +7,7 @@ import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Passwords;
 import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.ReapCandidates.Candidate;
 import io.signalbox.server.schema.SessionState;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.TransactionBuilder;
@@ -62,6 +63,10 @@ final class Items {
         Node before = change.before().map(item -> toNode((Item.Node) item, blank)).orElse(blank);
         Node after = change.after().map(item -> toNode((Item.Node) item, blank)).orElse(Node.NONE);
         tables.nodes().write(path, before, sharingParts(before, after), into);
+        if (before.exists() && after.exists() && after.identity().lifespan().hasTtl()) {
+          // A loaded node's time to live counts from its candidate, and it may have been set.
+          tables.candidates().add(Candidate.drafted(path, after.identity().lifespan()), into);
+        }
       }
       case ItemId.Session(long id) ->
           change
