@@ -73,6 +73,21 @@ class AuditTest {
   }
 
   @Test
+  void aSecretInAnIdThatNoAclCanHoldIsLeftOut() {
+    client.must(auth("digest", "ann:secret"), create("/a", PERSISTENT));
+    // As the shell sends "setAcl /a auth:ann:secret:cdrwa".
+    client.must(setAcl("/a", new ACL(31, new Id("auth", "ann:secret"))));
+    client.call(setAcl("/a", new ACL(1, new Id("Digest", "ann:secret"))));
+    client.call(setAcl("/a", new ACL(1, new Id("digest", "secret"))));
+
+    assertThat(story())
+        .endsWith(
+            "digest:ann setAcl /a auth::cdrwa success",
+            "digest:ann setAcl /a Digest::r invalid_acl failure",
+            "digest:ann setAcl /a digest::r invalid_acl failure");
+  }
+
+  @Test
   void aMultiHasALineForEachChangeWithItsZxidAndTheNamesThatWereGiven() {
     long zxid =
         client

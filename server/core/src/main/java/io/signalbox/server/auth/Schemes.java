@@ -41,9 +41,16 @@ public final class Schemes {
     };
   }
 
-  /** The id without its secret. */
+  /**
+   * The id without its secret. Nothing is left of one whose form is not known: the shell's usual
+   * {@code auth:user:password} sends a password that the server has no use for.
+   */
   public static String userOf(Id id) {
-    return id.getScheme().equals(DIGEST) ? id.getId().split(":", 2)[0] : id.getId();
+    return switch (id.getScheme()) {
+      case DIGEST -> id.getId().substring(0, Math.max(0, id.getId().indexOf(':')));
+      case WORLD, IP, X509, SASL -> id.getId();
+      default -> "";
+    };
   }
 
   static boolean isAnyone(Id id) {
