@@ -40,7 +40,7 @@ public final class ImportCommand implements Runnable {
   @Option(
       names = "--incomplete",
       description =
-          "Take what is there even if the log is missing or has gaps. Writes may be lost.")
+          "Take what is there even if the log is missing, damaged or has gaps. Writes may be lost.")
   private boolean mayBeIncomplete;
 
   @Option(

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.zip.Adler32;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
 
@@ -33,6 +34,7 @@ final class LogFile implements Closeable {
   private static final int LOOKS_BEFORE_DAMAGE = 3;
 
   private final Path path;
+  private final boolean mayBeDamaged;
   private final FileChannel channel;
   private final Object identity;
 
@@ -42,8 +44,10 @@ final class LogFile implements Closeable {
   /** Where the next record begins, or zero until the header has been seen. */
   private long offset;
 
-  LogFile(Path path) throws IOException {
+  /** If it may be damaged, it ends at a damaged record. Otherwise that is a failure. */
+  LogFile(Path path, boolean mayBeDamaged) throws IOException {
     this.path = path;
+    this.mayBeDamaged = mayBeDamaged;
     this.channel = FileChannel.open(path);
     this.identity = attributes().fileKey();
   }
@@ -60,10 +64,11 @@ final class LogFile implements Closeable {
         readAhead(claimedBytes());
       }
       record = take();
-      if (record.isEmpty() && !seemsDamaged()) {
+      if (record.isEmpty() && (mayBeDamaged || !seemsDamaged())) {
         break;
       } else if (record.isEmpty() && looks == LOOKS_BEFORE_DAMAGE) {
-        throw new CommandFailure(path + " is damaged at byte " + offset);
+        throw new CommandFailure(
+            path + " is damaged at byte " + offset + " (--incomplete takes what is there)");
       }
     }
     return record;
@@ -113,9 +118,12 @@ final class LogFile implements Closeable {
     return Optional.of(record);
   }
 
-  /** For a record that could not be taken: one that is only unfinished ends in padding. */
+  /** For a record that could not be taken: from an unfinished one's end on, all is padding. */
   private boolean seemsDamaged() {
-    return hasEnd() || claimedLength() < 0 || claimedLength() > MAX_RECORD_BYTES;
+    int end = ahead.position() + Math.max(PREFIX_BYTES, claimedBytes() - 1);
+    return claimedLength() < 0
+        || claimedLength() > MAX_RECORD_BYTES
+        || IntStream.range(end, ahead.limit()).anyMatch(index -> ahead.get(index) != 0);
   }
 
   private boolean hasEnd() {

@@ -4,8 +4,10 @@ import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.server.transfer.Progress;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.zookeeper.ZooDefs;
@@ -37,6 +39,7 @@ final class Replay implements Closeable {
     require(
         !files.logs().isEmpty(),
         "there is no log beside the snapshot: name the dataLogDir with --log-dir");
+    NavigableMap<Long, Path> snapshots = files.snapshots();
     long snapshotZxid =
         new FileSnap(files.snapshotFolder().toFile()).deserialize(tree, timeoutsMillis);
     // Up to 3.4 a young server has only a log. If it is not young, that shows as a gap.
@@ -44,7 +47,7 @@ final class Replay implements Closeable {
     if (tree.getNode(ZooDefs.CONFIG_NODE) == null) {
       tree.addConfigNode();
     }
-    log = new TransactionLog(files, zxid);
+    log = new TransactionLog(files, zxid, mayBeIncomplete);
     long transactions = 0;
     for (Optional<TxnLogEntry> next; (next = log.next()).isPresent(); ) {
       long itsZxid = next.get().getHeader().getZxid();
@@ -57,6 +60,10 @@ final class Replay implements Closeable {
     require(transactions > 0 || snapshotZxid >= 0, "no file holds anything");
     // A new leader shows clients the start of its epoch before it has logged anything.
     zxid = Math.max(zxid, ZxidUtils.makeZxid(epoch, 0));
+    // ZooKeeper's code passes over a snapshot that it cannot read, and takes an older one.
+    for (Path skipped : snapshots.tailMap(zxid, false).values()) {
+      require(false, skipped + " is damaged, and the log ends before it");
+    }
   }
 
   ObservedTree tree() {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads a ZooKeeper server's log from file to file, and goes on whenever more has been written. */
 final class TransactionLog implements Closeable {
   private final DataFiles files;
+  private final boolean mayBeDamaged;
 
   /** Null until there is a file. */
   private @Nullable LogFile file;
@@ -24,8 +25,9 @@ final class TransactionLog implements Closeable {
   private boolean truncated;
 
   /** One that begins with the first transaction after the zxid. */
-  TransactionLog(DataFiles files, long afterZxid) throws IOException {
+  TransactionLog(DataFiles files, long afterZxid, boolean mayBeDamaged) throws IOException {
     this.files = files;
+    this.mayBeDamaged = mayBeDamaged;
     this.lastZxid = afterZxid;
     this.fileZxid = Objects.requireNonNullElse(files.logs().floorKey(afterZxid + 1), 0L) - 1;
   }
@@ -67,7 +69,7 @@ final class TransactionLog implements Closeable {
         truncated = wasTruncated();
         close();
         fileZxid = later.getKey();
-        file = new LogFile(later.getValue());
+        file = new LogFile(later.getValue(), mayBeDamaged);
         record = file.next();
       }
     }

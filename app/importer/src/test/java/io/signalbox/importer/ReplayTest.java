@@ -12,9 +12,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.txn.CreateTxn;
 import org.apache.zookeeper.txn.TxnHeader;
@@ -22,6 +25,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Following a log that ZooKeeper's own code writes, and every way in which it can go astray. */
 class ReplayTest {
@@ -88,6 +93,33 @@ class ReplayTest {
         .hasMessageContaining("log.3 is damaged");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"length", "end", "all"})
+  void aRecordThatSeemsUnfinishedButHasMoreBehindItIsDamage(String part) throws Exception {
+    int end = fileWithOnly(3).length;
+    log.rollLog();
+    append(log, 3, 10);
+    append(log, 4, 10);
+    byte[] bytes = Files.readAllBytes(folder.resolve("log.3"));
+    switch (part) {
+      case "length" -> bytes[27] ^= 1;
+      case "end" -> bytes[end - 1] = 0;
+      default -> Arrays.fill(bytes, 16, end, (byte) 0);
+    }
+    Files.write(folder.resolve("log.3"), bytes);
+
+    checkIsTakenOnlyAsIncomplete("log.3 is damaged");
+  }
+
+  @Test
+  void anUnreadableSnapshotBeyondTheLogShowsThatWritesAreMissing() throws Exception {
+    var snapshots = new FileSnap(folder.toFile());
+    snapshots.serialize(new DataTree(), Map.of(), folder.resolve("snapshot.0").toFile(), false);
+    Files.writeString(folder.resolve("snapshot.9"), "cut short");
+
+    checkIsTakenOnlyAsIncomplete("snapshot.9");
+  }
+
   @Test
   void aProposalThatIsTakenBackIsNoticedThoughTheNextHasTheRightZxid() throws Exception {
     log.close();
@@ -119,6 +151,16 @@ class ReplayTest {
 
     assertThat(replay.advance(10)).isZero();
     assertThatThrownBy(replay::requireNothingLeft).isInstanceOf(HistoryChanged.class);
+  }
+
+  private void checkIsTakenOnlyAsIncomplete(String reason) throws IOException {
+    DataFiles files = DataFiles.in(folder, folder);
+    assertThatThrownBy(() -> new Replay(files, false, _ -> {}).close())
+        .isInstanceOf(CommandFailure.class)
+        .hasMessageContaining(reason);
+    try (Replay incomplete = new Replay(files, true, _ -> {})) {
+      assertThat(incomplete.zxid()).isEqualTo(2);
+    }
   }
 
   private void checkHistoryHasChanged(String evidence) {
