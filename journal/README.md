@@ -98,6 +98,7 @@ new store rides out a slow node, and grows and shrinks while it serves. Its comm
 - [Checking the promises on separate machines](closing-fault-check.md), under power losses, partitions and greedy clients
 - [The closing review of the store](closing-review-of-the-store.md), which found writes lost while the voters change
 - [Reading the servers once more](closing-review-of-the-layer.md): seven defects that the checkers had passed
+- [Reading the import, the backup and the audit log](closing-review-of-migration.md): TTL nodes that went early, damage that passed, and a logged password
 - [Checking the store](checking-the-store.md), and [each trap of its design with what would notice it](store-traps.md)
 - [Comparing with a real ZooKeeper](comparing-with-zookeeper.md)
 - [Stock clients, and other people's tests](other-peoples-tests.md)
