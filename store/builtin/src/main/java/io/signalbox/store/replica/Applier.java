@@ -201,16 +201,16 @@ final class Applier {
     if (!steps.isEmpty()) {
       dropOvertaken(before, through, steps.getFirst().sets.layout());
     }
-    Subscriptions.Round round = subscriptions.begin(before, through, steps);
+    Subscriptions.Newcomers newcomers = subscriptions.push(before, through, steps);
     batchesUnderWay++;
     shards.apply(
         steps,
         through,
-        round.cursors(),
+        newcomers.cursors(),
         rows -> {
           batchesUnderWay--;
           applied = through;
-          round.push(rows);
+          newcomers.push(rows);
           advance();
         });
     if (!steps.isEmpty() && steps.getLast().entry.layout().isPresent()) {

@@ -32,8 +32,8 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * from its client    {@link SectionLog} syncs its section, and tells the leader
- * from the order log {@link Lookahead} finds the section again, {@link Applier} hands it to the
- *                    {@link Shards}, and {@link Subscriptions} pushes the outcome
+ * from the order log {@link Lookahead} finds the section again, and {@link Applier} hands it to
+ *                    {@link Subscriptions}, which pushes the outcome, and to the {@link Shards}
  * </pre>
  *
  * <p>It has a loop of its own, the data loop, which never waits for the disk once it has started.
@@ -95,7 +95,7 @@ public final class DataNode {
     this.localPartitions = new LocalPartitions(context.self(), context.firstLayout().partitions());
     this.sections = new SectionLog(context, loops.log, toLeader);
     this.shards = new Shards(context, loops.shards);
-    this.subscriptions = new Subscriptions(log);
+    this.subscriptions = new Subscriptions(log, localPartitions);
     this.applier = new Applier(context, log, localPartitions, sections, shards, subscriptions);
     this.checkpoints =
         new Checkpoints(

@@ -17,6 +17,10 @@ record NewRow(byte[] key, byte[] head, byte[] section, int tailStart, int tailBy
     return new NewRow(key, head, in.array(), in.arrayOffset() + start, bytes);
   }
 
+  byte[] value() {
+    return ByteBuffer.allocate(valueBytes()).put(head).put(section, tailStart, tailBytes).array();
+  }
+
   int valueBytes() {
     return head.length + tailBytes;
   }

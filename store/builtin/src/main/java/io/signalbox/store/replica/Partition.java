@@ -16,16 +16,15 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of one partition: its groups in memory, at every round that can still be read. */
 final class Partition {
   /** A page of a scan ends at whichever of these it reaches first. */
-  private static final int MAX_SCAN_BYTES = 256 << 10;
+  static final int MAX_SCAN_BYTES = 256 << 10;
 
-  private static final int MAX_SCAN_ROWS = 10_000;
+  static final int MAX_SCAN_ROWS = 10_000;
   private static final byte[] NOTHING = {};
 
   /** It was loaded as it stood at this round, and knows no earlier one. */
@@ -38,9 +37,6 @@ final class Partition {
 
   /** Rounds that checkpoints and copies are reading, however old they get. */
   private final List<Long> pinnedRounds = new ArrayList<>();
-
-  /** How a scan ended. The last key is without its group, and is given only within one. */
-  record Scanned(Optional<byte[]> lastKey, boolean more) {}
 
   Partition(Position first, int expectedGroups) {
     this.first = first;
@@ -96,12 +92,13 @@ final class Partition {
   }
 
   /**
-   * Writes the first rows of a range at the end of a round, as {@code ROWS} are answered.
+   * Writes the first rows of a range at the end of a round, as {@code ROWS} are answered, and tells
+   * whether there are more.
    *
    * @param name null for a range that is wider than a group, which looks into every group. Its
    *     limit in bytes is left to the client, which has the other partitions' rows
    */
-  Scanned scan(@Nullable GroupName name, Query.Scan scan, long round, ByteWriter out) {
+  boolean scan(@Nullable GroupName name, Query.Scan scan, long round, ByteWriter out) {
     Range range = scan.range();
     Answer answer = new Answer(out, Math.min(scan.limit(), MAX_SCAN_ROWS), scan.maxBytes());
     if (name == null) {
@@ -119,7 +116,7 @@ final class Partition {
           rows -> answer.add(name, rows));
     }
     answer.end();
-    return new Scanned(answer.lastKey, answer.more);
+    return answer.more;
   }
 
   /** Keeps a round readable, however old it gets, until {@link #unpin}. */
@@ -187,7 +184,7 @@ final class Partition {
     return new Key(group.label()).append(key);
   }
 
-  private static NewRow newRow(byte kind, byte[] key, ByteBuffer in, long firstVersionstamp) {
+  static NewRow newRow(byte kind, byte[] key, ByteBuffer in, long firstVersionstamp) {
     return switch (kind) {
       case Codec.SET -> NewRow.withTail(key, NOTHING, in);
       case Codec.SET_VERSIONSTAMPED_KEY ->
@@ -225,7 +222,7 @@ final class Partition {
         });
   }
 
-  private static byte[] sum(byte @Nullable [] value, long delta) {
+  static byte[] sum(byte @Nullable [] value, long delta) {
     byte[] sum = value == null ? new byte[Long.BYTES] : Arrays.copyOf(value, Long.BYTES);
     ByteBuffer number = ByteBuffer.wrap(sum).order(ByteOrder.LITTLE_ENDIAN);
     number.putLong(0, number.getLong(0) + delta);
@@ -249,7 +246,6 @@ final class Partition {
     int bytesLeft;
     int nextRowBytes;
     boolean more;
-    Optional<byte[]> lastKey = Optional.empty();
 
     Answer(ByteWriter out, int limit, int maxBytes) {
       this.bytesLeft = maxBytes;
@@ -278,14 +274,11 @@ final class Partition {
     }
 
     boolean add(GroupName name, PackedRows rows) {
-      int last = -1;
       for (int row = rows.start();
           row < rows.end() && takesRow(name.bytes().length + rows.sizeBytes(row));
           row = rows.next(row)) {
         rows.putRow(row, out);
-        last = row;
       }
-      lastKey = last < 0 ? lastKey : Optional.of(rows.key(last));
       return !more;
     }
   }

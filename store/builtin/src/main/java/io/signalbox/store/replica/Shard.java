@@ -43,8 +43,6 @@ final class Shard {
   /** Small calls can have large answers. Past this, the rest of a frame's calls are sent back. */
   private static final int MAX_ANSWER_BYTES = 4 << 20;
 
-  private static final int CHANGE_SLOTS = 1 << 12;
-
   private final Loop loop;
   private final KeyHasher hasher;
   private final boolean[] isOwn;
@@ -54,9 +52,6 @@ final class Shard {
 
   /** The writes to each partition that is being copied, since that began. */
   private final Map<Integer, List<Run>> awaitingCopy = new HashMap<>();
-
-  /** By some bits of a group's hash, when it may last have changed. It spares tails most scans. */
-  private final long[] changedRounds = new long[CHANGE_SLOTS];
 
   private final Prefetch prefetch = new Prefetch();
   private final ShardWatches watches = new ShardWatches();
@@ -68,7 +63,7 @@ final class Shard {
   private boolean timerIsSet;
   private Position applied = Position.START;
 
-  /** What a batch has brought to the tails whose logs lie here. */
+  /** What the new tails found, of those logs that lie here. */
   record Applied(Map<TailCursor, TailCursor.Found> tails, long heapBytes) {}
 
   /** Lookups of one frame whose versions have not been reached. */
@@ -109,10 +104,7 @@ final class Shard {
     Map<TailCursor, TailCursor.Found> tails = new HashMap<>();
     for (TailCursor cursor : cursors) {
       if (isOwn[cursor.partition]) {
-        long changedRound = changedRounds[slotOf(cursor.group.hash())];
-        cursor
-            .read(current(cursor.partition), changedRound, applied.round())
-            .ifPresent(found -> tails.put(cursor, found));
+        tails.put(cursor, cursor.read(current(cursor.partition), applied.round()));
       }
     }
     long heapBytes = 0;
@@ -122,7 +114,7 @@ final class Shard {
     return new Applied(tails, heapBytes);
   }
 
-  /** What need not hold up the outcomes. */
+  /** What need not hold up the data loop. */
   void afterApply() {
     watches.fire(Rounds.version(applied.round()));
     serveWaiting();
@@ -136,7 +128,6 @@ final class Shard {
   /** Replaces its partitions with their checkpoints, and tells where each of those is from. */
   Map<Integer, Position> load(Disk disk, Consumer<CorruptionException> onDamage) {
     Arrays.fill(partitions, null);
-    Arrays.fill(changedRounds, 0);
     awaitingCopy.clear();
     watches.returnAll();
     applied = Position.START;
@@ -227,13 +218,10 @@ final class Shard {
         missed.add(new Run(run.partition, own, run.isWide, run.round, run.firstVersionstamp));
       }
     } else if (run.round > partition.firstRound && run.isWide) {
-      Arrays.fill(changedRounds, run.round);
       while (mutations.hasRemaining()) {
         partition.clearWide(Codec.wideClear(mutations), run.round, watches);
       }
     } else if (run.round > partition.firstRound) {
-      int slot = slotOf(run.run.group().hash());
-      changedRounds[slot] = Math.max(changedRounds[slot], run.round);
       partition.apply(run.run.group(), mutations, run.round, run.firstVersionstamp, watches);
     }
   }
@@ -353,9 +341,5 @@ final class Shard {
       case Query.Scan scan ->
           partition.scan(read.group(), scan, round, out.putByte(LookupFormat.ROWS));
     }
-  }
-
-  private static int slotOf(long groupHash) {
-    return (int) (groupHash >>> Integer.SIZE) & CHANGE_SLOTS - 1;
   }
 }

@@ -60,7 +60,7 @@ final class Shards {
     return LongStream.of(heapBytes).sum();
   }
 
-  /** Applies the steps, and then reads on in the logs that tails follow. */
+  /** Applies the steps, and then reads the logs of new tails. */
   void apply(
       List<ApplyStep> steps,
       Position through,

@@ -1,5 +1,7 @@
 package io.signalbox.store.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import io.signalbox.store.protocol.ClientHandle;
 import io.signalbox.store.protocol.Entry;
 import io.signalbox.store.protocol.EntryList;
@@ -8,38 +10,42 @@ import io.signalbox.store.protocol.OrderedBundle;
 import io.signalbox.store.protocol.Position;
 import io.signalbox.store.protocol.Rounds;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
- * The clients that are sent a {@link Message.Push} whenever this node has applied some entries: the
- * outcomes of their own bundles, the new rows of their tails, and how far all that goes. It belongs
- * to the data loop.
+ * The clients that are sent a {@link Message.Push} whenever this node has some committed entries
+ * with their sections: the outcomes of their own bundles, the new rows of their tails, and how far
+ * all that goes. It belongs to the data loop.
+ *
+ * <p>A push leaves while the shards are still applying its entries, since a read waits for its
+ * version in any case. Only a subscription's first push waits for them, to read what its tails have
+ * missed. A tail that cannot be followed from there is told to subscribe again.
  *
  * <p>A client without a tail waits only for outcomes. It is spared a push that has none, unless a
  * new term or period shows that some bundle of its own will never be ordered.
  */
 final class Subscriptions {
   private final EntryList log;
+  private final LocalPartitions localPartitions;
   private final Map<ClientHandle, Subscriber> subscribers = new LinkedHashMap<>();
 
-  /** The cursors of all the tails that go on, as long as that has not changed. */
-  private Optional<List<TailCursor>> cursors = Optional.empty();
+  /** Those of the groups that are tailed, in order, as long as the subscribers stay the same. */
+  private Optional<long[]> tailedHashes = Optional.empty();
 
+  private Position last = Position.START;
   private boolean hasNew;
 
   private static final class Subscriber {
     final ClientHandle caller;
     final Message.Subscribe request;
-    final List<List<TailCursor>> tails;
-    final Message.TailState[] states;
+    final List<FollowedTail> tails;
+
+    /** They wait for the shards to apply the first of them, so there are only a few. */
+    final List<CommittedBatch> unpushed = new ArrayList<>(0);
 
     /** All its outcomes through this round have been pushed. */
     long pushedRound;
@@ -54,104 +60,98 @@ final class Subscriptions {
     Subscriber(ClientHandle caller, Message.Subscribe request, List<List<TailCursor>> tails) {
       this.caller = caller;
       this.request = request;
-      this.tails = tails;
-      this.states = new Message.TailState[tails.size()];
-      Arrays.fill(states, Message.TailState.CURRENT);
+      this.tails = tails.stream().map(FollowedTail::new).toList();
       this.pushedRound = request.afterRound();
     }
 
-    Stream<TailCursor> cursors() {
-      return IntStream.range(0, states.length)
-          .filter(tail -> states[tail] == Message.TailState.CURRENT)
-          .boxed()
-          .flatMap(tail -> tails.get(tail).stream());
+    List<TailCursor> cursors() {
+      return tails.stream().flatMap(tail -> tail.cursors.stream()).toList();
     }
   }
 
-  /** One batch of entries, from when the shards are given it until they have applied it. */
-  final class Round {
-    private final Position before;
-    private final Position through;
-    private final List<ApplyStep> steps;
-    private final List<Subscriber> audience = List.copyOf(subscribers.values());
-    private final List<TailCursor> read = currentCursors();
+  /** One tail of a subscriber. Once it has stopped it says so in every push, and has no rows. */
+  private static final class FollowedTail {
+    final List<TailCursor> cursors;
+    final List<LogFollower> followers = new ArrayList<>();
+    Message.TailState state = Message.TailState.CURRENT;
 
-    private Round(Position before, Position through, List<ApplyStep> steps) {
-      this.before = before;
-      this.through = through;
-      this.steps = steps;
+    FollowedTail(List<TailCursor> cursors) {
+      this.cursors = cursors;
     }
 
+    Message.TailRows begin(Map<TailCursor, TailCursor.Found> found) {
+      List<Message.LogRows> logs = new ArrayList<>(cursors.size());
+      for (int i = 0; i < cursors.size() && state != Message.TailState.ELSEWHERE; i++) {
+        TailCursor.Found rows = requireNonNull(found.get(cursors.get(i)));
+        if (add(i, rows, logs)) {
+          followers.add(new LogFollower(cursors.get(i), rows));
+        }
+      }
+      return new Message.TailRows(state, logs);
+    }
+
+    Message.TailRows follow(CommittedBatch batch) {
+      if (!batch.hasAllChanges()) {
+        stop(Message.TailState.MORE);
+      }
+      List<Message.LogRows> logs = new ArrayList<>(0);
+      for (int i = 0; i < cursors.size() && state == Message.TailState.CURRENT; i++) {
+        List<LogFollower.Change> changes = batch.changesOf(followers.get(i).group.hash());
+        if (!changes.isEmpty()) {
+          add(i, followers.get(i).follow(changes), logs);
+        }
+      }
+      return new Message.TailRows(state, logs);
+    }
+
+    void stop(Message.TailState reason) {
+      state = reason.compareTo(state) > 0 ? reason : state;
+    }
+
+    /** Tells whether the tail goes on. */
+    private boolean add(int log, TailCursor.Found rows, List<Message.LogRows> logs) {
+      if (rows.state() != Message.TailState.ELSEWHERE) {
+        logs.add(new Message.LogRows(log, rows.entries(), rows.markers()));
+      }
+      stop(rows.state());
+      return state == Message.TailState.CURRENT;
+    }
+  }
+
+  /** The subscribers whose first push is of one batch, until the shards have applied that. */
+  final class Newcomers {
+    private final List<Subscriber> waiting = new ArrayList<>(0);
+    private final List<TailCursor> cursors = new ArrayList<>(0);
+
+    /** What the shards are to read after the batch. */
     List<TailCursor> cursors() {
-      return read;
+      return cursors;
     }
 
     void push(Map<TailCursor, TailCursor.Found> found) {
-      Map<Long, List<Message.BundleOutcome>> byClient = new HashMap<>();
-      for (ApplyStep step : steps) {
-        for (OrderedBundle bundle : step.bundles) {
-          byClient
-              .computeIfAbsent(bundle.client(), _ -> new ArrayList<>(2))
-              .add(new Message.BundleOutcome(step.round(), bundle));
-        }
-      }
-      for (Subscriber subscriber : audience) {
+      for (Subscriber subscriber : waiting) {
         if (subscribers.get(subscriber.caller) == subscriber) {
-          push(subscriber, byClient.getOrDefault(subscriber.request.client(), List.of()), found);
+          subscriber.unpushed.forEach(batch -> Subscriptions.this.push(subscriber, batch, found));
+          subscriber.unpushed.clear();
         }
       }
-    }
-
-    private boolean isPlain() {
-      return before.term() == through.term()
-          && Rounds.period(before.round()) == Rounds.period(through.round());
-    }
-
-    private void push(
-        Subscriber subscriber,
-        List<Message.BundleOutcome> latest,
-        Map<TailCursor, TailCursor.Found> found) {
-      // No bundle waits for longer than a version lives. A client sees from the push what it
-      // missed.
-      long reach = Math.max(log.base().round(), Rounds.oldestAlive(before.round()));
-      long afterRound = Math.min(before.round(), Math.max(subscriber.pushedRound, reach));
-      List<Message.BundleOutcome> outcomes = latest;
-      if (afterRound < before.round()) {
-        outcomes = outcomesOf(subscriber.request.client(), afterRound, before.round());
-        outcomes.addAll(latest);
-      }
-      if (afterRound == subscriber.pushedRound) {
-        afterRound = subscriber.silentAfter.orElse(afterRound);
-      }
-      subscriber.pushedRound = through.round();
-      if (subscriber.hasHadPush && subscriber.tails.isEmpty() && outcomes.isEmpty() && isPlain()) {
-        subscriber.silentAfter = OptionalLong.of(afterRound);
-        return;
-      }
-      subscriber.silentAfter = OptionalLong.empty();
-      subscriber.hasHadPush = true;
-      List<Message.TailRows> tails = new ArrayList<>(subscriber.tails.size());
-      for (int tail = 0; tail < subscriber.tails.size(); tail++) {
-        tails.add(rowsOf(subscriber, tail, found));
-      }
-      subscriber.caller.send(
-          new Message.Push(subscriber.request.id(), afterRound, through, outcomes, tails));
     }
   }
 
-  Subscriptions(EntryList log) {
+  Subscriptions(EntryList log, LocalPartitions localPartitions) {
     this.log = log;
+    this.localPartitions = localPartitions;
   }
 
   void subscribe(ClientHandle caller, Message.Subscribe request, List<List<TailCursor>> tails) {
     subscribers.put(caller, new Subscriber(caller, request, tails));
-    cursors = Optional.empty();
+    tailedHashes = Optional.empty();
     hasNew = true;
   }
 
   void unsubscribe(ClientHandle caller) {
     subscribers.remove(caller);
-    cursors = Optional.empty();
+    tailedHashes = Optional.empty();
   }
 
   /** Whether some subscriber has not had its first push, which should not wait for an entry. */
@@ -159,16 +159,88 @@ final class Subscriptions {
     return hasNew;
   }
 
-  Round begin(Position before, Position through, List<ApplyStep> steps) {
+  /** Pushes the steps that the shards are about to be given, to all who need not wait for them. */
+  Newcomers push(Position before, Position through, List<ApplyStep> steps) {
+    CommittedBatch batch =
+        new CommittedBatch(before, through, steps, before.equals(last), tailedHashes());
+    last = through;
     hasNew = false;
-    return new Round(before, through, steps);
+    Newcomers newcomers = new Newcomers();
+    for (Subscriber subscriber : subscribers.values()) {
+      if (subscriber.hasHadPush) {
+        stopWhereAbsent(subscriber, before);
+        push(subscriber, batch, Map.of());
+      } else {
+        if (subscriber.unpushed.isEmpty()) {
+          newcomers.waiting.add(subscriber);
+          newcomers.cursors.addAll(subscriber.cursors());
+        } else {
+          stopWhereAbsent(subscriber, before);
+        }
+        subscriber.unpushed.add(batch);
+      }
+    }
+    return newcomers;
   }
 
-  private List<TailCursor> currentCursors() {
-    if (cursors.isEmpty()) {
-      cursors = Optional.of(subscribers.values().stream().flatMap(Subscriber::cursors).toList());
+  /** A node is sure to get the writes only of a partition that it had loaded before them. */
+  private void stopWhereAbsent(Subscriber subscriber, Position before) {
+    for (FollowedTail tail : subscriber.tails) {
+      for (TailCursor cursor : tail.cursors) {
+        if (localPartitions.state(cursor.partition) != LocalPartitions.State.LOADED
+            || localPartitions.firstRound(cursor.partition) > before.round()) {
+          tail.stop(Message.TailState.ELSEWHERE);
+        }
+      }
     }
-    return cursors.get();
+  }
+
+  private void push(
+      Subscriber subscriber, CommittedBatch batch, Map<TailCursor, TailCursor.Found> found) {
+    long beforeRound = batch.before.round();
+    // No bundle waits for longer than a version lives. A client sees from the push what it missed.
+    long reach = Math.max(log.base().round(), Rounds.oldestAlive(beforeRound));
+    long afterRound = Math.min(beforeRound, Math.max(subscriber.pushedRound, reach));
+    List<Message.BundleOutcome> outcomes = batch.outcomesOf(subscriber.request.client());
+    if (afterRound < beforeRound) {
+      List<Message.BundleOutcome> latest = outcomes;
+      outcomes = outcomesOf(subscriber.request.client(), afterRound, beforeRound);
+      outcomes.addAll(latest);
+    }
+    if (afterRound == subscriber.pushedRound) {
+      afterRound = subscriber.silentAfter.orElse(afterRound);
+    }
+    Position through = batch.through;
+    subscriber.pushedRound = through.round();
+    if (subscriber.hasHadPush
+        && subscriber.tails.isEmpty()
+        && outcomes.isEmpty()
+        && batch.isPlain()) {
+      subscriber.silentAfter = OptionalLong.of(afterRound);
+      return;
+    }
+    subscriber.silentAfter = OptionalLong.empty();
+    List<Message.TailRows> tails = new ArrayList<>(subscriber.tails.size());
+    for (FollowedTail tail : subscriber.tails) {
+      tails.add(subscriber.hasHadPush ? tail.follow(batch) : tail.begin(found));
+    }
+    subscriber.hasHadPush = true;
+    subscriber.caller.send(
+        new Message.Push(subscriber.request.id(), afterRound, through, outcomes, tails));
+  }
+
+  private long[] tailedHashes() {
+    if (tailedHashes.isEmpty()) {
+      tailedHashes =
+          Optional.of(
+              subscribers.values().stream()
+                  .flatMap(subscriber -> subscriber.cursors().stream())
+                  .mapToLong(cursor -> cursor.group.hash())
+                  .distinct()
+                  .sorted()
+                  .toArray());
+    }
+    return tailedHashes.get();
   }
 
   private List<Message.BundleOutcome> outcomesOf(long client, long afterRound, long throughRound) {
@@ -181,26 +253,5 @@ final class Subscriptions {
       }
     }
     return outcomes;
-  }
-
-  /** A tail that has stopped says so again, and has no rows, whatever its cursors have read. */
-  private Message.TailRows rowsOf(
-      Subscriber subscriber, int tail, Map<TailCursor, TailCursor.Found> found) {
-    List<Message.LogRows> logs = new ArrayList<>(0);
-    if (subscriber.states[tail] == Message.TailState.CURRENT) {
-      List<TailCursor> own = subscriber.tails.get(tail);
-      for (int i = 0; i < own.size(); i++) {
-        if (found.get(own.get(i)) instanceof TailCursor.Found rows) {
-          if (rows.state() != Message.TailState.ELSEWHERE) {
-            logs.add(new Message.LogRows(i, rows.entries(), rows.markers()));
-          }
-          if (rows.state().compareTo(subscriber.states[tail]) > 0) {
-            subscriber.states[tail] = rows.state();
-            cursors = Optional.empty();
-          }
-        }
-      }
-    }
-    return new Message.TailRows(subscriber.states[tail], logs);
   }
 }
