@@ -53,9 +53,29 @@ final class LayoutFaults {
     int dead = trial.victim();
     trial.kill(dead);
     trial.addNode();
-    trial.remove(trial.anyOf(trial.allNodes().stream().filter(node -> node != dead).toList()));
-    trial.awaitBalance(ProcessFaults.MAX_GAP);
-    trial.start(dead);
+    int leaving = trial.anyOf(trial.allNodes().stream().filter(node -> node != dead).toList());
+    trial.remove(leaving);
+    if (areAloneInTheirZone(trial, dead, leaving)) {
+      // Only the dead node can take over that zone's copies, so the store must wait for it.
+      trial.expectCommitsFor(Duration.ofSeconds(30), ProcessFaults.MAX_GAP);
+      assertThat(trial.status().isBalanced()).isFalse();
+      assertThat(trial.layout().needs(trial.idOf(leaving))).isTrue();
+      trial.start(dead);
+      trial.awaitBalance(ProcessFaults.MAX_GAP);
+    } else {
+      trial.awaitBalance(ProcessFaults.MAX_GAP);
+      trial.start(dead);
+    }
+  }
+
+  private static boolean areAloneInTheirZone(Trial trial, int first, int second) {
+    Shape shape = trial.cluster.shape;
+    return shape.zones() > 0
+        && trial.allNodes().stream()
+            .allMatch(
+                node ->
+                    shape.zoneOf(node).equals(shape.zoneOf(first))
+                        == (node == first || node == second));
   }
 
   /** Moves are under way all through a storm, in which one node may lose its disk. */
