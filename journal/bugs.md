@@ -82,7 +82,7 @@ The second round's bugs are told in its own entries, under their wrong guesses. 
 - A zone that is lost in the second or two when [it has two of four voters](closing-review-of-the-store.md#what-is-left) stops the store until one of those is back.
 - On FoundationDB, a light `fleet` costs the servers [5% more CPU than in 0.1, and its events' p99 is a few milliseconds higher](foundationdb.md#is-the-second-design-slower-here).
 - Pipelined deletes, checks and small sets of nodes that hold 8 to 16 kB take [up to four times as long](byte-limits.md#a-loan-for-heavy-pipelines) in virtual time as before their reads were bounded in bytes. With ACLs of tens of kB they are still served a few at a time.
-- On one machine, `fleet` takes [more CPU than in 0.1, and at half load its writes take 2 ms longer](cpu-of-a-write.md#the-last-run). A lost rack's last node goes later too.
+- On one machine, `fleet` takes [more CPU than in 0.1, and at half load its writes took 2 ms longer](cpu-of-a-write.md#the-last-run), of which [0.4 have been won back](cpu-of-a-write.md#pushing-before-applying). A lost rack's last node goes later too.
 
 And these were open at the end of the first:
 

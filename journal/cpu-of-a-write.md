@@ -127,14 +127,77 @@ So on one machine `fleet` is still dearer and slower than in version 0.1, and a 
 
 - **CPU.** A write of `fleet` brings two reads and most of an event, so it is nearly four frames, and a frame costs a server some 50 µs here, as in `setData` alone.
   The trip that the second round saved was a small part of that.
-- **The p99 of `fleet`.** Over loopback a read takes a millisecond or two, and the second store's commit syncs twice in a row. We infer that this outweighs the saved trip.
+- **The p99 of `fleet`.** Over loopback a read takes a millisecond or two, and the second store's commit syncs twice in a row. We inferred that this outweighs the saved trip, and [traced it later](#where-a-writes-time-goes).
 - **`setData` alone** has 2,000 requests in flight, so its rate is set by delay. In a traced run a set took 11.7 ms, of which 7.4 were the commit and 2.0 the read.
   Three times ZooKeeper's rate would need 7.7 ms in all.
 - **A lost rack** falls due 1.5 s after the timeout. Its watchers' listings then compete with cleanup for processes that are still being compiled. Why the last
   deletion is later than in version 0.1 we did not establish. The servers do use 10 cores meanwhile, where they used 7.
 
+## Where a write's time goes
+
+We then timed each stage of a commit, with one clock for all the processes of an otherwise idle 32-core machine. The tracing was never committed. `fleet` had 60,000 sessions and 500,000 nodes. Each figure is a mean in ms, from one run on `cd4f3d4`.
+
+| stage | 25,000 writes/s | 50,000, where the machine is full |
+|---|---|---|
+| Waiting for the client's next send | 0.39 | 1.37 |
+| Until the leader knows that a majority holds the sections | 1.40 | 2.39 |
+| Waiting for the next entry | 0.66 | 0.78 |
+| From the entry until a node knows that it is committed | 1.22 | 2.04 |
+| Applying it | 0.56 | 1.64 |
+| The push, and the serving loop's next turn | 0.47 | 1.19 |
+| **The whole commit** | **4.70** | **9.41** |
+| Of which the two syncs themselves | 0.94 | 1.20 |
+| The read before it | 1.30 | 4.34 |
+| **The whole write, as its client sees it** | **7.52** | **19.2** |
+
+So there is no one bottleneck. The two syncs are an eighth of a write, and the rest is many short waits, messages and hand-overs between threads.
+
+### What we tried
+
+Each change was switched on and off in all nodes every two seconds or so within one run, unless the row says otherwise. All are at 25,000 writes a second.
+
+| change | a write's mean, without and with it, ms | kept? |
+|---|---|---|
+| **A node pushes outcomes and its tails' rows without waiting to apply them** | See below. | Yes. |
+| The leader orders a bundle when it arrives, and does not wait to hear that it is held | 7.32 and 6.11 | No. This is unsafe, and only shows the most that overlapping the two syncs could gain. |
+| Entries 0.5 ms apart, not 1 | 7.32 and 7.85 | No. The extra entries slow every other stage. |
+| The thread that learns of a commit applies it, and wakes no shard | 7.32 and 10.6 | No. |
+| A thread that borrows an idle loop also sends its packets | 12.2 and 13.2, on a crowded host | No, though the store's threads were switched an eighth less often. |
+| A client's sends 0.5 ms apart; 1 ms apart | 7.09 and 6.92; 7.27 | No. It saves 0.3 to 0.9 of the servers' 9.6 cores here, but on separate machines the gap is wider than that already. |
+| Serving loops never sleep out their interval | 7.09 and 6.49 | No. It costs 0.4 cores, and [servers are short of those](a-servers-beat.md). |
+| One shard and one front loop in each store node, in a run of its own | 7.52 and 7.23 | No. It saves 0.9 of the store's 6.7 cores, but would bound what a node can apply. |
+
+We use no figure from three more runs, in which one thread applied for all the shards. They gave wrong answers, and no run without that switch did. We infer that throwing it let one batch overtake another.
+
+### Pushing before applying
+
+An outcome needs only the entry, but a reply also waits for its server's tail, whose rows the shards used to read once they had applied the entry. Now `LogFollower` works those rows out from the sections themselves, and the shards read a
+log only for a subscription's first push. No message or file changed. Each figure is a run of its own on a quiet host, and the comparison is with the same code when its pushes are held back until the shards have finished.
+
+| ms | held back | pushed at once |
+|---|---|---|
+| 25,000 writes/s: a commit's mean | 4.64 / 4.48 / 4.86 / 4.66 | 4.25 / 4.11 / 4.39 / 4.24 |
+| write p50 | 7.1 / 6.9 / 7.4 / 7.2 | 6.8 / 6.5 / 6.9 / 6.7 |
+| write p99 | 12.5 / 12.3 / 14.0 / 12.7 | 12.1 / 12.3 / 14.0 / 11.8 |
+| 40,000 writes/s: a commit's mean | 6.82 / 7.47 | 6.04 / 6.53 |
+| write p50 | 11.1 / 12.3 | 10.1 / 11.3 |
+| write p99 | 21.6 / 24.0 | 20.8 / 22.4 |
+
+A commit is 8 to 13% shorter, and the median write 4 to 9%. Four earlier runs on a crowded host, at 5,000 to 45,000 a second, shortened a commit by 9 to 21%. The reads that follow did not get slower, and CPU did not change.
+**That is about a fifth of the 2 ms by which version 0.1 is quicker here.**
+
+We also ran the commits before and after the change in turn, three times each. That showed nothing either way, because the host's crowding changed from run to run. The write p50 was 9.9, 15.3 and 15.7 ms before, and 15.2, 10.8 and 7.9 after.
+The medians of `storm`, `pipeline`, the herd and `setData` alone were all within the older commit's range.
+
+### Why the two syncs still come in a row
+
+Overlapping them is worth 1.2 ms here, and one message of five on separate machines. But an entry could then name a section that no living node has, and a new leader could neither commit nor drop it safely. Where the voters hold all the data,
+a voter could take an entry only once it has synced that entry's sections. That would be a second way to commit, with a new format, and of no use to a store of six nodes. We did not build it.
+
 ## Wrong guesses
 
+- **That the extra sync itself made writes slower.** It takes 0.44 ms, of the 1.2 that its step costs with the message and the waits round it.
+- **That fewer wake-ups would shorten a commit.** Both ways of sparing them made it longer.
 - **That some part of a server was wasteful.** We found 3% of a server and 7% of a store node. The rest is spread evenly, and the goal would need a different design.
 - **That it was the allocation.** The collector takes 1 to 3% of a server, so we left the 38 kB alone.
 - **That the waking of loops costs nothing**, after we had tried it only on a full machine.

@@ -124,6 +124,8 @@ A sync took 0.4 ms, and a hand-over between a store node's threads 0.1. So neith
 The runs of `bench store` had 40,000 transactions in flight and lasted 12 s. Lanes' runs on 3 and 12 nodes were cut short after 6 s, and so were not audited. Nearly half of the store's CPU goes into applying each write
 on three nodes, which is mostly cache misses. The same runs gave 260,000, 426,000 and 516,000 before the first two changes.
 
+A later [trace on one machine](cpu-of-a-write.md#where-a-writes-time-goes) took applying out of a commit's path. We did not measure that on separate machines, where the row above gives 0.8 ms as the most that it can save.
+
 ### The order log's own ceiling
 
 Before those changes the resolver was the limit on 12 nodes, at about 520,000 transactions a second. We had missed that because it runs on whichever thread brings it work, so no one thread looked full. At 0.38 µs a verdict its
