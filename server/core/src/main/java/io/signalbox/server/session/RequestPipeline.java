@@ -4,6 +4,7 @@ import io.signalbox.protocol.Call;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
+import io.signalbox.runtime.Invariant;
 import io.signalbox.server.limits.ClientWork;
 import io.signalbox.server.schema.BatchId;
 import io.signalbox.server.schema.ReadView;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 
 /**
@@ -220,7 +222,7 @@ final class RequestPipeline {
   }
 
   private void answer(Step step, long version, List<Reply> replies) {
-    steps.endRead(step, version, () -> replies.forEach(reply -> steps.answer(version, reply)));
+    steps.endRead(step, version, () -> queueReplies(step, replies, _ -> version));
   }
 
   /** Commits a change to the session's own records, and gives a version that includes it. */
@@ -258,9 +260,16 @@ final class RequestPipeline {
 
   private void answer(Step step, BatchResult.Executed result) {
     batching.noteExecuted(step.calls().size(), result.replies().size());
-    long zxid = result.firstZxid();
-    for (Reply reply : result.replies()) {
-      steps.answer(zxid++, reply);
+    queueReplies(step, result.replies(), call -> result.firstZxid() + call);
+  }
+
+  /** The replies are to the first of the step's calls. Those that are left begin another step. */
+  private void queueReplies(Step step, List<Reply> replies, IntToLongFunction zxidOfCall) {
+    for (int call = 0; call < replies.size(); call++) {
+      Invariant.check(
+          step.calls().get(call).equals(connection.nextCall()),
+          "a reply answers the call that was executed");
+      steps.answer(zxidOfCall.applyAsLong(call), replies.get(call));
     }
   }
 
