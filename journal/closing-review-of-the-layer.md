@@ -40,6 +40,23 @@ The simulator had passed the first, which needs a read of tens of megabytes. Fiv
 None of this was timed. A pipeline that alternates writes with reads of over 16 kB now takes a commit for each write. A contended node with a very long path costs each write a look at its mark.
 Contended multis that each read over about 170 kB no longer share a commit.
 
+## A second reading
+
+The first defect was a wrong answer, so another reader looked for more of its kind, and read the closing changes to the servers, the store and the sockets. That found **no further defect**.
+
+The simulator's clients send only ordinary requests, so `RandomPipelineTest` now pipelines the odd ones: too large, malformed, unknown, over the limit on watches, logins and closes.
+They meet shrunken limits, a store that fails, fills up and loses outcomes, and servers that run in fits. Each reply and event is compared with a model that takes one request at a time.
+
+| code | seeds run | seeds that failed |
+|---|---|---|
+| with the first defect put back | 290 | 115 |
+| as it is | SEEDS | 0 |
+
+Our first version of the test passed 87 seeds *with* the defect. It caught it only once each session drew just a few odd kinds, and a ping came in nearly every turn. A random test proves little until it has been seen to fail.
+
+`RequestPipeline` now also asserts that each reply goes to the call that was executed, so another such slip would stop the server rather than mislead a client.
+`NettyNetworkTest` shows that links which pause while long frames wait in line still get every frame. The changes to the store were only read.
+
 ## Not covered
 
 Import, backup, the console and the audit log were not read. Several contended nodes can still each have one multi under way that reads as much as the largest read, as [the guide](../docs/security.md#limits) says.

@@ -228,6 +228,37 @@ class NettyNetworkTest {
     assertThat(mostOfATurn.get()).isBetween(1L, 8L << 20);
   }
 
+  /** Both the line of long frames and a pause stop a socket's reading, and each must end. */
+  @Test
+  void linksThatPauseWhileLongFramesWaitInLineGetEveryFrame() throws Exception {
+    List<ByteBuffer> frames =
+        new Random(1)
+            .ints(12, 0, 21)
+            .mapToObj(bits -> ByteBuffer.allocate(bits % 2 == 0 ? MAX_FRAME_BYTES : 1 << bits))
+            .toList();
+    List<End> clients = new ArrayList<>();
+    List<End> servers = new ArrayList<>();
+    Random random = new Random(2);
+    for (int number = 0; number < 40; number++) {
+      clients.add(dial(listener.address(), _ -> {}));
+      End server = accepted.take();
+      server.onFrame =
+          () -> {
+            server.link.setReading(random.nextBoolean());
+            loop.schedule(Duration.ofMillis(random.nextInt(5)), () -> server.link.setReading(true));
+          };
+      servers.add(server);
+    }
+
+    onLoop(() -> clients.forEach(client -> frames.forEach(client.link::send)));
+
+    for (ByteBuffer frame : frames) {
+      for (End server : servers) {
+        assertThat(server.heard.take()).isEqualTo(frame);
+      }
+    }
+  }
+
   @Test
   void aTaskOrAReceiverThatThrowsIsReported() throws Exception {
     IllegalStateException failure = new IllegalStateException();

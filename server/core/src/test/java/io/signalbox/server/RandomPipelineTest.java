@@ -254,7 +254,9 @@ class RandomPipelineTest {
       return new HashSet<>(states);
     }
 
-    /** Just after an outage a server may hang up on a handshake, and any client then tries again. */
+    /**
+     * Just after an outage a server may hang up on a handshake, and any client then tries again.
+     */
     private void connect() {
       Duration deadline = rig.now().plusSeconds(10);
       do {
