@@ -18,6 +18,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.apache.zookeeper.proto.GetDataResponse;
 import org.apache.zookeeper.proto.SetDataResponse;
 import org.apache.zookeeper.proto.SetWatches;
@@ -215,8 +216,13 @@ final class OddRequests {
     return new Node(reply.text(), reply.read(new GetDataResponse()).getStat().getVersion());
   }
 
+  /** All that its requests may create in the directory. */
+  List<String> paths() {
+    return IntStream.range(0, 5).mapToObj(name -> directory + "/" + name).toList();
+  }
+
   private String anyPath() {
-    return directory + "/" + random.nextInt(5);
+    return paths().get(random.nextInt(paths().size()));
   }
 
   /** No two are alike. Some are too long to overlap, and some so long that they wait for a turn. */

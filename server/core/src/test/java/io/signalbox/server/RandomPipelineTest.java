@@ -266,18 +266,35 @@ class RandomPipelineTest {
       } while (!client.wasAnswered());
     }
 
+    /** A server that takes itself for cut off also hangs up on a session that it has just begun. */
+    private Map<String, Node> readInNewSession() {
+      Duration deadline = rig.now().plusSeconds(20);
+      List<String> paths = requests.paths();
+      while (true) {
+        assertThat(rig.now()).as("a new session is served in time").isLessThan(deadline);
+        client = new Client(rig, 10_000);
+        connect();
+        List<Integer> xids = paths.stream().map(it -> client.send(Client.get(it, false))).toList();
+        rig.await(() -> client.hasReply(xids.getLast()) || !client.isConnected());
+        if (client.isConnected()) {
+          Map<String, Node> found = new TreeMap<>();
+          for (int i = 0; i < paths.size(); i++) {
+            Frame reply = client.reply(xids.get(i));
+            if (reply.error() != ErrorCode.NO_NODE) {
+              found.put(paths.get(i), OddRequests.nodeIn(reply));
+            }
+          }
+          return found;
+        }
+      }
+    }
+
     private void startAgain() {
       client.cut();
       // That settles whatever the old connection has under way.
       connect();
       client.send(Client.close());
-      client = new Client(rig, 10_000);
-      connect();
-      Map<String, Node> found = new TreeMap<>();
-      for (String name : client.call(Client.list(model.directory, false)).children()) {
-        String path = model.directory + "/" + name;
-        found.put(path, OddRequests.nodeIn(client.call(Client.get(path, false))));
-      }
+      Map<String, Node> found = readInNewSession();
       assertThat(possibleStates()).contains(found);
       model = new SequentialModel(model.directory, found);
       client.frames.clear();
