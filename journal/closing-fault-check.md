@@ -44,6 +44,7 @@ Six machines in three zones held the store nodes, three more held the servers, a
 | `5edcc42` | *network*, on three and six | 354,285 and 358,231 | 930,346 and 924,540 | Every promise held. |
 | `5edcc42` | *members*, on six and five | 308,847 and 153,471 | 933,388 and 466,053 | Every promise held. |
 | `a96308a` | *power*, on three and six | 206,583 and 176,828 | 1,244,669 and 1,121,408 | Every promise held. |
+| `a34f80b` | *members*, on six and five | 294,461 and 294,558 | 896,004 and 900,334 | Every promise held. |
 
 The first *members* run was harsher than was meant. By a mistake in its script the new node stayed down from the power loss until near the end, and one machine's two heaps
 did not fit in it, so that the kernel killed a node. With the zone gone too, *five* had lost three nodes and then four. It stopped for about four minutes, as it must, and lost nothing.
@@ -103,7 +104,9 @@ We expected a quiet machine to be kinder to `bench greedy` than the overloaded o
 ## What was not checked
 
 - **How soon the store is back.** No run judges that, beyond the 30 s after its last fault. After all power was lost, `fleet` went without service for 8 to 15 s in the second *power* run, apart from its long wait.
-  In the first, whose servers were overloaded, it was up to 40 s. That is long enough for Java clients to give their sessions up, and we did not find out where the time goes.
+  In the first, whose servers were overloaded, it was up to 40 s. In the second *members* run *six* was out for **71 s**, which is long enough for Java clients to give their sessions up.
+  Its machines of 2 cores, each with two store nodes, had some 200 s of log to replay, and the quicker ones did that at three to five times the pace of its writing. We did not find out why it is no faster.
+  A checkpoint falls due by the log's bytes and not by its age, so a light load leaves a long log.
 - A disk that loses its own cache, or tears a block. Clocks that jump. A full disk or a full store under faults.
 - The target rate: these runs offered at most 4,000 writes a second to each cluster.
 - FoundationDB on separate machines, with its links cut or its power lost.
