@@ -42,7 +42,7 @@ Contended multis that each read over about 170 kB no longer share a commit.
 
 ## A second reading
 
-The first defect was a wrong answer, so another reader looked for more of its kind, and read the closing changes to the servers, the store and the sockets. That found **no further defect**.
+The first defect was a wrong answer, so another reader looked for more of its kind, and read the changes to the servers, the store and the sockets from `cd4f3d4` to `a96308a6`, and the loans of `12cb32ec` and `bd65cb30`. That found **no further defect**.
 
 The simulator's clients send only ordinary requests, so `RandomPipelineTest` now pipelines the odd ones: too large, malformed, unknown, over the limit on watches, logins and closes.
 They meet shrunken limits, a store that fails, fills up and loses outcomes, and servers that pause again and again. Each reply and event is compared with a model that takes one request at a time.
@@ -50,13 +50,14 @@ They meet shrunken limits, a store that fails, fills up and loses outcomes, and 
 | code | seeds run | seeds that failed |
 |---|---|---|
 | with the first defect put back | 510 | 211 |
-| as it is | 1,797 | 0 |
+| before the loans | 1,797 | 0 |
+| on `aca61165`, with the loans | 1,930 | 0 |
 
 Our first version of the test passed 87 seeds *with* the defect. It caught it only once each session drew just a few odd kinds, and a ping came in nearly every turn. A random test proves little until it has been seen to fail.
 Some 7,000 more seeds ran on earlier versions, and gave no wrong answer. But 14 failed, because the test's client did not try again when a server hung up just after an outage, as servers may. It now does.
 
 `RequestPipeline` now also asserts that each reply goes to the call that was executed, so another such slip would stop the server rather than mislead a client.
-`NettyNetworkTest` shows that links which pause while long frames wait in line still get every frame. The changes to the store were only read.
+`NettyNetworkTest` shows that links which pause while long frames wait in line still get every frame. The changes to the store were only read, and the later `a32a9892` was not reviewed.
 
 ## Not covered
 
