@@ -80,6 +80,7 @@ The second round's bugs are told in its own entries, under their wrong guesses. 
 - [Live sessions expire when a zone is lost](main-job-second-round.md#what-was-measured), up to 0.8% of that zone's. Near saturation a backlog lasts for minutes, and a quick rolling restart makes one.
 - A founder whose disk and `store.nodes` [both go back to when it was alone](closing-review-of-the-store.md#the-founder) serves from that disk, for as long as no other member can reach it.
 - A zone that is lost in the second or two when [it has two of four voters](closing-review-of-the-store.md#what-is-left) stops the store until one of those is back.
+- A tail of a log that has had [over 1,000 markers](closing-review-of-the-store.md#a-last-reading) can miss some after others are cleared. The servers write only a handful.
 - After all power is lost the store can be [slow to come back](closing-fault-check.md#what-was-not-checked): 71 s once, on small machines, for replaying about 200 s of a light load. Java clients give their sessions up meanwhile.
 - On FoundationDB, a light `fleet` costs the servers [5% more CPU than in 0.1, and its events' p99 is a few milliseconds higher](foundationdb.md#is-the-second-design-slower-here).
 - Pipelined deletes, checks and small sets of nodes that hold 8 to 16 kB take [up to four times as long](byte-limits.md#a-loan-for-heavy-pipelines) in virtual time as before their reads were bounded in bytes. With ACLs of tens of kB they are still served a few at a time.

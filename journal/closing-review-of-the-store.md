@@ -48,6 +48,25 @@ The price is that a crash beside a dead voter still stops the store in the secon
 An empty disk and a list of one are what a new store has, so no rule at the start can tell them apart. The only sound rule is that a node with such a list is never one of several.
 So a store's only voter admits only nodes that its `store.nodes` names. It reads that setting again every second, so growing needs no restart.
 
+## A last reading
+
+Somebody who wrote none of the closing changes read [the early push](cpu-of-a-write.md#pushing-before-applying), and the fault tests that had changed.
+
+**The early push gave no wrong answer within the contract.** A tail stops, and subscribes again, whenever entries are passed over, a wide range is cleared or its partition is not loaded. A read still waits for its version.
+The fault tests clear wide ranges often, so they might seldom follow one tail for long. With those clears taken out, 226 runs on new seeds, of all 35 faults, kept every rule.
+One difference was reproduced. If a log has ever had over 1,000 markers, a tail forgets the excess, and does not show them when others are cleared. The contract asks for few markers, and the servers write only a handful.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| A resize beside a dead node may wait for it (`a77ea5c1`) | Yes. It demanded that the store give up a zone. Forced to that draw, it failed 2 runs of 2, and the new one passed 5 of 5. | Yes, and other draws are unchanged. But no default seed makes that draw any more. |
+| The client of `RandomPipelineTest` tries again after a hang-up (`aca61165`) | Yes, since a server may hang up after an outage. Handshakes were retried in 53 of 2,315 seeds, always within 1.4 s of one. None of those seeds retried a new session's reads. | Not quite. It excuses a hang-up at any time, and no longer lists the directory after one. A version that allows 3 s after an outage, and lists it, passed 300 seeds. |
+| The planted `read-at-a-recent-version` (`c4dc7088`) | Yes. It crashed before it could read stale. | Yes. Seed 6 breaks *fresh*. |
+| The planted `trimmed-feed-goes-unnoticed` names a test (`daf27398`) | No, but 5,000 seeds had stopped reaching it. | The test catches it every time, but random faults cover that code less than they did. With feeds kept for only 0.5 s, seed 67 breaks *event-first* with the defect, and passes without. |
+| A new node is listed on the others (`3ede3015`) | It follows the new rule for a founder. | Yes. |
+
+**[Holding a ping's answer](pings-and-events.md) keeps a real promise.** The checker did not change, and a client now leaves a server whose events are stuck. But the slow write itself is not mended, and no longer fails a run.
+An event can wait for two thirds of the session's timeout where the checker used to allow 5 s. So a pass since then says less about delay than one before.
+
 ## What is left
 
 - A machine that is restored from an image of when it was alone has its old list too. It is then the same in every byte as it was when it was right to serve, so no design can stop it while it hears nobody.
