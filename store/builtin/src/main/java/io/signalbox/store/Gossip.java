@@ -102,7 +102,7 @@ final class Gossip {
     return reports;
   }
 
-  GossipView view(Layout layout, Report own, Predicate<Address> mayAdmit) {
+  GossipView view(Layout layout, Report own, Predicate<Address> mayAdmit, List<Address> seeds) {
     Map<Integer, Report> reports = members(own.clusterId(), layout, own.self().id());
     reports.put(own.self().id(), own);
     List<Member> applicants =
@@ -112,7 +112,11 @@ final class Gossip {
             .filter(it -> mayAdmit.test(it.address()))
             .toList();
     return new GossipView(
-        layout, Collections.unmodifiableMap(reports), lagDetector.requiredRound(), applicants);
+        layout,
+        Collections.unmodifiableMap(reports),
+        lagDetector.requiredRound(),
+        applicants,
+        seeds);
   }
 
   private int span() {

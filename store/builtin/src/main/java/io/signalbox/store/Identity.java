@@ -82,6 +82,10 @@ final class Identity {
     }
   }
 
+  List<Address> nextSeeds() {
+    return nextSeeds;
+  }
+
   /** Any thread may call it. */
   void setNextSeeds(List<Address> seeds) {
     nextSeeds = List.copyOf(seeds);

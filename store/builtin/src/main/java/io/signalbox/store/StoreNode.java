@@ -261,7 +261,8 @@ public final class StoreNode {
   }
 
   private GossipView view() {
-    return gossip.view(identity.layout().orElseThrow(), report(), identity::mayAdmit);
+    return gossip.view(
+        identity.layout().orElseThrow(), report(), identity::mayAdmit, identity.nextSeeds());
   }
 
   private Member self() {

@@ -46,7 +46,7 @@ public final class StoreStatus {
         members.put(report.self().id(), report);
       }
     }
-    this.view = layout.map(it -> new GossipView(it, members, 0, List.of()));
+    this.view = layout.map(it -> new GossipView(it, members, 0, List.of(), List.of()));
   }
 
   /** The layout and its members' reports, unless no node that answers belongs to a store. */

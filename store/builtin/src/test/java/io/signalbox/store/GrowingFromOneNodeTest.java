@@ -70,6 +70,37 @@ class GrowingFromOneNodeTest {
     assertDoesNotServeFrom(old, cluster.addresses());
   }
 
+  /** The operator switches the node off once it is no member, and edits the list only later. */
+  @Test
+  void theOnlyVoterStartsAgainAfterANodeOfItsListWasReplaced() {
+    story.write(5);
+    cluster.add();
+    cluster.add();
+    story.letPass(1000);
+    cluster.losePower(2);
+    cluster.add();
+    story.remove(2);
+    for (int polls = 0; story.view().layout().member(2).isPresent(); polls++) {
+      assertThat(polls).isLessThan(1000);
+      story.letPass(20);
+    }
+
+    cluster.losePower(0);
+    cluster.start(0, cluster.addresses(), cluster.tuning);
+    story.letPass(5000);
+    assertThat(story.tryFreshVersion()).isPresent();
+    story.assertNothingLost();
+  }
+
+  @Test
+  void aNodeMayLeaveAStoreThatWillNotGetMoreVoters() {
+    cluster.add();
+    story.letPass(1000);
+    story.remove(1);
+    story.letPass(1000);
+    assertThat(story.view().layout().ids()).containsExactly(0);
+  }
+
   private void assertDoesNotServeFrom(SimulatedDisk old, List<Address> list) {
     cluster.disks[0] = old;
     cluster.start(0, list, cluster.tuning);

@@ -121,7 +121,9 @@ final class Rebalancer {
   private Optional<Layout> changeMembers(Layout layout, GossipView view) {
     List<Member> members = new ArrayList<>();
     for (Member member : layout.members()) {
-      if (!member.leaving() || layout.needs(member.id())) {
+      if (!member.leaving()
+          || layout.needs(member.id())
+          || isAwaitedAtStart(member, layout, view)) {
         members.add(view.report(member.id()).map(it -> updated(member, it.self())).orElse(member));
       }
     }
@@ -143,6 +145,20 @@ final class Rebalancer {
     return members.equals(layout.members())
         ? Optional.empty()
         : Optional.of(layout.withMembers(List.copyOf(members)));
+  }
+
+  /**
+   * An only voter waits for all its seeds when it starts, and one that has been removed is switched
+   * off for good. So if enough seeds stay for there to be more voters, the second one comes first.
+   */
+  private static boolean isAwaitedAtStart(Member member, Layout layout, GossipView view) {
+    long staying =
+        view.seeds().stream()
+            .filter(seed -> layout.memberAt(seed).filter(Member::leaving).isEmpty())
+            .count();
+    return layout.voters().size() == 1
+        && view.seeds().contains(member.address())
+        && staying >= layout.copies();
   }
 
   /** A node may change its address or its zone. Whether it holds data is for good. */

@@ -1,5 +1,6 @@
 package io.signalbox.store.protocol;
 
+import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Release;
 import io.signalbox.store.layout.Layout;
 import io.signalbox.store.layout.Member;
@@ -21,9 +22,14 @@ import java.util.function.ToLongFunction;
  * @param reports by id, of this node and the members that it can hear now
  * @param requiredRound a node that has not applied this round is lagging: see {@link LagDetector}
  * @param applicants nodes that ask to be admitted
+ * @param seeds those that this node will have at its next start
  */
 public record GossipView(
-    Layout layout, Map<Integer, Report> reports, long requiredRound, List<Member> applicants) {
+    Layout layout,
+    Map<Integer, Report> reports,
+    long requiredRound,
+    List<Member> applicants,
+    List<Address> seeds) {
   /** A disk or a link is slow if it takes this many times as long as the best, plus a margin. */
   private static final int SLOW_FACTOR = 3;
 

@@ -57,6 +57,6 @@ class RebalancerTest {
               Report.Order.NONE,
               Report.Data.NONE));
     }
-    return rebalancer.next(layout, new GossipView(layout, reports, 0, List.of()), 1);
+    return rebalancer.next(layout, new GossipView(layout, reports, 0, List.of(), List.of()), 1);
   }
 }

@@ -98,7 +98,7 @@ class RebalancingTest {
     for (Member member : layout.members()) {
       reports.put(member.id(), report(layout, member, behind.contains(member.id()) ? 1 : NOW));
     }
-    return new GossipView(layout, reports, NOW, List.of());
+    return new GossipView(layout, reports, NOW, List.of(), List.of());
   }
 
   /**

@@ -109,7 +109,7 @@ final class ScriptedVoter {
   /** It hears no member, but a new node that asks to be admitted. */
   void showApplicant(int id) {
     Member applicant = new Member(Member.NO_ID, SimulatedCluster.address(id), "", true, false);
-    node.onView(new GossipView(layout, Map.of(), 0, List.of(applicant)));
+    node.onView(new GossipView(layout, Map.of(), 0, List.of(applicant), List.of()));
     letPass(STEP_MILLIS);
   }
 
