@@ -54,6 +54,15 @@ class ZoneTest {
     story.write(20);
 
     assertThat(subscribed).map(this::zoneOf).hasSize(2).containsOnlyOnce("a");
+
+    // A node that was reset is no candidate at first. This time both of its own zone are.
+    Address far = subscribed.stream().filter(it -> !zoneOf(it).equals("a")).findAny().orElseThrow();
+    story.letPass(5000);
+    subscribed.remove(far);
+    story.cluster.network.reset("zoned", far.host());
+    story.write(20);
+
+    assertThat(subscribed).map(this::zoneOf).hasSize(2).containsOnlyOnce("a");
   }
 
   /** The lost zone has half of the members, but only one of the voters. */
