@@ -48,6 +48,11 @@ The price is that a crash beside a dead voter still stops the store in the secon
 An empty disk and a list of one are what a new store has, so no rule at the start can tell them apart. The only sound rule is that a node with such a list is never one of several.
 So a store's only voter admits only nodes that its `store.nodes` names. It reads that setting again every second, so growing needs no restart.
 
+That mend brought a fault of its own, which 2 of 100,000 new seeds found (3011029 and 3640640). The only voter removed a node of its list, the operator switched that node off,
+and the voter lost power before there was a second one. It then waited for ever for a node that it had itself let go. Not waiting for a removed node would be unsafe, since a new node at the same address
+may have become a voter after the disk was copied. So the removal waits instead: a listed node stays a member until a second node votes, if enough of the list stays for that to happen (`GrowingFromOneNodeTest`).
+A store that is to keep its one voter lets the node go at once, and the operator must then take it off the list.
+
 ## A last reading
 
 Somebody who wrote none of the closing changes read [the early push](cpu-of-a-write.md#pushing-before-applying), and the fault tests that had changed.
@@ -66,11 +71,6 @@ One difference was reproduced. If a log has ever had over 1,000 markers, a tail 
 
 **[Holding a ping's answer](pings-and-events.md) keeps a real promise.** The checker did not change, and a client now leaves a server whose events are stuck. But the slow write itself is not mended, and no longer fails a run.
 An event can wait for two thirds of the session's timeout where the checker used to allow 5 s. So a pass since then says less about delay than one before.
-
-That mend brought a fault of its own, which 2 of 100,000 new seeds found (3011029 and 3640640). The only voter removed a node of its list, the operator switched that node off,
-and the voter lost power before there was a second one. It then waited for ever for a node that it had itself let go. Not waiting for a removed node would be unsafe, since a new node at the same address
-may have become a voter after the disk was copied. So the removal waits instead: a listed node stays a member until a second node votes, if enough of the list stays for that to happen (`GrowingFromOneNodeTest`).
-A store that is to keep its one voter lets the node go at once, and the operator must then take it off the list.
 
 ## What is left
 
