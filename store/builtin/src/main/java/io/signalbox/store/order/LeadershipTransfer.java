@@ -102,7 +102,7 @@ final class LeadershipTransfer {
       return Optional.of("this one is stopping or behind");
     } else if (view.hasSlowLinks(node)) {
       return Optional.of("this one's links are slow");
-    } else if (view.hasSlowDisk(node)) {
+    } else if (view.hasSlowerDiskThanMost(node)) {
       return Optional.of("this one's disk is slow");
     } else if (!layout.voters().contains(node) || Rebalancer.isToStopVoting(layout, view, node)) {
       return Optional.of("this one is to stop voting");

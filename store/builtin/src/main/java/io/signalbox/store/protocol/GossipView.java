@@ -30,7 +30,7 @@ public record GossipView(
     long requiredRound,
     List<Member> applicants,
     List<Address> seeds) {
-  /** A disk or a link is slow if it takes this many times as long as the best, plus a margin. */
+  /** A disk or a link is slow if it takes this many times as long as others, plus a margin. */
   private static final int SLOW_FACTOR = 3;
 
   private static final int SLOW_DISK_MARGIN_MICROS = 3_000;
@@ -85,12 +85,18 @@ public record GossipView(
 
   /** Whether a voter syncs the order log much more slowly than the best of them. */
   public boolean hasSlowDisk(int voter) {
-    return isSlow(voter, report -> report.order().syncMicros(), SLOW_DISK_MARGIN_MICROS);
+    return isSlow(voter, report -> report.order().syncMicros(), 1, SLOW_DISK_MARGIN_MICROS);
+  }
+
+  /** The same beside a majority of them. If most disks are slow, every commit waits for one. */
+  public boolean hasSlowerDiskThanMost(int voter) {
+    int majority = Layout.majority(layout.voters());
+    return isSlow(voter, report -> report.order().syncMicros(), majority, SLOW_DISK_MARGIN_MICROS);
   }
 
   /** Whether a voter reaches the others much more slowly than the best of them. */
   public boolean hasSlowLinks(int voter) {
-    return isSlow(voter, Report::roundTripMicros, SLOW_LINK_MARGIN_MICROS);
+    return isSlow(voter, Report::roundTripMicros, 1, SLOW_LINK_MARGIN_MICROS);
   }
 
   /** Whether every member is heard, and none has ever had an entry. */
@@ -170,16 +176,20 @@ public record GossipView(
         && !report.data().fileRounds().isEmpty();
   }
 
-  private boolean isSlow(int voter, ToLongFunction<Report> micros, long marginMicros) {
-    long best =
+  /** Compares the voter with the slowest among so many of the quickest. */
+  private boolean isSlow(
+      int voter, ToLongFunction<Report> micros, int quickest, long marginMicros) {
+    long others =
         layout.voters().stream()
             .flatMap(node -> report(node).stream())
             .filter(report -> report.order().isJoined())
             .mapToLong(micros)
-            .min()
+            .sorted()
+            .limit(quickest)
+            .max()
             .orElse(0);
     return report(voter)
-        .filter(report -> micros.applyAsLong(report) > SLOW_FACTOR * best + marginMicros)
+        .filter(report -> micros.applyAsLong(report) > SLOW_FACTOR * others + marginMicros)
         .isPresent();
   }
 }
