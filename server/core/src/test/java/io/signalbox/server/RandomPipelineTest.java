@@ -49,6 +49,7 @@ class RandomPipelineTest {
   private boolean hasFewWatches;
   private boolean mayBeFull;
   private int answered;
+  private Duration mayHangUpUntil = Duration.ZERO;
 
   static LongStream seeds() {
     return LongStream.rangeClosed(1, Long.getLong("pipelines.seeds", 20));
@@ -90,19 +91,6 @@ class RandomPipelineTest {
 
     pipelines.forEach(Pipeline::settle);
     assertThat(answered).isGreaterThan(100);
-    System.out.println(
-        "STAT "
-            + answered
-            + " "
-            + rig.count("commit.pipelined")
-            + " "
-            + rig.count("reads.refused")
-            + " "
-            + rig.count("writes.large")
-            + " "
-            + rig.count("batches.forwarded")
-            + " "
-            + rig.count("replies.recovered"));
   }
 
   private void troubleTheStore() {
@@ -114,6 +102,7 @@ class RandomPipelineTest {
       rig.store.setOutage(true);
       rig.runFor(ofMillis(random.nextInt(3000)));
       rig.store.setOutage(false);
+      mayHangUpUntil = rig.now().plusSeconds(3);
     }
   }
 
@@ -262,7 +251,7 @@ class RandomPipelineTest {
       do {
         assertThat(rig.now()).as("a handshake is answered in time").isLessThan(deadline);
         client.beginToConnect(random.nextInt(SERVERS));
-        rig.await(() -> client.wasAnswered() || !client.isConnected());
+        rig.await(() -> client.wasAnswered() || hasHungUp());
       } while (!client.wasAnswered());
     }
 
@@ -275,7 +264,8 @@ class RandomPipelineTest {
         client = new Client(rig, 10_000);
         connect();
         List<Integer> xids = paths.stream().map(it -> client.send(Client.get(it, false))).toList();
-        rig.await(() -> client.hasReply(xids.getLast()) || !client.isConnected());
+        int list = client.send(Client.list(model.directory, false));
+        rig.await(() -> client.hasReply(list) || hasHungUp());
         if (client.isConnected()) {
           Map<String, Node> found = new TreeMap<>();
           for (int i = 0; i < paths.size(); i++) {
@@ -284,9 +274,18 @@ class RandomPipelineTest {
               found.put(paths.get(i), OddRequests.nodeIn(reply));
             }
           }
+          assertThat(client.reply(list).children().stream().map(it -> model.directory + "/" + it))
+              .containsExactlyInAnyOrderElementsOf(found.keySet());
           return found;
         }
       }
+    }
+
+    private boolean hasHungUp() {
+      if (!client.isConnected()) {
+        assertThat(rig.now()).as("only an outage excuses a hang-up").isLessThan(mayHangUpUntil);
+      }
+      return !client.isConnected();
     }
 
     private void startAgain() {
