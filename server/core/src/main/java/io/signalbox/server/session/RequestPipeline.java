@@ -173,7 +173,7 @@ final class RequestPipeline {
     work.read(
         connection.account(),
         batch.toWork(),
-        (look, done) -> ask(batch, version, rearms, look, done),
+        (look, done) -> ask(version, rearms, look, done),
         seen -> {
           if (!seen.isOverweight()) {
             answer(step, seen.version(), seen.result());
@@ -189,7 +189,6 @@ final class RequestPipeline {
   private void readAhead(Step step, boolean rearms) {
     ReadBatch batch = readsOf(step);
     ask(
-        batch,
         ReadRunner.FRESH,
         rearms,
         view -> view.weigh(MAX_OVERLAPPING_BYTES, batch::execute),
@@ -206,12 +205,9 @@ final class RequestPipeline {
                 }));
   }
 
-  private <T> void ask(
-      ReadBatch batch, long version, boolean rearms, Function<ReadView, T> look, Consumer<T> done) {
+  private <T> void ask(long version, boolean rearms, Function<ReadView, T> look, Consumer<T> done) {
     if (rearms) {
-      String listed =
-          batch.calls().getFirst().request() instanceof Request.GetChildren get ? get.path() : null;
-      context.readRunner().readAtLowPriority(listed, version, connection::isOpen, look, done);
+      context.readRunner().readAtLowPriority(version, connection::isOpen, look, done);
     } else {
       context.readRunner().read(version, connection::isOpen, look, done);
     }

@@ -27,7 +27,10 @@ public final class ReadRunner {
   /** Past this many reads under way, those that need a fresh version wait. */
   private static final int MAX_UNDER_WAY = 1024;
 
-  /** The same for reads at low priority: few enough that the other reads do not feel them. */
+  /**
+   * The same for reads at low priority: few enough that the other reads do not feel them. A busy
+   * loop makes over a thousand a second, which must still fit when the store is 50 ms away.
+   */
   private static final int MAX_AT_LOW_PRIORITY = 192;
 
   /**
@@ -48,7 +51,6 @@ public final class ReadRunner {
   private List<Reading<?>> ready = new ArrayList<>();
   private long readyVersion;
 
-  private @Nullable String lastListed;
   private boolean startScheduled;
   private @Nullable ReadRunner forHandshakes;
 
@@ -125,18 +127,10 @@ public final class ReadRunner {
   /**
    * As {@link #read}, but behind a much tighter limit. It is for the reads with which clients set a
    * watch again, because one change can make thousands of sessions do that at once.
-   *
-   * @param listed the directory that it lists, if any. Listings of one directory share their rows.
    */
   public <T> void readAtLowPriority(
-      @Nullable String listed,
-      long version,
-      BooleanSupplier wanted,
-      Function<ReadView, T> look,
-      Consumer<T> done) {
-    int cost = listed == null || listed.equals(lastListed) ? 1 : LISTING_COST;
-    lastListed = listed == null ? lastListed : listed;
-    lowPriority.waiting.add(new Reading<>(lowPriority, cost, version, wanted, look, done));
+      long version, BooleanSupplier wanted, Function<ReadView, T> look, Consumer<T> done) {
+    lowPriority.waiting.add(new Reading<>(lowPriority, 1, version, wanted, look, done));
     scheduleStart();
   }
 

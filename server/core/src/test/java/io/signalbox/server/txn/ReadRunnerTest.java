@@ -15,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 class ReadRunnerTest {
@@ -31,7 +30,7 @@ class ReadRunnerTest {
     loop.execute(
         () -> {
           runner.holdLowPriority(true);
-          runner.readAtLowPriority(null, ReadRunner.FRESH, () -> true, _ -> "herd", answered::add);
+          runner.readAtLowPriority(ReadRunner.FRESH, () -> true, _ -> "herd", answered::add);
           runner.read(ReadRunner.FRESH, () -> true, _ -> "bystander", answered::add);
         });
     simulation.runFor(ofSeconds(1));
@@ -43,23 +42,17 @@ class ReadRunnerTest {
   }
 
   @Test
-  void aHerdThatListsManyDirectoriesIsLetInMoreSlowlyThanOneThatListsOne() {
-    assertThat(admittedAtOnce(_ -> "/one")).isGreaterThan(180);
-    assertThat(admittedAtOnce(number -> "/" + number)).isEqualTo(24);
-  }
-
-  private int admittedAtOnce(IntFunction<String> directory) {
+  void aHerdIsLetInAPartAtATime() {
     Map<ReadView, Set<Integer>> sharing = new LinkedHashMap<>();
     for (int i = 0; i < 1000; i++) {
       int number = i;
       runner.readAtLowPriority(
-          directory.apply(number),
           ReadRunner.FRESH,
           () -> true,
           view -> sharing.computeIfAbsent(view, _ -> new HashSet<>()).add(number),
           _ -> {});
     }
     simulation.runFor(ofSeconds(1));
-    return sharing.values().iterator().next().size();
+    assertThat(sharing.values().iterator().next()).hasSize(192);
   }
 }
