@@ -108,6 +108,60 @@ The 8,993 of seed 7232 and the first *members* run were all of that kind too. `f
 We removed the calls that sync files and directories, and cut the store's power. All three nodes came back with torn logs, a server stopped on the invariant that reads never go back in time, and the run failed, under *recovery*.
 So these power losses do lose what is not synced. But they keep whatever was written past the page cache into blocks that a file already had, which is how the store mostly writes. A disk's own cache was therefore not tested.
 
+## After the last fixes
+
+The second reader repeated the check on `5b918c4`, the round's last code, with the same seeds, rates and schedules, except that *members* was not run again.
+The half-hour run and the simulator's seeds are new. **Every recorded promise held, but `bench greedy` failed, and that is not mended.**
+
+| Run | Node faults | Requests answered | Writes acknowledged to `fleet` | Result |
+|---|---|---|---|---|
+| *power*, on three and six | | 235,200 and 245,294 | 1,461,035 and 1,376,928 | Every promise held. |
+| *network*, on three and six | | 345,034 and 357,276 | 936,218 and 933,911 | Every promise held. |
+| Seed 7181 | 46 | 495,131 | | Every promise held. |
+| Seed 7232 | 37 | 385,979 | | Every promise held. |
+| Half an hour on 32 cores, with `--all-faults --zones 3 --backups`, seed 9501, and 5,000 writes a second from 3,000 sessions | 177 | 1,670,092 | 8,038,313 | Every promise held, and so did 36 backups. |
+| FoundationDB, seed 9201 | 72 | 221,906 | 179,849 | Every promise held, and so did 8 backups. |
+| The simulator, on 100,320 seeds between 5,130,000 and 5,721,671 | 2,324,921 | 312,936,271 | | All passed. |
+| Greedy clients beside chaos, seed 9401 | 21 | 363,250 | | Every promise held. The run ended during the greedy clients' last cleanup, with no wrong answer until then. |
+| `bench greedy --seed 9301` | | | | **It failed:** 398 honest requests waited over 3 s, and one 6.4 s. |
+
+`fleet` found no wrong answer. It counted 784 and 2,363 expired sessions under *power*, 2,032 beside seed 7181, 616 beside seed 7232 and 9 in the half hour.
+Each time, exactly as many had [given up by themselves](#the-expired-sessions).
+
+### All greedy clients at once
+
+Only the stage with all kinds together failed. No kind alone made an honest request wait over 0.8 s. No node stopped, and no honest session expired or lost its connection.
+The long waits ended 13 to 15 s into the stage, and the attacked server's log shows that its loops were up to 1.6 s late.
+
+To find the cause we ran that stage alone, with another seed. The servers are then less warm, and each run shared 8 cores between five nodes and the clients. These runs do not replace the failed one.
+
+| Code and change | Machines | Longest honest wait in each run, s |
+|---|---|---|
+| `5b918c4` | Of 8 cores | 3.1 and 6.1 |
+| With every heap touched in full beforehand | The same | 3.7, 4.6, and over 4.1 in a run that we cut short |
+| Without the kind `heavy-pipelines` | The same | 3.4 and 3.1 |
+| Without that kind | 8 cores of a machine of 32, all four runs at once | 2.3 and 2.3 |
+| `a96308a`, which passed above and lacks that kind | The same | 2.9 and 2.1 |
+
+We first blamed `heavy-pipelines`, which joined the stage after the last pass. It seems to lengthen the waits, but the stage fails without it too.
+We then blamed the server's heap, which grows by 500 MB just then, but touching it beforehand did not help. The older code is no better in two runs, so the earlier passes may have had little to spare.
+
+**The cause was not established.** On the machines of 8 cores the waits always came over 11 s into the stage. The 5,200 connections with unfinished frames hang up after 10 s and come again, and their first sessions expire.
+So that second wave is where we would look next.
+
+### The last changes
+
+The same reader checked the tests that had last been changed, and read the last three changes to the servers and the store. That found no defect in behaviour.
+
+| Change | Is it as strict? |
+|---|---|
+| `RandomPipelineTest` (`9cb9753`) | It is stricter than the version before. Beside the first version, it excuses one more thing, which is a hang-up on a new session's reads within 3 s of an outage. But a handshake may no longer be hung up on at any other time. It passed 200 seeds. |
+| `ZoneTest` (`4a0ffde`) | Yes. It only gained a step, and it fails with its planted defect. |
+| `ReadRunnerTest` (`534fdf9`) | Yes. The assertion that went was about the feature that went. The other now demands exactly 192 reads, where it took any number over 180. |
+
+Three small things are left. `ReadRunner.LISTING_COST` is no longer used, and its comment describes the feature that went. `898dbd4`, by which a leader stays when most disks are slow, brought no test of its own.
+And two planted defects are now caught by named tests, because the simulator's usual seeds no longer reach them. We saw both tests fail.
+
 ## Wrong guesses
 
 That run also reported late events from seven seconds *before* the power loss, which looked like a real defect. They concerned a multi that set one node twice and was never answered.

@@ -89,7 +89,7 @@ Each figure is a run of its own, on a fresh cluster.
 | 24 | 2,916 / 3,473 | 133 / 120 |
 
 The watchers list their directories again some 190,000 times, and that is what bystanders wait behind. But a herd on one directory needs the larger number, since
-its listings share their rows. So a listing now takes eight places, unless it follows one of the same directory.
+its listings share their rows. So we let a listing take eight places, unless it followed one of the same directory. That was too tight for the main job on slow machines, and `534fdf9` took it back.
 
 ## Choice
 
