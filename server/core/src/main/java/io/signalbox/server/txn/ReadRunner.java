@@ -33,12 +33,6 @@ public final class ReadRunner {
    */
   private static final int MAX_AT_LOW_PRIORITY = 192;
 
-  /**
-   * The room that a listing takes at low priority, unless the one before it lists the same
-   * directory.
-   */
-  private static final int LISTING_COST = 8;
-
   private final Loop loop;
   private final Store store;
   private final Tables tables;
