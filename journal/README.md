@@ -99,6 +99,7 @@ new store rides out a slow node, and grows and shrinks while it serves. Its comm
 - [The closing review of the store](closing-review-of-the-store.md), which found writes lost while the voters change
 - [Reading the servers once more](closing-review-of-the-layer.md): seven defects that the checkers had passed
 - [Reading the import, the backup and the audit log](closing-review-of-migration.md): TTL nodes that went early, damage that passed, and a logged password
+- [Closing the second round](closing-the-second-round.md): the last checks, and every goal beside what was measured
 - [Checking the store](checking-the-store.md), and [each trap of its design with what would notice it](store-traps.md)
 - [Comparing with a real ZooKeeper](comparing-with-zookeeper.md)
 - [Stock clients, and other people's tests](other-peoples-tests.md)
@@ -134,6 +135,7 @@ The new store is among [the shaping decisions](#the-decisions-that-shaped-the-sy
 - [Catching up 10,000 watches](many-watches.md) without a look at each
 - [The second round on one machine](second-round-on-one-machine.md): what became slower, and the goals missed
 - [The main job on separate machines](main-job-second-round.md), after the second design: each goal, and why most are missed
+- [A limit for a lost rack that throttled the main job](listing-limit.md), found in the closing runs
 - [Where a write's CPU goes](cpu-of-a-write.md), and the last run on one machine
 
 **Growing, shrinking and upgrading**

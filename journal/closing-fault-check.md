@@ -159,7 +159,7 @@ The same reader checked the tests that had last been changed, and read the last 
 | `ZoneTest` (`4a0ffde`) | Yes. It only gained a step, and it fails with its planted defect. |
 | `ReadRunnerTest` (`534fdf9`) | Yes. The assertion that went was about the feature that went. The other now demands exactly 192 reads, where it took any number over 180. |
 
-Three small things are left. `ReadRunner.LISTING_COST` is no longer used, and its comment describes the feature that went. `898dbd4`, by which a leader stays when most disks are slow, brought no test of its own.
+It found an unused constant, which has since been removed. `898dbd4`, by which a leader stays when most disks are slow, has no test beside the one whose failure led to it.
 And two planted defects are now caught by named tests, because the simulator's usual seeds no longer reach them. We saw both tests fail.
 
 ## Wrong guesses

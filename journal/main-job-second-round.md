@@ -4,7 +4,7 @@
 
 ## Problem
 
-The second design was meant to bring the write p99 at 150,000 writes a second from 76 ms to 25 ([given](goals.md)). This entry sets each of those goals beside what we measured, and says why most are missed.
+The second design was meant to bring the write p99 at 150,000 writes a second from 76 ms to 25 ([given](goals.md)). [The closing runs](closing-the-second-round.md) came later, and found that the later of these commits had [a limit on listings](listing-limit.md). This entry sets each of those goals beside what we measured, and says why most are missed.
 
 ## What was measured
 

@@ -31,5 +31,7 @@ Restoring a reconnected client's watches is exempt. That work would begin again 
 
 ## What it costs
 
+The slow step itself is not cured. Its events may now wait for two thirds of the timeout before the client leaves, and a later pass of the checker does not show that they came within 5 s.
+
 The checker used to notice a starving write by the ping that overtook it. Now that client reconnects, and no promise is broken. `ContentionTest` still bounds such a write's wait, and the checker still counts
-requests that take over 1 s. It also still catches an idle session whose events are never sent, because an answer waits only for a step or for the session's turn to be told.
+requests that take over 1 s. One planted defect, a forwarded write that is never sent again, was no longer caught by the seeds afterwards, so a test now names it. The checker also still catches an idle session whose events are never sent, because an answer waits only for a step or for the session's turn to be told.
