@@ -169,3 +169,8 @@ The new store is among [the shaping decisions](#the-decisions-that-shaped-the-sy
 - [Types in place of nulls](nulls.md), held by NullAway and Error Prone
 - [One client for the test tools](one-test-client.md), which shares no code with the server
 - [Following the guides](following-the-guides.md) from a fresh clone, and the nine things that were wrong
+
+## The bugs of version 0.2
+
+The third round added nothing, and went to bugs that reading and aimed experiments had found. Each entry tells how one showed, its cause, its fix and its test.
+

@@ -14,8 +14,11 @@ import java.util.Optional;
  * <p>Releases send this record to each other, so its components never change.
  */
 public record Release(String version, int oldestFormat, int newestFormat) {
+  /** What this format added may be written only where it, or a later one, is in use. */
+  public static final int FORMAT_0_3 = 3;
+
   /** CONTRIBUTING.md says how to change a format. */
-  public static final Release CURRENT = new Release("0.2.0", 2, 2);
+  public static final Release CURRENT = new Release("0.3.0", 2, 3);
 
   private static final int MINORS_PER_MAJOR = 100;
 

@@ -50,7 +50,8 @@ class FormatTest {
   private static final Path GOLDEN = Path.of("src/test/resources/formats.txt");
 
   private static final Layout LAYOUT =
-      Planner.first(List.of(new Member(0, new Address("host", 2281), "a", true, false)), 3, 2);
+      inThePinnedFormat(
+          Planner.first(List.of(new Member(0, new Address("host", 2281), "a", true, false)), 3, 2));
 
   private final List<String> lines = new ArrayList<>();
   private int counter;
@@ -72,6 +73,12 @@ class FormatTest {
       Files.write(GOLDEN, lines);
     }
     assertThat(lines).containsExactlyElementsOf(Files.readAllLines(GOLDEN));
+  }
+
+  /** A new layout names the newest format, which would change these lines with each release. */
+  private static Layout inThePinnedFormat(Layout it) {
+    return new Layout(
+        it.epoch(), 2, it.copies(), it.nextId(), it.members(), it.voters(), it.placements());
   }
 
   private <T> void pinRecords(Class<T> type) throws ReflectiveOperationException {
