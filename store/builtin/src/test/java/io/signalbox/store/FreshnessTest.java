@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A fresh read sends its queries with its poll, so they may reach a replica that has not applied
@@ -61,6 +63,38 @@ class FreshnessTest {
     write(2);
 
     assertThat(readFresh()).isEqualTo(2);
+  }
+
+  /** The group's last change is never committed yet, and takes longer than a replica waits. */
+  @ParameterizedTest
+  @CsvSource({"120, 110, 130", "250, 233, 215", "500, 465, 430", "500, 70, 250", "2, 500, 480"})
+  void aKeyThatIsSetAllTheTimeCanBeReadWhileTheDisksAreSlow(int first, int second, int third) {
+    int[] syncMillis = {first, second, third};
+    for (int node = 0; node < 3; node++) {
+      story.cluster.disks[node].setSyncTime(
+          story.cluster.simulation, Duration.ofMillis(syncMillis[node]));
+    }
+    int[] acknowledged = {1};
+    writer.loop().execute(() -> keepSetting(2, acknowledged));
+    story.letPass(2000);
+
+    for (int i = 0; i < 20; i++) {
+      int least = acknowledged[0];
+      assertThat(story.time(() -> assertThat(readFresh()).isGreaterThanOrEqualTo(least)))
+          .isLessThan(Duration.ofMillis(300));
+      story.letPass(37);
+    }
+    assertThat(acknowledged[0]).isGreaterThan(10);
+  }
+
+  private void keepSetting(int value, int[] acknowledged) {
+    Mutation set = new Mutation.Set(Story.key(0), new byte[] {(byte) value});
+    writer
+        .store()
+        .commit(
+            Transaction.blind(List.of(set)),
+            outcome -> acknowledged[0] = outcome instanceof Outcome.Committed ? value : 1);
+    writer.loop().schedule(Duration.ofMillis(80), () -> keepSetting(value + 1, acknowledged));
   }
 
   private void write(int value) {
