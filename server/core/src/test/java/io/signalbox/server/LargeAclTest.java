@@ -88,4 +88,17 @@ class LargeAclTest {
     }
     assertThat(mostBytes).isLessThan(16 << 20);
   }
+
+  /** To parse a million digits took a serving loop a minute. */
+  @Test
+  void anX509NameThatNobodyCouldProveIsRefusedUnread() {
+    owner.must(create("/a", PERSISTENT));
+
+    assertThat(owner.outcomes(setAcl("/a", named(60_000)), setAcl("/a", named(4000))))
+        .containsExactly(ErrorCode.INVALID_ACL, ErrorCode.OK);
+  }
+
+  private static ACL named(int digits) {
+    return new ACL(AclTest.ALL, new Id("x509", "1.2." + "9".repeat(digits) + "=x"));
+  }
 }

@@ -53,6 +53,15 @@ public final class Schemes {
     };
   }
 
+  /**
+   * As {@link #userOf}, for an operator's eyes. A digest's secret that had no colon is its own user
+   * name, and so is left out.
+   */
+  public static String publicUserOf(Id id) {
+    String user = userOf(id);
+    return id.getScheme().equals(DIGEST) && digestOf(user.getBytes(UTF_8)).equals(id) ? "" : user;
+  }
+
   static boolean isAnyone(Id id) {
     return WORLD.equals(id.getScheme()) && "anyone".equals(id.getId());
   }
@@ -97,7 +106,11 @@ public final class Schemes {
     return MessageDigest.isEqual(offered.getBytes(UTF_8), known.getBytes(UTF_8));
   }
 
+  /** The JDK's parser takes quadratic time, and no connection can prove a longer name anyway. */
   private static boolean isDistinguishedName(String name) {
+    if (name.length() > Credentials.MAX_CHARS) {
+      return false;
+    }
     try {
       new X500Principal(name);
       return true;

@@ -9,8 +9,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
 import org.apache.zookeeper.proto.SetACLRequest;
@@ -28,6 +31,12 @@ public final class Acls {
 
   /** Bounds what the scheme "auth" makes of a few bytes, in each step of a multi. */
   private static final int MAX_EXPANDED_CHARS = 2 * Credentials.MAX_CHARS;
+
+  /** Finds duplicates quickly even if a client picks ids whose hashes collide. */
+  private static final Comparator<ACL> ENTRY_ORDER =
+      Comparator.comparingInt(ACL::getPerms)
+          .thenComparing(entry -> entry.getId().getScheme())
+          .thenComparing(entry -> entry.getId().getId());
 
   private static final int ALL_PERMISSIONS = 31;
   private static final List<ACL> OPEN_ENTRIES = anyone(ALL_PERMISSIONS);
@@ -47,19 +56,23 @@ public final class Acls {
     if (acl.isEmpty() || acl.size() > MAX_ENTRIES) {
       return Optional.empty();
     }
+    Set<ACL> seen = new TreeSet<>(ENTRY_ORDER);
     List<ACL> entries = new ArrayList<>();
     int expandedChars = 0;
-    for (ACL entry : acl.stream().map(Acls::withoutNulls).distinct().toList()) {
+    int parsedChars = 0;
+    for (ACL entry : acl.stream().map(Acls::withoutNulls).filter(seen::add).toList()) {
       if (entry.getId().getScheme().equals(Schemes.AUTH)) {
         expandedChars += author.chars();
         if (author.proven().isEmpty() || expandedChars > MAX_EXPANDED_CHARS) {
           return Optional.empty();
         }
         author.proven().forEach(id -> entries.add(new ACL(entry.getPerms(), id)));
-      } else if (Schemes.isValid(entry.getId())) {
-        entries.add(entry);
       } else {
-        return Optional.empty();
+        parsedChars += entry.getId().getId().length();
+        if (parsedChars > MAX_BYTES || !Schemes.isValid(entry.getId())) {
+          return Optional.empty();
+        }
+        entries.add(entry);
       }
     }
     return keep(entries);
@@ -118,7 +131,7 @@ public final class Acls {
     return OPEN_ENTRIES.getFirst().equals(entry);
   }
 
-  /** Some clients send an empty string as null, which these records cannot hash. */
+  /** Some clients send an empty string as null, which cannot be compared. */
   private static ACL withoutNulls(ACL entry) {
     Id id = entry.getId();
     return new ACL(
