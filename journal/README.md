@@ -175,3 +175,4 @@ The new store is among [the shaping decisions](#the-decisions-that-shaped-the-sy
 The third round added nothing, and went to bugs that reading and aimed experiments had found. Each entry tells how one showed, its cause, its fix and its test.
 
 - [One long x509 name froze a serving loop](bug-long-x509-name-froze-a-server.md)
+- [200 watch lists ran a server out of memory](bug-watch-lists-killed-a-server.md)

@@ -19,10 +19,15 @@ import io.signalbox.server.config.MemoryShares;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.wireclient.Op;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.zookeeper.data.ACL;
+import org.apache.zookeeper.data.Id;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server with 32 MB for buffers and 30 MB for watches, and clients that want more. */
 class MemoryBudgetTest {
@@ -138,5 +143,33 @@ class MemoryBudgetTest {
     Duration start = rig.now();
     honest.must(ops);
     return rig.now().minus(start);
+  }
+
+  /** Each of these is under 1 MB on the wire, and over 7 MB in the heap. */
+  @ParameterizedTest
+  @ValueSource(strings = {"watches", "steps", "reads", "entries"})
+  void aRequestCountsForWhatItBecomes(String elements) {
+    List<Client> greedy = Stream.generate(() -> rig.connect(0)).limit(8).toList();
+    List<String> paths = IntStream.range(0, 55_000).mapToObj(i -> "/" + i).toList();
+    ACL entry = new ACL(0, new Id("", ""));
+    Op request =
+        switch (elements) {
+          case "watches" -> honest.setWatches(paths, List.of(), List.of());
+          case "steps" -> Client.multi(times(55_000, _ -> Client.delete("")));
+          case "reads" -> multiRead(times(55_000, _ -> get("/", false)));
+          default -> Client.setAcl("/", Collections.nCopies(55_000, entry).toArray(ACL[]::new));
+        };
+    rig.store.setOutage(true);
+
+    greedy.forEach(client -> client.send(request));
+    rig.runFor(ofMillis(200));
+
+    assertThat(greedy).filteredOn(Client::isConnected).hasSizeLessThanOrEqualTo(4);
+    assertThat(honest.isConnected()).isTrue();
+  }
+
+  @Test
+  void aWatchThatIsListedOverAndOverCountsOnce() {
+    honest.must(honest.setWatches(Collections.nCopies(200_000, "/"), List.of(), List.of()));
   }
 }

@@ -45,6 +45,12 @@ public record Call(int xid, Request request, ByteBuffer frame) {
    */
   public static final int MAX_FRAME_BYTES = 8 << 20;
 
+  /** What a decoded call takes in the heap besides its frame and one more copy of those bytes. */
+  private static final int OVERHEAD_BYTES = 200;
+
+  /** The same for each step, ACL entry and listed watch, which may be a few bytes on the wire. */
+  private static final int ELEMENT_BYTES = 128;
+
   /** Reads any frame but the first. The result is empty if there is not even a header to answer. */
   public static Optional<Call> decode(ByteBuffer frame) {
     InputArchive in = Jute.reader(frame);
@@ -76,6 +82,28 @@ public record Call(int xid, Request request, ByteBuffer frame) {
 
   public int sizeBytes() {
     return frame.remaining();
+  }
+
+  /** About what it takes in the heap while it waits and is served. */
+  public long weightBytes() {
+    return OVERHEAD_BYTES + 2L * sizeBytes() + (long) ELEMENT_BYTES * elements(request);
+  }
+
+  /** Leaves out the one entry that every ACL has. */
+  private static int elements(Request request) {
+    return switch (request) {
+      case Request.Create create -> Math.max(0, create.acl().size() - 1);
+      case Request.SetAcl set -> Math.max(0, set.acl().size() - 1);
+      case Request.Multi multi -> multi.steps().stream().mapToInt(it -> 1 + elements(it)).sum();
+      case Request.MultiRead multi -> multi.steps().size();
+      case Request.SetWatches set ->
+          set.data().size()
+              + set.exist().size()
+              + set.child().size()
+              + set.persistent().size()
+              + set.recursive().size();
+      default -> 0;
+    };
   }
 
   private static Request request(int opCode, InputArchive in) throws IOException {
@@ -256,7 +284,8 @@ public record Call(int xid, Request request, ByteBuffer frame) {
     return Objects.requireNonNullElse(list, List.of());
   }
 
+  /** To list a watch twice means no more than to list it once. */
   private static List<String> texts(@Nullable List<String> texts) {
-    return list(texts).stream().map(Call::text).toList();
+    return list(texts).stream().map(Call::text).distinct().toList();
   }
 }

@@ -24,7 +24,7 @@ public sealed interface AuditEvent {
       implements AuditEvent {
     @Override
     public long heldBytes() {
-      return 200 + 2L * write.sizeBytes() + reply.body().length;
+      return write.weightBytes() + reply.body().length;
     }
   }
 
@@ -35,7 +35,7 @@ public sealed interface AuditEvent {
   record Unanswered(long session, Credentials who, Call write) implements AuditEvent {
     @Override
     public long heldBytes() {
-      return 200 + 2L * write.sizeBytes();
+      return write.weightBytes();
     }
   }
 

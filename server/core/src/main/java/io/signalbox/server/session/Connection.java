@@ -41,7 +41,7 @@ final class Connection implements Link.Receiver {
   /** Twice the deepest pipeline that known applications keep. */
   private static final int MAX_WAITING_CALLS = 2048;
 
-  private static final int MAX_WAITING_BYTES = 2 * Call.DEFAULT_MAX_FRAME_BYTES;
+  private static final int MAX_WAITING_BYTES = 4 * Call.DEFAULT_MAX_FRAME_BYTES;
 
   /** How long a client has for its handshake, and the store for admitting it. */
   private static final Duration MAX_GREETING = Duration.ofSeconds(20);
@@ -154,7 +154,7 @@ final class Connection implements Link.Receiver {
     return inbox.isEmpty()
         || (inbox.size() < MAX_WAITING_CALLS
             && waitingBytes < MAX_WAITING_BYTES
-            && registry.hasRoomInInbox(ConnectionRegistry.weigh(inbox.size(), waitingBytes)));
+            && registry.hasRoomInInbox(waitingBytes));
   }
 
   private void enter(ByteBuffer frame, long sinceNanos) {
@@ -163,8 +163,8 @@ final class Connection implements Link.Receiver {
 
   private void enter(Call call, long sinceNanos) {
     inbox.add(new Waiting(call, heardNanos, sinceNanos));
-    waitingBytes += call.sizeBytes();
-    registry.noteWaiting(1, call.sizeBytes());
+    waitingBytes += call.weightBytes();
+    registry.noteWaiting(call.weightBytes());
   }
 
   private void process() {
@@ -202,7 +202,7 @@ final class Connection implements Link.Receiver {
     boolean isHeldUp = outbox.isEmpty() || !link.isWritable();
     account.hold(
         link.unfinishedBytes(),
-        backlog.heldBytes() + ConnectionRegistry.weigh(inbox.size(), waitingBytes),
+        backlog.heldBytes() + waitingBytes,
         outbox.bytes() + (isHeldUp ? watches.undeliveredBytes() : 0),
         link.unsentBytes());
   }
@@ -334,9 +334,9 @@ final class Connection implements Link.Receiver {
   /** Queues the reply to the oldest unanswered call. Clients ignore a zxid of zero. */
   void answer(long zxid, Reply reply) {
     Waiting answered = inbox.remove();
-    waitingBytes -= answered.call.sizeBytes();
+    waitingBytes -= answered.call.weightBytes();
     if (isOpen()) {
-      registry.noteWaiting(-1, -answered.call.sizeBytes());
+      registry.noteWaiting(-answered.call.weightBytes());
       audit().answered(answered.call, zxid, reply);
     }
     registry.noteAnswered(answered.call.request(), answered.sinceNanos);
@@ -483,7 +483,7 @@ final class Connection implements Link.Receiver {
       watchdog.cancel();
       backlog.clear();
       registry.remove(this);
-      registry.noteWaiting(-inbox.size(), -waitingBytes);
+      registry.noteWaiting(-waitingBytes);
       inbox.forEach(waiting -> audit().abandoned(waiting.call));
       account.close();
       if (link.unsentBytes() <= 2 * Link.MAX_UNSENT_BYTES || retiring) {

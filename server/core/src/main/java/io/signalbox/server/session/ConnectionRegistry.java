@@ -52,9 +52,6 @@ public final class ConnectionRegistry {
    */
   private static final int MIN_INBOX_BYTES = 8 * 1024;
 
-  /** What a waiting call takes in the heap besides its frame and one decoded copy. */
-  private static final int CALL_OVERHEAD_BYTES = 200;
-
   private final Loop loop;
   private final Set<Connection> connections = new LinkedHashSet<>();
 
@@ -149,20 +146,15 @@ public final class ConnectionRegistry {
     return watchBudget;
   }
 
-  /** What calls take in the heap once they are decoded. */
-  static long weigh(int calls, long frameBytes) {
-    return (long) calls * CALL_OVERHEAD_BYTES + 2 * frameBytes;
-  }
-
   /** Whether an inbox of this weight may take another call. */
   boolean hasRoomInInbox(long weightBytes) {
     return weightBytes < MIN_INBOX_BYTES
         || FairShare.admits(weightBytes, waitingBytes, INBOX_POOL_BYTES);
   }
 
-  /** Calls have begun to wait, or with negative numbers have ceased to. */
-  void noteWaiting(int calls, long frameBytes) {
-    waitingBytes += weigh(calls, frameBytes);
+  /** Calls have begun to wait, or with a negative weight have ceased to. */
+  void noteWaiting(long weightBytes) {
+    waitingBytes += weightBytes;
   }
 
   /** A client cannot tell why its connection has closed, so the operator must be able to. */
