@@ -36,6 +36,12 @@ public final class ServerAdmin implements PeerPort.Reporter {
   /** As long as a server waits for a tick before it says that it has lost the store. */
   private static final Duration MAX_PROBE = Duration.ofSeconds(2);
 
+  /**
+   * A census visits every connection, and anybody may ask for one. So the loops rest after each,
+   * for many times as long as it took.
+   */
+  private static final Duration REST_A_CONNECTION = Duration.ofNanos(20_000);
+
   private final Loop loop;
   private final Timekeeper timekeeper;
   private final TreeSizeEstimator survey;
@@ -48,6 +54,8 @@ public final class ServerAdmin implements PeerPort.Reporter {
 
   private final Member self;
   private final long startedNanos;
+  private final List<Consumer<ClientStats>> awaitingCensus = new ArrayList<>();
+  private boolean isInCensus;
   private volatile String name;
   private volatile String version = "unknown";
 
@@ -148,10 +156,30 @@ public final class ServerAdmin implements PeerPort.Reporter {
     }
   }
 
+  /** All who ask before the next census begins share it. */
   public void clientStats(Consumer<ClientStats> done) {
-    this.<ClientStats>askAll(
-        (registry, answer) -> answer.accept(registry.clientStats()),
-        all -> done.accept(all.stream().reduce(ClientStats::plus).orElseThrow()));
+    loop.execute(
+        () -> {
+          awaitingCensus.add(done);
+          if (!isInCensus) {
+            takeCensus();
+          }
+        });
+  }
+
+  private void takeCensus() {
+    List<Consumer<ClientStats>> askers = List.copyOf(awaitingCensus);
+    awaitingCensus.clear();
+    isInCensus = !askers.isEmpty();
+    if (isInCensus) {
+      this.<ClientStats>askAll(
+          (registry, answer) -> answer.accept(registry.clientStats()),
+          all -> {
+            ClientStats sum = all.stream().reduce(ClientStats::plus).orElseThrow();
+            loop.schedule(REST_A_CONNECTION.multipliedBy(sum.clients().size()), this::takeCensus);
+            askers.forEach(asker -> asker.accept(sum));
+          });
+    }
   }
 
   @Override

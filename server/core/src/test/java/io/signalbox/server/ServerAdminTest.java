@@ -18,6 +18,8 @@ import io.signalbox.server.report.Latencies;
 import io.signalbox.server.report.TreeSizeEstimator;
 import io.signalbox.wireclient.Op;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -47,6 +49,21 @@ class ServerAdminTest {
     assertThat(clientStats.reads().count()).isEqualTo(2);
     assertThat(clientStats.received()).as("two handshakes, and five requests").isEqualTo(7);
     assertThat(clientStats.sent()).as("their answers, and an event").isEqualTo(8);
+  }
+
+  /** Each census costs the serving loops a visit to every connection. */
+  @Test
+  void aCrowdOfAskersSharesAFewCensuses() {
+    IntStream.range(0, 200).forEach(_ -> rig.connect(0));
+    List<ClientStats> answers = new ArrayList<>();
+
+    for (int i = 0; i < 1000; i++) {
+      admin.clientStats(answers::add);
+      rig.runFor(Duration.ofNanos(20_000));
+    }
+    rig.await(() -> answers.size() == 1000);
+
+    assertThat(answers.stream().map(ClientStats::reads).distinct().count()).isLessThan(10);
   }
 
   @Test

@@ -64,14 +64,13 @@ public final class FourLetterWords {
         "isro", () -> Role.ask(server::status).thenApply(it -> it.isReady() ? "rw" : "null"));
     answers.put("envi", () -> completedFuture(environment()));
     answers.put("conf", () -> clientPort.thenApply(this::configured));
-    answers.put("srvr", () -> ifServing(figures -> summary(figures, "")));
+    answers.put("srvr", ifServing(figures -> summary(figures, "")));
     answers.put(
         "stat",
-        () ->
-            ifServing(
-                figures -> summary(figures, "Clients:\n" + clients(figures.clientStats(), false))));
-    answers.put("cons", () -> ifServing(figures -> clients(figures.clientStats(), true)));
-    answers.put("mntr", () -> ifServing(this::monitor));
+        ifServing(
+            figures -> summary(figures, "Clients:\n" + clients(figures.clientStats(), false))));
+    answers.put("cons", ifServing(figures -> clients(figures.clientStats(), true)));
+    answers.put("mntr", ifServing(this::monitor));
     List<String> allowed = configuration.get(Settings.SERVER_WORDS);
     answers.replaceAll(
         (word, answer) ->
@@ -83,9 +82,12 @@ public final class FourLetterWords {
     return Map.copyOf(answers);
   }
 
-  private CompletionStage<String> ifServing(Function<ServerMetrics, String> render) {
-    return ServerMetrics.gather(server)
-        .thenApplyAsync(it -> it.status().isReady() ? render.apply(it) : NOT_SERVING);
+  private Supplier<CompletionStage<String>> ifServing(Function<ServerMetrics, String> render) {
+    return new SharedAnswer(
+            () ->
+                ServerMetrics.gather(server)
+                    .thenApplyAsync(it -> it.status().isReady() ? render.apply(it) : NOT_SERVING))
+        ::get;
   }
 
   /** The mean is a whole number, as it was until 3.6: older parsers take no other. */

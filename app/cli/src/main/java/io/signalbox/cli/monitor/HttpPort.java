@@ -58,14 +58,14 @@ public final class HttpPort {
       new Response(404, "There are /live, /ready and /metrics\n");
 
   private final List<Role> roles;
-  private final PrometheusMeterRegistry meters;
+  private final SharedAnswer metrics;
   private final Optional<HttpHandler> console;
 
   private HttpPort(
       List<Role> roles, PrometheusMeterRegistry meters, Optional<HttpHandler> console) {
     this.console = console;
     this.roles = roles;
-    this.meters = meters;
+    this.metrics = new SharedAnswer(() -> CompletableFuture.completedFuture(meters.scrape()));
   }
 
   /** Listens for as long as the process lives, and tells its URL. */
@@ -131,7 +131,10 @@ public final class HttpPort {
       return switch (path) {
         case "/live" -> readiness(false);
         case "/ready" -> readiness(true);
-        case "/metrics" -> new Response(200, meters.scrape());
+        case "/metrics" -> {
+          String text = metrics.get().join();
+          yield new Response(text.equals(SharedAnswer.BUSY) ? 503 : 200, text);
+        }
         default -> NOT_FOUND;
       };
     } catch (CompletionException failure) {
