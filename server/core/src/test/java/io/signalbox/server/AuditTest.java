@@ -106,6 +106,24 @@ class AuditTest {
   }
 
   @Test
+  void aRefusedMultiTakesAFewShortLinesWhoeverSendsIt() {
+    client.must(auth("digest", "\n".repeat(3000) + ":secret"), auth("digest", "ann:secret"));
+    client.call(multi(Client.times(50_000, _ -> delete(""))));
+
+    assertThat(String.join("\n", lines).length()).isLessThan(10_000);
+    assertThat(lines).anyMatch(line -> line.contains("digest:ann"));
+    assertThat(lines.getLast()).contains("operation=multi\tsteps=50000\terror=bad_arguments");
+  }
+
+  @Test
+  void aSecretWithoutAUserNameIsNotShown() {
+    client.must(auth("digest", "baresecret"), create("/a", PERSISTENT));
+
+    assertThat(lines.getLast()).contains("user=digest:");
+    assertThat(lines).noneMatch(line -> line.contains("baresecret"));
+  }
+
+  @Test
   void aClientCannotHideAWriteByHangingUp() {
     client.must(create("/a", PERSISTENT));
     ModelStore.Hold hold = rig.store.holdNext(Rig.touching("/a"));

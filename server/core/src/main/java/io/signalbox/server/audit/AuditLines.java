@@ -21,6 +21,12 @@ public final class AuditLines {
   /** Longer than any valid path or list of ids. A refused request may hold megabytes of either. */
   private static final int MAX_VALUE_CHARS = 8192;
 
+  /** Every line of a client repeats its user names, so they must not be most of the line. */
+  private static final int MAX_USER_CHARS = 256;
+
+  /** A refused multi has changed nothing, and needs no permission. */
+  private static final int MAX_REFUSED_STEPS = 16;
+
   private static final String PERMISSION_LETTERS = "rwcda";
 
   /** By the flags of a create. */
@@ -46,10 +52,12 @@ public final class AuditLines {
                   + (granted ? SUCCESS : FAILURE));
       case AuditEvent.Authenticated(long session, var who, boolean accepted) ->
           lines.accept(
-              actor(session, who) + field("operation", "auth") + (accepted ? SUCCESS : FAILURE));
+              newestActor(session, who)
+                  + field("operation", "auth")
+                  + (accepted ? SUCCESS : FAILURE));
       case AuditEvent.Answered answered -> answered(answered, lines);
       case AuditEvent.Unanswered(long session, var who, var write) ->
-          writes(actor(session, who), write.request(), List.of(), "result=unknown", lines);
+          writes(actor(session, who), steps(write.request()), List.of(), "result=unknown", lines);
       case AuditEvent.Ended(long session, boolean expired) ->
           lines.accept(
               session(session)
@@ -72,18 +80,30 @@ public final class AuditLines {
         outcome.isOk()
             ? field("zxid", "0x" + Long.toHexString(event.zxid())) + SUCCESS
             : field("error", outcome.error().name().toLowerCase(Locale.ROOT)) + FAILURE;
-    writes(actor(event.session(), event.who()), request, outcome.createdPaths(), result, lines);
+    String actor = actor(event.session(), event.who());
+    List<? extends Request> steps = steps(request);
+    if (outcome.isOk() || steps.size() <= MAX_REFUSED_STEPS) {
+      writes(actor, steps, outcome.createdPaths(), result, lines);
+    } else {
+      writes(actor, steps.subList(0, MAX_REFUSED_STEPS), List.of(), result, lines);
+      String count = field("steps", Integer.toString(steps.size()));
+      lines.accept(actor + field("operation", "multi") + count + result);
+    }
+  }
+
+  private static List<? extends Request> steps(Request write) {
+    return write instanceof Request.Multi multi ? multi.steps() : List.of(write);
   }
 
   /** The created paths, if they are known, have the numbers that sequential nodes were given. */
   private static void writes(
       String actor,
-      Request request,
+      List<? extends Request> steps,
       List<String> createdPaths,
       String result,
       Consumer<String> lines) {
     var created = createdPaths.iterator();
-    for (Request step : request instanceof Request.Multi multi ? multi.steps() : List.of(request)) {
+    for (Request step : steps) {
       String what =
           switch (step) {
             case Request.Create create ->
@@ -122,35 +142,51 @@ public final class AuditLines {
         }
       }
       Id id = entry.getId();
-      String user = id.getScheme() == null || id.getId() == null ? "" : Schemes.userOf(id);
+      String user = id.getScheme() == null || id.getId() == null ? "" : Schemes.publicUserOf(id);
       entries.add(id.getScheme() + ":" + user + ":" + letters);
     }
     return field("acl", entries.toString());
   }
 
   private static String actor(long session, Credentials who) {
-    String users = String.join(",", who.provenNames());
+    return actor(session, String.join(",", who.provenNames()), who.address());
+  }
+
+  /** A login's line shows the name that it adds, so that no name can hide behind the others. */
+  private static String newestActor(long session, Credentials who) {
+    List<String> names = who.provenNames();
+    String all = String.join(",", names);
+    boolean fits = names.size() < 2 || field("", all).length() <= MAX_USER_CHARS;
+    return actor(session, fits ? all : "...," + names.getLast(), who.address());
+  }
+
+  private static String actor(long session, String users, String address) {
     return session(session)
-        + (users.isEmpty() ? "" : field("user", users))
-        + field("ip", who.address());
+        + (users.isEmpty() ? "" : field("user", users, MAX_USER_CHARS))
+        + field("ip", address);
   }
 
   private static String session(long id) {
     return field("session", "0x" + Long.toHexString(id));
   }
 
-  /** Clients choose most values, and must not be able to forge a field or a line with them. */
   private static String field(String key, String value) {
-    StringBuilder field = new StringBuilder(key.length() + value.length() + 2);
-    field.append(key).append('=');
-    for (int i = 0; i < Math.min(value.length(), MAX_VALUE_CHARS); i++) {
-      char next = value.charAt(i);
+    return field(key, value, MAX_VALUE_CHARS);
+  }
+
+  /** Clients choose most values, and must not be able to forge a field or a line with them. */
+  private static String field(String key, String value, int maxChars) {
+    StringBuilder field = new StringBuilder(key.length() + Math.min(value.length(), maxChars) + 2);
+    int end = field.append(key).append('=').length() + maxChars;
+    int taken = 0;
+    while (taken < value.length() && field.length() < end) {
+      char next = value.charAt(taken++);
       if (Character.isISOControl(next) || next == '\\' || next == '\u2028' || next == '\u2029') {
         field.append("\\u%04x".formatted((int) next));
       } else {
         field.append(next);
       }
     }
-    return field.append(value.length() > MAX_VALUE_CHARS ? "...\t" : "\t").toString();
+    return field.append(taken < value.length() ? "...\t" : "\t").toString();
   }
 }

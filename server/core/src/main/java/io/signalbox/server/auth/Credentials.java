@@ -51,7 +51,7 @@ public record Credentials(List<Id> ids) {
 
   /** The {@linkplain #proven proven} ids as an operator may see them, without their secrets. */
   public List<String> provenNames() {
-    return proven().stream().map(id -> id.getScheme() + ":" + Schemes.userOf(id)).toList();
+    return proven().stream().map(id -> id.getScheme() + ":" + Schemes.publicUserOf(id)).toList();
   }
 
   /** The address that the connection came from. */
@@ -70,6 +70,9 @@ public record Credentials(List<Id> ids) {
   /** A digest is enough to guess its password from. */
   @Override
   public String toString() {
-    return ids.stream().map(id -> id.getScheme() + ":" + Schemes.userOf(id)).toList().toString();
+    return ids.stream()
+        .map(id -> id.getScheme() + ":" + Schemes.publicUserOf(id))
+        .toList()
+        .toString();
   }
 }
