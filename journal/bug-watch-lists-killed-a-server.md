@@ -6,9 +6,9 @@
 
 **Cause.** A waiting call counted as twice its frame, but five bytes of such a list become over a hundred in the heap. A multi's steps and an ACL's entries swell too.
 
-**Fix.** `Call.weightBytes` adds 128 bytes for each listed watch, step and ACL entry, and the inbox, the buffer budget and the audit log's queue all count that. A watch that is listed
+**Fix.** `Call.weightBytes` adds 128 bytes for each listed watch and ACL entry, and 64 for each step, and the inbox, the buffer budget and the audit log's queue all count that. A watch that is listed
 twice is dropped when the call is decoded.
 
-**Cost.** A multi of very many tiny steps counts for up to five times as much, so a server that is short of memory hangs up on its sender sooner.
+**Cost.** A multi of very many tiny steps counts for up to three times as much, so a server that is short of memory hangs up on its sender sooner.
 
 **Test.** `MemoryBudgetTest.aRequestCountsForWhatItBecomes`.

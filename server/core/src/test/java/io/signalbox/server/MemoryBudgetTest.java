@@ -145,7 +145,7 @@ class MemoryBudgetTest {
     return rig.now().minus(start);
   }
 
-  /** Each of these is under 1 MB on the wire, and over 7 MB in the heap. */
+  /** Each of these is under 1 MB on the wire, and over 5 MB in the heap. */
   @ParameterizedTest
   @ValueSource(strings = {"watches", "steps", "reads", "entries"})
   void aRequestCountsForWhatItBecomes(String elements) {
@@ -164,7 +164,7 @@ class MemoryBudgetTest {
     greedy.forEach(client -> client.send(request));
     rig.runFor(ofMillis(200));
 
-    assertThat(greedy).filteredOn(Client::isConnected).hasSizeLessThanOrEqualTo(4);
+    assertThat(greedy).filteredOn(Client::isConnected).hasSizeLessThanOrEqualTo(6);
     assertThat(honest.isConnected()).isTrue();
   }
 

@@ -48,8 +48,10 @@ public record Call(int xid, Request request, ByteBuffer frame) {
   /** What a decoded call takes in the heap besides its frame and one more copy of those bytes. */
   private static final int OVERHEAD_BYTES = 200;
 
-  /** The same for each step, ACL entry and listed watch, which may be a few bytes on the wire. */
-  private static final int ELEMENT_BYTES = 128;
+  /** The same for each ACL entry and listed watch, which may be a few bytes on the wire. */
+  private static final long ELEMENT_BYTES = 128;
+
+  private static final long STEP_BYTES = 64;
 
   /** Reads any frame but the first. The result is empty if there is not even a header to answer. */
   public static Optional<Call> decode(ByteBuffer frame) {
@@ -86,22 +88,23 @@ public record Call(int xid, Request request, ByteBuffer frame) {
 
   /** About what it takes in the heap while it waits and is served. */
   public long weightBytes() {
-    return OVERHEAD_BYTES + 2L * sizeBytes() + (long) ELEMENT_BYTES * elements(request);
+    return OVERHEAD_BYTES + 2L * sizeBytes() + partsBytes(request);
   }
 
-  /** Leaves out the one entry that every ACL has. */
-  private static int elements(Request request) {
+  private static long partsBytes(Request request) {
     return switch (request) {
-      case Request.Create create -> Math.max(0, create.acl().size() - 1);
-      case Request.SetAcl set -> Math.max(0, set.acl().size() - 1);
-      case Request.Multi multi -> multi.steps().stream().mapToInt(it -> 1 + elements(it)).sum();
-      case Request.MultiRead multi -> multi.steps().size();
+      case Request.Create create -> ELEMENT_BYTES * create.acl().size();
+      case Request.SetAcl set -> ELEMENT_BYTES * set.acl().size();
+      case Request.Multi multi ->
+          multi.steps().stream().mapToLong(it -> STEP_BYTES + partsBytes(it)).sum();
+      case Request.MultiRead multi -> STEP_BYTES * multi.steps().size();
       case Request.SetWatches set ->
-          set.data().size()
-              + set.exist().size()
-              + set.child().size()
-              + set.persistent().size()
-              + set.recursive().size();
+          ELEMENT_BYTES
+              * (set.data().size()
+                  + set.exist().size()
+                  + set.child().size()
+                  + set.persistent().size()
+                  + set.recursive().size());
       default -> 0;
     };
   }
