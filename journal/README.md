@@ -178,3 +178,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [200 watch lists ran a server out of memory](bug-watch-lists-killed-a-server.md)
 - [Four-letter words froze a server](bug-four-letter-words-froze-a-server.md)
 - [One refused multi rotated the audit log away](bug-one-refused-multi-wiped-the-audit-log.md)
+- [Two processes spoke as one member](bug-two-processes-spoke-as-one-member.md)

@@ -4,6 +4,7 @@ import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
 import io.signalbox.store.layout.Layout;
 import io.signalbox.store.layout.Member;
+import io.signalbox.store.order.OrderNode;
 import io.signalbox.store.protocol.Codec;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.OrderMessage;
@@ -197,16 +198,22 @@ final class Frontend {
       } else if (published.filter(it -> it.layout.members().size() == 1).isPresent()) {
         // It may be running from an old disk, whose log must not meet the store's: see Identity.
         refuse("this node knows of no other member");
+      } else if (message instanceof Message.Stamped stamped) {
+        orderNodeFor(sender).ifPresent(it -> it.receive(sender.node(), stamped));
       } else if (message instanceof OrderMessage order) {
-        Codec.require(
-            sender.node() >= 0 && parts.filter(it -> it.self() == sender.node()).isEmpty(),
-            "a peer");
-        carriesOrderLog = parts.isPresent();
-        parts.ifPresent(it -> it.order().receive(sender.node(), order));
+        orderNodeFor(sender).ifPresent(it -> it.receive(sender.node(), order));
       } else {
         Codec.require(message instanceof Message.ToData, "a message between nodes");
         parts.ifPresent(it -> it.data().receive(sender.node(), (Message.ToData) message));
       }
+    }
+
+    private Optional<OrderNode> orderNodeFor(Message.Hello sender) {
+      Optional<NodeComponents> parts = published.map(Published::components);
+      Codec.require(
+          sender.node() >= 0 && parts.filter(it -> it.self() == sender.node()).isEmpty(), "a peer");
+      carriesOrderLog = parts.isPresent();
+      return parts.map(NodeComponents::order);
     }
 
     private void refuse(String reason) {

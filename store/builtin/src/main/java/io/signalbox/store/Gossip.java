@@ -48,7 +48,15 @@ final class Gossip {
   private record Heard(Report report, Object link, long atTicks) {}
 
   void hear(Object link, Report report) {
-    heard.put(report.self().address(), new Heard(report, link, ticks));
+    // A process whose name has passed to another machine goes on calling, but is called no more.
+    boolean hasLostItsName =
+        report.order().isJoined()
+            && report.hears().size() == 1
+            && heard.get(report.self().address()) instanceof Heard other
+            && other.link != link;
+    if (!hasLostItsName) {
+      heard.put(report.self().address(), new Heard(report, link, ticks));
+    }
   }
 
   void forget(Object link) {
@@ -92,14 +100,18 @@ final class Gossip {
 
   /** The reports of the other members. */
   Map<Integer, Report> members(long clusterId, Layout layout, int self) {
-    Map<Integer, Report> reports = new TreeMap<>();
-    for (Report report : peers()) {
-      int node = report.self().id();
-      if (report.clusterId() == clusterId && node != self && layout.member(node).isPresent()) {
-        reports.put(node, report);
-      }
-    }
+    Map<Integer, Report> reports = byId(clusterId, layout);
+    reports.keySet().removeIf(node -> node == self || layout.member(node).isEmpty());
     return reports;
+  }
+
+  /** A member is where it says that it is, or else where the layout says. */
+  Map<Integer, Address> addresses(long clusterId, Layout layout) {
+    Map<Integer, Address> addresses = new TreeMap<>();
+    layout.members().forEach(member -> addresses.put(member.id(), member.address()));
+    // Some may be newer than the layout that is known here.
+    byId(clusterId, layout).forEach((node, it) -> addresses.put(node, it.self().address()));
+    return addresses;
   }
 
   GossipView view(Layout layout, Report own, Predicate<Address> mayAdmit, List<Address> seeds) {
@@ -117,6 +129,18 @@ final class Gossip {
         lagDetector.requiredRound(),
         applicants,
         seeds);
+  }
+
+  /** Of two with one id it takes the one at the layout's address, or else the first to be heard. */
+  private Map<Integer, Report> byId(long clusterId, Layout layout) {
+    Map<Integer, Report> reports = new TreeMap<>();
+    for (Report report : peers()) {
+      if (report.clusterId() == clusterId) {
+        reports.merge(
+            report.self().id(), report, (one, next) -> layout.places(next.self()) ? next : one);
+      }
+    }
+    return reports;
   }
 
   private int span() {

@@ -35,6 +35,10 @@ import java.util.stream.Stream;
  * <p>A node with an empty disk becomes the member that has its address. If there is none, it asks
  * to be admitted, and then there will be.
  *
+ * <p>A disk at a new address has moved, or else is a copy. So its node first listens for the
+ * original, and stops whenever it hears one. That only spares the store a needless change of
+ * process: the order log's incarnations keep two from both counting.
+ *
  * <p>A store's only voter has nobody but its seeds to ask whether the store has grown since its
  * disk was emptied or copied. So it admits only nodes that are among them, and at its start it
  * waits to hear from them all. Its list may have gone back with its disk, but any other members
@@ -56,6 +60,7 @@ final class Identity {
   private volatile List<Address> nextSeeds;
   private long joining;
   private int ticksToListen;
+  private int ticksToListenIfMoved;
   private String obstacle = "";
 
   /** The file's contents. The address is the one that the node had when it was last written. */
@@ -68,6 +73,7 @@ final class Identity {
   Identity(StoreSettings settings, Disk disk, boolean hasFixedPort) {
     this.settings = settings;
     this.ticksToListen = hasFixedPort && settings.seeds().size() == 1 ? LISTENING_TICKS : 0;
+    this.ticksToListenIfMoved = hasFixedPort ? LISTENING_TICKS : 0;
     this.disk = disk;
     this.nextSeeds = settings.seeds();
     disk.list().stream().filter(name -> name.endsWith(BlockFile.TEMP_SUFFIX)).forEach(disk::delete);
@@ -195,6 +201,22 @@ final class Identity {
   }
 
   /**
+   * Of two that run as one member and know the same layout, stops the one that it does not name.
+   */
+  void requireNoCopyOf(Report peer) {
+    if (stored.orElse(null) instanceof Stored own
+        && peer.clusterId() == own.clusterId
+        && peer.self().id() == own.node
+        && peer.layoutEpoch() == own.latest.epoch()
+        && own.latest.places(peer.self())) {
+      throw new DiskException(
+          ("this disk belongs to node %d, which is running at %s: to move that node here, stop it"
+                  + " first, and to add a node, give it an empty directory")
+              .formatted(own.node + 1, peer.self().address()));
+    }
+  }
+
+  /**
    * Takes an identity if it can, given the peers that it hears, and tells whether most share it. It
    * is called at every tick until they do.
    */
@@ -207,6 +229,7 @@ final class Identity {
     if (stored.isEmpty()) {
       return false;
     }
+    boolean mayBeACopy = hasMoved() && ticksToListenIfMoved-- > 0;
     int members = stored.get().latest.members().size();
     for (Report peer : peers) {
       if (peer.clusterId() != 0
@@ -219,6 +242,10 @@ final class Identity {
     }
     if (isOnlyVoter() && !isStillOnlyVoter(peers)) {
       obstacle = "waiting to hear from the other store.nodes whether the store has grown";
+      return false;
+    }
+    if (mayBeACopy) {
+      obstacle = "listening whether this node is still running at its old address";
       return false;
     }
     // Only requireNotOutgrown gives a disk a negative id.
@@ -249,6 +276,13 @@ final class Identity {
         && otherSeeds(peers).stream().allMatch(Optional::isPresent)
         && peers.stream()
             .noneMatch(it -> it.clusterId() == clusterId() && it.layoutEpoch() > epoch);
+  }
+
+  private boolean hasMoved() {
+    return stored
+        .flatMap(it -> it.latest.member(it.node))
+        .filter(member -> !member.address().equals(settings.address()))
+        .isPresent();
   }
 
   private boolean hasListened() {

@@ -297,22 +297,14 @@ public final class StoreNode {
         .orElse(Map.of());
   }
 
-  /** A member is where it says that it is, or else where the layout says. */
   private Mailbox.Directory directory() {
     Map<Integer, Address> members = new TreeMap<>();
-    identity
-        .layout()
-        .ifPresent(it -> it.members().forEach(each -> members.put(each.id(), each.address())));
+    identity.layout().ifPresent(it -> members.putAll(gossip.addresses(identity.clusterId(), it)));
     Set<Address> audible = new LinkedHashSet<>();
-    for (Report peer : gossip.peers()) {
-      audible.add(peer.self().address());
-      // It may be newer than the layout that is known here.
-      if (peer.clusterId() != 0 && peer.clusterId() == identity.clusterId()) {
-        members.put(peer.self().id(), peer.self().address());
-      }
-    }
-    members.remove(identity.node());
+    gossip.peers().forEach(peer -> audible.add(peer.self().address()));
+    // A node that has moved also calls its old address, where the original may still be running.
     Set<Address> known = new LinkedHashSet<>(members.values());
+    members.remove(identity.node());
     known.addAll(audible);
     known.addAll(identity.prospectivePeers());
     // Seeds that have long since left are of no interest to a node that hears all the members.
@@ -325,6 +317,7 @@ public final class StoreNode {
 
   private void learn(Layout layout) {
     if (identity.learn(layout, backgroundLoop)) {
+      parts.ifPresent(it -> it.order().useFormat(layout.format()));
       directory = directory();
       mailboxes.forEach(mailbox -> mailbox.update(directory));
       tellClients();
@@ -367,6 +360,7 @@ public final class StoreNode {
             new NodeComponents(identity.clusterId(), identity.node(), hasher, orderNode, dataNode));
     boolean hasPeers = identity.layout().orElseThrow().members().size() > 1;
     dataNode.start(hasPeers);
+    orderNode.useFormat(identity.layout().orElseThrow().format());
     orderNode.start(hasPeers);
     LOG.info("This is node {} of the store", identity.node() + 1);
   }
@@ -472,6 +466,7 @@ public final class StoreNode {
         return;
       }
       parts.ifPresent(_ -> identity.requireNotOutgrown(report.clusterId(), report.layoutEpoch()));
+      identity.requireNoCopyOf(report);
       gossip.hear(link, report);
       identity
           .introductionFor(report)

@@ -43,7 +43,10 @@ public final class StoreStatus {
     for (Report report : reports) {
       if (report.clusterId() == clusterId
           && layout.flatMap(it -> it.member(report.self().id())).isPresent()) {
-        members.put(report.self().id(), report);
+        members.merge(
+            report.self().id(),
+            report,
+            (one, next) -> layout.get().places(one.self()) ? one : next);
       }
     }
     this.view = layout.map(it -> new GossipView(it, members, 0, List.of(), List.of()));

@@ -133,7 +133,8 @@ class BoundsTest {
       closed += wire.closed ? 1 : 0;
       long probes =
           wire.answers.stream()
-              .filter(it -> it instanceof Message.PollAnswer answer && answer.id() == PROBE)
+              .filter(
+                  it -> it instanceof Message.StampedPollAnswer poll && poll.answer().id() == PROBE)
               .count();
       survived += probes;
       answered += wire.answers.size() - probes;

@@ -22,6 +22,7 @@ import io.signalbox.store.protocol.ByteWriter;
 import io.signalbox.store.protocol.EncodedTransaction;
 import io.signalbox.store.protocol.KeyHasher;
 import io.signalbox.store.protocol.Message;
+import io.signalbox.store.protocol.OrderMessage;
 import io.signalbox.store.protocol.OrderedBundle;
 import io.signalbox.store.protocol.RecordCodec;
 import io.signalbox.store.protocol.Rounds;
@@ -161,6 +162,8 @@ class FormatTest {
     Class<?> plain = (Class<?>) type;
     if (plain == Layout.class) {
       return LAYOUT;
+    } else if (plain == OrderMessage.class) {
+      return example(OrderMessage.Synced.class);
     } else if (plain.isEnum()) {
       return plain.getEnumConstants()[0];
     } else if (plain.isRecord()) {

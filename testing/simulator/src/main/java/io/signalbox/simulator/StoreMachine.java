@@ -17,8 +17,11 @@ final class StoreMachine extends Machine {
   private final Supplier<StoreSettings> settings;
   private StoreNode node;
 
-  /** By a message's first byte, since decoding every one would double the cost of a run. */
-  private final Map<Byte, String> messageNames = new HashMap<>();
+  /**
+   * By a message's first two bytes, since decoding every one would double the cost of a run. Under
+   * a stamp the second tells what it is.
+   */
+  private final Map<Short, String> messageNames = new HashMap<>();
 
   SimulatedDisk disk;
 
@@ -69,7 +72,15 @@ final class StoreMachine extends Machine {
         .counters()
         .count(
             messageNames.computeIfAbsent(
-                frame.get(frame.position()),
-                _ -> "store message: " + Message.CODEC.decode(frame).getClass().getSimpleName()));
+                frame.remaining() > 1
+                    ? frame.getShort(frame.position())
+                    : (short) frame.get(frame.position()),
+                _ -> "store message: " + nameOf(Message.CODEC.decode(frame))));
+  }
+
+  private static String nameOf(Message message) {
+    return (message instanceof Message.Stamped it ? it.message() : message)
+        .getClass()
+        .getSimpleName();
   }
 }

@@ -73,6 +73,11 @@ public record Layout(
     return members.stream().filter(member -> member.address().equals(address)).findAny();
   }
 
+  /** Whether it has a member with this id at this address. */
+  public boolean places(Member node) {
+    return member(node.id()).filter(it -> it.address().equals(node.address())).isPresent();
+  }
+
   public List<Integer> ids() {
     return members.stream().map(Member::id).toList();
   }

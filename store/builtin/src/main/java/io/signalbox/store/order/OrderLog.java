@@ -7,6 +7,7 @@ import io.signalbox.store.disk.WriteAheadLog;
 import io.signalbox.store.layout.Layout;
 import io.signalbox.store.protocol.Entry;
 import io.signalbox.store.protocol.EntryList;
+import io.signalbox.store.protocol.Incarnation;
 import io.signalbox.store.protocol.NodeContext;
 import io.signalbox.store.protocol.Position;
 import io.signalbox.store.protocol.RecordCodec;
@@ -50,6 +51,7 @@ final class OrderLog {
   private long syncedRound;
   private long unchangedRound;
   private Optional<Seal> seal = Optional.empty();
+  private List<Incarnation> incarnations = List.of();
 
   /** Segments through this one can go once so many records are synced. */
   private long trimmedSegment;
@@ -92,6 +94,10 @@ final class OrderLog {
   /** The last record of a clean stop: see {@link CleanStop}. */
   @Tag(4)
   record Seal(List<Witness> witnesses) implements LogRecord {}
+
+  /** See {@link Incarnations}. */
+  @Tag(9)
+  record Processes(List<Incarnation> highest) implements LogRecord {}
 
   record Witness(int node, long token) {}
 
@@ -211,6 +217,11 @@ final class OrderLog {
     return seal;
   }
 
+  /** As they were last saved. */
+  List<Incarnation> incarnations() {
+    return incarnations;
+  }
+
   /** The round through which no entry has been added or replaced since the last call. */
   long takeUnchangedRound() {
     long round = unchangedRound;
@@ -225,6 +236,11 @@ final class OrderLog {
     write(new State(term, whole));
     stateCount = wal.appendedCount();
     wal.sync();
+  }
+
+  void saveIncarnations(List<Incarnation> highest) {
+    incarnations = highest;
+    write(new Processes(highest));
   }
 
   void saveSeal(List<Witness> witnesses) {
@@ -288,6 +304,9 @@ final class OrderLog {
       entries.beginAfter(base, entries.layoutAfter(base.round()));
       segmentEnds.headMap(segment, true).clear();
       write(new State(term, whole));
+      if (!incarnations.isEmpty()) {
+        write(new Processes(incarnations));
+      }
       write(new Base(base, entries.layoutAfter(base.round()), true));
       trimmedSegment = segment;
       trimCount = wal.appendedCount();
@@ -363,6 +382,7 @@ final class OrderLog {
         found.removeIf(each -> !base.keepsLater || each.entry.round() <= base.position.round());
         entries.beginAfter(base.position, base.layout);
       }
+      case Processes processes -> incarnations = processes.highest;
       case Seal last -> seal = Optional.of(last);
     }
   }

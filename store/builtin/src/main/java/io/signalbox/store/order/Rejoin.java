@@ -9,7 +9,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -43,6 +45,9 @@ final class Rejoin {
   private final Consensus consensus;
   private final long question;
   private final Map<Integer, OrderMessage.SurveyAnswer> answers = new TreeMap<>();
+
+  /** Those whose answers are from their present processes. Any other can only raise the floor. */
+  private final Set<Integer> witnesses = new TreeSet<>();
 
   private Optional<GossipView> view = Optional.empty();
   private Optional<Position> floor = Optional.empty();
@@ -80,7 +85,7 @@ final class Rejoin {
     }
     Stream<Integer> awaited = isAmongFewVoters() ? otherMembers() : peers();
     List<String> silent =
-        awaited.filter(it -> !answers.containsKey(it)).map(it -> "node " + (it + 1)).toList();
+        awaited.filter(it -> !witnesses.contains(it)).map(it -> "node " + (it + 1)).toList();
     return !silent.isEmpty()
         ? "waiting to hear from " + String.join(" and ", silent)
         : hasHeardEnough() || showsNewStore()
@@ -91,6 +96,23 @@ final class Rejoin {
   /** Goes on with whichever peers have answered, at the risk of losing acknowledged entries. */
   void force() {
     forced = true;
+  }
+
+  /** Another process has spoken as this node, and may have promised what this one lacks. */
+  void beginAgain() {
+    consensus.stopPromising();
+    consensus.forgetLeader();
+    joined = false;
+    floor = Optional.empty();
+    answers.clear();
+    witnesses.clear();
+    fenceTerm = 0;
+    fenceTicks = 0;
+    leaderlessTicks = 0;
+  }
+
+  boolean isAbandoned() {
+    return abandoned;
   }
 
   /** The node is stopping, and must not begin to make promises now. */
@@ -118,7 +140,13 @@ final class Rejoin {
   void onAnswer(int node, OrderMessage.SurveyAnswer answer) {
     if (!joined && answer.question() == question) {
       answers.put(node, answer);
+      witnesses.add(node);
     }
+  }
+
+  /** The process that answered, if any, has been succeeded by one that may know more. */
+  void onSucceeded(int node) {
+    witnesses.remove(node);
   }
 
   /** It goes on asking until it is joined, because the log that set its floor may lose its end. */
@@ -128,6 +156,7 @@ final class Rejoin {
     }
     if (fenceTerm > 0 && ++fenceTicks > FENCE_PATIENCE_TICKS) {
       answers.values().removeIf(answer -> answer.currentTerm() < fenceTerm);
+      witnesses.retainAll(answers.keySet());
     }
     leaderlessTicks = hasHeardEnough() ? leaderlessTicks + 1 : 0;
     Stream.concat(peers(), otherMembers())
@@ -153,6 +182,7 @@ final class Rejoin {
     }
     if (floor.isPresent() && !log.synced().isBefore(floor.get())) {
       joined = true;
+      forced = false;
       floor = Optional.empty();
       log.saveState(log.term(), true);
     }
@@ -162,7 +192,11 @@ final class Rejoin {
     List<OrderMessage.SurveyAnswer> heard =
         peers().filter(answers::containsKey).map(answers::get).toList();
     int term = heard.stream().mapToInt(OrderMessage.SurveyAnswer::currentTerm).max().orElse(0);
-    boolean hasLeader = heard.stream().anyMatch(it -> it.leading() && it.currentTerm() == term);
+    boolean hasLeader =
+        peers()
+            .filter(witnesses::contains)
+            .map(answers::get)
+            .anyMatch(it -> it.leading() && it.currentTerm() == term);
     boolean isFenced =
         fenceTerm > 0 && heard.stream().allMatch(it -> it.currentTerm() >= fenceTerm);
     if (hasLeader || isFenced || heard.isEmpty()) {
@@ -198,7 +232,7 @@ final class Rejoin {
   }
 
   private boolean hasHeardAllMembers() {
-    return view.isPresent() && otherMembers().allMatch(answers::containsKey);
+    return view.isPresent() && otherMembers().allMatch(witnesses::contains);
   }
 
   private Stream<Integer> otherMembers() {
@@ -209,7 +243,7 @@ final class Rejoin {
 
   private boolean hasHeardEnoughOf(List<Integer> voters) {
     List<OrderMessage.SurveyAnswer> heard =
-        voters.stream().filter(answers::containsKey).map(answers::get).toList();
+        voters.stream().filter(witnesses::contains).map(answers::get).toList();
     boolean isVoter = voters.contains(context.self());
     int majority = Layout.majority(voters);
     if (heard.stream().filter(it -> it.joined()).count() >= majority) {

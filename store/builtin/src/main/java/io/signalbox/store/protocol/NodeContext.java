@@ -23,4 +23,8 @@ public record NodeContext(
     RandomGenerator random) {
   /** How often nodes report, ask again and look for work. No call waits for a tick. */
   public static final Duration TICK = Duration.ofMillis(50);
+
+  public NodeContext withSender(PeerSender newSender) {
+    return new NodeContext(self, firstLayout, hasher, tuning, disk, loop, newSender, random);
+  }
 }

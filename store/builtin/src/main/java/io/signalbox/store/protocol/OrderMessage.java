@@ -110,4 +110,8 @@ public sealed interface OrderMessage extends Message {
    */
   @Tag(75)
   record Held(long incarnation, List<SectionId> sections) implements OrderMessage {}
+
+  /** Answers a process whose place another has taken. Its stamp says by which number. */
+  @Tag(79)
+  record Superseded() implements OrderMessage {}
 }

@@ -1,0 +1,170 @@
+package io.signalbox.store.order;
+
+import io.signalbox.store.layout.Layout;
+import io.signalbox.store.protocol.Incarnation;
+import io.signalbox.store.protocol.Message;
+import io.signalbox.store.protocol.NodeContext;
+import io.signalbox.store.protocol.OrderMessage;
+import io.signalbox.store.protocol.PeerSender;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Lets only one process at a time speak as a member. A {@link Rejoin} takes the process before it
+ * to be dead, but that one may only be paused or cut off, with a copy of its disk or an empty one
+ * started in its place. So each process has a number, higher than that of any before it, and stamps
+ * its messages with that and with the highest that it knows of the others. These are the crash
+ * vectors of Michael, Ports, Sharma and Szekeres, "Recovering Shared Objects Without Stable
+ * Storage".
+ *
+ * <ul>
+ *   <li>Nobody heeds a process whose number is not the highest known for its member.
+ *   <li>A process joins only on answers that show its number. Every majority of the voters has one
+ *       of those who gave them, so no commit, election or fresh read can count an earlier process.
+ *   <li>One that hears of a higher number than its own stops promising, and rejoins under a higher
+ *       one still. It cannot just stop: the other may have died before it ever joined.
+ * </ul>
+ */
+final class Incarnations implements PeerSender {
+  /** A number is a count, and then these random bits, so that no two processes choose the same. */
+  private static final int RANDOM_BITS = 32;
+
+  /** Two processes that are both alive would otherwise outbid each other as fast as they can. */
+  private static final int MAX_PAUSE_TICKS = 120;
+
+  private final NodeContext context;
+  private final OrderLog log;
+  private final Map<Integer, Long> highest = new TreeMap<>();
+
+  private long own = Incarnation.UNNUMBERED;
+  private boolean isStamping;
+  private boolean isSaved;
+  private int pauseTicks;
+  private int ticksToPause;
+
+  /** One message often goes to many nodes in a row. */
+  private Optional<Message.Stamped> last = Optional.empty();
+
+  Incarnations(NodeContext context, OrderLog log) {
+    this.context = context;
+    this.log = log;
+  }
+
+  /** The log has been recovered. */
+  void start() {
+    log.incarnations().forEach(this::learn);
+    takeNextNumber();
+  }
+
+  /** The store's format has stamps. */
+  void beginStamping() {
+    isStamping = true;
+  }
+
+  /** Tells whether it is news. */
+  boolean learn(Incarnation incarnation) {
+    boolean isNews = incarnation.number() > highestOf(incarnation.node());
+    if (isNews) {
+      highest.put(incarnation.node(), incarnation.number());
+      isSaved = false;
+      last = Optional.empty();
+    }
+    return isNews;
+  }
+
+  boolean isCurrent(Incarnation incarnation) {
+    return incarnation.number() >= highestOf(incarnation.node());
+  }
+
+  /** Whether another process has a higher number for this very member. */
+  boolean isSuperseded() {
+    return own < highestOf(context.self());
+  }
+
+  /** Whether one who knew these takes this process for the member, and rightly. */
+  boolean isRecognisedIn(List<Incarnation> known) {
+    return !isSuperseded() && (!isStamping || known.contains(new Incarnation(context.self(), own)));
+  }
+
+  /** Takes the member's place back, unless it has only just done so. Tells whether it did. */
+  boolean outbid() {
+    if (!isSuperseded() || ticksToPause > 0) {
+      return false;
+    }
+    ticksToPause = pauseTicks;
+    pauseTicks = Math.min(2 * pauseTicks + 1, MAX_PAUSE_TICKS);
+    takeNextNumber();
+    return true;
+  }
+
+  void tick() {
+    ticksToPause = Math.max(0, ticksToPause - 1);
+  }
+
+  /**
+   * Keeps the numbers through a restart of every node. Nothing need wait for the sync: they are on
+   * the disk before any entry that this node acknowledges from now on.
+   */
+  void save() {
+    if (isStamping && !isSaved) {
+      isSaved = true;
+      log.saveIncarnations(ofMembers());
+    }
+  }
+
+  Message.ToClient stamp(Message.PollAnswer answer) {
+    return isStamping ? new Message.StampedPollAnswer(answer, own, of(answer.voters())) : answer;
+  }
+
+  @Override
+  public void send(int node, Message message) {
+    if (isStamping && message instanceof OrderMessage order) {
+      if (last.filter(it -> it.message() == order).isEmpty()) {
+        last = Optional.of(new Message.Stamped(order, own, knownFor(order)));
+      }
+      context.sender().send(node, last.get());
+    } else {
+      context.sender().send(node, message);
+    }
+  }
+
+  @Override
+  public boolean isWritable(int node) {
+    return context.sender().isWritable(node);
+  }
+
+  /** The messages of a commit must not grow with the store, and only voters count in them. */
+  private List<Incarnation> knownFor(OrderMessage message) {
+    return switch (message) {
+      case OrderMessage.Held _ -> List.of();
+      case OrderMessage.Append _, OrderMessage.Synced _ -> of(log.layout().voters());
+      default -> ofMembers();
+    };
+  }
+
+  /** A member may be newer than this log. One that has been removed is forgotten. */
+  private List<Incarnation> ofMembers() {
+    Layout layout = log.committedLayout();
+    return of(
+        highest.keySet().stream()
+            .filter(node -> node >= layout.nextId() || layout.member(node).isPresent())
+            .toList());
+  }
+
+  private List<Incarnation> of(Collection<Integer> nodes) {
+    return nodes.stream().map(node -> new Incarnation(node, highestOf(node))).toList();
+  }
+
+  private long highestOf(int node) {
+    return highest.getOrDefault(node, Incarnation.UNNUMBERED);
+  }
+
+  private void takeNextNumber() {
+    long count = (highestOf(context.self()) >>> RANDOM_BITS) + 1;
+    own = count << RANDOM_BITS | context.random().nextLong(1L << RANDOM_BITS);
+    learn(new Incarnation(context.self(), own));
+  }
+}
