@@ -9,8 +9,11 @@ import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.RangeRead;
 import io.signalbox.server.tree.DeleteEphemeral;
 import io.signalbox.server.tree.TreeTransaction;
+import io.signalbox.server.txn.CommitTime;
+import io.signalbox.server.txn.ReadBudget;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
+import io.signalbox.server.txn.Urgency;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -22,7 +25,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class EphemeralDeleter {
   /** Enough that the loop has a step to decide while others are at the store. */
-  private static final int MAX_STEPS_UNDER_WAY = 4;
+  private static final int FEWEST_STEPS = 4;
+
+  /** A slow store gets as many more as keep up this rate, which is 100,000 nodes in a second. */
+  private static final int STEPS_A_SECOND = 50;
+
+  private static final int MOST_STEPS = 64;
 
   /**
    * No new watch can abort the second attempt at a step. What aborts the third too is somebody's
@@ -35,6 +43,10 @@ final class EphemeralDeleter {
   private final LongConsumer finished;
   private long version;
   private String listedThrough = "";
+  private long listed;
+
+  /** Not many more than the last step had room for, since the rest are listed again. */
+  private int pageItems;
 
   /** Whether a page of paths is being read, or waits for room in the budget. */
   private boolean listing;
@@ -45,6 +57,7 @@ final class EphemeralDeleter {
 
   /**
    * @param version shows the session ended
+   * @param stepped how many nodes the termination's own step had room for
    * @param hasConflicted whether the termination has, so that the steps ignore watches from the
    *     start
    * @param finished gets a version that shows none of its ephemerals
@@ -53,6 +66,7 @@ final class EphemeralDeleter {
       StoreContext context,
       long session,
       long version,
+      int stepped,
       boolean hasConflicted,
       LongConsumer finished) {
     this.hasConflicted = hasConflicted;
@@ -60,6 +74,7 @@ final class EphemeralDeleter {
     this.session = session;
     this.version = version;
     this.finished = finished;
+    noteListed(stepped);
   }
 
   /** As many of the first paths as one transaction should carry. */
@@ -74,7 +89,9 @@ final class EphemeralDeleter {
 
   /** What the nodes of one step may take to read, but for their ACLs. */
   static long maxNodeBytes(int count, StoreContext context) {
-    return (long) count * Nodes.MAX_INLINE_BYTES + context.settings().tuning().groupCommitBytes();
+    long pathBytes = (long) count * TreeTransaction.MAX_WEIGHT_BYTES;
+    return (long) count * Nodes.MAX_INLINE_BYTES
+        + Math.min(pathBytes, context.settings().tuning().groupCommitBytes());
   }
 
   /** Deletes those of the nodes that the session still owns, and tells which those were. */
@@ -92,14 +109,27 @@ final class EphemeralDeleter {
   void advance() {
     if (listedAll && steps == 0) {
       finished.accept(version);
-    } else if (!listedAll && !listing && steps < MAX_STEPS_UNDER_WAY) {
+    } else if (!listedAll && !listing && steps < maxSteps()) {
       listing = true;
-      int limit = context.settings().tuning().terminationItems();
-      var next = context.tables().nodes().ephemerals(session, listedThrough, limit);
-      context
-          .transactionRunner()
-          .submitWithin((long) limit * Paths.MAX_PATH_BYTES, new Listing(next));
+      var next = context.tables().nodes().ephemerals(session, listedThrough, pageItems);
+      submit((long) pageItems * Paths.MAX_PATH_BYTES, new Listing(next));
     }
+  }
+
+  private int maxSteps() {
+    CommitTime commitTime = context.transactionRunner().scheduler().commitTime();
+    return commitTime.roomFor(STEPS_A_SECOND, FEWEST_STEPS, MOST_STEPS);
+  }
+
+  private void noteListed(int count) {
+    listed += count;
+    int stepItems = context.settings().tuning().terminationItems();
+    pageItems = count == 0 ? stepItems : Math.min(2 * count, stepItems);
+  }
+
+  private void submit(long maxBytes, UnitOfWork work) {
+    var need = new ReadBudget.Need(Urgency.MANY_NODES, listed, maxBytes);
+    context.transactionRunner().submitWithin(need, work);
   }
 
   private void onListed(List<String> paths) {
@@ -110,6 +140,7 @@ final class EphemeralDeleter {
     } else {
       List<String> taken = List.copyOf(fitting(paths, context));
       listedThrough = taken.getLast();
+      noteListed(taken.size());
       begin(new Step(taken, true));
     }
   }
@@ -117,7 +148,7 @@ final class EphemeralDeleter {
   private void begin(Step step) {
     steps++;
     context.meters().counter("signalbox.sessions.termination.steps").increment();
-    context.transactionRunner().submitWithin(maxNodeBytes(step.paths.size(), context), step);
+    submit(maxNodeBytes(step.paths.size(), context), step);
   }
 
   /**

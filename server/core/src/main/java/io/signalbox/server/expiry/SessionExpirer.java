@@ -1,6 +1,5 @@
 package io.signalbox.server.expiry;
 
-import io.micrometer.core.instrument.Counter;
 import io.signalbox.contract.Outcome;
 import io.signalbox.server.clock.StoreClock;
 import io.signalbox.server.maintenance.NodeReaper;
@@ -12,24 +11,17 @@ import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Finds sessions that have fallen silent, and expires them. Each server runs one, on one loop.
  *
  * <p>About once a second every slice of the expiry index is free to be claimed, and conflicts let
- * one expirer win it. The winner scans it, and watches the sessions that are due before the next
+ * one expirer win it. The winner scans it, and gives its {@link CleanupQueue} the sessions that are due before the next
  * claim. The election only saves work: safety comes from the conflicts of each {@link
  * SessionTermination}. The winner also gives its server's {@link NodeReaper} and {@link Trimmer}
  * their turn at the slice. Whoever holds the first slice publishes its {@link StoreClock}, for
@@ -40,8 +32,6 @@ import org.slf4j.LoggerFactory;
  * expiry.
  */
 final class SessionExpirer {
-  private static final Logger LOG = LoggerFactory.getLogger(SessionExpirer.class);
-
   /** How long a claim lasts, and so how long a slice waits when its expirer has died. */
   private static final Duration CLAIM = Duration.ofSeconds(1);
 
@@ -60,23 +50,6 @@ final class SessionExpirer {
   /** Few, so that slices spread over the expirers; enough for one to keep up alone. */
   private static final int MAX_CLAIMS_A_TICK = 3;
 
-  /**
-   * Terminations in flight: enough to hide the round trips, too few for clients to feel a lost
-   * rack.
-   */
-  private static final int MAX_TERMINATIONS = 24;
-
-  /**
-   * The bound for sessions that are overdue by {@link #LATE}. Their ephemerals must go within 5 s
-   * of the timeout, even if that slows other clients.
-   */
-  private static final int MAX_LATE_TERMINATIONS = 512;
-
-  private static final Duration LATE = Duration.ofSeconds(1);
-
-  /** Removals of watches in flight. None begins while this server has a session to end. */
-  private static final int MAX_REMOVALS = 4;
-
   private final StoreContext context;
   private final ExpiryIndex expiry;
   private final RandomGenerator random;
@@ -86,10 +59,8 @@ final class SessionExpirer {
 
   private final List<Slice> slices =
       IntStream.range(0, ExpiryIndex.SLICES).mapToObj(Slice::new).toList();
-  private final Counter expirations;
+  private final CleanupQueue queue;
 
-  private int terminations;
-  private int removals;
   private boolean hasStarted;
   private boolean publishing;
 
@@ -101,13 +72,12 @@ final class SessionExpirer {
     this.clock = clock;
     this.reaper = reaper;
     this.trimmer = new Trimmer(context, clock);
-    this.expirations = context.meters().counter("signalbox.sessions.expired");
+    this.queue = new CleanupQueue(context, clock);
   }
 
   /** The clock has moved. */
   void expireDue() {
-    slices.forEach(Slice::expireDue);
-    slices.forEach(Slice::removeWatches);
+    queue.startDue();
   }
 
   /** Claims some of the slices that the membership table shows to be free after so many ticks. */
@@ -127,11 +97,10 @@ final class SessionExpirer {
         continue;
       }
       if (claim > slice.ownClaim) {
-        slice.soonDue.clear();
-        slice.onlyWatches.clear();
+        queue.drop(slice.number);
       }
       if (claim == slice.ownClaim
-          && !slice.sessionsBeingEnded.isEmpty()
+          && queue.isBusyWith(slice.number)
           && ageNanos >= CLAIM.toNanos() / 2) {
         slice.claim(version);
       } else if (ageNanos >= CLAIM.toNanos()) {
@@ -156,9 +125,6 @@ final class SessionExpirer {
 
   private final class Slice {
     private final int number;
-    private final Set<Long> sessionsBeingEnded = new HashSet<>();
-    private final Deque<Heartbeat> soonDue = new ArrayDeque<>();
-    private final Deque<Heartbeat> onlyWatches = new ArrayDeque<>();
     private long scanVersion;
     private long ownClaim;
     private boolean claiming;
@@ -206,81 +172,9 @@ final class SessionExpirer {
 
     private void remember(List<Heartbeat> heartbeats) {
       claiming = false;
-      soonDue.clear();
       heartbeats.forEach(
           each -> clock.extendHorizon(ExpiryIndex.lifetimeNanos(each.timeoutMillis())));
-      onlyWatches.clear();
-      heartbeats.stream()
-          .filter(heartbeat -> nanosLeft(heartbeat) <= lookAheadNanos)
-          .filter(heartbeat -> !sessionsBeingEnded.contains(heartbeat.session()))
-          .sorted(Comparator.comparingLong(this::nanosLeft))
-          .forEach(each -> (each.hasOnlyWatches() ? onlyWatches : soonDue).add(each));
-      expireDue();
-    }
-
-    void expireDue() {
-      while (!soonDue.isEmpty()) {
-        long overdueNanos = -nanosLeft(soonDue.peek());
-        if (overdueNanos < 0
-            || terminations
-                >= (overdueNanos < LATE.toNanos() ? MAX_TERMINATIONS : MAX_LATE_TERMINATIONS)) {
-          return;
-        }
-        expire(soonDue.remove().session());
-      }
-    }
-
-    private void expire(long session) {
-      if (!sessionsBeingEnded.add(session)) {
-        return;
-      }
-      terminations++;
-      SessionTermination.expire(
-          context,
-          session,
-          scanVersion,
-          clock::nanosSince,
-          gone -> {
-            if (gone.isPresent()) {
-              LOG.debug("Session 0x{} has expired", Long.toHexString(session));
-              expirations.increment();
-            }
-            sessionsBeingEnded.remove(session);
-            terminations--;
-            SessionExpirer.this.expireDue();
-          });
-    }
-
-    /** Removing subscriptions waits 1.5 s, so that after a mass expiry the ephemerals go first. */
-    void removeWatches() {
-      while (terminations == 0
-          && removals < MAX_REMOVALS
-          && !onlyWatches.isEmpty()
-          && nanosLeft(onlyWatches.peek()) <= 0) {
-        Heartbeat row = onlyWatches.remove();
-        long session = row.session();
-        if (sessionsBeingEnded.add(session)) {
-          removals++;
-          WatchRemoval.Listener listener =
-              (version, finished) -> {
-                sessionsBeingEnded.remove(session);
-                removals--;
-                scanVersion = Math.max(scanVersion, version);
-                if (!finished) {
-                  onlyWatches.addFirst(row);
-                }
-                SessionExpirer.this.expireDue();
-              };
-          context
-              .transactionRunner()
-              .submit(new WatchRemoval(context, session, scanVersion, listener));
-        }
-      }
-    }
-
-    private long nanosLeft(Heartbeat heartbeat) {
-      return ExpiryIndex.lifetimeNanos(heartbeat.timeoutMillis())
-          - clock.nanosSince(heartbeat.versionstamp());
+      queue.replace(number, heartbeats, lookAheadNanos, scanVersion);
     }
   }
 }

@@ -16,8 +16,10 @@ import io.signalbox.server.schema.Watch;
 import io.signalbox.server.schema.WatchTables;
 import io.signalbox.server.tree.DeleteEphemeral;
 import io.signalbox.server.tree.TreeTransaction;
+import io.signalbox.server.txn.ReadBudget;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
+import io.signalbox.server.txn.Urgency;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -78,6 +80,14 @@ public final class SessionTermination implements UnitOfWork {
   /** Most sessions own little, and a short look needs little of the budget for reads. */
   private int lookItems;
 
+  private Urgency urgency = Urgency.FEW_NODES;
+
+  /** Hears once that there are many ephemerals. */
+  private Runnable provedLarge = () -> {};
+
+  /** How many ephemerals the latest attempt deletes. */
+  private int takenItems;
+
   private int attempts;
   private boolean hasConflicted;
 
@@ -97,7 +107,7 @@ public final class SessionTermination implements UnitOfWork {
       Consumer<OptionalLong> ended) {
     this.context = context;
     this.stepItems = context.settings().tuning().terminationItems();
-    this.lookItems = Math.ceilDiv(stepItems, FIRST_LOOK_SHARE);
+    this.lookItems = fewItems();
     this.session = session;
     this.minVersion = minVersion;
     this.cause = cause;
@@ -142,6 +152,8 @@ public final class SessionTermination implements UnitOfWork {
   /**
    * Expires a session, if the store still shows no heartbeat for its whole timeout.
    *
+   * @param seemsEmpty whether it owned no node when last seen, which decides only who goes first
+   * @param provedLarge hears if it has so many ephemerals that it now gives way to other sessions
    * @param expired gets nothing if the session was spared, or had been ended by another
    */
   static void expire(
@@ -149,6 +161,8 @@ public final class SessionTermination implements UnitOfWork {
       long session,
       long minVersion,
       LongUnaryOperator ageNanos,
+      boolean seemsEmpty,
+      Runnable provedLarge,
       Consumer<OptionalLong> expired) {
     Cause silence =
         (state, txn) -> {
@@ -159,16 +173,26 @@ public final class SessionTermination implements UnitOfWork {
               && ageNanos.applyAsLong(last.getFirst().versionstamp())
                   >= ExpiryIndex.lifetimeNanos(state.timeoutMillis());
         };
-    new SessionTermination(context, session, minVersion, silence, expired).submit();
+    var termination = new SessionTermination(context, session, minVersion, silence, expired);
+    termination.provedLarge = provedLarge;
+    if (seemsEmpty) {
+      termination.urgency = Urgency.NO_NODES;
+      termination.lookItems = 1;
+    }
+    termination.submit();
   }
 
   private void submit() {
     long listBytes = (long) (lookItems + maxWatches()) * Paths.MAX_PATH_BYTES;
-    context
-        .transactionRunner()
-        .submitWithin(listBytes + EphemeralDeleter.maxNodeBytes(lookItems, context), this);
+    long maxBytes = listBytes + EphemeralDeleter.maxNodeBytes(lookItems, context);
+    var need = new ReadBudget.Need(urgency, lookItems, maxBytes);
+    context.transactionRunner().submitWithin(need, this);
   }
 
+  private int fewItems() {
+    return Math.ceilDiv(stepItems, FIRST_LOOK_SHARE);
+  }
+  
   @Override
   public long minVersion() {
     return minVersion;
@@ -251,6 +275,7 @@ public final class SessionTermination implements UnitOfWork {
       return paths.isEmpty();
     }
     List<String> taken = EphemeralDeleter.fitting(paths, context);
+    takenItems = taken.size();
     long misses = view.misses();
     taken.forEach(path -> new DeleteEphemeral(path).prefetch(txn));
     if (view.misses() == misses) {
@@ -292,16 +317,32 @@ public final class SessionTermination implements UnitOfWork {
               endingAttempts > 0 || !cause.isExpiry()
                   ? OptionalLong.of(version)
                   : OptionalLong.empty());
-      case UNFINISHED ->
-          new EphemeralDeleter(context, session, version, hasConflicted, this::goOn).advance();
+      case UNFINISHED -> {
+        giveWay();
+        new EphemeralDeleter(context, session, version, takenItems, hasConflicted, this::goOn)
+            .advance();
+      }
     }
   }
 
   private void lookFurther() {
-    lookItems = Math.min(stepItems, lookItems * LOOK_GROWTH);
+    if (lookItems < fewItems()) {
+      lookItems = fewItems();
+      urgency = Urgency.FEW_NODES;
+    } else {
+      lookItems = Math.min(stepItems, lookItems * LOOK_GROWTH);
+      giveWay();
+    }
     // A look that was too short is not an attempt that failed.
     attempts--;
     submit();
+  }
+
+  private void giveWay() {
+    urgency = Urgency.MANY_NODES;
+    Runnable listener = provedLarge;
+    provedLarge = () -> {};
+    listener.run();
   }
 
   private void goOn(long version) {

@@ -1,13 +1,16 @@
 package io.signalbox.server.expiry;
 
 import io.signalbox.runtime.Invariant;
+import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.RangeRead;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.schema.WatchTables;
 import io.signalbox.server.tree.TreeTransaction;
+import io.signalbox.server.txn.ReadBudget;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
+import io.signalbox.server.txn.Urgency;
 import java.util.List;
 
 /**
@@ -40,6 +43,11 @@ final class WatchRemoval implements UnitOfWork {
     this.minVersion = minVersion;
     this.listener = listener;
     this.stepItems = Math.ceilDiv(context.settings().tuning().terminationItems(), SMALLER);
+  }
+
+  void submit() {
+    var need = new ReadBudget.Need(Urgency.NO_NODES, 1, (long) stepItems * Paths.MAX_PATH_BYTES);
+    context.transactionRunner().submitWithin(need, this);
   }
 
   /** Removes a session whose ephemerals are gone, given all the watches that it still has. */

@@ -7,6 +7,7 @@ import io.signalbox.runtime.Link;
 import io.signalbox.server.limits.ServerLimits;
 import io.signalbox.server.schema.ClusterView;
 import io.signalbox.server.schema.StoredFormat;
+import io.signalbox.server.txn.Lane;
 import io.signalbox.server.txn.ReadRunner;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.watch.FeedReader;
@@ -174,6 +175,8 @@ public final class Admission {
     context
         .transactionRunner()
         .submit(
+            isNew ? Lane.NEW_SESSION : Lane.RESUMPTION,
+            connection.describe().peer().host(),
             new SessionAttach(
                 context.loop(),
                 pauseDetector,

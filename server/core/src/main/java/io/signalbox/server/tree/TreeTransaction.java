@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * node's last state is written, so a thousand writes to a hot node cost the store one.
  */
 public final class TreeTransaction extends Tree {
+  /** The most that {@link #weightBytes} gives. */
+  public static final int MAX_WEIGHT_BYTES = weightBytes("/".repeat(Paths.MAX_PATH_BYTES));
+
   private final ReadView view;
   private final long nowMillis;
   private final Map<String, Entry> entries = new LinkedHashMap<>();

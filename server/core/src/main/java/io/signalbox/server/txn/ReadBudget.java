@@ -1,9 +1,15 @@
 package io.signalbox.server.txn;
 
+import static java.util.Objects.requireNonNull;
+
 import io.signalbox.runtime.Invariant;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A weighted semaphore over what one loop's work holds of the store's rows.
@@ -12,6 +18,8 @@ import java.util.function.Consumer;
  * that it may read, and gives back the difference once it has seen the rows. Ordinary rows thus
  * take up much room only while they are read, and not for the much longer time of their commit.
  *
+ * <p>Work waits here by its {@link Urgency}, so a lock goes before large cleanups and leftovers.
+ *
  * <p>Work that can be cut short never waits here, but {@linkplain #borrow borrows} what can be
  * spared. Most of the budget is never lent, and so is left for the work that must wait.
  */
@@ -19,10 +27,29 @@ public final class ReadBudget {
   /** This part can be lent. More would only lengthen the queue on links that all clients share. */
   private static final int LENDABLE_DIVISOR = 4;
 
-  private record Waiter(long bytes, Consumer<Reservation> admitted) {}
+  /**
+   * What a step of a cleanup asks for.
+   *
+   * @param items how large the cleanup is known to be. Of equally urgent ones the smaller goes first
+   */
+  public record Need(Urgency urgency, long items, long maxBytes) {}
 
-  /** Bounded by those who submit work. */
-  private final Deque<Waiter> waiting = new ArrayDeque<>();
+  private record Waiter(Need need, long number, Consumer<Reservation> admitted) {}
+
+  /** The work of one urgency. */
+  private static final class Line {
+    /** Bounded by those who submit work. */
+    private final Queue<Waiter> waiting =
+        new PriorityQueue<>(
+            Comparator.comparingLong((Waiter waiter) -> waiter.need.items)
+                .thenComparingLong(Waiter::number));
+
+    private int admitted;
+  }
+
+  private final List<Line> lines = Stream.of(Urgency.values()).map(_ -> new Line()).toList();
+  private long arrivals;
+  private int waiters;
 
   private final long capacityBytes;
   private long freeBytes;
@@ -32,9 +59,10 @@ public final class ReadBudget {
     this.freeBytes = bytes;
   }
 
-  /** First come, first served. A request for more than the whole budget is admitted alone. */
-  void reserve(long bytes, Consumer<Reservation> admitted) {
-    waiting.add(new Waiter(bytes, admitted));
+  /** A request for more than the whole budget is admitted alone. */
+  void reserve(Need need, Consumer<Reservation> admitted) {
+    lines.get(need.urgency.ordinal()).waiting.add(new Waiter(need, arrivals++, admitted));
+    waiters++;
     admit();
   }
 
@@ -43,7 +71,7 @@ public final class ReadBudget {
    * be spared, so those who keep borrowing come to have equal shares.
    */
   public Reservation borrow(long maxBytes) {
-    return new Reservation(Math.min(maxBytes, spareBytes() / 2));
+    return new Reservation(Math.min(maxBytes, spareBytes() / 2), null);
   }
 
   /** Whether more has been taken than any two loans can take. */
@@ -53,23 +81,46 @@ public final class ReadBudget {
 
   private long spareBytes() {
     long takenBytes = capacityBytes - freeBytes;
-    return waiting.isEmpty() ? Math.max(0, capacityBytes / LENDABLE_DIVISOR - takenBytes) : 0;
+    return waiters == 0 ? Math.max(0, capacityBytes / LENDABLE_DIVISOR - takenBytes) : 0;
   }
 
   private void admit() {
-    while (!waiting.isEmpty()
-        && (freeBytes == capacityBytes || waiting.peek().bytes <= freeBytes)) {
-      Waiter next = waiting.remove();
-      next.admitted.accept(new Reservation(next.bytes));
+    while (waiters > 0) {
+      Line line = nextLine();
+      Need need = line.waiting.element().need;
+      long takenBytes = capacityBytes - freeBytes;
+      long ceilingBytes =
+          line.admitted == 0 ? capacityBytes : need.urgency.ceilingBytes(capacityBytes);
+      if (takenBytes > 0 && takenBytes + need.maxBytes > ceilingBytes) {
+        return;
+      }
+      waiters--;
+      line.admitted++;
+      line.waiting.remove().admitted.accept(new Reservation(need.maxBytes, line));
     }
+  }
+
+  /** The most urgent. But one that has nothing under way goes first, so that none starves. */
+  private Line nextLine() {
+    Line next = null;
+    for (Line line : lines) {
+      if (!line.waiting.isEmpty() && (next == null || (next.admitted > 0 && line.admitted == 0))) {
+        next = line;
+      }
+    }
+    return requireNonNull(next);
   }
 
   /** Some of the budget, which must be released. */
   public final class Reservation {
+    /** Null for a loan. */
+    private final @Nullable Line line;
+
     private long bytes;
     private boolean isReleased;
 
-    private Reservation(long bytes) {
+    private Reservation(long bytes, @Nullable Line line) {
+      this.line = line;
       this.bytes = bytes;
       freeBytes -= bytes;
     }
@@ -88,6 +139,9 @@ public final class ReadBudget {
     public void release() {
       Invariant.check(!isReleased, "a reservation is released once");
       isReleased = true;
+      if (line != null) {
+        line.admitted--;
+      }
       resize(0);
     }
   }

@@ -27,7 +27,7 @@ public record StoreContext(
       ServerSettings settings,
       InstantSource wallClock,
       MeterRegistry meters) {
-    Store store = new TimedStore(loop, untimed, meters);
+    TimedStore store = new TimedStore(loop, untimed, meters);
     Tables tables = Tables.of(store.versionstamps());
     TailView tail = new TailView(loop, store, tables, tailReader);
     return new StoreContext(

@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Under overload work waits here, before it has a version. Waiting in the store instead would
  * stretch the time in which each transaction can be aborted, and heartbeats would wait there too.
+ * Work that decides a session's life waits behind none of that: see {@link Lane}.
  */
 public final class TransactionRunner {
   /**
@@ -60,19 +61,15 @@ public final class TransactionRunner {
   private final Counter pipelined;
   private final DistributionSummary committedBytes;
 
-  /** Queues that wait for room under the concurrency limit, in order. */
-  private final Deque<CommitQueue> ready = new ArrayDeque<>();
-
   /** The ready queue that unrelated work may still join, or null. */
   private @Nullable CommitQueue sharedQueue;
 
-  private final ConcurrencyLimiter limiter = new ConcurrencyLimiter();
+  private final Scheduler scheduler;
   private final ReadBudget budget;
-  private boolean startScheduled;
 
   TransactionRunner(
       Loop loop,
-      Store store,
+      TimedStore store,
       Tables tables,
       TailView tail,
       InstantSource wallClock,
@@ -82,6 +79,7 @@ public final class TransactionRunner {
     this.context =
         new GroupCommit.Context(loop, store, tables, tail, wallClock, tuning.fanOutLimit());
     this.tuning = tuning;
+    this.scheduler = new Scheduler(loop, store.commitTime());
     this.budget = new ReadBudget(tuning.readBudgetBytes());
     this.attempts = meters.counter("signalbox.commit.attempts");
     this.conflicted = meters.counter("signalbox.commit.conflicts");
@@ -93,21 +91,30 @@ public final class TransactionRunner {
 
   /** Gives the work a transaction of its own. No callback runs inside this call. */
   public void submit(UnitOfWork work) {
-    new CommitQueue(null).add(work);
+    new CommitQueue(null, scheduler.ordinary()).add(work);
+  }
+
+  /** The same in a lane, where the named client takes turns with others. */
+  public void submit(Lane lane, String client, UnitOfWork work) {
+    new CommitQueue(null, scheduler.in(lane, client)).add(work);
   }
 
   /**
    * Gives the work a transaction of its own, once the {@link ReadBudget} has room. It is for work
    * that reads whatever clients have left in the store, which no request's size bounds.
    */
-  public void submitWithin(long maxReadBytes, UnitOfWork work) {
+  public void submitWithin(ReadBudget.Need need, UnitOfWork work) {
     budget.reserve(
-        maxReadBytes,
+        need,
         reservation -> {
-          CommitQueue queue = new CommitQueue(null);
+          CommitQueue queue = new CommitQueue(null, scheduler.in(need.urgency().lane(), ""));
           queue.reservation = reservation;
           queue.add(work);
         });
+  }
+
+  public Scheduler scheduler() {
+    return scheduler;
   }
 
   public ReadBudget budget() {
@@ -116,20 +123,25 @@ public final class TransactionRunner {
 
   /** Puts the work at the end of the key's queue. No callback runs inside this call. */
   public void submit(String key, UnitOfWork work) {
-    byKey.computeIfAbsent(key, CommitQueue::new).add(work);
+    byKey.computeIfAbsent(key, it -> new CommitQueue(it, scheduler.ordinary())).add(work);
+  }
+
+  /** The same in a lane, where the named client takes turns with others. */
+  public void submit(Lane lane, String client, String key, UnitOfWork work) {
+    byKey.computeIfAbsent(key, _ -> new CommitQueue(key, scheduler.in(lane, client))).add(work);
   }
 
   /** Lets the work share a transaction with any other. No callback runs inside this call. */
   public void submitShared(UnitOfWork work) {
     if (sharedQueue == null || sharedQueue.waiting.size() == MAX_SHARING_WORKS) {
-      sharedQueue = new CommitQueue(null);
+      sharedQueue = new CommitQueue(null, scheduler.ordinary());
     }
     sharedQueue.add(work);
   }
 
   /** Whether the loop has so little to commit that pipelining will not cost it throughput. */
   public boolean hasSlack() {
-    return limiter.isSlack();
+    return scheduler.isSlack();
   }
 
   /**
@@ -178,26 +190,12 @@ public final class TransactionRunner {
         });
   }
 
-  private void scheduleStart() {
-    if (!startScheduled && !ready.isEmpty()) {
-      startScheduled = true;
-      loop.execute(this::startReady);
-    }
-  }
-
-  private void startReady() {
-    startScheduled = false;
-    while (!ready.isEmpty() && limiter.hasRoom()) {
-      CommitQueue queue = ready.remove();
-      sharedQueue = queue == sharedQueue ? null : sharedQueue;
-      queue.start();
-    }
-  }
-
   /** Work that commits one group at a time. */
   private final class CommitQueue {
     /** Null if no later work can join it. */
     private final @Nullable String key;
+
+    private final Scheduler.Gate gate;
 
     /** Bounded by those who submit: a session, for one, has one piece of work here at a time. */
     private final Deque<UnitOfWork> waiting = new ArrayDeque<>(2);
@@ -228,22 +226,23 @@ public final class TransactionRunner {
     /** Halved when groups keep failing, since all that waits meanwhile would make them riskier. */
     private int maxWorks = Integer.MAX_VALUE;
 
-    CommitQueue(@Nullable String key) {
+    CommitQueue(@Nullable String key, Scheduler.Gate gate) {
       this.key = key;
+      this.gate = gate;
     }
 
     void add(UnitOfWork work) {
       waiting.add(work);
       if (!active) {
         active = true;
-        ready.add(this);
-        scheduleStart();
+        gate.await(this::start);
       }
     }
 
-    void start() {
+    private void start() {
+      sharedQueue = this == sharedQueue ? null : sharedQueue;
       share = key == null ? waiting.size() : 1;
-      limiter.enter(share);
+      gate.enter(share);
       startedNanos = loop.nowNanos();
       current = nextGroup(committed, false);
     }
@@ -338,7 +337,7 @@ public final class TransactionRunner {
     }
 
     private void decideAhead(GroupCommit group) {
-      if (group == current && waiting.size() >= tuning.decideAheadWorks() && ready.isEmpty()) {
+      if (group == current && waiting.size() >= tuning.decideAheadWorks() && !scheduler.hasBacklog()) {
         decidedAhead.increment();
         ahead = nextGroup(group.txn(), false);
       }
@@ -355,7 +354,7 @@ public final class TransactionRunner {
       earlyOutcome = null;
       if (next == null) {
         report.run();
-        makeRoom();
+        makeRoom(true);
         return;
       }
       loop.execute(report);
@@ -375,7 +374,7 @@ public final class TransactionRunner {
       // Unrelated units of work are split up, so that only the one at fault is delayed again.
       while (key == null && waiting.size() > 1) {
         share--;
-        new CommitQueue(null).retryAlone(waiting.removeLast(), startedNanos);
+        new CommitQueue(null, gate).retryAlone(waiting.removeLast(), startedNanos);
       }
       if (++conflicts > MAX_CONFLICTS_IN_FULL) {
         maxWorks = Math.max(1, size / 2);
@@ -408,7 +407,7 @@ public final class TransactionRunner {
       waiting.removeIf(work -> !work.shouldRetry() && givenUp.add(work));
       givenUp.forEach(UnitOfWork::dropped);
       if (waiting.isEmpty()) {
-        makeRoom();
+        makeRoom(false);
       } else {
         current = nextGroup(committed, true);
       }
@@ -430,17 +429,16 @@ public final class TransactionRunner {
     }
 
     /** With more to do, it goes to the back of the line. */
-    private void makeRoom() {
-      limiter.leave(share, loop.nowNanos() - startedNanos);
+    private void makeRoom(boolean isDone) {
+      gate.leave(share, loop.nowNanos() - startedNanos, isDone);
       if (waiting.isEmpty()) {
         byKey.remove(key);
         if (reservation != null) {
           reservation.release();
         }
       } else {
-        ready.add(this);
+        gate.await(this::start);
       }
-      scheduleStart();
     }
   }
 }

@@ -7,6 +7,7 @@ import io.signalbox.server.schema.Watch;
 import io.signalbox.server.schema.WatchTables;
 import io.signalbox.server.schema.WatchTables.Subscription;
 import io.signalbox.server.tree.TreeTransaction;
+import io.signalbox.server.txn.Lane;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
 import java.util.ArrayList;
@@ -92,6 +93,8 @@ public final class Resubscription {
       context
           .transactionRunner()
           .submit(
+              Lane.RESUBSCRIPTION,
+              "session " + session,
               "session " + session + " " + pieces++ % QUEUES,
               new Piece(found.subList(from, from + count)));
     }

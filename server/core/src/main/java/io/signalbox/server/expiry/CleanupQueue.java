@@ -1,0 +1,304 @@
+package io.signalbox.server.expiry;
+
+import io.micrometer.core.instrument.Counter;
+import io.signalbox.server.clock.StoreClock;
+import io.signalbox.server.schema.ExpiryIndex;
+import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
+import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.txn.CommitTime;
+import io.signalbox.server.txn.Lane;
+import io.signalbox.server.txn.StoreContext;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The sessions that one server is about to clear up after. It decides who goes first, and how many
+ * go at once. None of that bears on safety.
+ *
+ * <p>A heartbeat does not say whether its session owns a node, so that is read before the session
+ * is due. Owners, empty sessions and leftover watches then wait in separate lines, and the slices
+ * take turns in each. Anybody can leave a million empty sessions behind, and no lock waits for them.
+ *
+ * <p>Each line starts as few at once as will be done by its deadline, at the measured time of a
+ * commit. So on a quick store other clients hardly feel a lost rack, and on a slow one all of it
+ * goes in one round of commits.
+ */
+final class CleanupQueue {
+  private static final Logger LOG = LoggerFactory.getLogger(CleanupQueue.class);
+
+  /** Sessions of one slice that are looked into in one trip, at one path each. */
+  private static final int SORTED_AT_ONCE = 256;
+
+  private enum Kind {
+    /** Of the 3.5 s that are left, a late heartbeat may have had two. 24 hide the round trips. */
+    OWNER(Lane.TERMINATION, 24, Duration.ofSeconds(1)),
+    EMPTY(Lane.LEFTOVERS, 24, Duration.ofSeconds(1)),
+
+    /** These are due 1.5 s after their session has ended, when a rack's ephemerals have gone. */
+    ONLY_WATCHES(Lane.LEFTOVERS, 4, Duration.ofSeconds(2));
+
+    private final Lane lane;
+    private final int fewest;
+    private final long deadlineNanos;
+
+    Kind(Lane lane, int fewest, Duration deadline) {
+      this.lane = lane;
+      this.fewest = fewest;
+      this.deadlineNanos = deadline.toNanos();
+    }
+  }
+
+  /** A session, and how long it had left at its slice's scan. */
+  private record Entry(Heartbeat heartbeat, long leftNanos) {}
+
+  private final StoreContext context;
+  private final StoreClock clock;
+  private final CommitTime commitTime;
+  private final Counter expirations;
+  private final List<Line> lines = Stream.of(Kind.values()).map(Line::new).toList();
+  private final List<Slice> slices =
+      IntStream.range(0, ExpiryIndex.SLICES).mapToObj(_ -> new Slice()).toList();
+
+  CleanupQueue(StoreContext context, StoreClock clock) {
+    this.context = context;
+    this.clock = clock;
+    this.commitTime = context.transactionRunner().scheduler().commitTime();
+    this.expirations = context.meters().counter("signalbox.sessions.expired");
+  }
+
+  /** Takes a scan of the slice in place of the last, and keeps those that are due so soon. */
+  void replace(int slice, List<Heartbeat> heartbeats, long withinNanos, long version) {
+    slices.get(slice).replace(heartbeats, withinNanos, version);
+    startDue();
+  }
+
+  /** Leaves to another server what has not been begun. */
+  void drop(int slice) {
+    slices.get(slice).clear();
+  }
+
+  /** Whether another server would have to repeat work if it took the slice now. */
+  boolean isBusyWith(int slice) {
+    return slices.get(slice).isBusy();
+  }
+
+  void startDue() {
+    lines.forEach(Line::startDue);
+  }
+
+  private Line line(Kind kind) {
+    return lines.get(kind.ordinal());
+  }
+
+  private long nanosLeft(Heartbeat heartbeat) {
+    return ExpiryIndex.lifetimeNanos(heartbeat.timeoutMillis())
+        - clock.nanosSince(heartbeat.versionstamp());
+  }
+
+  private static Queue<Entry> soonestFirst() {
+    return new PriorityQueue<>(
+ Comparator.comparingLong(Entry::leftNanos).thenComparingLong(it -> it.heartbeat.session()));
+  }
+
+  /** The sessions of one kind, in all slices. */
+  private final class Line {
+    private final Kind kind;
+    private int waiting;
+    private int underWay;
+    private int turn;
+
+    Line(Kind kind) {
+      this.kind = kind;
+    }
+
+    void startDue() {
+      for (int passed = 0; passed < slices.size() && waiting > 0; ) {
+        Slice slice = slices.get(turn);
+        turn = (turn + 1) % slices.size();
+        Entry first = slice.waiting(kind).peek();
+        long overdueNanos = first == null ? -1 : -nanosLeft(first.heartbeat);
+        if (overdueNanos >= 0 && underWay < room(overdueNanos)) {
+          passed = 0;
+          waiting--;
+          slice.start(kind, slice.waiting(kind).remove());
+        } else {
+          passed++;
+        }
+      }
+    }
+
+    private int room(long overdueNanos) {
+      if (kind != Kind.OWNER && line(Kind.OWNER).underWay >= Kind.OWNER.fewest) {
+        return 1;
+      }
+      long rounds = (kind.deadlineNanos - overdueNanos) / Math.max(1, commitTime.nanos());
+      int needed = Math.ceilDiv(waiting + underWay, Math.clamp(rounds, 1, Integer.MAX_VALUE));
+      return Math.clamp(needed, kind.fewest, kind.lane.room(commitTime));
+    }
+  }
+
+  private final class Slice {
+    private final List<Queue<Entry>> waiting =
+        Stream.of(Kind.values()).map(_ -> soonestFirst()).toList();
+    private final Queue<Entry> unsorted = soonestFirst();
+    private final Set<Long> sessionsBeingEnded = new HashSet<>();
+
+    /** What is known of the last scan's sessions. A new heartbeat makes it unknown again. */
+    private Map<Heartbeat, Kind> kinds = new HashMap<>();
+
+    private boolean isSorting;
+    private long version;
+
+    Queue<Entry> waiting(Kind kind) {
+      return waiting.get(kind.ordinal());
+    }
+
+    boolean isBusy() {
+      return !sessionsBeingEnded.isEmpty() || unsorted.size() > SORTED_AT_ONCE;
+    }
+
+    void clear() {
+      unsorted.clear();
+      for (Line line : lines) {
+        line.waiting -= waiting(line.kind).size();
+        waiting(line.kind).clear();
+      }
+    }
+
+    void replace(List<Heartbeat> heartbeats, long withinNanos, long scanVersion) {
+      clear();
+      version = scanVersion;
+      Map<Heartbeat, Kind> known = kinds;
+      kinds = new HashMap<>();
+      for (Heartbeat heartbeat : heartbeats) {
+        long leftNanos = nanosLeft(heartbeat);
+        if (leftNanos <= withinNanos && !sessionsBeingEnded.contains(heartbeat.session())) {
+          Kind kind = heartbeat.hasOnlyWatches() ? Kind.ONLY_WATCHES : known.get(heartbeat);
+          if (kind == null) {
+            unsorted.add(new Entry(heartbeat, leftNanos));
+          } else {
+            kinds.put(heartbeat, kind);
+            add(kind, new Entry(heartbeat, leftNanos));
+          }
+        }
+      }
+      sort();
+    }
+
+    private void add(Kind kind, Entry entry) {
+      waiting(kind).add(entry);
+      line(kind).waiting++;
+    }
+
+    private void sort() {
+      if (isSorting || unsorted.isEmpty()) {
+        return;
+      }
+      isSorting = true;
+      List<Entry> batch =
+          Stream.generate(unsorted::remove)
+              .limit(Math.min(SORTED_AT_ONCE, unsorted.size()))
+              .toList();
+      // They stay in the queue, which a scan may replace before the answer comes.
+      unsorted.addAll(batch);
+      context
+          .readRunner()
+          .read(
+              Math.max(version, context.tail().watermark()),
+              () -> true,
+              view -> kindsOf(batch, view),
+              this::onSorted);
+    }
+
+    private Map<Heartbeat, Kind> kindsOf(List<Entry> batch, ReadView view) {
+      Map<Heartbeat, Kind> found = new HashMap<>();
+      for (Entry entry : batch) {
+        var first = view.tables().nodes().ephemerals(entry.heartbeat.session(), "", 1);
+        found.put(entry.heartbeat, view.get(first).isEmpty() ? Kind.EMPTY : Kind.OWNER);
+      }
+      return found;
+    }
+
+    private void onSorted(Map<Heartbeat, Kind> found) {
+      isSorting = false;
+      kinds.putAll(found);
+      while (unsorted.peek() instanceof Entry first
+          && kinds.get(first.heartbeat) instanceof Kind kind) {
+        add(kind, unsorted.remove());
+      }
+      sort();
+      startDue();
+    }
+
+    void start(Kind kind, Entry entry) {
+      if (sessionsBeingEnded.add(entry.heartbeat.session())) {
+        Place place = new Place(line(kind));
+        if (kind == Kind.ONLY_WATCHES) {
+          removeWatches(entry, place);
+        } else {
+          expire(entry.heartbeat.session(), kind, place);
+        }
+      }
+    }
+
+    private void expire(long session, Kind kind, Place place) {
+      SessionTermination.expire(
+          context,
+          session,
+          version,
+          clock::nanosSince,
+          kind == Kind.EMPTY,
+          place::leave,
+          gone -> {
+            if (gone.isPresent()) {
+              LOG.debug("Session 0x{} has expired", Long.toHexString(session));
+              expirations.increment();
+            }
+            sessionsBeingEnded.remove(session);
+            place.leave();
+          });
+    }
+
+    private void removeWatches(Entry entry, Place place) {
+      long session = entry.heartbeat.session();
+      WatchRemoval.Listener listener =
+          (stepped, finished) -> {
+            sessionsBeingEnded.remove(session);
+            version = Math.max(version, stepped);
+            if (!finished) {
+              add(Kind.ONLY_WATCHES, entry);
+            }
+            place.leave();
+          };
+      new WatchRemoval(context, session, version, listener).submit();
+    }
+  }
+
+  /** A large cleanup leaves its place early, and is then bounded only by what it reads. */
+  private final class Place {
+    private final Line line;
+    private boolean isTaken = true;
+
+    Place(Line line) {
+      this.line = line;
+      line.underWay++;
+    }
+
+    void leave() {
+      line.underWay -= isTaken ? 1 : 0;
+      isTaken = false;
+      startDue();
+    }
+  }
+}
