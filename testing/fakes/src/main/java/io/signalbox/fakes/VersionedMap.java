@@ -11,6 +11,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -53,9 +54,7 @@ public final class VersionedMap {
   /** Whether anything that the transaction read has been written since its read version. */
   public boolean conflicts(Transaction transaction) {
     long version = transaction.readVersion();
-    List<Range> ranges = new ArrayList<>(transaction.readRanges());
-    transaction.readKeys().forEach(key -> ranges.add(new Range(key, key.successor())));
-    for (Range range : ranges) {
+    for (Range range : reads(transaction)) {
       for (var history : histories.subMap(range.begin(), range.end()).values()) {
         if (history.lastKey() > version) {
           return true;
@@ -67,12 +66,13 @@ public final class VersionedMap {
 
   /** Whether a range was cleared since the read version that overlaps what was read. */
   public boolean overlapsClearedRange(Transaction transaction) {
+    NavigableMap<Key, Key> reach = reachOf(reads(transaction));
     for (Versionstamped<Range> cleared : clearedRanges.reversed()) {
       if (cleared.versionstamp <= transaction.readVersion()) {
         break;
       }
-      if (transaction.readKeys().stream().anyMatch(cleared.what::contains)
-          || transaction.readRanges().stream().anyMatch(range -> overlap(range, cleared.what))) {
+      Map.Entry<Key, Key> before = reach.lowerEntry(cleared.what.end());
+      if (before != null && before.getValue().compareTo(cleared.what.begin()) > 0 && !isEmpty(cleared.what)) {
         return true;
       }
     }
@@ -162,9 +162,26 @@ public final class VersionedMap {
     return entry == null ? null : entry.getValue();
   }
 
-  private static boolean overlap(Range one, Range other) {
-    Key begin = one.begin().compareTo(other.begin()) > 0 ? one.begin() : other.begin();
-    return one.contains(begin) && other.contains(begin);
+  private static List<Range> reads(Transaction transaction) {
+    List<Range> ranges = new ArrayList<>(transaction.readRanges());
+    transaction.readKeys().forEach(key -> ranges.add(new Range(key, key.successor())));
+    return ranges;
+  }
+
+  /** The ranges that no other covers, by their beginnings, so that a later one ends later. */
+  private static NavigableMap<Key, Key> reachOf(List<Range> ranges) {
+    NavigableMap<Key, Key> reach = new TreeMap<>();
+    for (Range range : ranges.stream().sorted(Comparator.comparing(Range::begin)).toList()) {
+      if (!isEmpty(range)
+          && (reach.isEmpty() || range.end().compareTo(reach.lastEntry().getValue()) > 0)) {
+        reach.put(range.begin(), range.end());
+      }
+    }
+    return reach;
+  }
+
+  private static boolean isEmpty(Range range) {
+    return range.begin().compareTo(range.end()) >= 0;
   }
 
   private record Versionstamped<T>(long versionstamp, T what) {}
