@@ -121,8 +121,8 @@ public final class ServerAdmin implements PeerPort.Reporter {
   }
 
   /**
-   * Tells whether every serving loop can answer a small read in good time. A tick cannot show that,
-   * since it has a loop and links of its own.
+   * Tells whether every serving loop can answer a handshake and a small read in good time. A tick
+   * cannot show that, since it has a loop and links of its own.
    */
   public void probe(Consumer<Boolean> done) {
     loop.execute(

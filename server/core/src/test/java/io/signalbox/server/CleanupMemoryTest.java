@@ -43,6 +43,24 @@ class CleanupMemoryTest {
     assertBounded(30, (_, i) -> exists(LONG_PATH + i, true));
   }
 
+  @Test
+  void longPathsAreReadOnlyAFewTimesEach() {
+    Rig rig = new Rig(1);
+    Client dead = rig.connect(0);
+    for (int first = 0; first < 1000; first += 100) {
+      String prefix = LONG_PATH + first + "-";
+      dead.must(times(100, i -> create(prefix + i, EPHEMERAL)));
+    }
+    dead.cut();
+    rig.runFor(ofSeconds(10));
+    long before = rig.store.scannedBytes();
+
+    rig.runFor(ofSeconds(5));
+
+    assertThat(rig.count("sessions.expired")).isOne();
+    assertThat(rig.store.scannedBytes() - before).isLessThan(20L * 1000 * LONG_PATH.length());
+  }
+
   @ParameterizedTest
   @CsvSource({"1000, 20, 500", "400, 100, 5"})
   void anOrdinaryRacksLocksStillGoInTime(int sessions, int locks, int commitMillis) {

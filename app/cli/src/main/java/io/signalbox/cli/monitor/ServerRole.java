@@ -35,8 +35,8 @@ public record ServerRole(ServerAdmin server, Runnable stopListening, Duration dr
     if (!isPrompt) {
       return new Readiness(
           false,
-          "The server reaches the store, but a small read has waited for over 2 s. It is overloaded,"
-              + " or a part of the store is out");
+          "The server reaches the store, but a small read has waited for over 2 s, or its commits"
+              + " for 5 s. It is overloaded, or a part of the store is out");
     }
     return new Readiness(
         true,

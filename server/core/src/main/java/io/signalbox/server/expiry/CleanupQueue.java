@@ -10,6 +10,7 @@ import io.signalbox.server.txn.Lane;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,7 +29,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A heartbeat does not say whether its session owns a node, so that is read before the session
  * is due. Owners, empty sessions and leftover watches then wait in separate lines, and the slices
- * take turns in each. Anybody can leave a million empty sessions behind, and no lock waits for them.
+ * take turns in each. Anybody can leave a million empty sessions behind, and no lock waits for
+ * them.
  *
  * <p>Each line starts as few at once as will be done by its deadline, at the measured time of a
  * commit. So on a quick store other clients hardly feel a lost rack, and on a slow one all of it
@@ -66,14 +68,14 @@ final class CleanupQueue {
   private final StoreClock clock;
   private final CommitTime commitTime;
   private final Counter expirations;
-  private final List<Line> lines = Stream.of(Kind.values()).map(Line::new).toList();
+  private final Map<Kind, Line> lines = new EnumMap<>(Kind.class);
   private final List<Slice> slices =
       IntStream.range(0, ExpiryIndex.SLICES).mapToObj(_ -> new Slice()).toList();
 
   CleanupQueue(StoreContext context, StoreClock clock) {
     this.context = context;
     this.clock = clock;
-    this.commitTime = context.transactionRunner().scheduler().commitTime();
+    this.commitTime = context.transactionRunner().commitTime();
     this.expirations = context.meters().counter("signalbox.sessions.expired");
   }
 
@@ -94,11 +96,13 @@ final class CleanupQueue {
   }
 
   void startDue() {
-    lines.forEach(Line::startDue);
+    for (Kind kind : Kind.values()) {
+      line(kind).startDue();
+    }
   }
 
   private Line line(Kind kind) {
-    return lines.get(kind.ordinal());
+    return lines.computeIfAbsent(kind, Line::new);
   }
 
   private long nanosLeft(Heartbeat heartbeat) {
@@ -108,7 +112,7 @@ final class CleanupQueue {
 
   private static Queue<Entry> soonestFirst() {
     return new PriorityQueue<>(
- Comparator.comparingLong(Entry::leftNanos).thenComparingLong(it -> it.heartbeat.session()));
+        Comparator.comparingLong(Entry::leftNanos).thenComparingLong(it -> it.heartbeat.session()));
   }
 
   /** The sessions of one kind, in all slices. */
@@ -149,8 +153,7 @@ final class CleanupQueue {
   }
 
   private final class Slice {
-    private final List<Queue<Entry>> waiting =
-        Stream.of(Kind.values()).map(_ -> soonestFirst()).toList();
+    private final Map<Kind, Queue<Entry>> waiting = new EnumMap<>(Kind.class);
     private final Queue<Entry> unsorted = soonestFirst();
     private final Set<Long> sessionsBeingEnded = new HashSet<>();
 
@@ -161,7 +164,7 @@ final class CleanupQueue {
     private long version;
 
     Queue<Entry> waiting(Kind kind) {
-      return waiting.get(kind.ordinal());
+      return waiting.computeIfAbsent(kind, _ -> soonestFirst());
     }
 
     boolean isBusy() {
@@ -170,10 +173,8 @@ final class CleanupQueue {
 
     void clear() {
       unsorted.clear();
-      for (Line line : lines) {
-        line.waiting -= waiting(line.kind).size();
-        waiting(line.kind).clear();
-      }
+      waiting.forEach((kind, entries) -> line(kind).waiting -= entries.size());
+      waiting.clear();
     }
 
     void replace(List<Heartbeat> heartbeats, long withinNanos, long scanVersion) {

@@ -117,7 +117,7 @@ final class EphemeralDeleter {
   }
 
   private int maxSteps() {
-    CommitTime commitTime = context.transactionRunner().scheduler().commitTime();
+    CommitTime commitTime = context.transactionRunner().commitTime();
     return commitTime.roomFor(STEPS_A_SECOND, FEWEST_STEPS, MOST_STEPS);
   }
 

@@ -21,11 +21,11 @@ import java.util.stream.IntStream;
  * Finds sessions that have fallen silent, and expires them. Each server runs one, on one loop.
  *
  * <p>About once a second every slice of the expiry index is free to be claimed, and conflicts let
- * one expirer win it. The winner scans it, and gives its {@link CleanupQueue} the sessions that are due before the next
- * claim. The election only saves work: safety comes from the conflicts of each {@link
- * SessionTermination}. The winner also gives its server's {@link NodeReaper} and {@link Trimmer}
- * their turn at the slice. Whoever holds the first slice publishes its {@link StoreClock}, for
- * servers that start later.
+ * one expirer win it. The winner scans it, and gives its {@link CleanupQueue} the sessions that are
+ * due before the next claim. The election only saves work: safety comes from the conflicts of each
+ * {@link SessionTermination}. The winner also gives its server's {@link NodeReaper} and {@link
+ * Trimmer} their turn at the slice. Whoever holds the first slice publishes its {@link StoreClock},
+ * for servers that start later.
  *
  * <p>An expirer that has just started cannot tell whether the servers that hold the claims are
  * alive. It treats the claims as its own until they are renewed, so that a restart delays no

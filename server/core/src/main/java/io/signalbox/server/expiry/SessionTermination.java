@@ -192,7 +192,7 @@ public final class SessionTermination implements UnitOfWork {
   private int fewItems() {
     return Math.ceilDiv(stepItems, FIRST_LOOK_SHARE);
   }
-  
+
   @Override
   public long minVersion() {
     return minVersion;

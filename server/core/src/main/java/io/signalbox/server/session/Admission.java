@@ -13,7 +13,10 @@ import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.watch.FeedReader;
 import io.signalbox.server.write.Router;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
@@ -62,19 +65,35 @@ public final class Admission {
     pauseDetector.onTick(clusterView.tick());
   }
 
-  /** Goes the way of a client's read, and calls back unless the store is out for so long. */
+  /**
+   * Goes the way of a handshake and of a client's read, and calls back unless that takes so long.
+   * It commits nothing, which on slow disks would take too long, but goes by the loop's other
+   * commits.
+   */
   public void probe(Duration patience, Runnable passed) {
-    long endNanos = context.loop().nowNanos() + patience.toNanos();
-    context
-        .readRunner()
-        .read(
-            ReadRunner.FRESH,
-            () -> context.loop().nowNanos() - endNanos < 0,
-            view -> {
-              view.want(view.tables().importLock().state());
-              return view.version();
-            },
-            fresh -> context.tail().whenReached(fresh, passed));
+    long nowNanos = context.loop().nowNanos();
+    if (shedder.isIsolated() || context.transactionRunner().commitTime().isStalled(nowNanos)) {
+      return;
+    }
+    long endNanos = nowNanos + patience.toNanos();
+    List<ReadRunner> readers = List.of(context.readRunner().forHandshakes(), context.readRunner());
+    Set<ReadRunner> awaited = new HashSet<>(readers);
+    for (ReadRunner reader : readers) {
+      reader.read(
+          ReadRunner.FRESH,
+          () -> context.loop().nowNanos() - endNanos < 0,
+          view -> {
+            StoredFormat.check(view);
+            view.want(view.tables().importLock().state());
+            return view.version();
+          },
+          fresh -> {
+            awaited.remove(reader);
+            if (awaited.isEmpty()) {
+              context.tail().whenReached(fresh, passed);
+            }
+          });
+    }
   }
 
   public Link.Receiver accept(Link link) {

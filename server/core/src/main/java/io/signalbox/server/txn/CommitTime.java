@@ -1,21 +1,60 @@
 package io.signalbox.server.txn;
 
 import io.signalbox.contract.Limits;
+import io.signalbox.contract.Outcome;
 
 /** A moving average of how long one loop's commits take, heartbeats and ticks included. */
 public final class CommitTime {
   /** Each commit moves the average by this part of the difference. */
   private static final int SMOOTHING = 4;
 
+  private static final long LONGEST_NANOS = Limits.VERSION_LIFETIME.toNanos();
+
   /** Commits that take this long are about to outlast their versions. More would only fail. */
-  private static final long SWAMPED_NANOS = Limits.VERSION_LIFETIME.toNanos() / 2;
+  private static final long SWAMPED_NANOS = LONGEST_NANOS / 2;
 
   private static final long SECOND_NANOS = 1_000_000_000;
 
   private long nanos;
+  private int underWay;
 
-  void note(long tookNanos) {
-    nanos += (Math.min(tookNanos, Limits.VERSION_LIFETIME.toNanos()) - nanos) / SMOOTHING;
+  /** Whether a commit has been sent since the store last decided one, and since when. */
+  private boolean isWaiting;
+
+  private long waitingSinceNanos;
+  private long lastOutcomeNanos;
+
+  void noteSent(long nowNanos) {
+    if (!isTrying(nowNanos)) {
+      isWaiting = true;
+      waitingSinceNanos = nowNanos;
+    }
+    underWay++;
+  }
+
+  void noteOutcome(Outcome outcome, long sentNanos, long nowNanos) {
+    underWay--;
+    lastOutcomeNanos = nowNanos;
+    // A refusal waits for no disk.
+    if (outcome instanceof Outcome.Committed) {
+      nanos += (Math.min(nowNanos - sentNanos, LONGEST_NANOS) - nanos) / SMOOTHING;
+    }
+    if (outcome instanceof Outcome.Committed
+        || outcome == Outcome.Aborted.CONFLICT
+        || outcome == Outcome.Aborted.FULL
+        || outcome == Outcome.Aborted.TOO_LARGE) {
+      isWaiting = underWay > 0;
+      waitingSinceNanos = nowNanos;
+    }
+  }
+
+  /** Whether the loop has kept trying for longer than a version lasts, and got no decision. */
+  public boolean isStalled(long nowNanos) {
+    return isTrying(nowNanos) && nowNanos - waitingSinceNanos > LONGEST_NANOS;
+  }
+
+  private boolean isTrying(long nowNanos) {
+    return isWaiting && (underWay > 0 || nowNanos - lastOutcomeNanos < SWAMPED_NANOS);
   }
 
   public long nanos() {

@@ -10,13 +10,13 @@ package io.signalbox.server.txn;
  */
 public enum Lane {
   /** A client may give a handshake under a second, and a dead server's all come at once. */
-  RESUMPTION(5000, 128, 4096),
+  RESUMPTION(5000, 512, 4096),
 
   /** Anybody may ask for one, and nothing is lost if it waits. */
-  NEW_SESSION(1000, 128, 1024),
+  NEW_SESSION(1000, 512, 1024),
 
   /** A reconnected client gets no event until this is done, and waits for 2T/3 at most. */
-  RESUBSCRIPTION(2000, 128, 2048),
+  RESUBSCRIPTION(2000, 512, 2048),
 
   /** A lost rack has thousands of sessions, and their locks have about a second to go. */
   TERMINATION(4000, 512, 4096),

@@ -1,6 +1,5 @@
 package io.signalbox.server.txn;
 
-import io.signalbox.runtime.Loop;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -13,7 +12,6 @@ import java.util.Map;
 final class LaneQueue {
   private static final int CLIENTS_AT_FULL_RATE = 2;
 
-  private final Loop loop;
   private final Lane lane;
   private final CommitTime commitTime;
 
@@ -24,16 +22,13 @@ final class LaneQueue {
   private final Deque<Client> turns = new ArrayDeque<>();
 
   private int underWay;
-  private boolean isOwing;
-  private long owingSinceNanos;
 
   private static final class Client {
     private final Deque<Runnable> waiting = new ArrayDeque<>(2);
     private int underWay;
   }
 
-  LaneQueue(Loop loop, Lane lane, CommitTime commitTime) {
-    this.loop = loop;
+  LaneQueue(Lane lane, CommitTime commitTime) {
     this.lane = lane;
     this.commitTime = commitTime;
   }
@@ -63,36 +58,16 @@ final class LaneQueue {
         passed++;
       } else {
         passed = 0;
-        enter(client);
+        client.underWay++;
+        underWay++;
         next.run();
       }
     }
   }
 
-  private void enter(Client client) {
-    if (!isOwing) {
-      isOwing = true;
-      owingSinceNanos = loop.nowNanos();
-    }
-    client.underWay++;
-    underWay++;
-  }
-
-  /**
-   * @param isDone whether the work came to an end, and was not just given up
-   */
-  void leave(String name, boolean isDone) {
+  void leave(String name) {
     underWay--;
     clients.computeIfPresent(
         name, (_, client) -> --client.underWay == 0 && client.waiting.isEmpty() ? null : client);
-    if (isDone) {
-      isOwing = underWay > 0;
-      owingSinceNanos = loop.nowNanos();
-    }
-  }
-
-  /** For how long it has been given work, and has finished none. Zero if it has none now. */
-  long stalledNanos() {
-    return underWay == 0 ? 0 : loop.nowNanos() - owingSinceNanos;
   }
 }

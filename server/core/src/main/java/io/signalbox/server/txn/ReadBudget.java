@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.signalbox.runtime.Invariant;
 import java.util.Comparator;
-import java.util.List;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,8 @@ public final class ReadBudget {
   /**
    * What a step of a cleanup asks for.
    *
-   * @param items how large the cleanup is known to be. Of equally urgent ones the smaller goes first
+   * @param items how large the cleanup is known to be. Of equally urgent ones the smaller goes
+   *     first
    */
   public record Need(Urgency urgency, long items, long maxBytes) {}
 
@@ -47,7 +48,7 @@ public final class ReadBudget {
     private int admitted;
   }
 
-  private final List<Line> lines = Stream.of(Urgency.values()).map(_ -> new Line()).toList();
+  private final Map<Urgency, Line> lines = new EnumMap<>(Urgency.class);
   private long arrivals;
   private int waiters;
 
@@ -61,7 +62,7 @@ public final class ReadBudget {
 
   /** A request for more than the whole budget is admitted alone. */
   void reserve(Need need, Consumer<Reservation> admitted) {
-    lines.get(need.urgency.ordinal()).waiting.add(new Waiter(need, arrivals++, admitted));
+    lines.computeIfAbsent(need.urgency, _ -> new Line()).waiting.add(new Waiter(need, arrivals++, admitted));
     waiters++;
     admit();
   }
@@ -103,7 +104,7 @@ public final class ReadBudget {
   /** The most urgent. But one that has nothing under way goes first, so that none starves. */
   private Line nextLine() {
     Line next = null;
-    for (Line line : lines) {
+    for (Line line : lines.values()) {
       if (!line.waiting.isEmpty() && (next == null || (next.admitted > 0 && line.admitted == 0))) {
         next = line;
       }

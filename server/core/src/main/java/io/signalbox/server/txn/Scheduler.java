@@ -1,17 +1,18 @@
 package io.signalbox.server.txn;
 
+import static java.util.Objects.requireNonNull;
+
 import io.signalbox.runtime.Loop;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
-import java.util.stream.Stream;
+import java.util.EnumMap;
+import java.util.Map;
 
 /**
  * Decides when each of one loop's transactions may begin. Work with a deadline has a {@link Lane},
  * and all the rest waits in order for room under the {@link ConcurrencyLimiter}.
  */
-public final class Scheduler {
+final class Scheduler {
   /** Where a transaction waits for room. It calls {@link #leave} once for each start. */
   interface Gate {
     /** The task runs later, when there is room. */
@@ -19,14 +20,13 @@ public final class Scheduler {
 
     default void enter(int works) {}
 
-    void leave(int works, long tookNanos, boolean isDone);
+    void leave(int works, long tookNanos);
   }
 
   private final Loop loop;
-  private final CommitTime commitTime;
   private final ConcurrencyLimiter limiter = new ConcurrencyLimiter();
   private final Deque<Runnable> ready = new ArrayDeque<>();
-  private final List<LaneQueue> lanes;
+  private final Map<Lane, LaneQueue> lanes = new EnumMap<>(Lane.class);
   private boolean startScheduled;
 
   private final Gate ordinary =
@@ -43,7 +43,7 @@ public final class Scheduler {
         }
 
         @Override
-        public void leave(int works, long tookNanos, boolean isDone) {
+        public void leave(int works, long tookNanos) {
           limiter.leave(works, tookNanos);
           if (!ready.isEmpty()) {
             scheduleStart();
@@ -53,17 +53,9 @@ public final class Scheduler {
 
   Scheduler(Loop loop, CommitTime commitTime) {
     this.loop = loop;
-    this.commitTime = commitTime;
-    this.lanes = Stream.of(Lane.values()).map(it -> new LaneQueue(loop, it, commitTime)).toList();
-  }
-
-  public CommitTime commitTime() {
-    return commitTime;
-  }
-
-  /** Whether the lane has had work for so long, and finished none. */
-  public boolean isStalled(Lane lane, Duration time) {
-    return lanes.get(lane.ordinal()).stalledNanos() > time.toNanos();
+    for (Lane lane : Lane.values()) {
+      lanes.put(lane, new LaneQueue(lane, commitTime));
+    }
   }
 
   Gate ordinary() {
@@ -71,7 +63,7 @@ public final class Scheduler {
   }
 
   Gate in(Lane lane, String client) {
-    LaneQueue queue = lanes.get(lane.ordinal());
+    LaneQueue queue = requireNonNull(lanes.get(lane));
     return new Gate() {
       @Override
       public void await(Runnable start) {
@@ -80,8 +72,8 @@ public final class Scheduler {
       }
 
       @Override
-      public void leave(int works, long tookNanos, boolean isDone) {
-        queue.leave(client, isDone);
+      public void leave(int works, long tookNanos) {
+        queue.leave(client);
         if (queue.hasWaiting()) {
           scheduleStart();
         }
@@ -107,7 +99,7 @@ public final class Scheduler {
 
   private void start() {
     startScheduled = false;
-    lanes.forEach(LaneQueue::start);
+    lanes.values().forEach(LaneQueue::start);
     while (!ready.isEmpty() && limiter.hasRoom()) {
       ready.remove().run();
     }

@@ -64,6 +64,7 @@ public final class TransactionRunner {
   /** The ready queue that unrelated work may still join, or null. */
   private @Nullable CommitQueue sharedQueue;
 
+  private final CommitTime commitTime;
   private final Scheduler scheduler;
   private final ReadBudget budget;
 
@@ -79,7 +80,8 @@ public final class TransactionRunner {
     this.context =
         new GroupCommit.Context(loop, store, tables, tail, wallClock, tuning.fanOutLimit());
     this.tuning = tuning;
-    this.scheduler = new Scheduler(loop, store.commitTime());
+    this.commitTime = store.commitTime();
+    this.scheduler = new Scheduler(loop, commitTime);
     this.budget = new ReadBudget(tuning.readBudgetBytes());
     this.attempts = meters.counter("signalbox.commit.attempts");
     this.conflicted = meters.counter("signalbox.commit.conflicts");
@@ -113,8 +115,8 @@ public final class TransactionRunner {
         });
   }
 
-  public Scheduler scheduler() {
-    return scheduler;
+  public CommitTime commitTime() {
+    return commitTime;
   }
 
   public ReadBudget budget() {
@@ -337,7 +339,9 @@ public final class TransactionRunner {
     }
 
     private void decideAhead(GroupCommit group) {
-      if (group == current && waiting.size() >= tuning.decideAheadWorks() && !scheduler.hasBacklog()) {
+      if (group == current
+          && waiting.size() >= tuning.decideAheadWorks()
+          && !scheduler.hasBacklog()) {
         decidedAhead.increment();
         ahead = nextGroup(group.txn(), false);
       }
@@ -354,7 +358,7 @@ public final class TransactionRunner {
       earlyOutcome = null;
       if (next == null) {
         report.run();
-        makeRoom(true);
+        makeRoom();
         return;
       }
       loop.execute(report);
@@ -407,7 +411,7 @@ public final class TransactionRunner {
       waiting.removeIf(work -> !work.shouldRetry() && givenUp.add(work));
       givenUp.forEach(UnitOfWork::dropped);
       if (waiting.isEmpty()) {
-        makeRoom(false);
+        makeRoom();
       } else {
         current = nextGroup(committed, true);
       }
@@ -429,8 +433,8 @@ public final class TransactionRunner {
     }
 
     /** With more to do, it goes to the back of the line. */
-    private void makeRoom(boolean isDone) {
-      gate.leave(share, loop.nowNanos() - startedNanos, isDone);
+    private void makeRoom() {
+      gate.leave(share, loop.nowNanos() - startedNanos);
       if (waiting.isEmpty()) {
         byKey.remove(key);
         if (reservation != null) {

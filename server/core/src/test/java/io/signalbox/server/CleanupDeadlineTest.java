@@ -1,0 +1,163 @@
+package io.signalbox.server;
+
+import static io.signalbox.server.Client.EPHEMERAL;
+import static io.signalbox.server.Client.PERSISTENT;
+import static io.signalbox.server.Client.close;
+import static io.signalbox.server.Client.container;
+import static io.signalbox.server.Client.create;
+import static io.signalbox.server.Client.exists;
+import static io.signalbox.server.Client.times;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.server.config.ServerTuning;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Locks go in time on slow disks, whatever else is to be cleared up. And the rest goes too. */
+class CleanupDeadlineTest {
+  private static final Duration TIMEOUT = ofSeconds(10);
+  private static final Duration PROMISED = TIMEOUT.plusSeconds(5);
+
+  private Rig rig = new Rig(1);
+
+  /** A commit takes up to two syncs. 1,500 sessions are more than one server's share of a rack. */
+  @ParameterizedTest
+  @CsvSource({"2000, 2, 120", "1500, 20, 500", "1, 20000, 500"})
+  void aLostRackGoesInTime(int sessions, int each, int syncMillis) {
+    List<Client> rack = owners("/rack", sessions, each);
+    rig.store.setSyncTime(ofMillis(syncMillis));
+
+    runUntilPromised(die(rack));
+
+    assertThat(children("/rack")).isZero();
+  }
+
+  @Test
+  void aLockDoesNotWaitForEmptyContainers() {
+    Client worker = rig.connect(0);
+    worker.must(create("/c", PERSISTENT));
+    for (int from = 0; from < 8000; from += 500) {
+      int first = from;
+      worker.must(times(500, i -> container("/c/" + (first + i))));
+      worker.must(times(500, i -> create("/c/" + (first + i) + "/lock", EPHEMERAL)));
+    }
+    Duration died = die(owners("/locks", 5, 1));
+    rig.runFor(ofSeconds(5));
+    worker.must(close());
+    rig.store.setSyncTime(ofMillis(100));
+
+    runUntilPromised(died);
+
+    assertThat(children("/locks")).isZero();
+    rig.runFor(ofSeconds(25));
+    assertThat(children("/c")).isZero();
+  }
+
+  @Test
+  void aLockDoesNotWaitForAbandonedSessions() {
+    List<Client> holders = owners("/locks", 16, 1);
+    List<Client> abandoned = connect(8000);
+    rig.store.setSyncTime(ofMillis(400));
+    die(abandoned);
+
+    runUntilPromised(die(holders));
+
+    assertThat(children("/locks")).isZero();
+    rig.runFor(ofSeconds(10));
+    assertThat(sessions()).isZero();
+  }
+
+  /** With this budget the large ones go one at a time. */
+  @ParameterizedTest
+  @CsvSource({"1", "100"})
+  void aSmallCleanupDoesNotWaitForLargeOnes(int each) {
+    rig = new Rig(1, 1, Rig.tuned(16 << 20, ServerTuning.DEFAULTS.feedRetention()));
+    List<Client> holders = owners("/locks", 3, each);
+    List<Client> large = owners("/large", 30, 600);
+    rig.store.setSyncTime(ofMillis(150));
+    die(large);
+
+    runUntilPromised(die(holders));
+
+    assertThat(children("/locks")).isZero();
+    rig.runFor(ofSeconds(10));
+    assertThat(children("/large")).isZero();
+  }
+
+  /** Some of the clients die in place of closing, so the server always has a lock to free. */
+  @Test
+  void closedSessionsGoAsFastAsTheyCome() {
+    rig.store.setSyncTime(ofMillis(70));
+
+    churn(10);
+    int early = sessions();
+    churn(15);
+
+    assertThat(sessions()).isLessThan(early + 200);
+  }
+
+  private void churn(int seconds) {
+    for (int tenth = 0; tenth < 10 * seconds; tenth++) {
+      for (int i = 0; i < 8; i++) {
+        Client client = new Client(rig, 10_000);
+        client.beginToConnect(0);
+        IntStream.range(0, 40).forEach(watch -> client.send(exists("/config/" + watch, true)));
+        client.send(close());
+      }
+      Client holder = new Client(rig, 4000);
+      holder.pinging = false;
+      holder.beginToConnect(0);
+      holder.send(create("/lock-" + rig.now().toMillis(), EPHEMERAL));
+      rig.runFor(ofMillis(100));
+    }
+  }
+
+  private List<Client> connect(int count) {
+    List<Client> clients =
+        IntStream.range(0, count).mapToObj(_ -> new Client(rig, 10_000)).toList();
+    clients.forEach(client -> client.beginToConnect(0));
+    clients.forEach(client -> rig.await(client::wasAnswered));
+    return clients;
+  }
+
+  private List<Client> owners(String parent, int count, int each) {
+    List<Client> owners = connect(count);
+    owners.getFirst().must(create(parent, PERSISTENT));
+    for (Client owner : owners) {
+      for (int from = 0; from < each; from += 500) {
+        String prefix = parent + "/" + owner.session + "-" + from + "-";
+        owner.must(times(Math.min(500, each - from), i -> create(prefix + i, EPHEMERAL)));
+      }
+    }
+    return owners;
+  }
+
+  /** Gives a time by which the store had their last heartbeats. */
+  private Duration die(List<Client> clients) {
+    clients.forEach(client -> client.pinging = false);
+    rig.runFor(ofMillis(1600));
+    Duration sent = rig.now();
+    clients.forEach(Client::ping);
+    clients.forEach(client -> rig.await(() -> client.lastHeard.compareTo(sent) > 0));
+    clients.forEach(Client::cut);
+    return rig.now();
+  }
+
+  private void runUntilPromised(Duration died) {
+    rig.runFor(died.plus(PROMISED).minus(rig.now()));
+  }
+
+  private int children(String parent) {
+    return rig.keys(key -> key.startsWith("c" + parent + "\\x00")).size();
+  }
+
+  private int sessions() {
+    return rig.keys(key -> key.startsWith("x")).size();
+  }
+}
