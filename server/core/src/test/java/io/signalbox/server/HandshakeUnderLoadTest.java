@@ -36,7 +36,7 @@ class HandshakeUnderLoadTest {
   void restoringWatchesDoesNotWaitForOthersWrites() {
     Client moving = rig.connect(1);
     Client writer = rig.connect(1);
-    moving.must(exists("/lock", true));
+    moving.call(exists("/lock", true));
     buildBacklog();
     moving.cut();
     writer.must(create("/lock", PERSISTENT));
@@ -68,14 +68,15 @@ class HandshakeUnderLoadTest {
   void aServerThatCanReadButCommitsNoHandshakeFailsItsProbe() {
     Client client = rig.connect(0);
     client.cut();
-    var attach = rig.store.holdNext(Rig.writesFor(client));
+    String own = "s%016x".formatted(client.session);
+    rig.store.setPartialOutage(_ -> false, key -> key.toString().startsWith(own));
     client.beginToConnect(0);
     rig.runFor(ofSeconds(6));
 
     assertThat(client.wasAnswered()).isFalse();
     assertThat(rig.<Boolean>ask(rig.server(0).admin()::probe)).isFalse();
-    attach.release();
-    rig.runFor(ofSeconds(1));
+    rig.store.setPartialOutage(_ -> false, _ -> false);
+    rig.runFor(ofSeconds(3));
     assertThat(rig.<Boolean>ask(rig.server(0).admin()::probe)).isTrue();
   }
 

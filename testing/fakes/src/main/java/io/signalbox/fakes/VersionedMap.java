@@ -72,7 +72,9 @@ public final class VersionedMap {
         break;
       }
       Map.Entry<Key, Key> before = reach.lowerEntry(cleared.what.end());
-      if (before != null && before.getValue().compareTo(cleared.what.begin()) > 0 && !isEmpty(cleared.what)) {
+      if (before != null
+          && before.getValue().compareTo(cleared.what.begin()) > 0
+          && !isEmpty(cleared.what)) {
         return true;
       }
     }

@@ -62,7 +62,10 @@ public final class ReadBudget {
 
   /** A request for more than the whole budget is admitted alone. */
   void reserve(Need need, Consumer<Reservation> admitted) {
-    lines.computeIfAbsent(need.urgency, _ -> new Line()).waiting.add(new Waiter(need, arrivals++, admitted));
+    lines
+        .computeIfAbsent(need.urgency, _ -> new Line())
+        .waiting
+        .add(new Waiter(need, arrivals++, admitted));
     waiters++;
     admit();
   }
