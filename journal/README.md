@@ -179,3 +179,10 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [Four-letter words froze a server](bug-four-letter-words-froze-a-server.md)
 - [One refused multi rotated the audit log away](bug-one-refused-multi-wiped-the-audit-log.md)
 - [Two processes spoke as one member](bug-two-processes-spoke-as-one-member.md)
+- [Live sessions expired because their handshakes waited behind writes](bug-handshakes-waited-behind-writes.md)
+- [A lost rack's ephemerals outlived their deadline on slow disks](bug-lost-rack-was-late-on-slow-disks.md)
+- [A lock waited behind the deletion of empty containers](bug-locks-waited-behind-containers.md)
+- [A stranger's abandoned sessions kept others' locks alive](bug-abandoned-sessions-kept-locks.md)
+- [Other sessions' large cleanups delayed a lock of one node](bug-large-cleanups-delayed-locks.md)
+- [A cleanup read long paths a hundred times over](bug-cleanup-reread-long-paths.md)
+- [Closed sessions piled up faster than their watches were removed](bug-closed-sessions-piled-up.md)
