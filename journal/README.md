@@ -186,3 +186,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [Other sessions' large cleanups delayed a lock of one node](bug-large-cleanups-delayed-locks.md)
 - [A cleanup read long paths a hundred times over](bug-cleanup-reread-long-paths.md)
 - [Closed sessions piled up faster than their watches were removed](bug-closed-sessions-piled-up.md)
+- [The Node.js client forgot its last zxid at each reconnect](bug-node-client-forgets-its-zxid.md)

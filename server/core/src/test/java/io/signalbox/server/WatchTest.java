@@ -146,6 +146,31 @@ class WatchTest {
     }
   }
 
+  /** The Node.js client takes the zxid of every reply, even a zero. */
+  @Test
+  void aClientThatKeepsTheZxidOfEveryReplyGetsNoFalseEventAtItsSecondReconnect() {
+    Client client = rig.connect(0);
+    client.must(create("/kept", PERSISTENT), get("/kept", true));
+    long seenZxid = client.lastZxid;
+    for (int server : List.of(1, 0)) {
+      client.cut();
+      client.connect(server);
+      Op list = client.setWatches(List.of("/kept"), List.of(), List.of());
+      client.lastZxid = client.call(list).zxid();
+    }
+
+    assertThat(client.events()).isEmpty();
+    assertThat(client.lastZxid).isEqualTo(seenZxid);
+  }
+
+  @Test
+  void aRefusalThatNeedsNoStoreRepeatsTheClientsLastZxid() {
+    Client client = rig.connect(0);
+    long seenZxid = client.call(exists("/", false)).zxid();
+
+    assertThat(client.call(new Op(OpCode.GET_DATA)).zxid()).isEqualTo(seenZxid);
+  }
+
   @Test
   void whatHappenedWhileAwayComesInCommitOrderWithTheRightTypes() {
     watcher.must(get("/a", true), get("/b", true));

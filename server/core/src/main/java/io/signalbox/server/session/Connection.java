@@ -331,7 +331,7 @@ final class Connection implements Link.Receiver {
     return inbox.isEmpty() ? null : inbox.getFirst().call;
   }
 
-  /** Queues the reply to the oldest unanswered call. Clients ignore a zxid of zero. */
+  /** Queues the reply to the oldest unanswered call. */
   void answer(long zxid, Reply reply) {
     Waiting answered = inbox.remove();
     waitingBytes -= answered.call.weightBytes();
@@ -342,6 +342,11 @@ final class Connection implements Link.Receiver {
     registry.noteAnswered(answered.call.request(), answered.sinceNanos);
     account.noteReply(reply.body().length);
     outbox.addReply(Frames.reply(answered.call.xid(), zxid, reply), answered.arrivedNanos, zxid);
+  }
+
+  /** The highest zxid of its replies, or zero. */
+  long answeredZxid() {
+    return outbox.answeredZxid();
   }
 
   /**

@@ -198,8 +198,8 @@ final class Session implements FeedReader.Listener {
       backgroundStep = steps.beginRestoring();
       catchUp.readOn(steps.cursor(), connection::isOpen, steps::finish);
     } else if (setWatchesHandler.owesReply()) {
-      // A zxid here would tell the client that it has had the later pieces' events too.
-      connection.answer(0, Reply.EMPTY);
+      // A newer zxid would tell the client that it has had the later pieces' events too.
+      connection.answer(knownZxid(), Reply.EMPTY);
       setWatchesHandler.noteReplied();
       steps.finish();
     } else if (setWatchesHandler.isOpen() && endsList(request)) {
@@ -375,13 +375,21 @@ final class Session implements FeedReader.Listener {
 
   /** Answers a call that needs nothing of the store. */
   private void refuse(ErrorCode error) {
-    connection.answer(0, Reply.refusal(error));
+    connection.answer(knownZxid(), Reply.refusal(error));
     context.loop().execute(steps::finish);
   }
 
   private void refuseAndHangUp(ErrorCode error) {
     refuse(error);
     connection.closeAfterQueued();
+  }
+
+  /**
+   * For a reply that has no zxid of its own. Zero will not do: the Node.js client keeps it, and
+   * would claim at its next reconnect to have seen nothing.
+   */
+  private long knownZxid() {
+    return Math.max(lastZxidSeen, connection.answeredZxid());
   }
 
   private ChangeFeeds.Fence fence() {
