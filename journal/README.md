@@ -187,3 +187,5 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A cleanup read long paths a hundred times over](bug-cleanup-reread-long-paths.md)
 - [Closed sessions piled up faster than their watches were removed](bug-closed-sessions-piled-up.md)
 - [The Node.js client forgot its last zxid at each reconnect](bug-node-client-forgets-its-zxid.md)
+- [Stopping a server expired a live client](bug-drain-expires-a-live-session.md)
+- [A C client with a long batch was left hanging](bug-c-client-hangs-during-a-batch.md)

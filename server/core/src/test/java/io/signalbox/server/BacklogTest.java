@@ -14,6 +14,7 @@ import io.signalbox.server.report.ClientStats;
 import io.signalbox.wireclient.Op;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** However much a client has waiting, its session lives while it does, and no longer. */
 class BacklogTest {
   private static final Duration TIMEOUT = ofSeconds(10);
+  private static final int FIRST_XID_OF_C = 1_800_000_000;
 
   private final Rig rig = new Rig(2);
   private final Client owner = rig.connect(0);
@@ -103,10 +105,64 @@ class BacklogTest {
   void aLatePingAtASwampedLoopIsNoticed() {
     owner.pinging = false;
     int last = swampAndLeaveABacklog(1);
-    rig.runFor(TIMEOUT.minusSeconds(2));
+    rig.runFor(ofSeconds(7));
+    assertThat(rig.now().minus(owner.lastHeard)).as("the lease is over").isGreaterThan(ofSeconds(2));
+    owner.ping();
     owner.pinging = true;
 
     assertThat(owner.reply(last).error()).isEqualTo(ErrorCode.OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4000, 10_000})
+  void aCClientWhichNeverPingsDuringABatchGetsAllOfIt(int timeoutMillis) {
+    Client client = silentClient(timeoutMillis, FIRST_XID_OF_C);
+    Duration start = rig.now();
+
+    assertThat(client.reply(sendLongBatch(client)).error()).isEqualTo(ErrorCode.OK);
+    assertThat(rig.now().minus(start)).isGreaterThan(TIMEOUT.plusSeconds(5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3000, 3300, 5000, 9000})
+  void aCClientThatIsPausedDuringABatchLosesItsLockInTime(int afterMillis) {
+    Client client = silentClient(10_000, FIRST_XID_OF_C);
+    observer.must(exists("/lock", true));
+    sendLongBatch(client);
+    rig.runFor(ofMillis(afterMillis));
+    client.stopReading();
+    Duration paused = rig.now();
+
+    rig.await(() -> observer.events().contains("DELETED /lock"));
+    assertThat(rig.now().minus(paused)).isLessThan(TIMEOUT.plusSeconds(5));
+  }
+
+  /** Such a client would leave 2T/3 after the last reply, when its session is due. */
+  @ParameterizedTest
+  @ValueSource(ints = {4000, 10_000})
+  void aClientThatGivesNoSignOfLifeDuringABatchIsHungUpOnInTimeToMove(int timeoutMillis) {
+    Client client = silentClient(timeoutMillis, 0);
+    sendLongBatch(client);
+    rig.await(() -> !client.isConnected());
+    rig.runFor(ofMillis(700));
+
+    assertThat(client.connect(1)).isTrue();
+  }
+
+  /** As kazoo and the Node.js client do. */
+  @Test
+  void aClientThatPingsOnlyWhenItHearsNothingGetsItsWholeBatch() {
+    Client client = silentClient(10_000, 0);
+    int last = sendLongBatch(client);
+    while (client.isConnected() && !client.hasReply(last)) {
+      Duration idleSince = Collections.max(List.of(client.lastHeard, client.lastSent));
+      if (rig.now().minus(idleSince).compareTo(TIMEOUT.dividedBy(3)) >= 0) {
+        client.ping();
+      }
+      rig.runFor(ofMillis(10));
+    }
+
+    assertThat(client.hasReply(last)).isTrue();
   }
 
   @Test
@@ -145,6 +201,24 @@ class BacklogTest {
     Op own = set("/", "x".repeat(valueBytes));
     return IntStream.range(0, 80)
         .map(i -> owner.send(i % 2 == 0 ? own : exists("/", false)))
+        .max()
+        .orElseThrow();
+  }
+
+  private Client silentClient(int timeoutMillis, int firstXid) {
+    Client client = new Client(rig, timeoutMillis);
+    client.xids = firstXid;
+    client.pinging = false;
+    client.connect(0);
+    client.must(create("/lock", EPHEMERAL), create("/own", Client.PERSISTENT));
+    return client;
+  }
+
+  /** Returns the last xid. */
+  private int sendLongBatch(Client client) {
+    rig.store.setSyncTime(ofMillis(70));
+    return IntStream.range(0, 600)
+        .map(i -> client.send(i % 2 == 0 ? set("/own", "v") : Client.list("/", false)))
         .max()
         .orElseThrow();
   }

@@ -105,7 +105,9 @@ final class Client {
   Duration lastSent;
   Duration lastHeard;
   private Wire wire;
-  private int xids;
+
+  /** The last xid. The C library begins at the Unix time. */
+  int xids;
 
   Client(Rig rig, int timeoutMillis) {
     this.rig = rig;

@@ -73,6 +73,25 @@ class DrainTest {
   }
 
   @Test
+  void aClientIsStillHeardWhileALongPipelineIsAnsweredToItsEnd() {
+    Client holder = new Client(rig, 4000);
+    holder.connect(0);
+    holder.must(create("/lock", EPHEMERAL));
+    rig.store.setSyncTime(ofMillis(70));
+    int last = 0;
+    for (int i = 0; i < 120; i++) {
+      holder.send(set("/lock", "v"));
+      last = holder.send(list("/", false));
+    }
+    rig.runFor(ofMillis(100));
+
+    drain(ofSeconds(30));
+
+    assertThat(holder.reply(last).error()).isEqualTo(ErrorCode.OK);
+    assertThat(holder.connect(1)).isTrue();
+  }
+
+  @Test
   void anEventForASilentClientHoldsNobodyUpAndIsNotLost() {
     Client silent = rig.connect(0);
     silent.call(exists("/a", true));

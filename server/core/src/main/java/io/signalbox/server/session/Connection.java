@@ -17,10 +17,8 @@ import io.signalbox.server.report.ClientStats;
 import io.signalbox.server.report.ConnectedSession;
 import io.signalbox.server.report.SessionQuery;
 import io.signalbox.server.schema.Change;
-import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.watch.HeldWatches;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
@@ -42,9 +40,6 @@ final class Connection implements Link.Receiver {
   private static final int MAX_WAITING_CALLS = 2048;
 
   private static final int MAX_WAITING_BYTES = 4 * Call.DEFAULT_MAX_FRAME_BYTES;
-
-  /** How long a client has for its handshake, and the store for admitting it. */
-  private static final Duration MAX_GREETING = Duration.ofSeconds(20);
 
   private enum State {
     NEW,
@@ -72,6 +67,7 @@ final class Connection implements Link.Receiver {
   private final Backlog backlog;
   private final ClientAccount account;
   private final Outbox outbox;
+  private final Liveness liveness;
   private final long openedNanos;
   private State state = State.NEW;
   private @Nullable Login login;
@@ -79,12 +75,8 @@ final class Connection implements Link.Receiver {
   private @Nullable Lease lease;
   private Runnable onChange = () -> {};
   private LongPredicate delaysEventsThrough = _ -> false;
-  private Loop.Timer watchdog;
   private long waitingBytes;
   private boolean processScheduled;
-  private long heardNanos;
-  private long processedNanos;
-  private long writableNanos;
   private boolean hasPinged;
   private boolean retiring;
   private long receivedFrames;
@@ -103,24 +95,15 @@ final class Connection implements Link.Receiver {
     this.backlog = new Backlog(loop, link);
     this.account = new ClientAccount(registry.buffers(), this::evict);
     this.openedNanos = loop.nowNanos();
-    this.outbox = new Outbox(link, openedNanos);
-    this.heardNanos = openedNanos;
-    this.writableNanos = openedNanos;
-    this.watchdog = loop.schedule(MAX_GREETING, this::close);
+    this.outbox = new Outbox(loop, link, openedNanos);
+    this.liveness = new Liveness(this, link, outbox);
     registry.add(this);
   }
 
   @Override
   public void onFrame(ByteBuffer frame) {
-    if (retiring) {
-      return;
-    }
     receivedFrames++;
-    long arrivedNanos = loop.nowNanos();
-    if (state == State.SERVING) {
-      processedNanos += Math.min(arrivedNanos - heardNanos, lease().timeoutNanos() / 2);
-    }
-    heardNanos = arrivedNanos;
+    liveness.noteFrame();
     switch (state) {
       case NEW -> {
         state = State.GREETED;
@@ -135,12 +118,15 @@ final class Connection implements Link.Receiver {
 
   private void receive(ByteBuffer frame) {
     if (Call.isPing(frame)) {
-      outbox.owePong(heardNanos);
+      outbox.owePong(heardNanos());
+      liveness.notePing();
       hasPinged = true;
+    } else if (retiring) {
+      // It is dropped, but still renews the lease that the answers ahead of it need.
     } else if (backlog.isEmpty() && hasRoom()) {
-      enter(frame, heardNanos);
+      enter(frame, heardNanos());
     } else {
-      backlog.add(frame, heardNanos);
+      backlog.add(frame, heardNanos());
     }
     recount();
     // Calls that came together are served together, so the session hears of them after the last.
@@ -162,12 +148,14 @@ final class Connection implements Link.Receiver {
   }
 
   private void enter(Call call, long sinceNanos) {
-    inbox.add(new Waiting(call, heardNanos, sinceNanos));
+    liveness.noteCall(call.xid());
+    inbox.add(new Waiting(call, heardNanos(), sinceNanos));
     waitingBytes += call.weightBytes();
     registry.noteWaiting(call.weightBytes());
   }
 
-  private void process() {
+  /** Acts on a sign of life. */
+  void process() {
     processScheduled = false;
     if (state == State.SERVING) {
       lease().renewIfDue();
@@ -234,8 +222,7 @@ final class Connection implements Link.Receiver {
     state = State.SERVING;
     lease = granted;
     onChange = changed;
-    watchdog.cancel();
-    watchForSilence();
+    liveness.admit(granted);
     outbox.add(answer);
     lease().renewIfDue();
     flush();
@@ -254,17 +241,16 @@ final class Connection implements Link.Receiver {
     return state == State.SERVING && outbox.isEmpty() && link.isWritable();
   }
 
-  /** When the client last gave a sign of life. */
-  long heardNanos() {
-    return heardNanos;
+  Liveness liveness() {
+    return liveness;
   }
 
-  /**
-   * For how long the client has been heard from. A silence counts for half a timeout at most: every
-   * client speaks more often, so the frame that ends a longer one was held up, and may be old.
-   */
+  long heardNanos() {
+    return liveness.heardNanos();
+  }
+
   long processedNanos() {
-    return processedNanos;
+    return liveness.processedNanos();
   }
 
   Login login() {
@@ -285,6 +271,11 @@ final class Connection implements Link.Receiver {
 
   boolean hasCalls() {
     return !inbox.isEmpty() || !backlog.isEmpty();
+  }
+
+  /** Whether the client waits for a reply, or for the answer to its handshake. */
+  boolean owesAnswer() {
+    return isServing() && (hasCalls() || outbox.hasReply() || outbox.sentFrames() == 0);
   }
 
   /** Whether a piece of a watch list is among the unanswered calls. */
@@ -368,9 +359,7 @@ final class Connection implements Link.Receiver {
     if (state != State.SERVING) {
       return;
     }
-    if (link.isWritable()) {
-      writableNanos = loop.nowNanos();
-    }
+    liveness.noteFlushing();
     boolean hasEnded = lease().allowsFrameAt(loop.nowNanos()) && outbox.sendCovered(lease());
     // Events that wait for a silent client's lease are no reason to stay: its next server has them.
     if (hasEnded || (retiring && inbox.isEmpty() && !outbox.hasReply())) {
@@ -392,32 +381,16 @@ final class Connection implements Link.Receiver {
    */
   private void answerPings() {
     if (state == State.SERVING
-        && outbox.owesPong()
+        && (outbox.owesPong() || liveness.isProbing())
         && lease().allowsFrameAt(loop.nowNanos())
         && !delaysEventsThrough.test(lease().heartbeatVersion())) {
       outbox.sendCoveredPongs(lease());
+      liveness.sendPadding();
     }
   }
 
   /**
-   * Hangs up on a client that has been silent, or has read nothing, for longer than its session can
-   * last.
-   */
-  private void watchForSilence() {
-    long nowNanos = loop.nowNanos();
-    long deafNanos = link.isWritable() ? 0 : nowNanos - writableNanos;
-    long silentNanos = nowNanos - heardNanos;
-    long leftNanos =
-        ExpiryIndex.lifetimeNanos(lease().timeoutMillis()) - Math.max(silentNanos, deafNanos);
-    if (leftNanos > 0) {
-      watchdog = loop.schedule(Duration.ofNanos(leftNanos), this::watchForSilence);
-    } else {
-      close();
-    }
-  }
-
-  /**
-   * Hears nothing more, answers what is in its inbox, and closes. So a request that loses its
+   * Takes no more calls, answers what is in its inbox, and closes. So a request that loses its
    * connection this way has had no effect.
    */
   void retire() {
@@ -450,7 +423,7 @@ final class Connection implements Link.Receiver {
         link.peer().toString(),
         login().credentials().provenNames(),
         (loop.nowNanos() - openedNanos) / 1_000_000,
-        (loop.nowNanos() - heardNanos) / 1_000_000,
+        (loop.nowNanos() - heardNanos()) / 1_000_000,
         inbox.size() + backlog.frames(),
         watches.count(),
         query.listsWatches()
@@ -485,7 +458,7 @@ final class Connection implements Link.Receiver {
   void close() {
     if (state != State.CLOSED) {
       state = State.CLOSED;
-      watchdog.cancel();
+      liveness.close();
       backlog.clear();
       registry.remove(this);
       registry.noteWaiting(-waitingBytes);

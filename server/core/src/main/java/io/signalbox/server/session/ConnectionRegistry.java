@@ -52,6 +52,9 @@ public final class ConnectionRegistry {
    */
   private static final int MIN_INBOX_BYTES = 8 * 1024;
 
+  /** Each of {@link Liveness}'s probes keeps a loop and its network busy for some milliseconds. */
+  private static final int MAX_PROBES = 4;
+
   private final Loop loop;
   private final Set<Connection> connections = new LinkedHashSet<>();
 
@@ -67,6 +70,7 @@ public final class ConnectionRegistry {
   private final Latencies writes = new Latencies();
   private final HotPaths readPaths = new HotPaths();
   private final HotPaths writtenPaths = new HotPaths();
+  private int probes;
   private long waitingBytes;
   private long nextComplaintNanos;
   private long receivedByClosed;
@@ -132,6 +136,17 @@ public final class ConnectionRegistry {
     if (toShed != null) {
       toShed.remove(connection);
     }
+  }
+
+  /** Counts one more probe, if there is room for it. */
+  boolean beginProbe() {
+    boolean hasRoom = probes < MAX_PROBES;
+    probes += hasRoom ? 1 : 0;
+    return hasRoom;
+  }
+
+  void endProbe() {
+    probes--;
   }
 
   BufferBudget buffers() {

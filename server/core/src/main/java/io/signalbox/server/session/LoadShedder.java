@@ -30,7 +30,7 @@ public final class LoadShedder {
   /** A session with this many ephemerals is taken to have a lock among them. */
   private static final int MAX_EPHEMERALS = 32;
 
-  /** A retiring connection hears no pings, so its session ages while its last calls wait. */
+  /** An overloaded server may take long over the last calls, while it drops the later ones. */
   private static final Duration MAX_RETIRING = Duration.ofSeconds(1);
 
   /** How many sessions are looked at to find one that can be shed. */

@@ -1,0 +1,27 @@
+# A C client with a long batch was left hanging
+
+2027-01-05 · current
+
+**How it showed.** With no fault, a C client whose asynchronous calls took over T/3 + 1.5 s got only the first replies. It left 2T/3 later, and with a large batch lost its session. ZooKeeper answers the whole batch.
+
+**Cause.** That client sends no ping while a call is outstanding. The server reads the batch at once, hears nothing more, and may not answer beyond its lease. It fell silent, and did not hang up.
+
+**Options.** Nothing that a server can send makes this client speak, short of answering all its calls.
+
+| option | fault |
+|---|---|
+| Count each call as a heartbeat when it is served, as ZooKeeper does. | A paused client keeps its locks for as long as its batch lasts. |
+| Count the socket's taking of replies. | The kernel of a paused process takes megabytes. |
+| Only hang up. | It saves the session, but no long batch ever ends. |
+| **Send more than the sockets can hold.** | It costs bandwidth. |
+
+**Fix.** `Liveness` does the last, which mirrors how [a backlog](a-dead-clients-backlog.md) is read. A client whose xids begin at the Unix time, as only the C library's do, is sent 40 MB of padded answers to pings
+when it has been silent for almost T/3 with calls outstanding. If that leaves within 1.5 s, its start counts as a sign of life. A wrong guess at the client costs only padding, or a connection.
+
+Any client whose lease has lapsed while it waits for answers is now hung up on: the C client at once, and others after T/3 in which they heard nothing, because kazoo and the Node.js client ping only then.
+
+**Cost.** 40 MB about every T/3 for each C client whose calls wait that long, and at most four such at once on a loop. On a link of under about 250 Mbit/s the batch ends in a connection loss, and the session lives on.
+A client that waits in silence for longer than any stock one is now disconnected, so `BacklogTest.aLatePingAtASwampedLoopIsNoticed` sends its ping after 7 s, and no longer after 10.
+
+**Tests.** In `BacklogTest`: `aCClientWhichNeverPingsDuringABatchGetsAllOfIt`, `aCClientThatIsPausedDuringABatchLosesItsLockInTime`, `aClientThatGivesNoSignOfLifeDuringABatchIsHungUpOnInTimeToMove` and
+`aClientThatPingsOnlyWhenItHearsNothingGetsItsWholeBatch`.
