@@ -189,3 +189,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [The Node.js client forgot its last zxid at each reconnect](bug-node-client-forgets-its-zxid.md)
 - [Stopping a server expired a live client](bug-drain-expires-a-live-session.md)
 - [A C client with a long batch was left hanging](bug-c-client-hangs-during-a-batch.md)
+- [An old write landed after its client had reconnected](bug-old-write-lands-after-a-reconnect.md)

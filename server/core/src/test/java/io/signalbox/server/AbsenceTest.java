@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -217,6 +218,123 @@ class AbsenceTest {
     }
 
     assertThat(owner.call(get("/route", false)).text()).isEqualTo("again");
+  }
+
+  /** One that has had no reply at all cannot be told by its zxid from a new process. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aHeldWriteDoesNotHappenAfterTheNewConnectionHasOnlyRead(
+      boolean hasNoZxid, boolean isExportable) {
+    int server = isExportable ? startExportableServer() : 2;
+    owner.connect(server);
+    Client abandoned = abandonAHandshake(0, hasNoZxid ? 0 : owner.lastZxid);
+    abandoned.send(set("/route", "old"));
+    owner.connect(server);
+    owner.must(get("/route", false));
+    rig.network.healAll();
+    rig.runFor(TIMEOUT.minusSeconds(5));
+
+    assertThat(observer.call(exists("/route", false)).stat().getVersion()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 5000})
+  void norOneThatArrivesAfterItsHandshakeWasAnswered(int laterMillis) {
+    Client abandoned = abandonAHandshake(0, owner.lastZxid);
+    owner.connect(2);
+    owner.must(set("/route", "new"));
+    rig.network.healAll();
+    rig.runFor(ofMillis(laterMillis));
+    abandoned.send(set("/route", "old"));
+    rig.runFor(ofSeconds(3));
+
+    assertThat(observer.call(get("/route", false)).text()).isEqualTo("new");
+  }
+
+  @Test
+  void norOneBehindTheSecondOfTwoHeldHandshakes() {
+    Client reader = rig.connect(2);
+    abandonAHandshake(0, owner.lastZxid).send(set("/route", "old"));
+    abandonAHandshake(1, owner.lastZxid).send(set("/route", "old"));
+    owner.connect(2);
+    owner.must(set("/route", "new"));
+    rig.network.heal("clients", "server-0");
+    rig.runFor(ofMillis(300));
+    rig.network.healAll();
+    rig.runFor(ofSeconds(3));
+
+    assertThat(reader.call(get("/route", false)).text()).isEqualTo("new");
+  }
+
+  @Test
+  void aClientWithTheNewestPasswordWritesAtOnceThoughItHasSeenNoZxid() {
+    owner.connect(1);
+    Client heir = sameSession(0);
+    heir.connect(2);
+
+    heir.must(set("/route", "new"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anApplicationThatSavedTheFirstPasswordResumesAndWrites(boolean isCLibrary) {
+    Client heir = sameSession(0);
+    heir.pinging = !isCLibrary;
+    heir.xids = isCLibrary ? 1_800_000_000 : 0;
+    owner.connect(1);
+    owner.connect(2);
+
+    assertThat(heir.connect(0)).isTrue();
+    heir.must(set("/route", "new"), get("/lock", false));
+  }
+
+  /** Its password never changes, so only a zxid can show that its next handshake is new. */
+  @Test
+  void aSuspectThatIsTooBusyToPingGetsThroughAtItsNextTry() {
+    int server = startExportableServer();
+    owner.pinging = false;
+    owner.connect(server);
+    owner.connect(server);
+    int held = owner.send(set("/route", "held"));
+    rig.runFor(ofSeconds(2));
+    owner.send(set("/route", "held"));
+    assertThat(owner.reply(held).error()).isEqualTo(ErrorCode.CONNECTION_LOSS);
+    rig.await(() -> !owner.isConnected());
+
+    owner.connect(server);
+    assertThat(owner.call(set("/route", "new")).stat().getVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void aPasswordWithAnyByteChangedIsWrong() {
+    for (int at = 0; at < owner.password.length; at++) {
+      Client thief = sameSession(0);
+      thief.password[at]++;
+      assertThat(thief.connect(0)).isFalse();
+    }
+  }
+
+  private int startExportableServer() {
+    int server = rig.startServer(MigrationTest.EXPORTABLE);
+    rig.runFor(ofSeconds(1));
+    return server;
+  }
+
+  private Client abandonAHandshake(int server, long lastZxid) {
+    rig.network.cut("clients", "server-" + server);
+    Client abandoned = sameSession(lastZxid);
+    abandoned.beginToConnect(server);
+    rig.runFor(ofSeconds(2));
+    return abandoned;
+  }
+
+  private Client sameSession(long lastZxid) {
+    Client copy = new Client(rig, (int) TIMEOUT.toMillis());
+    copy.session = owner.session;
+    copy.password = owner.password.clone();
+    copy.lastZxid = lastZxid;
+    copy.pinging = false;
+    return copy;
   }
 
   /** As the Java client does on its Netty socket. The close of the first link is lost. */

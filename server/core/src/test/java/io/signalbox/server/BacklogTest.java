@@ -106,7 +106,9 @@ class BacklogTest {
     owner.pinging = false;
     int last = swampAndLeaveABacklog(1);
     rig.runFor(ofSeconds(7));
-    assertThat(rig.now().minus(owner.lastHeard)).as("the lease is over").isGreaterThan(ofSeconds(2));
+    assertThat(rig.now().minus(owner.lastHeard))
+        .as("the lease is over")
+        .isGreaterThan(ofSeconds(2));
     owner.ping();
     owner.pinging = true;
 

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class MigrationTest {
   private static final ServerSettings AWAITING =
       ServerSettings.DEFAULTS.withMigration(new MigrationSettings(true, false));
-  private static final ServerSettings EXPORTABLE =
+  static final ServerSettings EXPORTABLE =
       ServerSettings.DEFAULTS.withMigration(new MigrationSettings(false, true));
 
   @Test

@@ -4,6 +4,7 @@ package io.signalbox.protocol;
 public enum ErrorCode {
   OK(0),
   RUNTIME_INCONSISTENCY(-2),
+  CONNECTION_LOSS(-4),
   MARSHALLING_ERROR(-5),
   UNIMPLEMENTED(-6),
   BAD_ARGUMENTS(-8),

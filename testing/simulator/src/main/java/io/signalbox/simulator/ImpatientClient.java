@@ -42,9 +42,6 @@ final class ImpatientClient {
   private boolean stopped;
   private Attempt current;
 
-  /** Until this has ended no other gets an early write: docs/guarantees.md allows for one. */
-  private Attempt abandoned;
-
   ImpatientClient(World world, List<Address> servers, Consumer<String> violations) {
     this.world = world;
     this.loop = world.simulation().newProcess().newLoop();
@@ -60,7 +57,6 @@ final class ImpatientClient {
   private void moveOn() {
     if (current != null && !current.welcomed && !current.closed && !current.pending.isEmpty()) {
       world.counters().count("clients: handshakes abandoned with a write behind them");
-      abandoned = current;
     } else if (current != null) {
       current.connection.close();
     }
@@ -90,7 +86,7 @@ final class ImpatientClient {
               handshake,
               true,
               this);
-      if (session != 0 && (abandoned == null || abandoned.closed)) {
+      if (session != 0) {
         readAndWrite();
       }
     }

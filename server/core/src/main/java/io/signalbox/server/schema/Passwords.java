@@ -3,15 +3,23 @@ package io.signalbox.server.schema;
 import io.signalbox.protocol.Handshake;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 
 /**
- * A session's passwords as its state holds them. A client takes its password from each answer to a
- * handshake, so a server can change it. But that answer may be lost, so the one that the client
- * last showed follows the current one, and is good until the client has shown the other.
+ * A session's passwords. A client takes its password from each answer to a handshake, so each
+ * connection can be told {@linkplain #ofConnection one of its own}, which is derived from the
+ * secret in the session's state. All of those stay good, since an answer may be lost and an
+ * application may have saved any of them.
+ *
+ * <p>A server can also change the secret. Then the password that the client last showed is stored
+ * after it, and is good until the client has shown the other.
  */
 public final class Passwords {
   private static final int BYTES = Handshake.PASSWORD_BYTES;
+
+  /** A derived password names its connection in so many bytes, and the rest sign that name. */
+  private static final int NAME_BYTES = 4;
 
   private Passwords() {}
 
@@ -19,18 +27,48 @@ public final class Passwords {
     return Arrays.copyOf(stored, BYTES);
   }
 
+  /** The password for the connection that has this epoch. Servers of 0.2 do not accept it. */
+  public static byte[] ofConnection(byte[] secret, long epoch) {
+    byte[] name = digest(secret, ByteBuffer.allocate(Long.BYTES).putLong(epoch).array());
+    return signed(secret, Arrays.copyOf(name, NAME_BYTES));
+  }
+
+  /** Whether the password was told to the connection that had the session last, and to no other. */
+  public static boolean isNewest(SessionState state, byte[] shown) {
+    return MessageDigest.isEqual(ofConnection(current(state.password()), state.epoch()), shown);
+  }
+
   public static boolean accept(byte[] stored, byte[] shown) {
     boolean accepted = false;
     for (int from = 0; from < stored.length; from += BYTES) {
-      accepted |= MessageDigest.isEqual(Arrays.copyOfRange(stored, from, from + BYTES), shown);
+      byte[] secret = Arrays.copyOfRange(stored, from, from + BYTES);
+      accepted |= MessageDigest.isEqual(secret, shown);
+      accepted |= MessageDigest.isEqual(signed(secret, Arrays.copyOf(shown, NAME_BYTES)), shown);
     }
     return accepted;
   }
 
-  /** What to store when a client that showed one password is to be told another, or the same. */
+  /** What to store when a client has shown a password, which may not be one of this secret's. */
   public static byte[] of(byte[] current, byte[] shown) {
-    return Arrays.equals(current, shown)
+    return accept(current, shown)
         ? current
         : ByteBuffer.allocate(2 * BYTES).put(current).put(shown).array();
+  }
+
+  private static byte[] signed(byte[] secret, byte[] name) {
+    return ByteBuffer.allocate(BYTES)
+        .put(name)
+        .put(digest(secret, name), 0, BYTES - NAME_BYTES)
+        .array();
+  }
+
+  private static byte[] digest(byte[] secret, byte[] message) {
+    try {
+      MessageDigest sha = MessageDigest.getInstance("SHA-256");
+      sha.update(secret);
+      return sha.digest(message);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every Java has SHA-256", e);
+    }
   }
 }

@@ -8,16 +8,10 @@ package io.signalbox.server.schema;
  *     earlier ones
  * @param feed that of the loop which holds that connection
  * @param password one or two, as {@link Passwords} keeps them
- * @param turnedAway whether that connection was closed at once, as perhaps an abandoned one
  */
-public record SessionState(
-    boolean live, long epoch, int timeoutMillis, int feed, byte[] password, boolean turnedAway) {
+public record SessionState(boolean live, long epoch, int timeoutMillis, int feed, byte[] password) {
   /** The state of a session that never was, or of which nothing is left. */
   public static final SessionState NONE = new SessionState(false, 0, 0, 0, new byte[0]);
-
-  public SessionState(boolean live, long epoch, int timeoutMillis, int feed, byte[] password) {
-    this(live, epoch, timeoutMillis, feed, password, false);
-  }
 
   /** Whether the connection that was given this epoch may still act for the session. */
   public boolean admits(long connectionEpoch) {

@@ -18,8 +18,8 @@ public final class Sessions {
   /** The epoch, sequence and read version, the first slot, and the number of replies. */
   private static final int RECEIPT_HEADER_BYTES = 3 * Long.BYTES + 2 * Integer.BYTES;
 
+  /** Of the state's flags. Servers of 0.2 also set the next one, which means nothing now. */
   private static final int LIVE = 1;
-  private static final int TURNED_AWAY = 2;
 
   private final Versionstamps versionstamps;
 
@@ -32,11 +32,6 @@ public final class Sessions {
 
   /** A session's state and its receipts, which lie side by side and are read together. */
   public record Entry(SessionState state, List<Versionstamped> receipts) {
-    /** That of the last connection to have a batch executed, or zero. */
-    public long lastWritingEpoch() {
-      return receipts.stream().mapToLong(it -> it.receipt.epoch()).max().orElse(0);
-    }
-
     /** The proof that the batch has taken effect, if it has. */
     public Optional<Versionstamped> receiptOf(BatchId batch) {
       return receipts.stream()
@@ -64,7 +59,7 @@ public final class Sessions {
   public void write(long session, SessionState state, TransactionBuilder into) {
     into.change(new ItemId.Session(session));
     ByteBuffer value = ByteBuffer.allocate(15 + state.password().length);
-    value.put((byte) ((state.live() ? LIVE : 0) | (state.turnedAway() ? TURNED_AWAY : 0)));
+    value.put((byte) (state.live() ? LIVE : 0));
     value.putLong(state.epoch()).putInt(state.timeoutMillis());
     value.putShort((short) state.feed()).put(state.password());
     into.add(new Mutation.Set(Keyspace.session(session, STATE), value.array()));
@@ -145,12 +140,7 @@ public final class Sessions {
     byte flags = value.get();
     var state =
         new SessionState(
-            (flags & LIVE) != 0,
-            value.getLong(),
-            value.getInt(),
-            value.getShort(),
-            password,
-            (flags & TURNED_AWAY) != 0);
+            (flags & LIVE) != 0, value.getLong(), value.getInt(), value.getShort(), password);
     value.get(password);
     return state;
   }

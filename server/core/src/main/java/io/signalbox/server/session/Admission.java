@@ -1,8 +1,6 @@
 package io.signalbox.server.session;
 
-import io.signalbox.protocol.Call;
 import io.signalbox.protocol.Handshake;
-import io.signalbox.protocol.Request;
 import io.signalbox.runtime.Link;
 import io.signalbox.server.limits.ServerLimits;
 import io.signalbox.server.schema.ClusterView;
@@ -14,7 +12,6 @@ import io.signalbox.server.watch.FeedReader;
 import io.signalbox.server.write.Router;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -158,22 +155,23 @@ public final class Admission {
     SessionAttach.Listener listener =
         new SessionAttach.Listener() {
           @Override
-          public void attached(
-              byte[] password, long epoch, long heartbeatNanos, long received, long version) {
+          public void attached(SessionAttach.Grant grant, long version) {
             Lease lease =
                 new Lease(
-                    heartbeats, connection, id, epoch, timeoutMillis, heartbeatNanos, received);
+                    heartbeats,
+                    connection,
+                    id,
+                    grant.epoch(),
+                    timeoutMillis,
+                    grant.heartbeatNanos(),
+                    grant.received());
+            var gate = new WriteGate(context.loop(), connection.liveness(), grant.isSuspect());
             Session session =
-                new Session(context, router, feedReader, connection, lease, handshake);
+                new Session(context, router, feedReader, connection, lease, handshake, gate);
             connection.audit().admitted(id, isNew);
             connection.admit(
-                lease, handshake.accept(timeoutMillis, id, password), session::advance);
+                lease, handshake.accept(timeoutMillis, id, grant.password()), session::advance);
             session.start(version);
-          }
-
-          @Override
-          public boolean hasSentWrites() {
-            return mayHoldWrites(connection);
           }
 
           @Override
@@ -197,22 +195,7 @@ public final class Admission {
             isNew ? Lane.NEW_SESSION : Lane.RESUMPTION,
             connection.describe().peer().host(),
             new SessionAttach(
-                context.loop(),
-                pauseDetector,
-                context.settings().migration(),
-                claim,
-                freshVersion,
-                connection::isOpen,
-                listener));
-  }
-
-  private static boolean mayHoldWrites(Connection connection) {
-    for (Iterator<Call> calls = connection.callsAfter(0); calls.hasNext(); ) {
-      if (calls.next().request() instanceof Request.Write) {
-        return true;
-      }
-    }
-    return connection.backlogBytes() > 0;
+                context, pauseDetector, claim, freshVersion, connection::isOpen, listener));
   }
 
   private byte[] newPassword() {

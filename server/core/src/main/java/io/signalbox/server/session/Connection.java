@@ -284,10 +284,6 @@ final class Connection implements Link.Receiver {
         || inbox.stream().anyMatch(it -> it.call.request() instanceof Request.SetWatches);
   }
 
-  long backlogBytes() {
-    return backlog.heldBytes();
-  }
-
   /** The oldest unanswered call, given that there is one. */
   Waiting oldest() {
     return inbox.getFirst();

@@ -50,6 +50,7 @@ final class Session implements FeedReader.Listener {
   private final Router router;
   private final Connection connection;
   private final Lease lease;
+  private final WriteGate writeGate;
   private final long id;
   private final long lastZxidSeen;
   private final FeedReader feedReader;
@@ -75,7 +76,8 @@ final class Session implements FeedReader.Listener {
       FeedReader feedReader,
       Connection connection,
       Lease lease,
-      Handshake handshake) {
+      Handshake handshake,
+      WriteGate writeGate) {
     boolean isResumed = handshake.sessionId() != 0;
     this.feedReader = feedReader;
     this.watches =
@@ -85,6 +87,7 @@ final class Session implements FeedReader.Listener {
     this.connection = connection;
     connection.showWatches(watches, this::delaysEventsThrough);
     this.lease = lease;
+    this.writeGate = writeGate;
     this.id = lease.session();
     this.lastZxidSeen = Math.max(0, handshake.lastZxidSeen());
     this.steps = new StepQueue(context, connection, watches);
@@ -155,6 +158,7 @@ final class Session implements FeedReader.Listener {
     // A session whose steps always overlapped would never get round to anything else.
     if (!steps.isIdle()
         && connection.isReady()
+        && writeGate.isOpen()
         && !catchUp.isDue()
         && !subscriptionGc.isDue(false)) {
       requests.overlap();
@@ -211,6 +215,10 @@ final class Session implements FeedReader.Listener {
   }
 
   private void serve(Call call) {
+    if (call.request() instanceof Request.Write && !writeGate.isOpen()) {
+      holdWrite();
+      return;
+    }
     if (call.request() instanceof Request.Read || call.request() instanceof Request.Write) {
       serve(requests.nextBatch());
       return;
@@ -236,6 +244,16 @@ final class Session implements FeedReader.Listener {
       case Request.Malformed _ -> refuse(ErrorCode.MARSHALLING_ERROR);
       case Request.Reconfig _ -> refuse(ErrorCode.RECONFIG_DISABLED);
       default -> refuseAndHangUp(ErrorCode.UNIMPLEMENTED);
+    }
+  }
+
+  /** The refusal's zxid is from this connection, so the client's next handshake is not suspect. */
+  private void holdWrite() {
+    if (!writeGate.hold()) {
+      beginBackgroundStep();
+      steps.answer(steps.cursor(), Reply.refusal(ErrorCode.CONNECTION_LOSS));
+      connection.closeAfterQueued();
+      context.loop().execute(steps::finish);
     }
   }
 

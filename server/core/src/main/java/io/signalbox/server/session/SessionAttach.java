@@ -1,18 +1,17 @@
 package io.signalbox.server.session;
 
-import static java.util.Objects.requireNonNull;
-
-import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Release;
 import io.signalbox.server.auth.ZooKeeperPasswords;
 import io.signalbox.server.config.MigrationSettings;
 import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
 import io.signalbox.server.schema.ImportLock;
 import io.signalbox.server.schema.Passwords;
 import io.signalbox.server.schema.SessionState;
-import io.signalbox.server.schema.Sessions;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.tree.TreeTransaction;
+import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -25,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A handshake can be older than the connection that it would replace: its client gave up on it,
  * and has been served elsewhere. Some clients send writes behind a handshake, which would then undo
  * newer ones. An epoch is the version at which its attach was decided, so that such a handshake can
- * be told by when it came, and by the last zxid that it has seen.
+ * be told by when it came. If the network has held it up, all that shows is that it knows nothing
+ * of the last connection, neither its password nor any zxid from its time. It then gets the
+ * session, but is <i>suspect</i>: see {@link WriteGate}.
  */
 final class SessionAttach implements UnitOfWork {
   /** When a handshake came, and a version from before its client can have given up on it. */
@@ -40,23 +41,22 @@ final class SessionAttach implements UnitOfWork {
       long lastZxidSeen,
       Arrival arrival) {}
 
+  /** An attach is a heartbeat, and this one was sent no sooner than {@code heartbeatNanos}. */
+  record Grant(
+      byte[] password, long epoch, long heartbeatNanos, long received, boolean isSuspect) {}
+
   interface Listener {
-    /** An attach is a heartbeat, and this one was sent no sooner than {@code heartbeatNanos}. */
-    void attached(byte[] password, long epoch, long heartbeatNanos, long received, long version);
+    void attached(Grant grant, long version);
 
     /** The session has ended, or never was, or has another password. This is never a guess. */
     void refused();
-
-    /** Whether a write has come behind the handshake. */
-    boolean hasSentWrites();
 
     /** Not now: the store is being loaded, or the handshake may be an abandoned one. */
     void lockedOut();
   }
 
-  private final Loop loop;
+  private final StoreContext context;
   private final PauseDetector pauseDetector;
-  private final MigrationSettings migration;
   private final Claim claim;
   private final long freshVersion;
   private final BooleanSupplier wanted;
@@ -65,25 +65,20 @@ final class SessionAttach implements UnitOfWork {
   /** Those of its own attempts, any of which may have committed. */
   private final Set<Long> ownEpochs = new HashSet<>(2);
 
-  private boolean missedWrites;
   private boolean locked;
-  private boolean granted;
-  private byte @Nullable [] password;
-  private long epoch;
-  private long heartbeatNanos;
-  private long received;
+
+  /** Null unless the last run gave the session to the connection. */
+  private @Nullable Grant grant;
 
   SessionAttach(
-      Loop loop,
+      StoreContext context,
       PauseDetector pauseDetector,
-      MigrationSettings migration,
       Claim claim,
       long freshVersion,
       BooleanSupplier wanted,
       Listener listener) {
-    this.loop = loop;
+    this.context = context;
     this.pauseDetector = pauseDetector;
-    this.migration = migration;
     this.claim = claim;
     this.freshVersion = freshVersion;
     this.wanted = wanted;
@@ -111,8 +106,8 @@ final class SessionAttach implements UnitOfWork {
   @Override
   public void apply(TreeTransaction txn) {
     Tables tables = txn.tables();
-    Sessions.Entry entry = txn.view().get(tables.sessions().entry(claim.session));
-    SessionState state = entry.state();
+    MigrationSettings migration = context.settings().migration();
+    SessionState state = txn.view().get(tables.sessions().entry(claim.session)).state();
     ImportLock.State importLock = txn.view().get(tables.importLock().state());
     boolean resumes =
         state.live()
@@ -121,24 +116,26 @@ final class SessionAttach implements UnitOfWork {
     locked =
         !importLock.admitsClients(migration.awaitImport()) || (resumes && mayBeAbandoned(state));
     // A client that has hung up may be on another server by now, and must not be taken from it.
-    granted =
+    grant = null;
+    boolean granted =
         !locked
             && wanted.getAsBoolean()
             && (resumes || (claim.isNew && state == SessionState.NONE));
     if (granted) {
-      missedWrites |= knowsNothingOf(entry.lastWritingEpoch()) && !state.turnedAway();
-      epoch = Math.max(state.epoch() + 1, txn.view().version());
+      boolean isSuspect =
+          resumes && knowsNothingOf(state.epoch()) && !Passwords.isNewest(state, claim.password);
+      long epoch = Math.max(state.epoch() + 1, txn.view().version());
       ownEpochs.add(epoch);
-      heartbeatNanos = loop.nowNanos();
-      received = claim.isNew ? freshVersion : claim.lastZxidSeen;
+      long received = claim.isNew ? freshVersion : claim.lastZxidSeen;
       for (Heartbeat last : txn.view().get(tables.expiry().heartbeat(claim.session))) {
         received = Math.max(received, last.received());
       }
-      password = resumes ? Passwords.current(state.password()) : claim.password;
-      password = migration.exportableSessions() ? ZooKeeperPasswords.of(claim.session) : password;
-      byte[] passwords = Passwords.of(password, claim.password);
-      var attached =
-          new SessionState(true, epoch, claim.timeoutMillis, claim.feed, passwords, mustTurnAway());
+      byte[] secret = resumes ? Passwords.current(state.password()) : claim.password;
+      secret = migration.exportableSessions() ? ZooKeeperPasswords.of(claim.session) : secret;
+      byte[] passwords = Passwords.of(secret, claim.password);
+      var attached = new SessionState(true, epoch, claim.timeoutMillis, claim.feed, passwords);
+      grant =
+          new Grant(password(secret, epoch), epoch, context.loop().nowNanos(), received, isSuspect);
       pauseDetector.guard(txn.builder());
       tables.importLock().dependOn(txn.builder());
       tables.sessions().dependOnEntry(claim.session, txn.builder());
@@ -165,12 +162,12 @@ final class SessionAttach implements UnitOfWork {
     return connectionEpoch > 0 && claim.lastZxidSeen <= connectionEpoch;
   }
 
-  /**
-   * A handshake that knows nothing of the last connection to write was either held up on its way,
-   * or its client lost every reply. That client will try again, and the next try is let through.
-   */
-  private boolean mustTurnAway() {
-    return missedWrites && listener.hasSentWrites();
+  /** A session that can go back to ZooKeeper must keep the one password that is accepted there. */
+  private byte[] password(byte[] secret, long epoch) {
+    boolean isFixed =
+        context.tail().format() < Release.FORMAT_0_3
+            || Arrays.equals(secret, ZooKeeperPasswords.of(claim.session));
+    return isFixed ? secret : Passwords.ofConnection(secret, epoch);
   }
 
   @Override
@@ -183,10 +180,8 @@ final class SessionAttach implements UnitOfWork {
     if (!wanted.getAsBoolean()) {
       return;
     }
-    if (granted && mustTurnAway()) {
-      listener.lockedOut();
-    } else if (granted) {
-      listener.attached(requireNonNull(password), epoch, heartbeatNanos, received, version);
+    if (grant != null) {
+      listener.attached(grant, version);
     } else if (locked) {
       listener.lockedOut();
     } else {
