@@ -59,6 +59,27 @@ class MigrationTest {
   }
 
   @Test
+  void aClientThatHasSeenWhatARestoreLostIsRefusedHoweverOftenTheTreeIsMovedOn() {
+    Rig rig = new Rig(1, 1);
+    Client owner = rig.connect(0);
+    Client bystander = rig.connect(0);
+    bystander.must(exists("/", false));
+    Copy backup = new Copy(rig).finish();
+    owner.must(create("/lock", EPHEMERAL));
+
+    for (int seed = 2; seed <= 4; seed++) {
+      rig = new Rig(seed, 1);
+      assertThat(backup.load(rig)).isCompleted();
+      rig.store.connect(rig.clientLoop).skipPast(owner.lastZxid, _ -> {});
+      rig.runFor(Duration.ofSeconds(1));
+      backup = new Copy(rig).finish();
+    }
+
+    assertThat(sameSession(owner, rig).connect(0)).isFalse();
+    assertThat(sameSession(bystander, rig).connect(0)).isTrue();
+  }
+
+  @Test
   void zooKeepersPasswordOpensNoSessionUnlessTheOperatorAsksForThat() {
     Rig rig = new Rig(1);
     Client thief = sameSession(rig.connect(0), rig);

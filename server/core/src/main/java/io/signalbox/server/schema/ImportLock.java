@@ -36,10 +36,14 @@ public final class ImportLock {
 
     /**
      * Whether a loaded session's client has seen more than was loaded. It may believe in a lock
-     * that is not here, so it must not resume.
+     * that is not here, so it must not resume. Until it does, its heartbeat has the zxid of the
+     * first load that the session went through.
      */
-    public boolean hasLostWhatWasSeen(SessionState session, long lastZxidSeen) {
-      return session.epoch() == LOADED_EPOCH && lastZxidSeen > loadedZxid;
+    public boolean hasLostWhatWasSeen(
+        SessionState session, List<ExpiryIndex.Heartbeat> heartbeat, long lastZxidSeen) {
+      return session.epoch() == LOADED_EPOCH
+          && (lastZxidSeen > loadedZxid
+              || heartbeat.stream().anyMatch(loaded -> lastZxidSeen > loaded.received()));
     }
   }
 

@@ -112,7 +112,10 @@ final class SessionAttach implements UnitOfWork {
     boolean resumes =
         state.live()
             && Passwords.accept(state.password(), claim.password)
-            && !importLock.hasLostWhatWasSeen(state, claim.lastZxidSeen);
+            && !importLock.hasLostWhatWasSeen(
+                state,
+                txn.view().get(tables.expiry().heartbeat(claim.session)),
+                claim.lastZxidSeen);
     locked =
         !importLock.admitsClients(migration.awaitImport()) || (resumes && mayBeAbandoned(state));
     // A client that has hung up may be on another server by now, and must not be taken from it.

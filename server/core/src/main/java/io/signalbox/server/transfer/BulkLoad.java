@@ -2,6 +2,7 @@ package io.signalbox.server.transfer;
 
 import static java.util.Objects.requireNonNull;
 
+import io.signalbox.contract.Limits;
 import io.signalbox.contract.Store;
 import io.signalbox.runtime.Invariant;
 import io.signalbox.runtime.Loop;
@@ -90,6 +91,7 @@ public final class BulkLoad {
    */
   public CompletableFuture<Void> fill(Iterator<Item> items, long aboveZxid) {
     long zxid = Math.max(aboveZxid, expected.zxid());
+    requireRoomAbove(zxid);
     return step(
         done ->
             access.transact(
@@ -100,6 +102,7 @@ public final class BulkLoad {
 
   /** Brings the items up to a later zxid, and verifies those that changed. None may come twice. */
   public CompletableFuture<Void> update(List<ItemChange> changes, long zxid) {
+    requireRoomAbove(zxid);
     expected.update(changes, zxid);
     return step(done -> access.skipPast(zxid, () -> writeChanges(changes, done)));
   }
@@ -108,6 +111,13 @@ public final class BulkLoad {
   public CompletableFuture<Void> open() {
     expected.requireWhole();
     return step(this::startSessions);
+  }
+
+  /** Throws {@link TransferFailure} if no store can go on from the zxid. */
+  public static void requireRoomAbove(long zxid) {
+    if (zxid < 0 || zxid > Limits.MAX_SKIPPED_VERSIONSTAMP) {
+      throw new TransferFailure("the zxid 0x%x leaves too little room above it".formatted(zxid));
+    }
   }
 
   private CompletableFuture<Void> step(Consumer<Runnable> work) {
@@ -218,7 +228,8 @@ public final class BulkLoad {
             _ -> SESSION_BYTES,
             (session, into) -> {
               int timeoutMillis = session.live() ? session.timeoutMillis() : 0;
-              tables.expiry().writeHeartbeat(session.id(), timeoutMillis, expected.zxid(), into);
+              long limit = Math.min(session.seenLimit(), expected.zxid());
+              tables.expiry().writeHeartbeat(session.id(), timeoutMillis, limit, into);
             },
             count -> progress.accept(new Progress("Starting sessions", count, sessions.size())))
         .start(() -> releaseLock(done));

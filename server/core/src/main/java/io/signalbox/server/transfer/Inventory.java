@@ -2,7 +2,6 @@ package io.signalbox.server.transfer;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.signalbox.contract.Limits;
 import io.signalbox.protocol.Call;
 import io.signalbox.protocol.Handshake;
 import io.signalbox.server.schema.Acls;
@@ -33,7 +32,7 @@ public final class Inventory {
 
   /** An empty one, for items that show the moment of this zxid. */
   public Inventory(long zxid) {
-    moveTo(zxid);
+    this.zxid = zxid;
   }
 
   /** Throws {@link TransferFailure} unless the items can be loaded. */
@@ -86,7 +85,7 @@ public final class Inventory {
 
   /** Makes it the summary of a later moment. */
   void update(List<ItemChange> changes, long laterZxid) {
-    moveTo(laterZxid);
+    zxid = laterZxid;
     for (ItemChange change : changes) {
       change.before().ifPresent(this::remove);
       change.after().ifPresent(this::add);
@@ -95,13 +94,6 @@ public final class Inventory {
 
   boolean matches(Inventory other) {
     return size() == other.size() && sumOfHashes == other.sumOfHashes;
-  }
-
-  private void moveTo(long moment) {
-    if (moment < 0 || moment > Limits.MAX_SKIPPED_VERSIONSTAMP) {
-      throw new TransferFailure("the zxid 0x%x leaves too little room above it".formatted(moment));
-    }
-    zxid = moment;
   }
 
   private void remove(Item item) {
@@ -120,7 +112,9 @@ public final class Inventory {
   }
 
   private long hash(Item item) {
-    ByteBuffer bytes = ItemFormat.encode(item);
+    // A session's limit is kept with its heartbeat, which it gets only once all is verified.
+    ByteBuffer bytes =
+        ItemFormat.encode(item instanceof Item.Session session ? session.unlimited() : item);
     return hasher.hashBytesToLong(bytes.array(), bytes.arrayOffset(), bytes.limit());
   }
 

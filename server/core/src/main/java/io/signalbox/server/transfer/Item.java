@@ -48,8 +48,29 @@ public sealed interface Item {
    * What a client needs to resume its session.
    *
    * @param live false if it has ended, and some of its ephemerals are yet to be removed
+   * @param seenLimit if it was loaded and its client has not come since, the zxid that the load
+   *     showed. A client that has seen more has seen what was lost, however often it is moved on.
    */
-  record Session(long id, boolean live, int timeoutMillis, byte[] password) implements Item {
+  record Session(long id, boolean live, int timeoutMillis, byte[] password, long seenLimit)
+      implements Item {
+    private static final long NO_LIMIT = Long.MAX_VALUE;
+
+    public Session(long id, boolean live, int timeoutMillis, byte[] password) {
+      this(id, live, timeoutMillis, password, NO_LIMIT);
+    }
+
+    public boolean isLimited() {
+      return seenLimit != NO_LIMIT;
+    }
+
+    Session unlimited() {
+      return limitedTo(NO_LIMIT);
+    }
+
+    Session limitedTo(long zxid) {
+      return new Session(id, live, timeoutMillis, password, zxid);
+    }
+
     @Override
     public ItemId itemId() {
       return new ItemId.Session(id);

@@ -19,6 +19,9 @@ final class ItemFormat {
   private static final byte NODE = 'N';
   private static final byte SESSION = 'S';
 
+  /** Since 0.3. It has a session's fields, and then its limit. */
+  private static final byte LIMITED_SESSION = 'L';
+
   /** More than the fields of a fixed size take, in either kind. */
   private static final int FIXED_BYTES = 128;
 
@@ -30,9 +33,11 @@ final class ItemFormat {
     return switch (item) {
       case Item.Node node -> encodeNode(node).flip();
       case Item.Session session -> {
-        ByteBuffer out = ByteBuffer.allocate(FIXED_BYTES + session.password().length).put(SESSION);
+        ByteBuffer out = ByteBuffer.allocate(FIXED_BYTES + session.password().length);
+        out.put(session.isLimited() ? LIMITED_SESSION : SESSION);
         out.putLong(session.id()).put((byte) (session.live() ? 1 : 0));
-        yield putBytes(out.putInt(session.timeoutMillis()), session.password()).flip();
+        putBytes(out.putInt(session.timeoutMillis()), session.password());
+        yield (session.isLimited() ? out.putLong(session.seenLimit()) : out).flip();
       }
     };
   }
@@ -56,8 +61,8 @@ final class ItemFormat {
               in.getInt(),
               in.getLong(),
               in.getLong());
-      case SESSION ->
-          new Item.Session(in.getLong(), in.get() == 1, in.getInt(), required(bytes(in)));
+      case SESSION -> decodeSession(in);
+      case LIMITED_SESSION -> decodeSession(in).limitedTo(in.getLong());
       default -> throw new BufferUnderflowException();
     };
   }
@@ -87,6 +92,10 @@ final class ItemFormat {
     out.putLong(node.czxid()).putLong(node.mzxid()).putLong(node.pzxid());
     out.putLong(node.ctime()).putLong(node.mtime()).putInt(node.version()).putInt(node.aversion());
     return out.putLong(node.childrenCreated()).putLong(node.children());
+  }
+
+  private static Item.Session decodeSession(ByteBuffer in) {
+    return new Item.Session(in.getLong(), in.get() == 1, in.getInt(), required(bytes(in)));
   }
 
   private static ByteBuffer putText(ByteBuffer out, @Nullable String text) {

@@ -1,6 +1,8 @@
 package io.signalbox.server.transfer;
 
+import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.Acls;
+import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
 import io.signalbox.server.schema.ImportLock;
 import io.signalbox.server.schema.ItemId;
 import io.signalbox.server.schema.Node;
@@ -9,6 +11,7 @@ import io.signalbox.server.schema.Passwords;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.ReapCandidates.Candidate;
 import io.signalbox.server.schema.SessionState;
+import io.signalbox.server.schema.StoredFormat;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.TransactionBuilder;
 import java.util.Arrays;
@@ -45,11 +48,19 @@ final class Items {
 
   static Optional<Item> session(long id, ReadView view) {
     SessionState state = view.get(view.tables().sessions().state(id));
-    return state == SessionState.NONE
-        ? Optional.empty()
-        : Optional.of(
-            new Item.Session(
-                id, state.live(), state.timeoutMillis(), Passwords.current(state.password())));
+    if (state == SessionState.NONE) {
+      return Optional.empty();
+    }
+    var session =
+        new Item.Session(
+            id, state.live(), state.timeoutMillis(), Passwords.current(state.password()));
+    if (state.live() && state.epoch() == ImportLock.State.LOADED_EPOCH) {
+      boolean mayLimit = StoredFormat.check(view).orElse(0) >= Release.FORMAT_0_3;
+      for (Heartbeat loaded : view.get(view.tables().expiry().heartbeat(id))) {
+        session = mayLimit ? session.limitedTo(loaded.received()) : session;
+      }
+    }
+    return Optional.of(session);
   }
 
   /**

@@ -33,6 +33,13 @@ class BackupFormatTest {
     assertThat(read(file)).usingRecursiveComparison().isEqualTo(ITEMS);
   }
 
+  @Test
+  void soDoesASessionsLimit() {
+    List<Item> limited = List.of(new Item.Session(-3, true, 4000, new byte[16], 55));
+
+    assertThat(read(write(limited))).usingRecursiveComparison().isEqualTo(limited);
+  }
+
   /** Old backups must stay readable, so a change here needs a new number for the format. */
   @Test
   void theFormatHasNotChanged() {
