@@ -3,7 +3,6 @@ package io.signalbox.cli.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.signalbox.cli.common.CommandFailure;
-import io.signalbox.cli.config.Settings;
 import io.signalbox.cli.store.StoreQuestion;
 import io.signalbox.cli.transfer.Target;
 import io.signalbox.server.transfer.TransferFailure;
@@ -92,7 +91,7 @@ final class Startup {
       return false;
     }
     try (Target target = new Target(cluster.configuration())) {
-      boolean shut = target.awaitsLoad(cluster.configuration().get(Settings.CLUSTER_AWAIT_IMPORT));
+      boolean shut = target.awaitsLoad();
       if (shut) {
         System.out.println(
             node.name() + " turns clients away until an import or a restore has finished.");

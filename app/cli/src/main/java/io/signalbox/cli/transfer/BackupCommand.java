@@ -2,9 +2,14 @@ package io.signalbox.cli.transfer;
 
 import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.store.ClusterOptions;
+import io.signalbox.contract.Limits;
+import io.signalbox.server.transfer.BackupReader;
 import io.signalbox.server.transfer.BackupWriter;
 import io.signalbox.server.transfer.Inventory;
+import io.signalbox.server.transfer.Lineage;
+import io.signalbox.server.transfer.TransferFailure;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -12,8 +17,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code signalbox backup}. */
@@ -29,6 +36,11 @@ public final class BackupCommand implements Runnable {
   @Parameters(paramLabel = "FILE", description = "Where the backup goes.")
   private Path file;
 
+  @Option(
+      names = "--force",
+      description = "Replace the file even if it is a backup of another store, or a later one.")
+  private boolean force;
+
   @Override
   public void run() {
     Report report = new Report();
@@ -43,6 +55,9 @@ public final class BackupCommand implements Runnable {
       long zxid = target.copyTo(spool, report);
       report.say("Writing " + file);
       report.say("Backed up " + write(zxid, spool));
+      if (zxid > Limits.MAX_SKIPPED_VERSIONSTAMP) {
+        Report.warn("its zxid is too high to be restored, so only 'export --backup' can use it");
+      }
     } catch (IOException failure) {
       throw new CommandFailure("cannot write " + file, failure);
     } catch (UncheckedIOException failure) {
@@ -54,14 +69,22 @@ public final class BackupCommand implements Runnable {
     Path partial = newFileBeside();
     partial.toFile().deleteOnExit();
     Inventory inventory = new Inventory(zxid);
+    Optional<Lineage> lineage = readEarlier();
     try (FileChannel out = FileChannel.open(partial, StandardOpenOption.WRITE)) {
       BackupWriter writer = new BackupWriter(Channels.newOutputStream(out), zxid);
       spool.drain(
           item -> {
             inventory.add(item);
+            lineage.ifPresent(it -> it.add(item));
             writer.add(item);
           });
       inventory.requireWhole();
+      Optional<String> objection = lineage.flatMap(it -> it.objection(zxid));
+      if (objection.isPresent()) {
+        throw new CommandFailure(
+            "%s was left as it is: %s. Name another file, or replace it with --force"
+                .formatted(file, objection.get()));
+      }
       writer.finish();
       out.force(true);
     }
@@ -70,6 +93,18 @@ public final class BackupCommand implements Runnable {
       directory.force(true);
     }
     return inventory;
+  }
+
+  /** Of the backup that would be replaced, if there is one to protect. */
+  private Optional<Lineage> readEarlier() throws IOException {
+    if (force || !Files.exists(file)) {
+      return Optional.empty();
+    }
+    try (InputStream in = Files.newInputStream(file)) {
+      return Optional.of(new Lineage(new BackupReader(in)));
+    } catch (TransferFailure noBackup) {
+      return Optional.empty();
+    }
   }
 
   /** Only its owner can read it, as is right for sessions' passwords. */

@@ -2,8 +2,8 @@ package io.signalbox.cli.transfer;
 
 import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.store.ClusterOptions;
-import io.signalbox.contract.Limits;
 import io.signalbox.server.transfer.BackupReader;
+import io.signalbox.server.transfer.BulkLoad;
 import io.signalbox.server.transfer.Inventory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,11 +11,9 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.TypeConversionException;
 
 /** {@code signalbox restore}. */
 @Command(
@@ -41,8 +39,7 @@ public final class RestoreCommand implements Runnable {
   public void run() {
     Report report = new Report();
     try (FileChannel in = FileChannel.open(file);
-        Target target =
-            new Target(cluster.configuration(), Math.max(aboveZxid, fromTheStart(in).zxid()))) {
+        Target target = open(Zxid.above(fromTheStart(in).zxid(), aboveZxid))) {
       target.requireEmpty();
       report.say("Checking " + file);
       BackupReader check = fromTheStart(in);
@@ -56,19 +53,12 @@ public final class RestoreCommand implements Runnable {
     }
   }
 
-  private static BackupReader fromTheStart(FileChannel in) throws IOException {
-    return new BackupReader(Channels.newInputStream(in.position(0)));
+  private Target open(long lastZxid) {
+    BulkLoad.requireRoomAbove(lastZxid);
+    return new Target(cluster.configuration(), lastZxid);
   }
 
-  static final class Zxid implements ITypeConverter<Long> {
-    @Override
-    public Long convert(String text) {
-      long zxid = Long.decode(text);
-      if (zxid < 0 || zxid > Limits.MAX_SKIPPED_VERSIONSTAMP) {
-        throw new TypeConversionException(
-            "it must be at most 0x%x".formatted(Limits.MAX_SKIPPED_VERSIONSTAMP));
-      }
-      return zxid;
-    }
+  private static BackupReader fromTheStart(FileChannel in) throws IOException {
+    return new BackupReader(Channels.newInputStream(in.position(0)));
   }
 }

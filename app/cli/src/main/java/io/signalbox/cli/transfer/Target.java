@@ -1,5 +1,6 @@
 package io.signalbox.cli.transfer;
 
+import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.Settings;
 import io.signalbox.cli.store.Stores;
@@ -24,6 +25,7 @@ public final class Target implements AutoCloseable {
   private final NettyRuntime host;
   private final Loop loop;
   private final Store store;
+  private final boolean awaitImport;
 
   public Target(Configuration configuration) {
     this(configuration, 0);
@@ -32,6 +34,7 @@ public final class Target implements AutoCloseable {
   /** One that will be given items with zxids up to this. */
   Target(Configuration configuration, long lastZxid) {
     var nodes = configuration.get(Settings.STORE_NODES);
+    awaitImport = configuration.get(Settings.CLUSTER_AWAIT_IMPORT);
     host = new NettyRuntime(broken::completeExceptionally);
     loop = host.newLoop("transfer");
     store =
@@ -52,11 +55,15 @@ public final class Target implements AutoCloseable {
 
   /** Gives the sink every item, and returns the zxid that they show. */
   public long copyTo(Backup.Sink sink, Report report) {
+    if (awaitImport && !occupancy().importLock().everLocked()) {
+      throw new CommandFailure(
+          "this store awaits an import or a restore (cluster.await-import), and has nothing to copy");
+    }
     return await(() -> Backup.start(loop, store, newId(), sink, report));
   }
 
   /** Whether servers turn clients away until an import or a restore has finished. */
-  public boolean awaitsLoad(boolean awaitImport) {
+  public boolean awaitsLoad() {
     return !occupancy().importLock().admitsClients(awaitImport);
   }
 

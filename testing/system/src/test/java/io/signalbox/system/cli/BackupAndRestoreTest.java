@@ -1,6 +1,7 @@
 package io.signalbox.system.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.system.Launcher;
@@ -61,6 +62,38 @@ class BackupAndRestoreTest {
       long zxid = Long.decode(output.substring(output.lastIndexOf("0x")).strip());
       checkAccounts(cluster, zxid, transfers);
     }
+  }
+
+  @Test
+  void aLostStoreDoesNotReplaceItsBackupAndIsBackedUpAgainAfterTheHighestRestore()
+      throws Exception {
+    Path file = directory.resolve("backup");
+    try (LocalCluster lost = LocalCluster.up(directory.resolve("lost"), 1, 1)) {
+      Clients.create(lost.connectString(), "/routes");
+      Launcher.run("backup", "--dir", lost.directory(), file).orThrow();
+    }
+    byte[] good = Files.readAllBytes(file);
+
+    try (LocalCluster cluster = LocalCluster.up(directory.resolve("new"), 1, 1)) {
+      Path store = cluster.directory();
+      checkRefused(Launcher.run("backup", "--dir", store, file), "empty or another");
+      assertThat(file).hasBinaryContent(good);
+      Path copy = Files.write(directory.resolve("copy"), good);
+      Launcher.run("backup", "--force", "--dir", store, copy).orThrow();
+      Files.writeString(cluster.configuration(), "cluster.await-import=true\n", APPEND);
+      checkRefused(Launcher.run("backup", "--dir", store, directory.resolve("next")), "awaits");
+
+      Launcher.Result refusal =
+          Launcher.run("restore", "--dir", store, "--above", Long.MAX_VALUE, file);
+      String highest = refusal.output().replaceAll("(?s).*at most (0x\\w+).*", "$1");
+      Launcher.run("restore", "--dir", store, "--above", highest, file).orThrow();
+      assertThat(Launcher.run("backup", "--dir", store, file).orThrow()).doesNotContain("warning");
+    }
+  }
+
+  private static void checkRefused(Launcher.Result result, String reason) {
+    assertThat(result.status()).isEqualTo(1);
+    assertThat(result.output()).contains(reason).doesNotContain("\tat ");
   }
 
   private static void checkAccounts(LocalCluster cluster, long zxid, List<Long> transfers)
