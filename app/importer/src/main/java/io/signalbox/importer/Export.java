@@ -34,6 +34,8 @@ final class Export implements Backup.Sink {
   private final Map<ItemId, Item> items = new HashMap<>();
   private final Set<String> warnings = new LinkedHashSet<>();
 
+  private boolean mayWrapCounters;
+
   @Override
   public void add(Item item) {
     items.put(item.itemId(), item);
@@ -42,6 +44,23 @@ final class Export implements Backup.Sink {
   @Override
   public void revise(ItemId itemId, Optional<Item> item) {
     items.compute(itemId, (_, _) -> item.orElse(null));
+  }
+
+  /** Has {@link #write} warn of a sequential counter that does not fit, and not refuse it. */
+  void letCountersWrap() {
+    mayWrapCounters = true;
+  }
+
+  /**
+   * For items that lack later writes. ZooKeeper would give a session back to a client that has seen
+   * those, and believes in a lock that is not there.
+   */
+  void endSessions() {
+    items.replaceAll(
+        (_, item) ->
+            item instanceof Item.Session session
+                ? new Item.Session(session.id(), false, session.timeoutMillis(), session.password())
+                : item);
   }
 
   /** Writes the items, which show the moment of the zxid, into an empty folder. */
@@ -68,11 +87,19 @@ final class Export implements Backup.Sink {
   private Map<Long, Integer> liveSessions() {
     Map<Long, Integer> timeoutsMillis = new HashMap<>();
     int lockedOut = 0;
+    int unheardOf = 0;
     for (Item item : items.values()) {
       if (item instanceof Item.Session session && session.live()) {
         timeoutsMillis.put(session.id(), session.timeoutMillis());
         lockedOut += Arrays.equals(session.password(), ZooKeeperPasswords.of(session.id())) ? 0 : 1;
+        unheardOf += session.isLimited() ? 1 : 0;
       }
+    }
+    if (unheardOf > 0) {
+      warnings.add(
+          "%,d sessions have not reconnected since they were loaded. If that restore lost writes,"
+                  .formatted(unheardOf)
+              + " let the servers expire them and export again, since ZooKeeper would revive them");
     }
     if (lockedOut > 0) {
       warnings.add(
@@ -117,6 +144,16 @@ final class Export implements Backup.Sink {
     } else {
       tree.setData(node.path(), node.data(), 0, 0, 0);
       tree.setACL(node.path(), node.acl(), 0);
+    }
+    if (node.childrenCreated() > Integer.MAX_VALUE) {
+      String problem =
+          "%.200s has had %,d children, and ZooKeeper cannot count so far: new sequential names"
+                  .formatted(node.path(), node.childrenCreated())
+              + " there would sort before the old";
+      if (!mayWrapCounters) {
+        throw new TransferFailure(problem + ". Make that node anew, or export with --force");
+      }
+      warnings.add(problem);
     }
     if (node.lifespan().hasTtl()) {
       warnings.add(

@@ -6,6 +6,7 @@ import io.signalbox.cli.common.HelpOption;
 import io.signalbox.cli.store.ClusterOptions;
 import io.signalbox.cli.transfer.Report;
 import io.signalbox.cli.transfer.Target;
+import io.signalbox.cli.transfer.Zxid;
 import io.signalbox.server.transfer.BackupReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -41,12 +42,28 @@ public final class ExportCommand implements Runnable {
       description = "Take them from what 'signalbox backup' wrote, and not from a store.")
   private @Nullable Path backup;
 
+  @Option(
+      names = "--above",
+      paramLabel = "ZXID",
+      converter = Zxid.class,
+      description =
+          "With --backup, start above the last zxid of the lost cluster, and end its sessions.")
+  private long aboveZxid;
+
+  @Option(
+      names = "--force",
+      description = "Export even a sequential counter that is too high for ZooKeeper.")
+  private boolean force;
+
   public static void main(String[] arguments) {
     Signalbox.execute(new ExportCommand(), arguments);
   }
 
   @Override
   public void run() {
+    if (backup == null && aboveZxid != 0) {
+      throw new CommandFailure("--above is for --backup: a store knows its last zxid");
+    }
     ZooKeeperLibrary.configure();
     Report report = new Report();
     Path folder = dataDirectory.resolve(DataFiles.FOLDER);
@@ -54,6 +71,9 @@ public final class ExportCommand implements Runnable {
       Files.createDirectories(dataDirectory);
       requireUnused(folder);
       Export export = new Export();
+      if (force) {
+        export.letCountersWrap();
+      }
       long zxid = backup == null ? readStore(export, report) : readBackup(export, report);
       // Only its owner can read it, as is right for nodes whose ACLs guard them.
       Path partial = Files.createTempDirectory(dataDirectory, DataFiles.FOLDER + ".partial.");
@@ -81,7 +101,12 @@ public final class ExportCommand implements Runnable {
     try (InputStream in = Files.newInputStream(backup)) {
       BackupReader reader = new BackupReader(in);
       reader.forEachRemaining(into::add);
-      return reader.zxid();
+      if (aboveZxid > reader.zxid()) {
+        into.endSessions();
+      } else if (aboveZxid == 0) {
+        Report.warn("if the cluster served on after this backup, its zxids repeat without --above");
+      }
+      return Zxid.above(reader.zxid(), aboveZxid);
     } catch (IOException failure) {
       throw new CommandFailure("cannot read " + backup, failure);
     } catch (UncheckedIOException failure) {

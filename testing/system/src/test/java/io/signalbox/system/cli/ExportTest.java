@@ -91,16 +91,7 @@ class ExportTest {
 
   @Test
   void theLockOfASessionThatHasEndedIsOnNoMember() throws Exception {
-    Path backup = directory.resolve("backup");
-    try (OutputStream out = Files.newOutputStream(backup)) {
-      BackupWriter writer = new BackupWriter(out, 100);
-      writer.add(node("/", 0, 1, 2));
-      Stream.of("/zookeeper", "/zookeeper/config", "/zookeeper/quota")
-          .forEach(path -> writer.add(Item.Node.builtIn(path)));
-      writer.add(node("/lock", 7, 0, 0));
-      writer.add(new Item.Session(7, false, 40_000, new byte[16]));
-      writer.finish();
-    }
+    Path backup = backUpOneLock(1, false);
 
     Launcher.run("export", "--backup", backup, ensemble.dataDirectory(1)).orThrow();
     copyToTheOthersAndStart();
@@ -112,6 +103,35 @@ class ExportTest {
         assertThat(root.getPzxid()).as("a watch on the children fires").isGreaterThan(100);
       }
     }
+  }
+
+  @Test
+  void afterADisasterZooKeeperGoesOnAboveTheLostZxidsAndWithoutTheirSessions() throws Exception {
+    long lost = 0x7_0000_0005L;
+    Path data = ensemble.dataDirectory(1);
+
+    Launcher.run("export", "--backup", backUpOneLock(1, true), "--above", lost, data).orThrow();
+
+    try (var alone = RealZooKeeper.start(data);
+        ZooKeeper client = Clients.connect("127.0.0.1:" + alone.address().getPort())) {
+      Stat lock = new Stat();
+      client.create("/lock", null, OPEN_ACL_UNSAFE, CreateMode.EPHEMERAL, lock);
+      assertThat(lock.getCzxid()).isGreaterThan(lost);
+    }
+  }
+
+  @Test
+  void aSequentialCounterThatZooKeeperCannotHoldIsRefusedUnlessForced() throws Exception {
+    Path backup = backUpOneLock(Integer.MAX_VALUE + 1L, true);
+    Path data = ensemble.dataDirectory(1);
+
+    Launcher.Result refused = Launcher.run("export", "--backup", backup, data);
+
+    assertThat(refused.status()).isEqualTo(1);
+    assertThat(refused.output()).contains("cannot count so far");
+    assertThat(data).isEmptyDirectory();
+    assertThat(Launcher.run("export", "--force", "--backup", backup, data).orThrow())
+        .contains("cannot count so far");
   }
 
   @Test
@@ -147,6 +167,20 @@ class ExportTest {
     }
   }
 
+  private Path backUpOneLock(long childrenCreated, boolean isOwnerLive) throws Exception {
+    Path backup = directory.resolve("backup");
+    try (OutputStream out = Files.newOutputStream(backup)) {
+      BackupWriter writer = new BackupWriter(out, 100);
+      writer.add(node("/", 0, childrenCreated, 2));
+      Stream.of("/zookeeper", "/zookeeper/config", "/zookeeper/quota")
+          .forEach(path -> writer.add(Item.Node.builtIn(path)));
+      writer.add(node("/lock", 7, 0, 0));
+      writer.add(new Item.Session(7, isOwnerLive, 40_000, new byte[16]));
+      writer.finish();
+    }
+    return backup;
+  }
+
   private void copyToTheOthersAndStart() throws Exception {
     try (Stream<Path> files = Files.list(ensemble.dataDirectory(1).resolve("version-2"))) {
       for (Path file : files.toList()) {
@@ -170,7 +204,7 @@ class ExportTest {
     return Launcher.run("export", "--dir", cluster.directory(), into);
   }
 
-  private static Item node(String path, long owner, int created, int children) {
+  private static Item node(String path, long owner, long created, int children) {
     return new Item.Node(
         path,
         null,
