@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.zip.Adler32;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
 
@@ -44,6 +43,8 @@ final class LogFile implements Closeable {
   /** Where the next record begins, or zero until the header has been seen. */
   private long offset;
 
+  private boolean hasMetEnd;
+
   /** If it may be damaged, it ends at a damaged record. Otherwise that is a failure. */
   LogFile(Path path, boolean mayBeDamaged) throws IOException {
     this.path = path;
@@ -65,6 +66,7 @@ final class LogFile implements Closeable {
       }
       record = take();
       if (record.isEmpty() && (mayBeDamaged || !seemsDamaged())) {
+        hasMetEnd = true;
         break;
       } else if (record.isEmpty() && looks == LOOKS_BEFORE_DAMAGE) {
         throw new CommandFailure(
@@ -103,34 +105,75 @@ final class LogFile implements Closeable {
   }
 
   private Optional<byte[]> take() {
-    if (!hasEnd()) {
+    if (!isWholeRecordAt(ahead.position())) {
       return Optional.empty();
     }
     byte[] record = new byte[claimedLength()];
     ahead.get(ahead.position() + PREFIX_BYTES, record);
-    Adler32 checksum = new Adler32();
-    checksum.update(record);
-    if (checksum.getValue() != ahead.getLong(ahead.position())) {
-      return Optional.empty();
-    }
     offset += claimedBytes();
     ahead.position(ahead.position() + claimedBytes());
     return Optional.of(record);
   }
 
-  /** For a record that could not be taken: from an unfinished one's end on, all is padding. */
-  private boolean seemsDamaged() {
-    int end = ahead.position() + Math.max(PREFIX_BYTES, claimedBytes() - 1);
+  /** For a record just read and not taken: from an unfinished one's end on, all is padding. */
+  private boolean seemsDamaged() throws IOException {
+    int end = Math.max(PREFIX_BYTES, claimedBytes() - 1);
     return claimedLength() < 0
         || claimedLength() > MAX_RECORD_BYTES
-        || IntStream.range(end, ahead.limit()).anyMatch(index -> ahead.get(index) != 0);
+        || !isPadding(ahead, end)
+        || hidesWholeRecord()
+        // What is written later is read as it comes, so the long look is needed only once.
+        || (!hasMetEnd && (isCutShort() || !isPaddingFrom(offset + Math.max(end, ahead.limit()))));
   }
 
-  private boolean hasEnd() {
-    int bytes = claimedBytes();
-    return bytes > 0
-        && bytes <= ahead.remaining()
-        && ahead.get(ahead.position() + bytes - 1) == END_OF_RECORD;
+  /** Whether the claimed length runs past the record's true end, or over a later record. */
+  private boolean hidesWholeRecord() {
+    Adler32 soFar = new Adler32();
+    for (int at = PREFIX_BYTES; at < Math.min(claimedBytes(), ahead.limit()); at++) {
+      if (ahead.get(at) == END_OF_RECORD
+          && (soFar.getValue() == ahead.getLong(0) || isWholeRecordAt(at + 1))) {
+        return true;
+      }
+      soFar.update(ahead.get(at));
+    }
+    return false;
+  }
+
+  private boolean isWholeRecordAt(int start) {
+    int room = ahead.limit() - start - PREFIX_BYTES;
+    int length = room > 0 ? ahead.getInt(start + Long.BYTES) : 0;
+    if (length <= 0
+        || length >= room
+        || ahead.get(start + PREFIX_BYTES + length) != END_OF_RECORD) {
+      return false;
+    }
+    Adler32 checksum = new Adler32();
+    checksum.update(ahead.slice(start + PREFIX_BYTES, length));
+    return checksum.getValue() == ahead.getLong(start);
+  }
+
+  /** A writer that stops in a record leaves padding behind it, and a copy that stops does not. */
+  private boolean isCutShort() {
+    return ahead.limit() < Math.max(PREFIX_BYTES, claimedBytes()) && !isPadding(ahead, 0);
+  }
+
+  private boolean isPaddingFrom(long position) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(READ_BYTES);
+    for (long at = position; channel.read(bytes.clear(), at) > 0; at += bytes.limit()) {
+      if (!isPadding(bytes.flip(), 0)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean isPadding(ByteBuffer bytes, int from) {
+    for (int index = from; index < bytes.limit(); index++) {
+      if (bytes.get(index) != 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** What the next record takes in the file, or zero if it has no sound length. */

@@ -3,12 +3,15 @@ package io.signalbox.importer;
 import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.server.transfer.Progress;
 import java.io.Closeable;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooDefs.OpCode;
@@ -23,8 +26,15 @@ import org.apache.zookeeper.txn.TxnHeader;
  * that server, it minds if a part of the log is missing, and can go on as the log grows.
  */
 final class Replay implements Closeable {
-  private final ObservedTree tree = new ObservedTree();
-  private final Map<Long, Integer> timeoutsMillis = new HashMap<>();
+  private record Snapshot(long zxid, ObservedTree tree, Map<Long, Integer> timeoutsMillis) {
+    /** Stands for none if its zxid is -1. */
+    static Snapshot empty(long zxid) {
+      return new Snapshot(zxid, new ObservedTree(), new HashMap<>());
+    }
+  }
+
+  private final ObservedTree tree;
+  private final Map<Long, Integer> timeoutsMillis;
   private final DataFiles files;
   private final boolean mayBeIncomplete;
   private final long epoch;
@@ -40,10 +50,13 @@ final class Replay implements Closeable {
         !files.logs().isEmpty(),
         "there is no log beside the snapshot: name the dataLogDir with --log-dir");
     NavigableMap<Long, Path> snapshots = files.snapshots();
-    long snapshotZxid =
-        new FileSnap(files.snapshotFolder().toFile()).deserialize(tree, timeoutsMillis);
+    Snapshot snapshot = newestSound(snapshots);
+    tree = snapshot.tree;
+    timeoutsMillis = snapshot.timeoutsMillis;
     // Up to 3.4 a young server has only a log. If it is not young, that shows as a gap.
-    zxid = Math.max(0, snapshotZxid);
+    zxid = Math.max(0, snapshot.zxid);
+    // A member that was sent a snapshot has no log of the writes in it.
+    Map<Long, Path> notInLog = new TreeMap<>(snapshots.tailMap(zxid, false));
     if (tree.getNode(ZooDefs.CONFIG_NODE) == null) {
       tree.addConfigNode();
     }
@@ -51,18 +64,30 @@ final class Replay implements Closeable {
     long transactions = 0;
     for (Optional<TxnLogEntry> next; (next = log.next()).isPresent(); ) {
       long itsZxid = next.get().getHeader().getZxid();
-      if (itsZxid > zxid + 1 && ZxidUtils.getCounterFromZxid(itsZxid) != 1) {
+      boolean beginsEpoch =
+          ZxidUtils.getCounterFromZxid(itsZxid) == 1
+              && (snapshot.zxid >= 0 || zxid > 0 || ZxidUtils.getEpochFromZxid(itsZxid) == 1);
+      if (itsZxid > zxid + 1 && !beginsEpoch) {
         require(false, gapBefore(itsZxid));
       }
+      notInLog.remove(itsZxid);
       apply(next.get());
       progress.accept(new Progress("Replaying the log", ++transactions, 0));
     }
-    require(transactions > 0 || snapshotZxid >= 0, "no file holds anything");
+    require(transactions > 0 || snapshot.zxid >= 0, "no file holds anything");
     // A new leader shows clients the start of its epoch before it has logged anything.
     zxid = Math.max(zxid, ZxidUtils.makeZxid(epoch, 0));
-    // ZooKeeper's code passes over a snapshot that it cannot read, and takes an older one.
-    for (Path skipped : snapshots.tailMap(zxid, false).values()) {
-      require(false, skipped + " is damaged, and the log ends before it");
+    for (Path skipped : notInLog.values()) {
+      require(false, skipped + " is damaged, and the log does not have its writes");
+    }
+  }
+
+  /** Nothing in the files shows that their end is missing, so that takes word from outside. */
+  static void requireReaches(long loggedZxid, long lastZxid) {
+    if (loggedZxid < lastZxid) {
+      throw new CommandFailure(
+          "the log ends at the zxid 0x%x, before 0x%x: a file is missing, or another member has more"
+              .formatted(loggedZxid, lastZxid));
     }
   }
 
@@ -108,6 +133,27 @@ final class Replay implements Closeable {
   @Override
   public void close() throws IOException {
     log.close();
+  }
+
+  /** Each is read into a tree of its own, since a damaged one leaves sessions and nodes behind. */
+  private static Snapshot newestSound(NavigableMap<Long, Path> snapshots) {
+    for (Map.Entry<Long, Path> file : snapshots.descendingMap().entrySet()) {
+      Snapshot snapshot = Snapshot.empty(file.getKey());
+      FileSnap reader =
+          new FileSnap(file.getValue().resolveSibling(".").toFile()) {
+            @Override
+            protected List<File> findNValidSnapshots(int count) {
+              return List.of(file.getValue().toFile());
+            }
+          };
+      try {
+        reader.deserialize(snapshot.tree, snapshot.timeoutsMillis);
+        return snapshot;
+      } catch (IOException | RuntimeException _) {
+        // It may only be unfinished. An older one will do, if the log leads from that to this.
+      }
+    }
+    return Snapshot.empty(-1);
   }
 
   /** A session ends after its nodes, so that the tree's observer still finds their owner. */

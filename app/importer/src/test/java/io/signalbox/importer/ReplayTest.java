@@ -111,6 +111,62 @@ class ReplayTest {
     checkIsTakenOnlyAsIncomplete("log.3 is damaged");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"length", "length of the last", "length and checksum", "hole", "cut"})
+  void damageThatLooksLikeTheEndOfTheLogIsFound(String kind) throws Exception {
+    int end = fileWithOnly(3).length;
+    log.rollLog();
+    append(log, 3, 10);
+    if (!kind.equals("length of the last")) {
+      append(log, 4, kind.equals("hole") ? 900_000 : 10);
+      append(log, 5, 10);
+    }
+    byte[] bytes = Files.readAllBytes(folder.resolve("log.3"));
+    switch (kind) {
+      case "hole" -> Arrays.fill(bytes, 16, 600_000, (byte) 0);
+      case "cut" -> bytes = Arrays.copyOf(bytes, end - 5);
+      default -> bytes[26] ^= 8;
+    }
+    bytes[23] ^= (byte) (kind.equals("length and checksum") ? 1 : 0);
+    Files.write(folder.resolve("log.3"), bytes);
+
+    checkIsTakenOnlyAsIncomplete("log.3 is damaged");
+  }
+
+  @Test
+  void anUnreadableSnapshotThatTheLeaderSentBeforeAnElectionShowsThatWritesAreMissing()
+      throws Exception {
+    Files.writeString(folder.resolve("snapshot.9"), "cut short");
+    append(log, 0x1_0000_0001L, 10);
+
+    checkIsRefused("snapshot.9");
+  }
+
+  @Test
+  void aLogThatBeginsWithALateEpochNeedsASnapshot() throws Exception {
+    Files.delete(folder.resolve("log.1"));
+    log.rollLog();
+    append(log, 0x5_0000_0001L, 10);
+
+    checkIsRefused("gap");
+  }
+
+  @Test
+  void aDamagedSnapshotThatTheLogMakesUpForLeavesNothingBehind() throws Exception {
+    Path file = folder.resolve("snapshot.2");
+    var snapshots = new FileSnap(folder.toFile());
+    snapshots.serialize(new DataTree(), Map.of(), folder.resolve("snapshot.0").toFile(), false);
+    snapshots.serialize(new DataTree(), Map.of(7L, 4000), file.toFile(), false);
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[21] ^= 1;
+    Files.write(file, bytes);
+
+    try (Replay fromOlder = new Replay(DataFiles.in(folder, folder), false, _ -> {})) {
+      assertThat(fromOlder.zxid()).isEqualTo(2);
+      assertThat(fromOlder.timeoutsMillis()).isEmpty();
+    }
+  }
+
   @Test
   void anUnreadableSnapshotBeyondTheLogShowsThatWritesAreMissing() throws Exception {
     var snapshots = new FileSnap(folder.toFile());
@@ -153,12 +209,16 @@ class ReplayTest {
     assertThatThrownBy(replay::requireNothingLeft).isInstanceOf(HistoryChanged.class);
   }
 
-  private void checkIsTakenOnlyAsIncomplete(String reason) throws IOException {
+  private void checkIsRefused(String reason) throws IOException {
     DataFiles files = DataFiles.in(folder, folder);
     assertThatThrownBy(() -> new Replay(files, false, _ -> {}).close())
         .isInstanceOf(CommandFailure.class)
         .hasMessageContaining(reason);
-    try (Replay incomplete = new Replay(files, true, _ -> {})) {
+  }
+
+  private void checkIsTakenOnlyAsIncomplete(String reason) throws IOException {
+    checkIsRefused(reason);
+    try (Replay incomplete = new Replay(DataFiles.in(folder, folder), true, _ -> {})) {
       assertThat(incomplete.zxid()).isEqualTo(2);
     }
   }
