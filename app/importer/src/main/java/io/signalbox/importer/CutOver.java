@@ -2,36 +2,33 @@ package io.signalbox.importer;
 
 import io.signalbox.cli.common.CommandFailure;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
-import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 
 /**
  * When a following import may let clients in. The operator says so by making a file, since a
  * ZooKeeper that has merely crashed will come back. But two services that both run would each give
- * out the same lock, so that word is checked as far as it can be from here.
+ * out the same lock, so that word is checked as far as it can be from here. So is that the log
+ * which was followed has the ensemble's {@link LastWrite}.
  */
-final class CutOver {
-  /** What the operator writes in the file to overrule the checks. */
+final class CutOver implements AutoCloseable {
+  /** What the operator writes in the file to overrule the signs that ZooKeeper still runs. */
   static final String FORCE = "force";
-
-  /** A member that does not answer in this time is taken to be down, as the operator says. */
-  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
-
-  private static final int MAX_PROBES_AT_ONCE = 32;
 
   private final Path file;
   private final DataFiles files;
+  private final List<InetSocketAddress> clientAddresses;
 
-  CutOver(Path file, DataFiles files) {
+  /** None for a server that stands alone, which logs each write before it acknowledges it. */
+  private Optional<EnsembleWatch> watch = Optional.empty();
+
+  CutOver(Path file, DataFiles files, List<InetSocketAddress> clientAddresses) {
     this.file = file.toAbsolutePath();
     this.files = files;
+    this.clientAddresses = clientAddresses;
     if (Files.exists(this.file)) {
       throw new CommandFailure(this.file + " is there already, and would cut over: remove it");
     } else if (!Files.isDirectory(this.file.resolveSibling("."))) {
@@ -47,53 +44,68 @@ final class CutOver {
     return Files.exists(file);
   }
 
+  /** Begins to watch the ensemble, or goes on with its latest members. */
+  void watch(EnsembleConfig ensemble) throws IOException {
+    if (watch.isPresent()) {
+      watch.get().update(ensemble);
+    } else if (files.epoch() > 0 && ensemble.voters().count() != 1) {
+      watch = Optional.of(new EnsembleWatch(ensemble, files.memberId(), clientAddresses));
+    }
+  }
+
+  Optional<LastWrite> lastWrite() {
+    return watch.map(EnsembleWatch::lastWrite);
+  }
+
   /** For a cut-over that was asked for: a sign that ZooKeeper still runs, if there is any. */
   Optional<String> objection(EnsembleConfig ensemble) throws IOException {
-    if (Files.isReadable(file) && Files.readString(file).strip().equals(FORCE)) {
+    if (words().contains(FORCE)) {
       return Optional.empty();
     }
-    Path logFolder = files.logFolder().toRealPath();
-    return ProcessHandle.allProcesses()
-        .filter(process -> !process.equals(ProcessHandle.current()))
-        .filter(process -> hasFileOpenIn(logFolder, process))
+    return LocalProcesses.withFileOpenIn(files.logFolder().toRealPath())
         .map(process -> "the process " + process.pid() + " has ZooKeeper's log open")
-        .findFirst()
         .or(() -> findRunningMember(ensemble));
   }
 
+  /**
+   * Throws unless a log that ends at this zxid has every acknowledged write. A zxid in the file is
+   * the operator's word for the last of those, and stands in for what could not be seen from here.
+   */
+  void requireEveryWrite(long loggedZxid) throws IOException {
+    watch.ifPresent(EnsembleWatch::catchUp);
+    Optional<String> doubt = lastWrite().flatMap(last -> last.doubtAbout(loggedZxid));
+    for (String word : words()) {
+      if (word.matches("0x[0-7]?\\p{XDigit}{1,15}")) {
+        long last = Math.max(Long.decode(word), lastWrite().map(LastWrite::zxid).orElse(0L));
+        Replay.requireReaches(loggedZxid, last);
+        return;
+      }
+    }
+    if (doubt.isPresent()) {
+      throw new CommandFailure(
+          "not cutting over, and the store is not served: "
+              + doubt.get()
+              + ". Start the whole ensemble again, and follow its leader as docs/migrating.md says");
+    }
+  }
+
+  @Override
+  public void close() {
+    watch.ifPresent(EnsembleWatch::close);
+  }
+
+  private List<String> words() throws IOException {
+    return Files.isReadable(file) ? List.of(Files.readString(file).split("\\s+")) : List.of();
+  }
+
+  /** A member that cannot be reached is taken to be down, as the operator says. */
   private static Optional<String> findRunningMember(EnsembleConfig ensemble) {
-    return ensemble.electionAddresses().stream()
-        .gather(Gatherers.mapConcurrent(MAX_PROBES_AT_ONCE, CutOver::probe))
-        .flatMap(Optional::stream)
-        .findFirst();
-  }
-
-  private static Optional<String> probe(InetSocketAddress member) {
-    try (Socket socket = new Socket()) {
-      socket.connect(
-          new InetSocketAddress(member.getHostString(), member.getPort()),
-          (int) PROBE_TIMEOUT.toMillis());
-      return Optional.of(
-          "a member of the ensemble listens on " + member.getHostString() + ":" + member.getPort());
-    } catch (IOException _) {
-      return Optional.empty();
-    }
-  }
-
-  /** Only Linux tells, and only of the processes of the same user unless this is root's. */
-  private static boolean hasFileOpenIn(Path folder, ProcessHandle process) {
-    try (Stream<Path> descriptors = Files.list(Path.of("/proc/" + process.pid() + "/fd"))) {
-      return descriptors.anyMatch(descriptor -> leadsInto(folder, descriptor));
-    } catch (IOException | UncheckedIOException _) {
-      return false;
-    }
-  }
-
-  private static boolean leadsInto(Path folder, Path descriptor) {
-    try {
-      return folder.equals(Files.readSymbolicLink(descriptor).getParent());
-    } catch (IOException closedMeanwhile) {
-      return false;
-    }
+    List<InetSocketAddress> members = ensemble.electionAddresses();
+    int running = Probes.each(members, Probes::port).indexOf(Probes.Port.OPEN);
+    return running < 0
+        ? Optional.empty()
+        : Optional.of(
+            "a member of the ensemble listens on %s:%d"
+                .formatted(members.get(running).getHostString(), members.get(running).getPort()));
   }
 }

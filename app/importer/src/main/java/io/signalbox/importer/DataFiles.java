@@ -48,6 +48,16 @@ record DataFiles(Path snapshotFolder, Path logFolder) {
     }
   }
 
+  /** The server's id in its ensemble, or -1 if the file that has it is not there. */
+  long memberId() throws IOException {
+    Path file = snapshotFolder.toAbsolutePath().normalize().resolveSibling("myid");
+    try {
+      return Files.exists(file) ? Long.parseLong(Files.readString(file).strip()) : -1;
+    } catch (NumberFormatException _) {
+      throw new CommandFailure(file + " is damaged");
+    }
+  }
+
   private static NavigableMap<Long, Path> byZxid(Path folder, Pattern names) throws IOException {
     NavigableMap<Long, Path> found = new TreeMap<>();
     try (Stream<Path> files = Files.list(folder)) {

@@ -3,8 +3,13 @@ package io.signalbox.importer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The text of ZooKeeper's config node. Each member has a line such as {@code
@@ -16,7 +21,23 @@ record EnsembleConfig(String text) {
   /** A member with several networks lists its addresses with bars between. */
   private static final Pattern ELECTION_ADDRESS =
       Pattern.compile(
-          "[=|]\\[?([^=|\\[\\]\\n]+?)\\]?:[0-9]+:([0-9]+)(?=\\||:participant|:observer)");
+          "[=|]\\[?([^=|\\[\\]\\n]+?)\\]?:([0-9]+):([0-9]+)(?=\\||:participant|:observer)");
+
+  private static final Pattern MEMBER = Pattern.compile("(?m)^server\\.([0-9]+)=.*$");
+  private static final Pattern CLIENT_PORT = Pattern.compile(";\\[?([^;]*?)\\]?:([0-9]+)(?=;|$)");
+  private static final Pattern ANY_HOST = Pattern.compile("[0.:]*");
+
+  /**
+   * One line.
+   *
+   * @param peerPorts those on which it hears the other members
+   */
+  record Member(
+      long id,
+      boolean votes,
+      List<InetSocketAddress> electionAddresses,
+      List<Integer> peerPorts,
+      Optional<InetSocketAddress> clientAddress) {}
 
   static EnsembleConfig of(byte[] data) {
     return new EnsembleConfig(data == null ? "" : new String(data, UTF_8));
@@ -28,13 +49,41 @@ record EnsembleConfig(String text) {
 
   /** Unlike a client port, these are never taken over by Signalbox's servers. */
   List<InetSocketAddress> electionAddresses() {
-    return ELECTION_ADDRESS
-        .matcher(text)
-        .results()
-        .map(
-            found ->
-                InetSocketAddress.createUnresolved(
-                    found.group(1), Integer.parseInt(found.group(2))))
-        .toList();
+    return members().stream().flatMap(member -> member.electionAddresses.stream()).toList();
+  }
+
+  List<Member> members() {
+    return MEMBER.matcher(text).results().map(EnsembleConfig::member).toList();
+  }
+
+  Stream<Member> voters() {
+    return members().stream().filter(Member::votes);
+  }
+
+  /** Any voter may be if they have weights, and anything if they are unknown, as up to 3.4. */
+  boolean mayBeQuorum(long voters) {
+    return members().isEmpty() || voters > (text.contains("group.") ? 0 : voters().count() / 2);
+  }
+
+  private static Member member(MatchResult line) {
+    List<InetSocketAddress> election = new ArrayList<>();
+    List<Integer> ports = new ArrayList<>();
+    for (MatchResult found : ELECTION_ADDRESS.matcher(line.group()).results().toList()) {
+      election.add(address(found.group(1), found.group(3)));
+      ports.addAll(List.of(Integer.valueOf(found.group(2)), Integer.valueOf(found.group(3))));
+    }
+    Optional<InetSocketAddress> client = Optional.empty();
+    Matcher found = CLIENT_PORT.matcher(line.group().strip());
+    if (found.find() && !election.isEmpty()) {
+      boolean isAny = ANY_HOST.matcher(found.group(1)).matches();
+      String host = isAny ? election.getFirst().getHostString() : found.group(1);
+      client = Optional.of(address(host, found.group(2)));
+    }
+    boolean votes = !line.group().contains(":observer");
+    return new Member(Long.parseLong(line.group(1)), votes, election, ports, client);
+  }
+
+  private static InetSocketAddress address(String host, String port) {
+    return InetSocketAddress.createUnresolved(host, Integer.parseInt(port));
   }
 }

@@ -32,6 +32,9 @@ final class FollowingImport {
   private static final Duration IDLE_PAUSE = Duration.ofMillis(20);
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(5);
 
+  /** Trouble is told of once it has outlasted a member's pause, or an election. */
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+
   private final Target target;
   private final ZooKeeperData data;
   private final CutOver cutOver;
@@ -41,6 +44,8 @@ final class FollowingImport {
   private long grewNanos = System.nanoTime();
   private long reportedNanos;
   private boolean caughtUp;
+  private long untroubledNanos;
+  private String advice = "";
   private Optional<String> objection = Optional.empty();
 
   FollowingImport(Target target, ZooKeeperData data, CutOver cutOver, Report report) {
@@ -52,10 +57,14 @@ final class FollowingImport {
 
   /** Returns what the store holds, once it serves. */
   Inventory run() throws IOException, HistoryChanged, InterruptedException {
+    cutOver.watch(data.ensemble());
     Inventory inventory = fill();
+    untroubledNanos = System.nanoTime();
     while (true) {
       // This is asked first, so that the log is read to its end after ZooKeeper has stopped.
       boolean stopped = hasZooKeeperStopped();
+      boolean known = cutOver.lastWrite().filter(LastWrite::isKnown).isPresent();
+      long committed = cutOver.lastWrite().map(LastWrite::zxid).orElse(0L);
       if (runRound() > 0) {
         grewNanos = System.nanoTime();
       } else if (stopped && since(grewNanos).compareTo(STILLNESS) >= 0) {
@@ -63,8 +72,11 @@ final class FollowingImport {
       } else {
         Thread.sleep(IDLE_PAUSE);
       }
+      cutOver.watch(data.ensemble());
+      cutOver.lastWrite().filter(_ -> caughtUp).ifPresent(last -> advise(last, known, committed));
     }
     data.requireNothingLeft();
+    cutOver.requireEveryWrite(data.zxid());
     target.await(load()::open);
     return inventory;
   }
@@ -95,7 +107,10 @@ final class FollowingImport {
     Duration took = since(startNanos);
     if (!caughtUp && transactions < MAX_ROUND_TRANSACTIONS && took.compareTo(SHORT_ROUND) < 0) {
       caughtUp = true;
-      report.say("Caught up. To cut over, stop ZooKeeper and then create " + cutOver.file());
+      String first = cutOver.lastWrite().isEmpty() ? "" : "stop followers until it is safe to ";
+      report.say(
+          "Caught up. To cut over, %sstop ZooKeeper, and then create %s"
+              .formatted(first, cutOver.file()));
     }
     if (transactions > 0 && since(reportedNanos).compareTo(REPORT_INTERVAL) > 0) {
       reportedNanos = System.nanoTime();
@@ -104,6 +119,34 @@ final class FollowingImport {
               .formatted(data.zxid(), transactions, took.toMillis()));
     }
     return transactions;
+  }
+
+  /**
+   * Says whenever a cut-over has become safe, or would now be refused. A busy leader is always
+   * ahead, so the log is compared with what was known before the last round.
+   */
+  private void advise(LastWrite lastWrite, boolean wasKnown, long committed) {
+    boolean isBehind = data.zxid() < committed;
+    boolean isStuck = isBehind && since(grewNanos).compareTo(PATIENCE) > 0;
+    if (!lastWrite.mayHaveBeenMissed() && !isStuck) {
+      untroubledNanos = System.nanoTime();
+    }
+    String next = advice;
+    if (since(untroubledNanos).compareTo(PATIENCE) > 0) {
+      next =
+          isStuck
+              ? "Do not cut over: this server's log has fallen behind the ensemble's"
+              : "Do not cut over: no leader answers 'srvr', and other members may be serving."
+                  + " Follow the one that leads, or name the members with --zookeeper";
+    } else if (wasKnown && lastWrite.isKnown() && !isBehind) {
+      next = "Safe to stop ZooKeeper: this server's log has every acknowledged write";
+    } else if (!advice.isEmpty() && !lastWrite.isKnown() && lastWrite.hasLeader() && !isStuck) {
+      next = "The other members could commit without this one. Stop some before the cut-over";
+    }
+    if (!next.equals(advice)) {
+      advice = next;
+      report.say(advice);
+    }
   }
 
   private boolean hasZooKeeperStopped() throws IOException {

@@ -6,13 +6,18 @@ import io.signalbox.cli.common.HelpOption;
 import io.signalbox.cli.store.ClusterOptions;
 import io.signalbox.cli.transfer.Report;
 import io.signalbox.cli.transfer.Target;
+import io.signalbox.cli.transfer.Zxid;
+import io.signalbox.runtime.Address;
 import io.signalbox.server.transfer.Inventory;
 import io.signalbox.server.transfer.Item;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -56,6 +61,21 @@ public final class ImportCommand implements Runnable {
           "With --follow, create this once ZooKeeper has stopped. Default: ${DEFAULT-VALUE}.")
   private Path cutOverFile = Path.of("signalbox-cut-over");
 
+  @Option(
+      names = "--zookeeper",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      converter = ClientAddress.class,
+      description = "With --follow, the members' client addresses, if it does not find them.")
+  private List<InetSocketAddress> clientAddresses = new ArrayList<>();
+
+  @Option(
+      names = "--last-zxid",
+      paramLabel = "ZXID",
+      converter = Zxid.class,
+      description = "Refuse files that end before this, which is what the leader's 'srvr' showed.")
+  private long lastZxid;
+
   public static void main(String[] arguments) {
     Signalbox.execute(new ImportCommand(), arguments);
   }
@@ -64,6 +84,9 @@ public final class ImportCommand implements Runnable {
   public void run() {
     if (follow && mayBeIncomplete) {
       throw new CommandFailure("--follow needs the whole log, so it cannot be --incomplete");
+    }
+    if (follow && lastZxid != 0) {
+      throw new CommandFailure("with --follow, write the last zxid in the cut-over file");
     }
     ZooKeeperLibrary.configure();
     Report report = new Report();
@@ -83,6 +106,10 @@ public final class ImportCommand implements Runnable {
     try (ZooKeeperData data = read(files, report)) {
       List<Item> items = data.takeItems(report);
       data.takeWarnings().forEach(Report::warn);
+      Replay.requireReaches(data.zxid(), lastZxid);
+      if (lastZxid == 0 && files.epoch() > 0) {
+        Report.warn("one member's log may lack the ensemble's last writes: check with --last-zxid");
+      }
       Inventory inventory = Inventory.of(data.zxid(), items.iterator());
       target.load(inventory, items.iterator(), 0, report);
       if (data.hasMovedOn()) {
@@ -95,12 +122,13 @@ public final class ImportCommand implements Runnable {
 
   private Inventory follow(DataFiles files, Target target, Report report)
       throws IOException, InterruptedException {
-    CutOver cutOver = new CutOver(cutOverFile, files);
-    while (true) {
-      try (ZooKeeperData data = read(files, report)) {
-        return new FollowingImport(target, data, cutOver, report).run();
-      } catch (HistoryChanged change) {
-        report.say("Starting again, so do not cut over yet: " + change.getMessage());
+    try (CutOver cutOver = new CutOver(cutOverFile, files, clientAddresses)) {
+      while (true) {
+        try (ZooKeeperData data = read(files, report)) {
+          return new FollowingImport(target, data, cutOver, report).run();
+        } catch (HistoryChanged change) {
+          report.say("Starting again, so do not cut over yet: " + change.getMessage());
+        }
       }
     }
   }
@@ -108,5 +136,13 @@ public final class ImportCommand implements Runnable {
   private ZooKeeperData read(DataFiles files, Report report) throws IOException {
     report.say("Reading the snapshot in " + dataDirectory);
     return new ZooKeeperData(new Replay(files, mayBeIncomplete, report), mayBeIncomplete);
+  }
+
+  static final class ClientAddress implements ITypeConverter<InetSocketAddress> {
+    @Override
+    public InetSocketAddress convert(String text) {
+      Address address = Address.parse(text);
+      return InetSocketAddress.createUnresolved(address.host(), address.port());
+    }
   }
 }

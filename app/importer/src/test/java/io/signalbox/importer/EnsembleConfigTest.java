@@ -19,6 +19,13 @@ class EnsembleConfigTest {
     assertThat(config.electionAddresses())
         .map(address -> address.getHostString() + " " + address.getPort())
         .containsExactly("one.example 3888", "fe80::1 3889", "10.0.0.2 3890", "three 3891");
+    assertThat(config.members())
+        .flatMap(member -> member.clientAddress().stream().toList())
+        .map(address -> address.getHostString() + " " + address.getPort())
+        .containsExactly("one.example 2181", "::1 2182");
+    assertThat(config.voters()).map(EnsembleConfig.Member::id).containsExactly(1L, 2L);
+    assertThat(config.mayBeQuorum(1)).isFalse();
+    assertThat(config.mayBeQuorum(2)).isTrue();
   }
 
   @Test

@@ -67,7 +67,7 @@ public final class RealEnsemble implements AutoCloseable {
     running.remove(member).destroyForcibly().onExit().join();
   }
 
-  /** Stops every member, in the order that docs/migrating.md asks for. */
+  /** Stops every member that still runs. */
   public void stopLeaderLast(int leader) {
     List<Process> followers =
         running.keySet().stream().filter(member -> member != leader).map(running::get).toList();

@@ -1,5 +1,6 @@
 package io.signalbox.system.cli;
 
+import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.system.Eventually;
@@ -11,9 +12,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryForever;
+import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.ZooKeeper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,6 +29,8 @@ import org.junit.jupiter.api.io.TempDir;
 @SuppressWarnings("try") // ZooKeeper's close can be interrupted.
 class FollowingImportTest {
   private static final String AWAIT_IMPORT = "cluster.await-import=true";
+
+  private static final String SAFE = "Safe to stop ZooKeeper";
 
   /** So that the log moves on to a new file several times while it is followed. */
   private static final String SHORT_LOGS = "-Dzookeeper.snapCount=500";
@@ -62,7 +67,7 @@ class FollowingImportTest {
     String both = ensemble.connectString() + "," + cluster.connectString();
     int leader = ensemble.awaitLeader();
     try (var dispatchers = new Dispatchers(both, 4, Duration.ofSeconds(40))) {
-      Churn churn = new Churn(ensemble.connectString());
+      Churn churn = new Churn(ensemble.address(leader));
       awaitWrites(churn);
       follow(leader);
       Trees.awaitLine(importing, "Caught up");
@@ -72,6 +77,9 @@ class FollowingImportTest {
       awaitWrites(churn);
       assertThat(Trees.answers(cluster)).isFalse();
 
+      ensemble.kill(leader % 3 + 1);
+      Trees.awaitLine(importing, SAFE);
+      awaitWrites(churn);
       ensemble.stopLeaderLast(leader);
       assertThat(finish()).contains("Imported and verified").doesNotContain("Starting again");
       Map<String, String> arrived = dump(cluster.connectString(), Churn.ROOT);
@@ -98,6 +106,7 @@ class FollowingImportTest {
     ensemble.awaitLeader();
     Clients.create(ensemble.address(followed), "/after");
     Trees.awaitLine(importing, "Caught up");
+    Trees.awaitLine(importing, SAFE);
 
     ensemble.kill(followed);
     Files.createFile(cutOverFile);
@@ -107,6 +116,72 @@ class FollowingImportTest {
 
     finish();
     assertThat(dump(cluster.connectString(), "/")).containsKeys("/before", "/after");
+  }
+
+  @Test
+  void itDoesNotCutOverOnceTheEnsembleHasGoneOnWithoutTheServerThatItFollows() throws Exception {
+    int leader = ensemble.awaitLeader();
+    Clients.create(ensemble.address(leader), "/before");
+    follow(leader);
+    Trees.awaitLine(importing, "Caught up");
+
+    ensemble.kill(leader);
+    int next = ensemble.awaitLeader();
+    Clients.create(ensemble.address(next), "/after");
+    Trees.awaitLine(importing, "Do not cut over");
+    ensemble.stopLeaderLast(next);
+    Files.writeString(cutOverFile, "force");
+
+    checkIsRefused("not cutting over");
+  }
+
+  @Test
+  void norWhenTheLogLacksWritesThatTheLeaderHasCommitted() throws Exception {
+    int leader = ensemble.awaitLeader();
+    Clients.create(ensemble.address(leader), "/before");
+    // A copy stands for the files of a leader whose disk has stalled.
+    Path stalled = directory.resolve("stalled");
+    copy(ensemble.dataDirectory(leader), stalled);
+    follow(stalled);
+    Trees.awaitLine(importing, "Caught up");
+
+    Clients.create(ensemble.address(leader), "/after");
+    Trees.awaitLine(importing, "has fallen behind");
+    ensemble.stopLeaderLast(leader);
+    Files.createFile(cutOverFile);
+
+    checkIsRefused("ZooKeeper has committed the zxid");
+  }
+
+  @Test
+  void aClientThatHasOnlyReadGoesBackByAnExportWithItsLock() throws Exception {
+    int leader = ensemble.awaitLeader();
+    String both = ensemble.connectString() + "," + cluster.connectString();
+    try (ZooKeeper client = Clients.connect(both)) {
+      client.create("/lock", null, OPEN_ACL_UNSAFE, CreateMode.EPHEMERAL);
+      follow(leader);
+      Trees.awaitLine(importing, "Caught up");
+      ensemble.kill(leader % 3 + 1);
+      Trees.awaitLine(importing, SAFE);
+      ensemble.stopLeaderLast(leader);
+      Files.createFile(cutOverFile);
+      finish();
+      Trees.awaitConnection(client);
+
+      cluster.stop("server-1");
+      Path exported = directory.resolve("exported");
+      Launcher.run("export", "--dir", cluster.directory(), exported).orThrow();
+      for (int member : RealEnsemble.MEMBERS) {
+        Path folder = ensemble.dataDirectory(member).resolve("version-2");
+        Files.move(folder, folder.resolveSibling("old"));
+        copy(exported.resolve("version-2"), folder);
+      }
+      ensemble.start();
+
+      Trees.awaitConnection(client);
+      assertThat(client.exists("/lock", false).getEphemeralOwner())
+          .isEqualTo(client.getSessionId());
+    }
   }
 
   @Test
@@ -126,7 +201,17 @@ class FollowingImportTest {
     Trees.awaitLine(importing, "ensembleTracker(false)");
   }
 
+  private void checkIsRefused(String reason) throws Exception {
+    assertThat(importing.inputReader().readAllAsString()).contains(reason);
+    assertThat(importing.waitFor()).isEqualTo(1);
+    assertThat(Trees.answers(cluster)).isFalse();
+  }
+
   private void follow(int member) {
+    follow(ensemble.dataDirectory(member));
+  }
+
+  private void follow(Path dataDirectory) {
     importing =
         Launcher.start(
             "import",
@@ -135,12 +220,20 @@ class FollowingImportTest {
             cutOverFile,
             "--dir",
             cluster.directory(),
-            ensemble.dataDirectory(member));
+            dataDirectory);
   }
 
   private String finish() throws Exception {
     String output = importing.inputReader().readAllAsString();
     return new Launcher.Result(importing.waitFor(), output).orThrow();
+  }
+
+  private static void copy(Path from, Path to) throws Exception {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, to.resolve(from.relativize(file)));
+      }
+    }
   }
 
   private static void awaitWrites(Churn churn) throws Exception {

@@ -81,6 +81,9 @@ class FullSizeCutOverTest {
           echoUntil(importing, "Following");
         }
 
+        ensemble.kill(leader % 3 + 1);
+        echoUntil(importing, "Safe to stop ZooKeeper");
+        dispatchers.awaitConnections();
         assertThat(fleet.isAlive()).isTrue();
         long startNanos = System.nanoTime();
         ensemble.stopLeaderLast(leader);

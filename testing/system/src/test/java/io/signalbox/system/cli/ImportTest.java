@@ -153,6 +153,22 @@ class ImportTest {
     assertThat(Clients.exists(cluster.connectString(), "/second")).isFalse();
   }
 
+  @Test
+  void aMissingLastLogIsFoundByTheZxidThatTheOperatorNames() throws Exception {
+    restartZooKeeper();
+    long last;
+    try (ZooKeeper client = Clients.connect(oldServer())) {
+      last = client.setData("/", NOTHING, -1).getMzxid();
+    }
+    zooKeeper.close();
+    Path lastLog = files("log.").getLast();
+    Path aside = Files.move(lastLog, directory.resolve("aside"));
+    checkRefused(importData("--last-zxid", last), "a file is missing");
+
+    Files.move(aside, lastLog);
+    importData("--last-zxid", last).orThrow();
+  }
+
   private static void checkRefused(Launcher.Result result, String reason) {
     assertThat(result.status()).isEqualTo(1);
     assertThat(result.output()).contains(reason).doesNotContain("\tat ");

@@ -1,0 +1,106 @@
+package io.signalbox.importer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The orders in which an ensemble can stop, and which of them show its last write. */
+class LastWriteTest {
+  private final LastWrite lastWrite = new LastWrite();
+  private long zxid = 0x1_0000_0001L;
+  private long nowNanos;
+
+  @BeforeEach
+  void beginWithAWholeEnsemble() {
+    leadFor(1000, 1);
+    others(true);
+  }
+
+  @Test
+  void onceTheOthersAreTooFewTheRestMayStopInAnyOrderAndUnderLoad() {
+    others(false);
+    leadFor(200, 1);
+    loseLeader(false);
+
+    assertThat(lastWrite.doubtAbout(zxid)).isEmpty();
+    assertThat(lastWrite.doubtAbout(zxid - 1).orElseThrow()).contains("has committed");
+  }
+
+  @Test
+  void aLeaderAtRestMayStopStraightAfterItsFollowers() {
+    leadFor(200, 0);
+    loseLeader(false);
+
+    assertThat(lastWrite.doubtAbout(zxid)).isEmpty();
+  }
+
+  @Test
+  void aBusyEnsembleThatStopsAllAtOnceShowsNothing() {
+    loseLeader(false);
+
+    assertThat(lastWrite.doubtAbout(zxid)).isPresent();
+  }
+
+  @Test
+  void norDoesALeaderThatWasNotAskedAtTheEnd() {
+    leadFor(200, 0);
+    nowNanos += MILLISECONDS.toNanos(900);
+    loseLeader(false);
+
+    assertThat(lastWrite.doubtAbout(zxid)).isPresent();
+  }
+
+  @Test
+  void norOneThatTheOthersOutliveThoughItWakesUpAfterThem() {
+    leadFor(200, 0);
+    loseLeader(true);
+    others(false);
+    leadFor(1000, 0);
+    loseLeader(false);
+
+    assertThat(lastWrite.doubtAbout(zxid).orElseThrow()).contains("ran on without the leader");
+  }
+
+  @Test
+  void whatWasShownIsVoidOnceTheOthersHaveAQuorumAgain() {
+    others(false);
+    leadFor(200, 1);
+    loseLeader(false);
+    others(true);
+    others(false);
+
+    assertThat(lastWrite.doubtAbout(zxid)).isPresent();
+  }
+
+  @Test
+  void aNewLeaderHasAllThatWentBefore() {
+    loseLeader(true);
+    others(false);
+    zxid = 0x2_0000_0000L;
+    leadFor(200, 1);
+
+    assertThat(lastWrite.doubtAbout(zxid)).isEmpty();
+  }
+
+  private void leadFor(int millis, int writesBetweenLooks) {
+    for (int passed = 0; passed < millis; passed += 20) {
+      zxid += writesBetweenLooks;
+      lastWrite.onLeader(zxid, nextLook());
+    }
+  }
+
+  private void others(boolean haveQuorum) {
+    lastWrite.onOthers(haveQuorum, nextLook(), nowNanos);
+  }
+
+  private void loseLeader(boolean othersHaveQuorum) {
+    lastWrite.onLeaderLost(nextLook(), othersHaveQuorum, nowNanos);
+  }
+
+  private long nextLook() {
+    nowNanos += MILLISECONDS.toNanos(20);
+    return nowNanos;
+  }
+}
