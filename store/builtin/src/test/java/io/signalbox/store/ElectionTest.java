@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.runtime.SlowSender;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A silent leader is given up after 200 ms, and yet an election may take much longer than that. */
 class ElectionTest {
@@ -31,6 +33,56 @@ class ElectionTest {
     assertThat(story.view().leadersLog().term()).isEqualTo(term + 1);
   }
 
+  /** It has the whole log in memory, and its turn to stand comes first, or second. */
+  @ParameterizedTest
+  @CsvSource({"0, 0, 3500", "0, 5000, 600", "1, 0, 3500", "1, 5000, 600"})
+  void aVoterWhoseDiskHangsHoldsUpNoElection(int rank, int hungMillis, int allowedMillis) {
+    Story five = new Story(new Shape(5, 5, 0, 0), Story.NO_CHECKPOINTS);
+    int leader = five.leader();
+    hangDisk(five, follower(leader, rank));
+    five.write(5);
+    five.letPass(hungMillis);
+
+    five.cluster.losePower(leader);
+    five.letPass(allowedMillis);
+
+    five.write(1);
+    five.assertNothingLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 25, 50, 75})
+  void aLeaderThatPausesBesideAHungDiskIsReplaced(int phaseMillis) {
+    hangDisk(story, follower(old, 0));
+    story.write(5);
+    story.letPass(phaseMillis);
+
+    story.cluster.process(old).pause();
+    story.letPass(1000);
+    story.cluster.process(old).resume();
+    story.letPass(3000);
+
+    story.write(1);
+    story.assertNothingLost();
+  }
+
+  /** The candidate's disk is slower than its voter's first patience, and no other can win. */
+  @Test
+  void aVoterWaitsLongerForEachCandidateThatItHasGivenUp() {
+    int slow = follower(old, 0);
+    int behind = follower(old, 1);
+    story.cluster.network.cut(SimulatedCluster.host(old), SimulatedCluster.host(behind));
+    story.write(1);
+    story.cluster.disks[slow].setSyncTime(story.cluster.simulation, Duration.ofSeconds(4));
+    int term = story.view().leadersLog().term();
+    story.cluster.losePower(old);
+
+    for (int waited = 0; story.view().leadersLog().term() <= term; waited++) {
+      assertThat(waited).isLessThan(300);
+      story.letPass(100);
+    }
+  }
+
   @Test
   void linksWhoseRoundTripIsUpToTwiceTheTimeoutElectALeaderInThreeSeconds() {
     for (int millis = 100; millis <= 200; millis += 5) {
@@ -45,6 +97,16 @@ class ElectionTest {
 
       assertThat(slow.status().leader()).as("with %s", slowness).isPresent();
       slow.write(1);
+    }
+  }
+
+  private static int follower(int leader, int rank) {
+    return rank < leader ? rank : rank + 1;
+  }
+
+  private static void hangDisk(Story of, int node) {
+    for (String loop : List.of("store-sync-order", "store-sync-sections")) {
+      of.cluster.loops(node).get(loop).stall(Duration.ofDays(1));
     }
   }
 }

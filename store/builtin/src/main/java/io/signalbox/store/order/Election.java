@@ -15,9 +15,10 @@ import java.util.TreeSet;
  * Raft's election, with pre-votes: a node takes up a new term only once a majority would vote for
  * it, so one that is cut off or confused deposes nobody.
  *
- * <p>A silent leader is given up after 200 ms, but an election itself has no deadline while it is
- * making progress. A candidate goes on asking, and a voter whose vote is not on disk yet says so,
- * and each of those restarts the other's timer. So disks that take a second are merely slow.
+ * <p>A silent leader is given up after 200 ms, but an election that waits for a disk gets longer. A
+ * candidate goes on asking, and a voter whose vote is not on disk yet says so, and each of those
+ * restarts the other's timer. So disks that take a second are merely slow. A disk that hangs looks
+ * the same, so that patience runs out, and is doubled for the next term.
  *
  * <p>A voter that has lost its disk may have voted for a candidate that its {@link Rejoin} never
  * hears of. That vote must not count once the voter is back. So each pre-vote carries a token,
@@ -39,7 +40,15 @@ final class Election {
 
   private static final int MAX_DOUBLINGS = 3;
 
-  /** A node that is not a voter stands only when the voters have had their chance. */
+  /** How long a term waits for others' disks: for a sync of a second, behind another. */
+  private static final int PATIENCE_TICKS = 100;
+
+  /** A node whose sync has taken longer than this would only keep its voters waiting. */
+  private static final long HUNG_SYNC_MICROS = 2_000_000;
+
+  /**
+   * A node that is not a voter, or whose disk hangs, stands when the rest have had their chance.
+   */
   private static final int LEARNER_TIMEOUT_TICKS = 40;
 
   /**
@@ -57,6 +66,14 @@ final class Election {
   private int failures;
   private int lastLeader = Consensus.NOBODY;
   private long token;
+
+  /** The last term in which it has waited for another's disk, and how much longer it will. */
+  private int awaitedTerm;
+
+  private int patienceTicks;
+
+  /** How often that has run out since there was a leader. */
+  private int disappointments;
 
   /** A vote that is sent once its term is synced. */
   private Optional<Promised> promised = Optional.empty();
@@ -96,6 +113,9 @@ final class Election {
 
   void tick() {
     silentTicks = consensus.isLeader() || !log.isTermSynced() ? 0 : silentTicks + 1;
+    if (patienceTicks > 0 && log.isTermSynced() && --patienceTicks == 0) {
+      disappointments = Math.min(disappointments + 1, MAX_DOUBLINGS);
+    }
     if (silentTicks > timeoutTicks() || isOnlyVoter()) {
       begin(false);
     }
@@ -107,6 +127,8 @@ final class Election {
     lastLeader = node;
     silentTicks = 0;
     failures = 0;
+    patienceTicks = 0;
+    disappointments = 0;
     campaign = campaign.filter(it -> it.invited && it.ticks < INVITATION_TICKS);
   }
 
@@ -168,8 +190,10 @@ final class Election {
         && consensus.isFreeToVoteFor(node)
         && supports(ask.last())) {
       consensus.voteFor(node);
-      silentTicks = 0;
-      campaign = Optional.empty();
+      if (isPatient()) {
+        silentTicks = 0;
+        campaign = Optional.empty();
+      }
       promised =
           Optional.of(new Promised(node, new OrderMessage.Vote(ask.term(), ask.ballot(), true)));
       if (!log.isTermSynced()) {
@@ -185,7 +209,7 @@ final class Election {
             it -> {
               if (vote.synced()) {
                 it.votes.add(node);
-              } else {
+              } else if (isPatient()) {
                 silentTicks = 0;
               }
             });
@@ -246,6 +270,15 @@ final class Election {
     }
   }
 
+  /** Whether this term's election is still worth waiting for. The first call starts the wait. */
+  private boolean isPatient() {
+    if (awaitedTerm != consensus.term()) {
+      awaitedTerm = consensus.term();
+      patienceTicks = PATIENCE_TICKS << disappointments;
+    }
+    return patienceTicks > 0;
+  }
+
   private boolean mayStand() {
     return consensus.mayPromise() && rejoin.isJoined();
   }
@@ -266,7 +299,8 @@ final class Election {
 
   private int timeoutTicks() {
     long rank = voters().stream().filter(it -> it < context.self() && it != lastLeader).count();
-    int ticks = consensus.isVoter() ? TIMEOUT_TICKS : LEARNER_TIMEOUT_TICKS;
+    boolean isFit = consensus.isVoter() && log.syncMicros() <= HUNG_SYNC_MICROS;
+    int ticks = isFit ? TIMEOUT_TICKS : LEARNER_TIMEOUT_TICKS;
     // The stagger doubles too, since votes go on being split while it is less than a link's delay.
     return (ticks + STAGGER_TICKS * (int) rank) << Math.min(failures, MAX_DOUBLINGS);
   }
