@@ -16,8 +16,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -84,6 +86,14 @@ final class Gossip {
   /** Of every node that it hears, whatever store it is of. */
   List<Report> peers() {
     return heard.values().stream().map(Heard::report).toList();
+  }
+
+  /** The addresses of those that have recovered their order log. */
+  Set<Address> started() {
+    return peers().stream()
+        .filter(report -> !report.order().equals(Report.Order.NONE))
+        .map(report -> report.self().address())
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   /** The time that it takes to hear back from a majority of the voters, this node included. */

@@ -13,11 +13,12 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * One loop's links to the other nodes, made when first needed. It only sends. A link that does not
  * drain is closed with whatever it holds, which bounds memory and is safe because every message
- * between nodes may be lost.
+ * between nodes may be lost. So is one that does not deliver: see {@link Probes}.
  */
 final class Mailbox implements PeerSender {
   private static final Duration RECONNECT_PAUSE = Duration.ofMillis(40);
@@ -29,7 +30,16 @@ final class Mailbox implements PeerSender {
   private final Network network;
   private final Message.Hello hello;
   private final Map<Address, Route> routes = new LinkedHashMap<>();
+
+  /** For the routes to audible nodes. They outlast a link that is replaced. */
+  private final Map<Address, Probes> probes = new LinkedHashMap<>();
+
   private Directory directory;
+  private long lastToken;
+  private boolean probeTimerIsSet;
+
+  /** Other loops read it. */
+  private volatile Set<Address> unreached = Set.of();
 
   /** One message often goes to many nodes in a row. */
   private Optional<Encoded> last = Optional.empty();
@@ -39,12 +49,23 @@ final class Mailbox implements PeerSender {
    *
    * @param known all the addresses that are of any interest
    * @param audible those from which reports are coming
+   * @param started those of them that have come far enough to answer a ping
    */
-  record Directory(Map<Integer, Address> members, Set<Address> known, Set<Address> audible) {}
+  record Directory(
+      Map<Integer, Address> members,
+      Set<Address> known,
+      Set<Address> audible,
+      Set<Address> started) {
+    static final Directory EMPTY = new Directory(Map.of(), Set.of(), Set.of(), Set.of());
+  }
 
   private record Encoded(Message message, ByteBuffer frame) {}
 
-  Mailbox(Loop loop, Network network, Message.Hello hello, Directory directory) {
+  /**
+   * @param seed a random number, so that no other mailbox has the same probes
+   */
+  Mailbox(Loop loop, Network network, Message.Hello hello, Directory directory, long seed) {
+    this.lastToken = seed | 1;
     this.loop = loop;
     this.network = network;
     this.hello = hello;
@@ -63,9 +84,13 @@ final class Mailbox implements PeerSender {
     if (route == null || (route.closed && hasPassed(route.openedNanos, RECONNECT_PAUSE))) {
       route = new Route(address);
       routes.put(address, route);
+      setProbeTimer();
     }
     if (last.filter(it -> it.message == message).isEmpty()) {
       last = Optional.of(new Encoded(message, message.encode()));
+    }
+    if (probes.get(address) instanceof Probes proof) {
+      proof.onSent(last.get().frame.remaining());
     }
     route.send(last.get().frame);
   }
@@ -90,7 +115,47 @@ final class Mailbox implements PeerSender {
                 }
               });
           routes.keySet().retainAll(directory.known);
+          probes.keySet().retainAll(directory.audible);
         });
+  }
+
+  /** A node has answered a probe, of this mailbox or another. May be called from any loop. */
+  void onPong(long token) {
+    loop.execute(() -> probes.values().forEach(proof -> proof.onAnswer(token)));
+  }
+
+  /** Whether the node is heard, and yet gets nothing from here. May be called from any loop. */
+  boolean failsToReach(Address address) {
+    return unreached.contains(address);
+  }
+
+  private void setProbeTimer() {
+    if (!probeTimerIsSet && !routes.isEmpty()) {
+      probeTimerIsSet = true;
+      loop.schedule(Probes.TICK, this::probeAll);
+    }
+  }
+
+  private void probeAll() {
+    routes.keySet().stream().filter(directory.audible::contains).toList().forEach(this::probe);
+    unreached =
+        probes.entrySet().stream()
+            .filter(it -> it.getValue().isFailing())
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toUnmodifiableSet());
+    probeTimerIsSet = false;
+    setProbeTimer();
+  }
+
+  private void probe(Address address) {
+    Probes proof = probes.computeIfAbsent(address, _ -> new Probes());
+    if (proof.tick(directory.started.contains(address))
+        && routes.remove(address) instanceof Route stuck) {
+      stuck.link.abort();
+    }
+    lastToken += 2;
+    send(address, new Message.Ping(lastToken));
+    proof.onProbeSent(lastToken);
   }
 
   /** A clock that has jumped back must hold up nothing. */

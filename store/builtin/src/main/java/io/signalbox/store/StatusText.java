@@ -140,6 +140,11 @@ final class StatusText {
       lines.add("Its layout can survive the loss of any one zone.");
     }
     lines.add(describeFormat(view));
+    for (List<Integer> pair : status.unlinkedVoters()) {
+      lines.add(
+          "WARNING: nodes %d and %d do not reach each other. See to the network between them."
+              .formatted(pair.getFirst() + 1, pair.getLast() + 1));
+    }
     if (view.isFull()) {
       lines.add("WARNING: it is full, and refuses whatever would make it grow.");
     }

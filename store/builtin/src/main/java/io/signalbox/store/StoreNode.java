@@ -229,7 +229,7 @@ public final class StoreNode {
       parts.get().order().onView(view);
       parts.get().data().tick(view);
       if (view.layout().voters().contains(identity.node())) {
-        Message ping = new Message.Ping(loop.nowNanos());
+        Message ping = new Message.Ping(loop.nowNanos() & ~1L);
         view.layout().voters().forEach(node -> gossipMailbox.send(node, ping));
       }
     }
@@ -273,6 +273,7 @@ public final class StoreNode {
   private Report report() {
     Optional<Layout> layout = identity.layout();
     List<Integer> hears = new ArrayList<>(members().keySet());
+    hears.removeIf(this::failsToReach);
     hears.add(identity.node());
     return new Report(
         identity.clusterId(),
@@ -288,6 +289,11 @@ public final class StoreNode {
         layout.map(it -> gossip.roundTripMicros(it.voters(), hears, identity.node())).orElse(0L),
         order,
         data);
+  }
+
+  private boolean failsToReach(int node) {
+    return directory.members().get(node) instanceof Address address
+        && mailboxes.stream().anyMatch(mailbox -> mailbox.failsToReach(address));
   }
 
   private Map<Integer, Report> members() {
@@ -312,7 +318,7 @@ public final class StoreNode {
       known.addAll(settings.seeds());
     }
     known.remove(settings.address());
-    return new Mailbox.Directory(members, known, audible);
+    return new Mailbox.Directory(members, known, audible, gossip.started());
   }
 
   private void learn(Layout layout) {
@@ -330,7 +336,7 @@ public final class StoreNode {
     directory = directory();
     Mailbox unidentified = gossipMailbox;
     mailboxes.remove(unidentified);
-    unidentified.update(new Mailbox.Directory(Map.of(), Set.of(), Set.of()));
+    unidentified.update(Mailbox.Directory.EMPTY);
     gossipMailbox = newMailbox(loop);
     Loop orderLoop = newLoop.apply("store-order");
     Loop dataLoop = newLoop.apply("store-data");
@@ -385,7 +391,7 @@ public final class StoreNode {
             settings.cluster(),
             identity.clusterId(),
             identity.node());
-    mailboxes.add(new Mailbox(owner, network, hello, directory));
+    mailboxes.add(new Mailbox(owner, network, hello, directory, random.nextLong()));
     return mailboxes.getLast();
   }
 
@@ -430,6 +436,8 @@ public final class StoreNode {
               case Report report -> onReport(link, report);
               case Message.Introduction it -> onIntroduction(it);
               case Message.Ping it -> gossipMailbox.send(node, new Message.Pong(it.sentNanos()));
+              case Message.Pong(long token) when Probes.isProbe(token) ->
+                  mailboxes.forEach(mailbox -> mailbox.onPong(token));
               case Message.Pong it ->
                   gossip.onRoundTrip(node, (loop.nowNanos() - it.sentNanos()) / 1000);
             }

@@ -89,7 +89,12 @@ public final class StoreStatus {
       return -1;
     }
     Layout layout = layout();
-    int spare = spare(layout.voters(), this::votes);
+    List<Integer> voting = layout.voters().stream().filter(this::votes).toList();
+    // A leader can do without the links between its followers, but they need those to replace it.
+    int spare =
+        Math.min(
+            spare(layout.voters(), this::votes),
+            Math.max(0, mostLinked(voting) - Layout.majority(layout.voters())));
     for (int partition = 0; partition < layout.partitions(); partition++) {
       int number = partition;
       List<Integer> replicas = layout.replicas(partition);
@@ -133,7 +138,21 @@ public final class StoreStatus {
   }
 
   public boolean allHaveCaughtUp() {
-    return view.isPresent() && layout().ids().stream().allMatch(this::hasCaughtUp);
+    return view.isPresent()
+        && layout().ids().stream().allMatch(this::hasCaughtUp)
+        && unlinkedVoters().isEmpty();
+  }
+
+  /** The pairs of voters that both run, and yet do not get each other's messages. */
+  List<List<Integer>> unlinkedVoters() {
+    List<Integer> voting = layout().voters().stream().filter(this::votes).toList();
+    return voting.stream()
+        .flatMap(
+            one ->
+                voting.stream()
+                    .filter(other -> one < other && !areLinked(one, other))
+                    .map(other -> List.of(one, other)))
+        .toList();
   }
 
   /** How many partitions are moving, or have yet to. */
@@ -217,6 +236,24 @@ public final class StoreStatus {
 
   private static int spare(List<Integer> nodes, IntPredicate works) {
     return (int) nodes.stream().filter(works::test).count() - Layout.majority(nodes);
+  }
+
+  /** The size of the largest group of these few nodes in which each is linked with every other. */
+  private int mostLinked(List<Integer> nodes) {
+    if (nodes.isEmpty()) {
+      return 0;
+    }
+    List<Integer> rest = nodes.subList(1, nodes.size());
+    List<Integer> linked = rest.stream().filter(it -> areLinked(nodes.getFirst(), it)).toList();
+    return Math.max(mostLinked(rest), 1 + mostLinked(linked));
+  }
+
+  private boolean areLinked(int one, int other) {
+    return hears(one, other) && hears(other, one);
+  }
+
+  private boolean hears(int node, int other) {
+    return view.flatMap(it -> it.report(node)).filter(it -> it.hears().contains(other)).isPresent();
   }
 
   private boolean runs(int node) {

@@ -6,14 +6,18 @@ import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.fakes.SimulatedNetwork;
 import io.signalbox.fakes.Simulation;
 import io.signalbox.runtime.Address;
+import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
 import io.signalbox.store.protocol.StoreTuning;
 import io.signalbox.storechecker.Client;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -38,11 +42,16 @@ public final class SimulatedCluster implements StoreUnderTest {
   private final Map<Integer, Map<String, Simulation.SimulatedLoop>> loops = new TreeMap<>();
   private final Map<Integer, StoreNode> nodes = new TreeMap<>();
 
+  private final Map<Route, Long> stuckThrough = new HashMap<>();
+
+  private long linksMade;
   private StoreClient shared;
   private int clients;
   private int size;
   private boolean unruly;
   private boolean addedNodesListThemselves;
+
+  private record Route(Loop from, Address to) {}
 
   public SimulatedCluster(long seed, int nodes, StoreTuning tuning) {
     this(seed, Shape.of(nodes), tuning);
@@ -110,11 +119,34 @@ public final class SimulatedCluster implements StoreUnderTest {
                 .withLoops(2, 2)
                 .withTuning(itsTuning),
             name -> named.computeIfAbsent(name, _ -> process.newLoop()),
-            new InterceptedNetwork(
-                network.host(host(node)),
-                (loop, link) -> new UnrulySender(loop, link, simulation.random(), () -> unruly)),
+            new InterceptedNetwork(network.host(host(node)), this::sender),
             disks[node],
             simulation.random()));
+  }
+
+  private Consumer<ByteBuffer> sender(Loop loop, Link link) {
+    UnrulySender sender = new UnrulySender(loop, link, simulation.random(), () -> unruly);
+    long number = ++linksMade;
+    return frame -> {
+      if (number > stuckThrough.getOrDefault(new Route(loop, link.peer()), 0L)) {
+        sender.accept(frame);
+      }
+    };
+  }
+
+  /** The link from this loop of a node to another loses all that is sent. A new link works. */
+  public void stick(int from, String loop, int to) {
+    stuckThrough.put(new Route(loops(from).get(loop), address(to)), linksMade);
+  }
+
+  /** The same, but new links are no better. */
+  public void stickForGood(int from, String loop, int to) {
+    stuckThrough.put(new Route(loops(from).get(loop), address(to)), Long.MAX_VALUE);
+  }
+
+  /** How many links the nodes have opened. */
+  public long linksMade() {
+    return linksMade;
   }
 
   public StoreNode node(int node) {

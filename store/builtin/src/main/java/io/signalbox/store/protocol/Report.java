@@ -12,7 +12,8 @@ import java.util.List;
  * @param founding a hash of the settings that all must share to found a store
  * @param joining the id of the store that it asks to be admitted to, or zero
  * @param obstacle what keeps the whole node from taking part, or else empty
- * @param hears the members whose reports reach it
+ * @param hears the members whose reports reach it, but for those that a link of its own fails to
+ *     reach
  * @param roundTripMicros to the nearest other voter, at the slower moments of the last two seconds
  */
 @Tag(30)
