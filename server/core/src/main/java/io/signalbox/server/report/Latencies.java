@@ -12,7 +12,9 @@ public final class Latencies {
   /** The last bucket has no bound. */
   private final long[] buckets = new long[BOUNDS + 1];
 
-  private long sumNanos;
+  /** A long would overflow within a year on a busy server. */
+  private double sumNanos;
+
   private long minNanos = Long.MAX_VALUE;
   private long maxNanos;
 
@@ -45,7 +47,7 @@ public final class Latencies {
     return Arrays.stream(buckets).sum();
   }
 
-  public long sumNanos() {
+  public double sumNanos() {
     return sumNanos;
   }
 
@@ -54,7 +56,7 @@ public final class Latencies {
   }
 
   public long meanNanos() {
-    return sumNanos / Math.max(1, count());
+    return (long) (sumNanos / Math.max(1, count()));
   }
 
   public long maxNanos() {

@@ -44,10 +44,10 @@ final class Connection implements Link.Receiver {
   Optional<Message.News> news = Optional.empty();
 
   /** Ticks since the last frame, or since the link was made. */
-  int silentTicks;
+  long silentTicks;
 
   /** Ticks since the node last sent back an echo. */
-  int unheardTicks;
+  long unheardTicks;
 
   /** For how many more ticks other nodes should be preferred. */
   int avoidedTicks;

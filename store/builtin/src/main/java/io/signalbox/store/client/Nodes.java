@@ -264,7 +264,7 @@ final class Nodes {
         fit,
         it ->
             it.avoidedTicks == 0
-                && it.unheardTicks < 2 * ECHO_TICKS
+                && it.unheardTicks < 2L * ECHO_TICKS
                 && it.news.orElseThrow().hasAllData());
     long best = fit.stream().mapToLong(it -> it.delayNanos).min().orElse(0);
     prefer(fit, it -> it.delayNanos <= 2 * best + PROMPT_MARGIN_NANOS);

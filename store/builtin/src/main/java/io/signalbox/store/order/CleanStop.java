@@ -52,7 +52,7 @@ final class CleanStop {
 
   private final long question;
   private Optional<Consumer<Boolean>> done = Optional.empty();
-  private int ticks;
+  private long ticks;
   private boolean sealed;
 
   /** A token is void once the voters have changed. The survey is the one that has redeemed it. */

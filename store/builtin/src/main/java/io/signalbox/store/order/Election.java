@@ -62,7 +62,7 @@ final class Election {
   private final Rejoin rejoin;
 
   private Optional<Campaign> campaign = Optional.empty();
-  private int silentTicks;
+  private long silentTicks;
   private int failures;
   private int lastLeader = Consensus.NOBODY;
   private long token;
@@ -93,7 +93,7 @@ final class Election {
     long ballot;
     boolean isCandidate;
     boolean hasYielded;
-    int ticks;
+    long ticks;
 
     Campaign(int term, boolean invited, long ballot) {
       this.term = term;

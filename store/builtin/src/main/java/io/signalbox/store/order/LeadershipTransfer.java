@@ -37,8 +37,8 @@ final class LeadershipTransfer {
   private final NodeContext context;
   private final int term;
   private final Map<Integer, Replication> followers;
-  private int ticksSinceAttempt = HOLD_TICKS;
-  private int ticksWithoutView;
+  private long ticksSinceAttempt = HOLD_TICKS;
+  private long ticksWithoutView;
 
   LeadershipTransfer(NodeContext context, int term, Map<Integer, Replication> followers) {
     this.context = context;

@@ -49,8 +49,8 @@ final class Rebalancer {
   private final Map<Integer, Integer> silentViews = new HashMap<>();
   private final Set<Integer> removals = new TreeSet<>();
   private int requestedFormat;
-  private int viewsSinceStep;
-  private int viewsSinceMembersChanged;
+  private long viewsSinceStep;
+  private long viewsSinceMembersChanged;
 
   Rebalancer(int self) {
     this.self = self;

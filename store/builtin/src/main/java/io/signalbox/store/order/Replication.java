@@ -28,8 +28,8 @@ final class Replication {
   private int attempt;
   private long sentRound;
   private long answeredRound;
-  private int silentTicks;
-  private int ticks;
+  private long silentTicks;
+  private long ticks;
 
   Replication(NodeContext context, OrderLog log, int node) {
     this.context = context;
