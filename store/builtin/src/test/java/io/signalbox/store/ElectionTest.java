@@ -100,6 +100,20 @@ class ElectionTest {
     }
   }
 
+  /** There is time for a candidate's timeout to outgrow the round trip, and for nothing more. */
+  @ParameterizedTest
+  @ValueSource(ints = {110, 115, 120, 125, 130, 135})
+  void followersThatStandAtOnceOnSlowLinksDoNotSplitTheVote(int millis) {
+    story.cluster.losePower(old);
+    for (int node = 0; node < 3; node++) {
+      story.cluster.network.setSlowSender(
+          SimulatedCluster.host(node), new SlowSender(Duration.ofMillis(millis), 0));
+    }
+    story.letPass(2000);
+
+    assertThat(story.status().leader()).isPresent();
+  }
+
   private static int follower(int leader, int rank) {
     return rank < leader ? rank : rank + 1;
   }

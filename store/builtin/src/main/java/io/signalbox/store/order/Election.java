@@ -75,6 +75,9 @@ final class Election {
   /** How often that has run out since there was a leader. */
   private int disappointments;
 
+  /** The last term for which it has made way for a rival. */
+  private int yieldedTerm;
+
   /** A vote that is sent once its term is synced. */
   private Optional<Promised> promised = Optional.empty();
 
@@ -159,6 +162,11 @@ final class Election {
     boolean granted = (ask.invited() || !loyal) && free && isNeeded && supports(ask.last());
     Optional<Long> given = granted ? Optional.of(token) : Optional.empty();
     context.sender().send(node, new OrderMessage.PreVote(consensus.term(), ask.ballot(), given));
+    if (granted && isOutranked(node, ask)) {
+      yieldedTerm = ask.nextTerm();
+      silentTicks = 0;
+      campaign = Optional.empty();
+    }
   }
 
   void onPreVote(int node, OrderMessage.PreVote answer) {
@@ -268,6 +276,16 @@ final class Election {
         context.sender().send(voter, ask);
       }
     }
+  }
+
+  /**
+   * Two nodes whose pre-votes cross would split the vote, and on slow links do so again and again.
+   * So one makes way, but only once for a term, since the other may be unable to win.
+   */
+  private boolean isOutranked(int rival, OrderMessage.AskPreVote ask) {
+    return campaign.filter(it -> it.term == ask.nextTerm() && !it.isCandidate && !it.invited).isPresent()
+        && yieldedTerm != ask.nextTerm()
+        && (log.last().isBefore(ask.last()) || rival < context.self());
   }
 
   /** Whether this term's election is still worth waiting for. The first call starts the wait. */
