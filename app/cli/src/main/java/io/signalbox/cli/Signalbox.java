@@ -17,6 +17,7 @@ import io.signalbox.cli.tls.CertificatesCommand;
 import io.signalbox.cli.transfer.BackupCommand;
 import io.signalbox.cli.transfer.RestoreCommand;
 import io.signalbox.foundationdb.FoundationDbException;
+import io.signalbox.netty.NameCache;
 import io.signalbox.runtime.DiskException;
 import io.signalbox.runtime.FormatMismatch;
 import io.signalbox.server.transfer.TransferFailure;
@@ -59,6 +60,10 @@ import picocli.CommandLine.UnmatchedArgumentException;
 public final class Signalbox {
   /** The launcher names here the class of a command whose jars no node has on its classpath. */
   private static final String TOOL_PROPERTY = "signalbox.tool";
+
+  static {
+    NameCache.keepBriefly();
+  }
 
   @Mixin HelpOption help;
 
