@@ -5,6 +5,7 @@ import io.signalbox.runtime.Loop;
 import java.net.InetAddress;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,15 +15,18 @@ final class AddressQuota {
 
   private final Loop loop;
   private final int maxSockets;
+  private final LongSupplier maxInAll;
   private final Map<InetAddress, Integer> open = new HashMap<>();
   private final LogRateLimiter logLimiter = new LogRateLimiter();
+  private long openInAll;
 
-  AddressQuota(Loop loop, int maxSockets) {
+  AddressQuota(Loop loop, int maxSockets, LongSupplier maxInAll) {
+    this.maxInAll = maxInAll;
     this.loop = loop;
     this.maxSockets = maxSockets;
   }
 
-  /** Counts the socket until it closes, unless its address has all that it may. */
+  /** Counts the socket until it closes, unless its address or the port has all that it may. */
   boolean admit(Channel socket, InetAddress from) {
     if (open.getOrDefault(from, 0) >= maxSockets) {
       if (logLimiter.isDue()) {
@@ -34,12 +38,22 @@ final class AddressQuota {
       }
       return false;
     }
+    if (openInAll >= maxInAll.getAsLong()) {
+      if (logLimiter.isDue()) {
+        LOG.warn(
+            "Refusing connections, since {} are open. For more, raise the limit on file descriptors",
+            openInAll);
+      }
+      return false;
+    }
+    openInAll++;
     open.merge(from, 1, Integer::sum);
     socket.closeFuture().addListener(_ -> loop.execute(() -> release(from)));
     return true;
   }
 
   private void release(InetAddress from) {
+    openInAll--;
     open.compute(from, (_, count) -> count == 1 ? null : count - 1);
   }
 }

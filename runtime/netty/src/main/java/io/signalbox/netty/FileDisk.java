@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -53,8 +54,12 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final AtomicLong writtenBytes = new AtomicLong();
   private final boolean isDirect;
 
+  /** Finding it takes a descriptor, which asking it does not. */
+  private final FileStore fileStore;
+
   private FileDisk(Path directory, FileChannel lock) throws IOException {
-    this.isDirect = DirectFile.BLOCK_BYTES % Files.getFileStore(directory).getBlockSize() == 0;
+    this.fileStore = Files.getFileStore(directory);
+    this.isDirect = DirectFile.BLOCK_BYTES % fileStore.getBlockSize() == 0;
     this.directory = directory;
     this.lock = lock;
   }
@@ -117,7 +122,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   @Override
   public long freeBytes() {
-    return attempt("measure", directory, () -> Files.getFileStore(directory).getUsableSpace());
+    return attempt("measure", directory, () -> fileStore.getUsableSpace());
   }
 
   @Override

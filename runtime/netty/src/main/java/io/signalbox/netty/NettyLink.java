@@ -65,6 +65,7 @@ final class NettyLink implements Link {
   private final ArrayDeque<ByteBuffer> held = new ArrayDeque<>(0);
   private Map<String, Supplier<CompletionStage<String>>> words;
   private @Nullable Receiver receiver;
+  private @Nullable Runnable firstFrameListener;
 
   /** Null until it has been adopted, which an outgoing link may have to wait for. */
   private @Nullable SocketChannel socket;
@@ -99,6 +100,10 @@ final class NettyLink implements Link {
 
   void setReceiver(Receiver receiver) {
     this.receiver = receiver;
+  }
+
+  void setFirstFrameListener(Runnable listener) {
+    firstFrameListener = listener;
   }
 
   /** Takes over a socket, and tells whether it is usable. */
@@ -368,6 +373,10 @@ final class NettyLink implements Link {
         break;
       }
       words = Map.of();
+      if (firstFrameListener != null) {
+        firstFrameListener.run();
+        firstFrameListener = null;
+      }
       if (holding) {
         held.add(frame);
       } else {

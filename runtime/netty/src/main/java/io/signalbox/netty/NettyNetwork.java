@@ -18,6 +18,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionStage;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,10 +42,16 @@ public final class NettyNetwork implements Network {
   /** Null for plain TCP. */
   private final @Nullable Tls tls;
 
-  private final int maxLinksPerAddress;
+  private final Bounds bounds;
+
+  /** What each port may hold. */
+  private record Bounds(int linksPerAddress, LongSupplier links, IntSupplier strangers) {
+    static final Bounds NONE =
+        new Bounds(Integer.MAX_VALUE, () -> Long.MAX_VALUE, () -> Integer.MAX_VALUE);
+  }
 
   NettyNetwork(Transport transport, NettyLoop acceptLoop) {
-    this(transport, acceptLoop, null, null, Integer.MAX_VALUE);
+    this(transport, acceptLoop, null, null, Bounds.NONE);
   }
 
   private NettyNetwork(
@@ -51,28 +59,49 @@ public final class NettyNetwork implements Network {
       NettyLoop acceptLoop,
       @Nullable InetSocketAddress source,
       @Nullable Tls tls,
-      int maxLinksPerAddress) {
+      Bounds bounds) {
     this.transport = transport;
     this.acceptLoop = acceptLoop;
     this.source = source;
     this.tls = tls;
-    this.maxLinksPerAddress = maxLinksPerAddress;
+    this.bounds = bounds;
   }
 
   /** This network, connecting from one of the machine's addresses, and so with its own ports. */
   public NettyNetwork from(String sourceHost) {
     return new NettyNetwork(
-        transport, acceptLoop, new InetSocketAddress(sourceHost, 0), tls, maxLinksPerAddress);
+        transport, acceptLoop, new InetSocketAddress(sourceHost, 0), tls, bounds);
   }
 
   /** This network, with TLS on all that it accepts and connects. */
   public NettyNetwork securedBy(Tls chosen) {
-    return new NettyNetwork(transport, acceptLoop, source, chosen, maxLinksPerAddress);
+    return new NettyNetwork(transport, acceptLoop, source, chosen, bounds);
   }
 
-  /** This network, with ports that close at once any link past this many from one address. */
+  /**
+   * This network, with ports that close at once any link past this many from one address, and any
+   * that would leave the process short of descriptors.
+   */
   public NettyNetwork limitedTo(int linksPerAddress) {
-    return new NettyNetwork(transport, acceptLoop, source, tls, linksPerAddress);
+    long open = Descriptors.open();
+    return limitedTo(linksPerAddress, () -> Descriptors.forClients(open));
+  }
+
+  NettyNetwork limitedTo(int linksPerAddress, LongSupplier links) {
+    return with(new Bounds(linksPerAddress, links, bounds.strangers));
+  }
+
+  /** This network, with ports that keep only so many links that have yet to send a frame. */
+  public NettyNetwork limitingStrangers() {
+    return limitingStrangers(Descriptors::forStrangers);
+  }
+
+  NettyNetwork limitingStrangers(IntSupplier strangers) {
+    return with(new Bounds(bounds.linksPerAddress, bounds.links, strangers));
+  }
+
+  private NettyNetwork with(Bounds chosen) {
+    return new NettyNetwork(transport, acceptLoop, source, tls, chosen);
   }
 
   @Override
@@ -96,7 +125,9 @@ public final class NettyNetwork implements Network {
     }
     ServerSocketChannel server = transport.newServerSocket();
     server.config().setReuseAddress(true).setBacklog(ACCEPT_BACKLOG);
-    server.pipeline().addLast(new Distributor(maxFrameBytes, List.copyOf(acceptors), words));
+    server
+        .pipeline()
+        .addLast(new Distributor(server, maxFrameBytes, List.copyOf(acceptors), words));
     acceptLoop.register(server).syncUninterruptibly();
     ChannelFuture bound = server.bind(local).awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -158,16 +189,20 @@ public final class NettyNetwork implements Network {
     private final int maxFrameBytes;
     private final List<Acceptor> acceptors;
     private final Map<String, Supplier<CompletionStage<String>>> words;
-    private final AddressQuota quota = new AddressQuota(acceptLoop, maxLinksPerAddress);
+    private final AddressQuota quota =
+        new AddressQuota(acceptLoop, bounds.linksPerAddress, bounds.links);
+    private final Strangers strangers;
     private int next;
 
     Distributor(
+        ServerSocketChannel server,
         int maxFrameBytes,
         List<Acceptor> acceptors,
         Map<String, Supplier<CompletionStage<String>>> words) {
       this.maxFrameBytes = maxFrameBytes;
       this.acceptors = acceptors;
       this.words = words;
+      this.strangers = new Strangers(acceptLoop, server, bounds.strangers);
     }
 
     @Override
@@ -182,9 +217,11 @@ public final class NettyNetwork implements Network {
       Acceptor acceptor = acceptors.get(next);
       next = (next + 1) % acceptors.size();
       NettyLoop loop = (NettyLoop) acceptor.loop();
+      NettyLink link = new NettyLink(loop, peer, maxFrameBytes, words);
+      link.setFirstFrameListener(
+          strangers.add(socket, remote.getAddress(), () -> loop.execute(link::abort)));
       loop.execute(
           () -> {
-            NettyLink link = new NettyLink(loop, peer, maxFrameBytes, words);
             link.setReceiver(acceptor.accept().apply(link));
             if (tls != null) {
               tls.secureIncoming(socket, peer);

@@ -21,15 +21,7 @@ import org.junit.jupiter.api.condition.OS;
 class AddressQuotaTest {
   private final NettyRuntime host = new NettyRuntime();
   private final List<Socket> sockets = new ArrayList<>();
-  private final int port =
-      host.network()
-          .limitedTo(2)
-          .listen(
-              new Address("127.0.0.1", 0),
-              1,
-              List.of(new Network.Acceptor(host.newLoop("test"), AddressQuotaTest::greet)))
-          .address()
-          .port();
+  private int port = listen(host.network().limitedTo(2));
 
   @AfterEach
   void stop() throws IOException {
@@ -57,6 +49,19 @@ class AddressQuotaTest {
   void eachAddressHasItsOwn() throws IOException {
     assertThat(List.of(isAdmitted("127.0.0.1"), isAdmitted("127.0.0.1"), isAdmitted("127.0.0.2")))
         .containsOnly(true);
+  }
+
+  @Test
+  void aPortLeavesTheProcessSomeDescriptors() throws IOException {
+    port = listen(host.network().limitedTo(100, () -> 2));
+
+    assertThat(List.of(isAdmitted("127.0.0.1"), isAdmitted("127.0.0.1"), isAdmitted("127.0.0.1")))
+        .containsExactly(true, true, false);
+  }
+
+  private int listen(Network network) {
+    var acceptor = new Network.Acceptor(host.newLoop("test"), AddressQuotaTest::greet);
+    return network.listen(new Address("127.0.0.1", 0), 1, List.of(acceptor)).address().port();
   }
 
   private boolean isAdmitted(String from) throws IOException {

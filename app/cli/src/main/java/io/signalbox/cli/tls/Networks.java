@@ -32,13 +32,14 @@ public final class Networks {
   public static Network betweenNodes(
       NettyRuntime host, Configuration configuration, CertificateWatcher certificates) {
     Optional<Path> directory = configuration.get(Settings.CLUSTER_TLS_DIR).map(Path::of);
+    NettyNetwork network = host.network().limitingStrangers();
     if (directory.isPresent()) {
-      return host.network()
+      return network
           .securedBy(certificates.watch(Use.CLUSTER, directory.get(), Tls::mutual, Tls::reload));
     }
     return configuration.get(Settings.CLUSTER_ALLOW_PLAINTEXT)
-        ? host.network()
-        : new ListeningOnLoopback(host.network());
+        ? network
+        : new ListeningOnLoopback(network);
   }
 
   public static NettyNetwork forClients(
