@@ -190,3 +190,10 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [Stopping a server expired a live client](bug-drain-expires-a-live-session.md)
 - [A C client with a long batch was left hanging](bug-c-client-hangs-during-a-batch.md)
 - [An old write landed after its client had reconnected](bug-old-write-lands-after-a-reconnect.md)
+- [No client could connect while the disks were slow](bug-fresh-reads-starve-on-slow-disks.md)
+- [A candidate whose disk hung blocked every election](bug-hung-candidate-blocks-elections.md)
+- [On slow links two followers split the vote again and again](bug-votes-split-again-and-again.md)
+- [One stuck connection between store nodes was never replaced](bug-stuck-connection-stops-the-store.md)
+- [A leader stopped appending for good after 621 days](bug-leader-stops-after-621-days.md)
+- [A store node at a new IP address was not found for 30 s](bug-node-at-a-new-address-is-not-found.md)
+- [A stranger's idle connections stopped every store node](bug-idle-connections-stop-a-store-node.md)

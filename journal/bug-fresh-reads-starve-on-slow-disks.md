@@ -1,5 +1,7 @@
 # No client could connect while the disks were slow
 
+2027-01-05 · current
+
 **How it showed.** With syncs of 250 ms, an idle cluster answered almost no handshake. The store went on committing, so sessions aged, and a live client that
 lost its connection lost its locks.
 

@@ -1,5 +1,7 @@
 # A candidate whose disk hung blocked every election
 
+2027-01-05 · current
+
 **How it showed.** One follower's disk hung, which nobody felt. Then the leader died, or paused for a second. The sound majority elected nobody for as long as the disk hung.
 
 **Cause.** The hung follower had the whole log in memory, and stood first. It could never sync its term, and so never win, but it asked for the votes at every tick, and each request

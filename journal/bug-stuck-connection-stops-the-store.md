@@ -1,5 +1,7 @@
 # One stuck connection between store nodes was never replaced
 
+2027-01-05 · current
+
 **How it showed.** One TCP connection between two followers stopped delivering, as when a firewall forgets a flow. Nothing showed it, and `status` said that the store would
 survive any failure. When the leader was then cut off, the two could not elect another, and the store was down for 182 s.
 

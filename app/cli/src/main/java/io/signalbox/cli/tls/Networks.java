@@ -34,8 +34,8 @@ public final class Networks {
     Optional<Path> directory = configuration.get(Settings.CLUSTER_TLS_DIR).map(Path::of);
     NettyNetwork network = host.network().limitingStrangers();
     if (directory.isPresent()) {
-      return network
-          .securedBy(certificates.watch(Use.CLUSTER, directory.get(), Tls::mutual, Tls::reload));
+      return network.securedBy(
+          certificates.watch(Use.CLUSTER, directory.get(), Tls::mutual, Tls::reload));
     }
     return configuration.get(Settings.CLUSTER_ALLOW_PLAINTEXT)
         ? network

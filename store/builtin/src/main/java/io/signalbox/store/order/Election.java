@@ -283,7 +283,9 @@ final class Election {
    * So one makes way, but only once for a term, since the other may be unable to win.
    */
   private boolean isOutranked(int rival, OrderMessage.AskPreVote ask) {
-    return campaign.filter(it -> it.term == ask.nextTerm() && !it.isCandidate && !it.invited).isPresent()
+    return campaign
+            .filter(it -> it.term == ask.nextTerm() && !it.isCandidate && !it.invited)
+            .isPresent()
         && yieldedTerm != ask.nextTerm()
         && (log.last().isBefore(ask.last()) || rival < context.self());
   }
