@@ -197,3 +197,5 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A leader stopped appending for good after 621 days](bug-leader-stops-after-621-days.md)
 - [A store node at a new IP address was not found for 30 s](bug-node-at-a-new-address-is-not-found.md)
 - [A stranger's idle connections stopped every store node](bug-idle-connections-stop-a-store-node.md)
+- [A long limit on timeouts made every expiry late](bug-a-long-timeout-made-every-expiry-late.md)
+- [Servers that crashed in turn slowed the clock](bug-servers-that-crash-in-turn-slowed-the-clock.md)

@@ -10,9 +10,11 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.contract.Key;
+import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.report.ServerStatus;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -174,6 +176,74 @@ class ExpiryClockTest {
     assertThat(clients).allMatch(client -> client.isConnected() && client.frames.isEmpty());
     assertThat(idle.wasAnswered()).isTrue();
     assertThat(rig.count("sessions.expired")).isZero();
+  }
+
+  @Test
+  void aShortSessionEndsOnTimeHoweverLongOthersMayLast() {
+    Rig rig = new Rig(1, 3, allowingTimeoutsOf(Duration.ofDays(1)));
+    for (int death = 1; death <= 4; death++) {
+      rig.runFor(ofMillis(1370L * death));
+      assertThat(latenessWhile(rig, ofSeconds(10), () -> rig.runFor(ofMillis(100))))
+          .isBetween(Duration.ZERO, ofSeconds(5));
+    }
+  }
+
+  @Test
+  void aLongSessionEndsOnTimeThoughEveryServerHasBeenReplaced() {
+    Rig rig = new Rig(1, 2, allowingTimeoutsOf(Duration.ofDays(1)));
+    rig.runFor(ofSeconds(10));
+
+    assertThat(latenessWhile(rig, ofSeconds(600), replacingTheOldest(rig, ofSeconds(100))))
+        .isBetween(Duration.ZERO, ofSeconds(5));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 1500", "2, 2000"})
+  void serversThatCrashInTurnLoseNoExpiryItsDeadline(int servers, int lifeMillis) {
+    Rig rig = new Rig(servers);
+    Runnable crashing = replacingTheOldest(rig, ofMillis(lifeMillis / servers));
+
+    assertThat(latenessWhile(rig, ofSeconds(40), crashing)).isBetween(Duration.ZERO, ofSeconds(5));
+  }
+
+  private static ServerSettings allowingTimeoutsOf(Duration longest) {
+    ServerSettings usual = ServerSettings.DEFAULTS;
+    return new ServerSettings(
+        usual.minSessionTimeout(),
+        longest,
+        usual.containerGrace(),
+        usual.secrets(),
+        usual.limits(),
+        usual.tuning());
+  }
+
+  /** Each run lets a tenth of a second pass. */
+  private static Runnable replacingTheOldest(Rig rig, Duration interval) {
+    AtomicInteger runs = new AtomicInteger();
+    AtomicInteger oldest = new AtomicInteger();
+    return () -> {
+      rig.runFor(ofMillis(100));
+      if (runs.incrementAndGet() % interval.dividedBy(ofMillis(100)) == 0) {
+        rig.server(oldest.getAndIncrement()).kill();
+        rig.startServer();
+      }
+    };
+  }
+
+  /**
+   * How long a dead client's lock outlives its timeout, while something is done again and again.
+   */
+  private static Duration latenessWhile(Rig rig, Duration timeout, Runnable step) {
+    Client owner = new Client(rig, (int) timeout.toMillis());
+    owner.connect(0);
+    owner.must(create("/lock", EPHEMERAL));
+    owner.cut();
+    Duration due = rig.now().plus(timeout);
+    while (!rig.keys(key -> key.startsWith("n/lock")).isEmpty()
+        && rig.now().compareTo(due.plusSeconds(10)) < 0) {
+      step.run();
+    }
+    return rig.now().minus(due);
   }
 
   /** How long after its timeout a lock is seen to go, over several moments of death. */

@@ -2,11 +2,12 @@ package io.signalbox.server.clock;
 
 import io.signalbox.contract.Limits;
 import io.signalbox.server.schema.ExpiryIndex.Age;
+import io.signalbox.server.schema.ExpiryIndex.Publication;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Tells how old a versionstamp is at least, without trusting anyone's wall clock. Whatever a
@@ -18,6 +19,9 @@ import java.util.List;
  * either a short outage or a slow store, and only repetition tells which. So of all such waits
  * since a versionstamp, the longest is left out of its age. One stall costs a session nothing, and
  * a slow store makes an expiry late by one wait, however long the timeout.
+ *
+ * <p>Ages are sharp for the {@link #SHARP_SPAN}, and rougher beyond. The heartbeats of sessions
+ * that last longer than that are {@linkplain #keepSharp kept sharp} one by one.
  */
 public final class StoreClock {
   /** This much of the time between two ticks always counts. */
@@ -25,6 +29,9 @@ public final class StoreClock {
 
   /** A store that commits less often than versions last serves nobody, so it is out, not slow. */
   static final Duration MAX_SLOW_STEP = Limits.VERSION_LIFETIME;
+
+  /** Up to this age, an age is too low by {@link #FINEST} at most, whatever the horizon. */
+  public static final Duration SHARP_SPAN = Duration.ofMinutes(2);
 
   /** Ages are told apart for this long past the horizon too, but only roughly. */
   public static final Duration COARSE_SPAN = Duration.ofMinutes(5);
@@ -34,20 +41,16 @@ public final class StoreClock {
   /** Observations are kept this close together, which is by how much an age may be too low. */
   private static final Duration FINEST = Duration.ofMillis(150);
 
-  /** Very long timeouts get coarser observations, so that all the observations fit in one value. */
-  private static final int MAX_INTERVALS = 2000;
+  /** Between the sharp span and the horizon. Thinning leaves up to two observations for each. */
+  private static final int MAX_INTERVALS = 1900;
 
-  /** When a version was first seen, by this clock, plus the longest wait since. */
-  private record Observation(long version, long seenNanos, long forgivenNanos) {
-    Observation forgiving(long waitNanos) {
-      return waitNanos <= forgivenNanos
-          ? this
-          : new Observation(version, seenNanos + waitNanos - forgivenNanos, waitNanos);
-    }
-  }
+  /** So many fit in one value. */
+  private static final int MAX_OBSERVATIONS = 6000;
 
-  /** In order of version, and so of time. */
-  private List<Observation> observations = new ArrayList<>();
+  private final Observations observations = new Observations();
+
+  /** For each slice of the expiry index, those that date its long sessions' heartbeats. */
+  private final Map<Integer, Observations> keptSharp = new HashMap<>();
 
   private long horizonNanos;
   private long clockNanos;
@@ -75,94 +78,91 @@ public final class StoreClock {
   }
 
   private void advance(long stepNanos, long version, long nowNanos) {
-    clockNanos += observations.isEmpty() ? 0 : stepNanos;
+    clockNanos += observations.size() == 0 ? 0 : stepNanos;
     long waitNanos = stepNanos - MAX_STEP.toNanos();
     if (waitNanos > 0) {
-      keepThoseThatTell(observations.stream().map(each -> each.forgiving(waitNanos)).toList());
+      observations.forgive(waitNanos);
+      keptSharp.values().forEach(each -> each.forgive(waitNanos));
     }
     lastTickNanos = nowNanos;
-    if (observations.isEmpty() || version > observations.getLast().version) {
-      observations.add(new Observation(version, clockNanos, 0));
-    }
-    if (observations.size() > 2 * MAX_INTERVALS) {
+    observations.add(version, clockNanos);
+    if (observations.size() > MAX_OBSERVATIONS) {
       thin();
+    }
+  }
+
+  /** Notes a version that was seen between two ticks. It does not move the clock. */
+  public void observe(long version, long nowNanos) {
+    long stepNanos = nowNanos - lastTickNanos;
+    if (observations.size() > 0 && stepNanos <= MAX_STEP.toNanos()) {
+      observations.add(version, clockNanos + stepNanos);
     }
   }
 
   /** How old the versionstamp was, at least, at the last tick. */
   public long nanosSince(long versionstamp) {
-    int found =
-        Collections.binarySearch(
-            observations,
-            new Observation(versionstamp, 0, 0),
-            Comparator.comparingLong(Observation::version));
-    int first = found >= 0 ? found : -found - 1;
-    return first == observations.size() ? 0 : clockNanos - observations.get(first).seenNanos;
+    long nanos = Math.max(0, observations.nanosSince(versionstamp, clockNanos));
+    for (Observations kept : keptSharp.values()) {
+      nanos = Math.max(nanos, kept.nanosSince(versionstamp, clockNanos));
+    }
+    return nanos;
   }
 
   /** The newest version that was at least this old at the last tick, or zero. */
   public long versionAged(Duration age) {
-    for (Observation observation : observations.reversed()) {
-      if (clockNanos - observation.seenNanos >= age.toNanos()) {
-        return observation.version;
-      }
-    }
-    return 0;
+    return observations.versionSeenBy(clockNanos - age.toNanos());
   }
 
   public List<Age> toPublish() {
     thin();
-    return observations.stream()
-        .map(each -> new Age(each.version, clockNanos - each.seenNanos, each.forgivenNanos))
-        .toList();
+    return observations.ages(clockNanos);
   }
 
   /** Takes in what another has published, in the commit that has the given versionstamp. */
   public void learn(List<Age> published, long versionstamp) {
-    if (versionstamp > observations.getLast().version) {
-      // The clock stands at the last tick, when they were not that old yet. More will come.
-      return;
-    }
-    long publishedNanos = clockNanos - nanosSince(versionstamp);
-    List<Observation> all = new ArrayList<>(observations);
-    for (Age age : published) {
-      all.add(new Observation(age.version(), publishedNanos - age.nanos(), age.forgivenNanos()));
-    }
-    keepThoseThatTell(all);
+    learn(published, versionstamp, observations);
     thin();
   }
 
-  private void keepThoseThatTell(List<Observation> candidates) {
-    List<Observation> all = new ArrayList<>(candidates);
-    all.sort(
-        Comparator.comparingLong((Observation observation) -> -observation.version)
-            .thenComparingLong(Observation::seenNanos));
-    List<Observation> newestFirst = new ArrayList<>();
-    for (Observation observation : all) {
-      // An observation says nothing if a later version was seen no later.
-      if (newestFirst.isEmpty() || observation.seenNanos < newestFirst.getLast().seenNanos) {
-        newestFirst.add(observation);
-      }
+  private void learn(List<Age> published, long versionstamp, Observations into) {
+    // They were that old by the time that this server saw the commit, and perhaps no sooner.
+    if (observations.reach(versionstamp)) {
+      into.addAll(published, clockNanos - observations.nanosSince(versionstamp, clockNanos));
     }
-    observations = new ArrayList<>(newestFirst.reversed());
   }
 
-  /** Drops observations that are not needed. That can only make a versionstamp seem younger. */
-  private void thin() {
-    long fineNanos =
-        Math.max(FINEST.toNanos(), horizonNanos / (MAX_INTERVALS - 2 * COARSE_INTERVALS));
-    List<Observation> kept = new ArrayList<>();
-    for (int i = 0; i < observations.size() - 1; i++) {
-      long nextNanos = observations.get(i + 1).seenNanos;
-      long pastHorizonNanos = clockNanos - nextNanos - horizonNanos;
-      long spacingNanos =
-          pastHorizonNanos > 0 ? COARSE_SPAN.toNanos() / COARSE_INTERVALS : fineNanos;
-      boolean dense = !kept.isEmpty() && nextNanos - kept.getLast().seenNanos <= spacingNanos;
-      if (pastHorizonNanos <= COARSE_SPAN.toNanos() && !dense) {
-        kept.add(observations.get(i));
-      }
+  /**
+   * Keeps the ages of a slice's versionstamps sharp for good, in place of those that it kept
+   * before.
+   *
+   * @param published what this call last returned on any server
+   * @return their ages, or as many as fit in one value
+   */
+  public List<Age> keepSharp(int slice, List<Long> versionstamps, Publication published) {
+    if (versionstamps.isEmpty()) {
+      keptSharp.remove(slice);
+      return List.of();
     }
-    kept.add(observations.getLast());
-    observations = kept;
+    Observations kept = keptSharp.computeIfAbsent(slice, _ -> new Observations());
+    learn(published.ages(), published.versionstamp(), kept);
+    kept.addAll(observations.ages(clockNanos), clockNanos);
+    kept.keepFor(versionstamps.stream().mapToLong(Long::longValue));
+    List<Age> ages = kept.ages(clockNanos);
+    int stride = Math.max(1, Math.ceilDiv(ages.size(), MAX_OBSERVATIONS));
+    return IntStream.iterate(0, i -> i < ages.size(), i -> i + stride).mapToObj(ages::get).toList();
+  }
+
+  private void thin() {
+    long maxAgeNanos = horizonNanos + COARSE_SPAN.toNanos();
+    observations.thin(clockNanos, maxAgeNanos, this::spacingAtAge);
+  }
+
+  private long spacingAtAge(long ageNanos) {
+    if (ageNanos > horizonNanos) {
+      return COARSE_SPAN.toNanos() / COARSE_INTERVALS;
+    }
+    return ageNanos > SHARP_SPAN.toNanos()
+        ? Math.max(FINEST.toNanos(), horizonNanos / MAX_INTERVALS)
+        : FINEST.toNanos();
   }
 }

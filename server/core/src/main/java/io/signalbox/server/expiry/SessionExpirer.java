@@ -1,6 +1,7 @@
 package io.signalbox.server.expiry;
 
 import io.signalbox.contract.Outcome;
+import io.signalbox.server.clock.ClockPublisher;
 import io.signalbox.server.clock.StoreClock;
 import io.signalbox.server.maintenance.NodeReaper;
 import io.signalbox.server.maintenance.Trimmer;
@@ -35,9 +36,6 @@ final class SessionExpirer {
   /** How long a claim lasts, and so how long a slice waits when its expirer has died. */
   private static final Duration CLAIM = Duration.ofSeconds(1);
 
-  /** How often the clock is saved. A restart of all servers delays expiry by about this much. */
-  private static final Duration PUBLICATION = Duration.ofMillis(200);
-
   /** Whoever is due this soon after a scan is remembered. It outlasts a missed claim. */
   private static final Duration LOOK_AHEAD = Duration.ofMillis(2500);
 
@@ -54,6 +52,7 @@ final class SessionExpirer {
   private final ExpiryIndex expiry;
   private final RandomGenerator random;
   private final StoreClock clock;
+  private final ClockPublisher publisher;
   private final NodeReaper reaper;
   private final Trimmer trimmer;
 
@@ -62,7 +61,6 @@ final class SessionExpirer {
   private final CleanupQueue queue;
 
   private boolean hasStarted;
-  private boolean publishing;
 
   SessionExpirer(
       StoreContext context, StoreClock clock, NodeReaper reaper, RandomGenerator random) {
@@ -70,6 +68,7 @@ final class SessionExpirer {
     this.expiry = context.tables().expiry();
     this.random = random;
     this.clock = clock;
+    this.publisher = new ClockPublisher(context, clock);
     this.reaper = reaper;
     this.trimmer = new Trimmer(context, clock);
     this.queue = new CleanupQueue(context, clock);
@@ -86,9 +85,7 @@ final class SessionExpirer {
       hasStarted = true;
       slices.forEach(slice -> slice.take(membership.claims()[slice.number], version));
     }
-    if (membership.claims()[0] <= slices.getFirst().ownClaim) {
-      publishAges(membership, version);
-    }
+    publisher.onTick(membership, version, membership.claims()[0] <= slices.getFirst().ownClaim);
     List<Slice> free = new ArrayList<>();
     for (Slice slice : slices) {
       long claim = membership.claims()[slice.number];
@@ -109,18 +106,6 @@ final class SessionExpirer {
     }
     Collections.shuffle(free, random);
     free.stream().limit((long) ticks * MAX_CLAIMS_A_TICK).forEach(slice -> slice.claim(version));
-  }
-
-  /** The conflict keeps a server that has been away from replacing what it has not yet learned. */
-  private void publishAges(Membership membership, long version) {
-    if (!publishing
-        && (membership.agesVersionstamp() == 0
-            || clock.nanosSince(membership.agesVersionstamp()) >= PUBLICATION.toNanos())) {
-      TransactionBuilder publication = new TransactionBuilder();
-      expiry.publish(clock.toPublish(), publication);
-      publishing = true;
-      context.store().commit(publication.toTransaction(version, 1), _ -> publishing = false);
-    }
   }
 
   private final class Slice {
@@ -172,8 +157,7 @@ final class SessionExpirer {
 
     private void remember(List<Heartbeat> heartbeats) {
       claiming = false;
-      heartbeats.forEach(
-          each -> clock.extendHorizon(ExpiryIndex.lifetimeNanos(each.timeoutMillis())));
+      publisher.onScan(number, heartbeats, scanVersion);
       queue.replace(number, heartbeats, lookAheadNanos, scanVersion);
     }
   }

@@ -65,6 +65,11 @@ public final class ExpiryIndex {
    */
   public record Age(long version, long nanos, long forgivenNanos) {}
 
+  /** Ages as they were before the commit that has the versionstamp, which is zero if none has. */
+  public record Publication(long versionstamp, List<Age> ages) {
+    public static final Publication NONE = new Publication(0, List.of());
+  }
+
   /**
    * What servers tell each other.
    *
@@ -144,12 +149,42 @@ public final class ExpiryIndex {
   }
 
   public void publish(List<Age> ages, TransactionBuilder into) {
+    publish(Keyspace.membership(AGES), ages, into);
+  }
+
+  /** Publishes the ages of a slice's long sessions. The key is new in the format 0.3. */
+  public void publish(int slice, List<Age> ages, TransactionBuilder into) {
+    publish(Keyspace.agesOfSlice(slice), ages, into);
+  }
+
+  public RangeRead<Publication> published(int slice) {
+    return new RangeRead<>(
+        Range.startingWith(Keyspace.agesOfSlice(slice)),
+        1,
+        rows -> {
+          if (rows.isEmpty()) {
+            return Publication.NONE;
+          }
+          ByteBuffer value = ByteBuffer.wrap(rows.getFirst().value());
+          return new Publication(versionstamps.get(value), ages(value));
+        });
+  }
+
+  private static List<Age> ages(ByteBuffer value) {
+    List<Age> ages = new ArrayList<>();
+    while (value.hasRemaining()) {
+      ages.add(new Age(value.getLong(), nanos(value.getInt()), nanos(value.getInt())));
+    }
+    return ages;
+  }
+
+  private static void publish(Key key, List<Age> ages, TransactionBuilder into) {
     ByteBuffer value = ByteBuffer.allocate(2 * Long.BYTES * ages.size());
     for (Age age : ages) {
       value.putLong(age.version()).putInt(millis(age.nanos())).putInt(millis(age.forgivenNanos()));
     }
-    into.dependOn(Keyspace.membership(AGES));
-    into.add(new Mutation.SetVersionstampedValue(Keyspace.membership(AGES), 0, value.array()));
+    into.dependOn(key);
+    into.add(new Mutation.SetVersionstampedValue(key, 0, value.array()));
   }
 
   private static int millis(long nanos) {
@@ -162,7 +197,7 @@ public final class ExpiryIndex {
 
   private Membership membership(List<Row> rows) {
     long agesVersionstamp = 0;
-    List<Age> ages = new ArrayList<>();
+    List<Age> ages = List.of();
     long[] claims = new long[SLICES];
     List<LastTick> ticks = new ArrayList<>();
     for (Row row : rows) {
@@ -171,9 +206,7 @@ public final class ExpiryIndex {
       switch (Keyspace.item(row.key())) {
         case AGES -> {
           agesVersionstamp = versionstamp;
-          while (value.hasRemaining()) {
-            ages.add(new Age(value.getLong(), nanos(value.getInt()), nanos(value.getInt())));
-          }
+          ages = ages(value);
         }
         case CLAIM -> claims[row.key().bytes()[row.key().length() - 1]] = versionstamp;
         default -> {

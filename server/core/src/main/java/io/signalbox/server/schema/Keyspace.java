@@ -59,6 +59,7 @@ import java.util.HexFormat;
  * y               a               published ages of versionstamps          ExpiryIndex
  *                 c slice         vs of the last claim on it
  *                 p server        its last tick: vs, load, address
+ *       slice     a               published ages of its long sessions
  * g               a               the loader at work, the zxid loaded      ImportLock
  * G     stream    a               how many batches it has loaded
  * b               a               the backup that is running               BackupChangeLog
@@ -217,6 +218,10 @@ final class Keyspace {
 
   static Key membership(char item) {
     return key('y', "", item);
+  }
+
+  static Key agesOfSlice(int slice) {
+    return key('y', Integer.toString(slice), AGES);
   }
 
   static Key importLock() {

@@ -28,6 +28,7 @@ class StoreClockTest {
       StoreClock cleaner = cleaners.get(random.nextInt(3));
       StoreClock publisher = cleaners.get(random.nextInt(3));
       cleaner.tick(versionstamp, now);
+      publisher.observe(versionstamp, now);
       if (versionstamp > 50 && random.nextInt(10) == 0) {
         cleaner.learn(publisher.toPublish(), versionstamp);
       }
@@ -79,6 +80,17 @@ class StoreClockTest {
     clock.tick(10, 30_000 * MILLI);
 
     assertThat(clock.nanosSince(5)).isLessThanOrEqualTo(10_000 * MILLI);
+  }
+
+  @Example
+  void aLongHorizonStillFitsInOneValue() {
+    StoreClock clock = new StoreClock(Duration.ofHours(5));
+    for (int versionstamp = 0; versionstamp <= 300_000; versionstamp++) {
+      clock.tick(versionstamp, versionstamp * 76 * MILLI);
+    }
+
+    assertThat(clock.toPublish()).hasSizeLessThan(6000);
+    assertThat(clock.nanosSince(299_000)).isBetween(75_850 * MILLI, 76_000 * MILLI);
   }
 
   @Example

@@ -225,6 +225,9 @@ class StoredBytesTest {
         "Ages",
         into ->
             expiry.publish(List.of(new ExpiryIndex.Age(OLD_ZXID, 2_000_000_000, 3_000_000)), into));
+    show(
+        "Ages of a slice's long sessions",
+        into -> expiry.publish(7, List.of(new ExpiryIndex.Age(OLD_ZXID, 2_000_000_000, 0)), into));
     show("A claim", into -> expiry.claim(7, into));
     show("What a heartbeat reads of its server", into -> expiry.dependOnMembership(SESSION, into));
   }
