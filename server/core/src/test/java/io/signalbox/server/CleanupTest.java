@@ -78,6 +78,8 @@ class CleanupTest {
   @Test
   void aPersistentWatchThatArrivesDuringACleanupHearsOfIt() {
     dieHolding(1);
+    // A second expirer's cleanup would not be held, and could commit before there is any watch.
+    rig.server(0).cleaner().kill();
     List<Client> watchers = new ArrayList<>();
     outrunEveryCleanup(
         _ -> {
