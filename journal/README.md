@@ -199,3 +199,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A stranger's idle connections stopped every store node](bug-idle-connections-stop-a-store-node.md)
 - [A long limit on timeouts made every expiry late](bug-a-long-timeout-made-every-expiry-late.md)
 - [Servers that crashed in turn slowed the clock](bug-servers-that-crash-in-turn-slowed-the-clock.md)
+- [At version -1, two conditional sets both succeeded](bug-a-version-of-minus-one.md)

@@ -24,8 +24,10 @@ import io.signalbox.server.schema.Paths;
 import io.signalbox.wireclient.Op;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.zookeeper.data.Stat;
 import org.junit.jupiter.api.Test;
 
@@ -153,9 +155,43 @@ class TreeTest {
     assertThat(client.call(list("/", false)).children()).containsOnly("zookeeper", "next");
   }
 
+  @Test
+  void ofTwoSetsAtOneVersionOnlyOneSucceedsAsTheVersionWraps() {
+    client.must(create("/counter", PERSISTENT));
+    setCounter("/counter", 'g', (1L << 32) - 4);
+
+    for (int version : List.of(-4, -3, -2, 0, 1)) {
+      assertThat(client.outcomes(set("/counter", "a", version), set("/counter", "b", version)))
+          .containsExactly(ErrorCode.OK, ErrorCode.BAD_VERSION);
+    }
+  }
+
+  @Test
+  void setsThatRaceAcrossTheWrapEachGetAVersionOfTheirOwnAndNeverMinusOne() {
+    client.must(create("/counter", PERSISTENT));
+    setCounter("/counter", 'g', (1L << 32) - 10);
+    List<Client> setters = Stream.generate(rig::startServer).limit(4).map(rig::connect).toList();
+
+    List<Integer> versions = new ArrayList<>();
+    for (int round = 0; round < 5; round++) {
+      List<Integer> xids = setters.stream().map(it -> it.send(set("/counter", "v"))).toList();
+      for (int i = 0; i < setters.size(); i++) {
+        versions.add(setters.get(i).reply(xids.get(i)).stat().getVersion());
+      }
+    }
+
+    assertThat(versions)
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.rangeClosed(-9, 11).filter(it -> it != -1).boxed().toList());
+  }
+
   private void setCreatedCount(String path, long count) {
+    setCounter(path, 'c', count);
+  }
+
+  private void setCounter(String path, char item, long count) {
     byte[] value = ByteBuffer.allocate(8).order(LITTLE_ENDIAN).putLong(count).array();
-    Mutation set = new Mutation.Set(new Key(("n" + path + "\0c").getBytes(UTF_8)), value);
+    Mutation set = new Mutation.Set(new Key(("n" + path + "\0" + item).getBytes(UTF_8)), value);
     rig.store.connect(rig.clientLoop).commit(Transaction.blind(List.of(set)), _ -> {});
     rig.runFor(Duration.ofMillis(100));
   }

@@ -20,6 +20,11 @@ public record Node(
   /** What is at a path that has no node. */
   public static final Node NONE = new Node(null, null, Children.NEVER_ANY, null);
 
+  /** The version after this one, of data or of an ACL. It is never -1, which means any. */
+  public static int nextVersion(int version) {
+    return version == -2 ? 0 : version + 1;
+  }
+
   /**
    * What only a create, a delete or a change of ACL touches.
    *
@@ -36,6 +41,9 @@ public record Node(
    * @param data null also if it is big, and lies in chunks that have not been read
    */
   public record Content(long mzxid, long mtime, int version, int length, byte @Nullable [] data) {
+    /** Far more sets of one node than can commit while a read version lasts. */
+    private static final int MAX_UNSEEN_SETS = 1 << 23;
+
     public static Content of(long mzxid, long mtime, int version, byte @Nullable [] data) {
       return new Content(mzxid, mtime, version, data == null ? -1 : data.length, data);
     }
@@ -43,6 +51,11 @@ public record Node(
     /** Whether the node has had that version, and so never will again. Versions may wrap. */
     public boolean hasPassed(int expected) {
       return version - expected > 0;
+    }
+
+    /** Whether sets that do not see each other could take the version to -1. */
+    public boolean isAboutToWrap() {
+      return version < 0 && version > -MAX_UNSEEN_SETS;
     }
 
     public boolean isAtHand() {

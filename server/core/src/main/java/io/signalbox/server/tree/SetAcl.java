@@ -46,7 +46,7 @@ record SetAcl(Request.SetAcl request) implements Operation {
                 old.ctime(),
                 old.owner(),
                 old.lifespan(),
-                old.aversion() + 1,
+                Node.nextVersion(old.aversion()),
                 acl.get()));
     if (txn.lacksRoomFor(request.path(), changed)) {
       return Reply.refusal(ErrorCode.QUOTA_EXCEEDED);

@@ -13,7 +13,8 @@ import org.apache.zookeeper.proto.SetDataResponse;
 /**
  * Replaces a node's data. Unless it names a version it does not depend on the old data, so sets of
  * a hot node never conflict, and the version in its reply is a lower bound until the commit says
- * how often others set it meanwhile.
+ * how often others set it meanwhile. Only while the version nears -1, which it must skip, does
+ * every set depend on the one before.
  */
 record SetData(Request.SetData request) implements Operation {
   @Override
@@ -31,7 +32,10 @@ record SetData(Request.SetData request) implements Operation {
     }
     // The Stat shows the children too, and must not be older than an event already sent.
     Node node = txn.node(path, Aspect.CHILDREN);
-    int version = node.content().version() + 1;
+    if (node.content().isAboutToWrap()) {
+      txn.node(path, Aspect.CONTENT);
+    }
+    int version = Node.nextVersion(node.content().version());
     Node changed = node.with(Node.Content.of(txn.zxid(), txn.nowMillis(), version, request.data()));
     if (txn.lacksRoomFor(path, changed)) {
       return Reply.refusal(ErrorCode.QUOTA_EXCEEDED);

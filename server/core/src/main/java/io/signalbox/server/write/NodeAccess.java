@@ -123,7 +123,8 @@ record NodeAccess(int call, String path, Role role, int version) {
     Node.Content content = node.content();
     boolean dataChanged = content.mzxid() > sinceVersion;
     boolean childrenChanged = node.pzxid() > sinceVersion;
-    boolean staysUnknown = version != Request.ANY_VERSION && !content.hasPassed(version);
+    boolean staysUnknown =
+        version == Request.ANY_VERSION ? content.isAboutToWrap() : !content.hasPassed(version);
     return switch (role) {
       case WHOLE, REMOVES, READS -> childrenChanged || dataChanged;
       case DATA ->
