@@ -200,3 +200,7 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A long limit on timeouts made every expiry late](bug-a-long-timeout-made-every-expiry-late.md)
 - [Servers that crashed in turn slowed the clock](bug-servers-that-crash-in-turn-slowed-the-clock.md)
 - [At version -1, two conditional sets both succeeded](bug-a-version-of-minus-one.md)
+- [A quota's usage was stale between two pipelined writes](bug-stale-usage-between-writes.md)
+- [A write that was sent after a new quota's reply passed its limit](bug-a-write-passed-a-new-quota.md)
+- [A stranger who kept changing a quota kept dead clients' locks](bug-changing-a-quota-kept-locks-alive.md)
+- [A stranger could stop all creates in a protected subtree](bug-a-stranger-limited-a-protected-subtree.md)

@@ -1,5 +1,6 @@
 package io.signalbox.server;
 
+import static io.signalbox.protocol.ErrorCode.NO_AUTH;
 import static io.signalbox.protocol.ErrorCode.NO_NODE;
 import static io.signalbox.protocol.ErrorCode.OK;
 import static io.signalbox.protocol.ErrorCode.QUOTA_EXCEEDED;
@@ -13,6 +14,7 @@ import static io.signalbox.server.Client.exists;
 import static io.signalbox.server.Client.get;
 import static io.signalbox.server.Client.multi;
 import static io.signalbox.server.Client.set;
+import static io.signalbox.server.Client.setAcl;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -216,6 +219,81 @@ class QuotaTest {
 
     late.must(set(LIMITS, "=;countHardLimit=x,,byteHardLimit"));
     late.must(create("/q/a", PERSISTENT));
+  }
+
+  @Test
+  void aNewLimitHoldsForAWriteAtABusyServerThatHasNotHeardOfIt() {
+    client.must(create("/busy", PERSISTENT));
+    List<Hammer> load =
+        Stream.generate(() -> new Hammer(rig, 1, _ -> set("/busy", "v"))).limit(10).toList();
+    rig.server(1).handles().forEach(handle -> handle.setExtraDelay(Duration.ofMillis(5)));
+
+    for (int round = 0; round < 5; round++) {
+      Hammer.run(rig, load, Duration.ofMillis(500));
+      int xid = client.send(create(LIMITS, "countHardLimit=1".getBytes(UTF_8), PERSISTENT));
+      while (!client.hasReply(xid)) {
+        Hammer.run(rig, load, Duration.ofMillis(1));
+      }
+      assertThat(other.call(create("/q/a", PERSISTENT)).error()).isEqualTo(QUOTA_EXCEEDED);
+      client.must(delete(LIMITS));
+    }
+  }
+
+  @Test
+  void usageThatIsReadBetweenTwoWritesShowsWhatOthersHaveBeenTold() {
+    client.must(create("/x", PERSISTENT));
+    setQuota("count=100,bytes=-1");
+    rig.runFor(ROUND);
+
+    for (int nodes = 2; nodes < 30; nodes++) {
+      other.must(set("/x", "v"));
+      client.must(create("/q/" + nodes, PERSISTENT));
+      other.send(set("/x", "v"));
+      int xid = other.send(get(STATS, false));
+      other.send(set("/x", "v"));
+      assertThat(other.reply(xid).text()).isEqualTo("count=%d,bytes=0".formatted(nodes));
+    }
+  }
+
+  @Test
+  void aQuotaThatKeepsChangingMakesNoWriteOrCleanupReadAllTheOthers() {
+    String padding = "x".repeat(200);
+    client.must(Client.times(1000, i -> create("/zookeeper/quota/" + i + padding, PERSISTENT)));
+    client.must(
+        Client.times(
+            1000,
+            i -> create("/zookeeper/quota/" + i + padding + "/zookeeper_limits", PERSISTENT)));
+    setQuota("countHardLimit=2");
+    List<Client> holders = Stream.generate(() -> rig.connect(2)).limit(50).toList();
+    holders.forEach(it -> it.must(create("/lock-", EPHEMERAL | SEQUENTIAL)));
+    other.must(create("/q/a", PERSISTENT));
+    long scanned = rig.store.scannedBytes();
+
+    for (int i = 0; i < holders.size(); i++) {
+      client.must(set(LIMITS, "countHardLimit=2;count=" + i));
+      holders.get(i).must(close());
+      assertThat(other.call(create("/q/b", PERSISTENT)).error()).isEqualTo(QUOTA_EXCEEDED);
+    }
+
+    long listBytes = 1000L * padding.length();
+    assertThat(rig.store.scannedBytes() - scanned).isLessThan(25 * listBytes);
+  }
+
+  @Test
+  void onlyAnAdministratorOfASubtreeCanPutAHardLimitOnIt() {
+    byte[] nothing = "countHardLimit=0".getBytes(UTF_8);
+    client.must(AclTest.AS_ANN, setAcl("/q", AclTest.ANN_ALL));
+    other.must(create("/zookeeper/quota/q/later", PERSISTENT));
+
+    assertThat(
+            other.outcomes(
+                create(LIMITS, nothing, PERSISTENT),
+                create("/zookeeper/quota/q/later/zookeeper_limits", nothing, PERSISTENT),
+                create(LIMITS, "count=5".getBytes(UTF_8), PERSISTENT),
+                set(LIMITS, "countHardLimit=0")))
+        .containsExactly(NO_AUTH, NO_AUTH, OK, NO_AUTH);
+    client.must(create("/q/a", PERSISTENT), set(LIMITS, "countHardLimit=2"));
+    assertThat(client.call(create("/q/b", PERSISTENT)).error()).isEqualTo(QUOTA_EXCEEDED);
   }
 
   private void plant(int directories, int nodesInEach) {

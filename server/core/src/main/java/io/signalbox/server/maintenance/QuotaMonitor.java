@@ -5,7 +5,6 @@ import io.signalbox.server.quota.Quota;
 import io.signalbox.server.quota.QuotaCache;
 import io.signalbox.server.quota.QuotaIndex;
 import io.signalbox.server.schema.Usage;
-import io.signalbox.server.txn.ReadRunner;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.util.Comparator;
@@ -58,11 +57,8 @@ public final class QuotaMonitor {
     if (!isInCharge) {
       statuses = Map.of();
       known = null;
-    } else if (!busy && cache.current().isPresent()) {
-      recountNext(cache.current().get());
     } else if (!busy) {
-      busy = true;
-      context.readRunner().read(ReadRunner.FRESH, () -> true, cache::in, _ -> busy = false);
+      recountNext(cache.latest());
     }
   }
 

@@ -1,5 +1,9 @@
 package io.signalbox.server.quota;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.signalbox.server.schema.Node;
+import io.signalbox.server.schema.Quotas;
 import io.signalbox.server.schema.Usage;
 
 /** The limits on one subtree, its top node included. Passing a soft one is only logged. */
@@ -16,6 +20,11 @@ public record Quota(String path, Usage soft, Usage hard) {
         path,
         new Usage(limit("count", text), limit("bytes", text)),
         new Usage(limit("countHardLimit", text), limit("byteHardLimit", text)));
+  }
+
+  /** As the node {@code zookeeper_limits} sets it. */
+  static Quota of(String path, Node limits) {
+    return parse(path, new String(Quotas.limits(limits), UTF_8));
   }
 
   /** As ZooKeeper's shell expects it in the node {@code zookeeper_stats}. */

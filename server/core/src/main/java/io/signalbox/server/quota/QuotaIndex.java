@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** All the quotas of one moment, by path. It never changes. */
 public final class QuotaIndex {
@@ -24,14 +25,19 @@ public final class QuotaIndex {
 
   /** The quotas on the path and on its ancestors. It costs a hash lookup for each, at most. */
   List<Quota> over(String path) {
-    List<Quota> found = List.of();
-    for (int end = 2; end <= Math.min(path.length(), longestPath); end++) {
-      if ((end == path.length() || path.charAt(end) == '/')
-          && byPath.get(path.substring(0, end)) instanceof Quota quota) {
-        found = new ArrayList<>(found);
-        found.add(quota);
+    return byPath.isEmpty()
+        ? List.of()
+        : pathsOver(path, longestPath).stream().map(byPath::get).filter(Objects::nonNull).toList();
+  }
+
+  /** The path and its ancestors, less the root and those that are longer than so much. */
+  static List<String> pathsOver(String path, int maxChars) {
+    List<String> paths = new ArrayList<>();
+    for (int end = 2; end <= Math.min(path.length(), maxChars); end++) {
+      if (end == path.length() || path.charAt(end) == '/') {
+        paths.add(path.substring(0, end));
       }
     }
-    return found;
+    return paths;
   }
 }

@@ -3,12 +3,17 @@ package io.signalbox.server.quota;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.signalbox.server.schema.Node;
+import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.Quotas;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.schema.Usage;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * What one transaction does to the usage of quotas, and whether their hard limits allow it.
@@ -17,6 +22,10 @@ import java.util.Map;
  * Only one that grows what has a hard limit reads them too, and it does not conflict on them. So it
  * sees every write that was acknowledged before it began, and writes that are under way together
  * can pass a limit together, as they can in ZooKeeper.
+ *
+ * <p>That takes a fresh read version. A transaction at an older one may not know of a quota that
+ * has just been set, so it conflicts on the limits and the usage that it went by. Its next attempt
+ * is fresh, and so no client can starve it by changing quotas.
  */
 public final class QuotaLedger {
   /** Steps in which one transaction counts the subtrees of new quotas: 500 nodes, or 4 levels. */
@@ -29,6 +38,12 @@ public final class QuotaLedger {
   /** By the path of the quota. */
   private final Map<String, Usage> changes = new LinkedHashMap<>(0);
 
+  /** The top levels of the paths whose changes were held against the quotas. */
+  private final Set<String> topLevels = new LinkedHashSet<>(0);
+
+  /** The paths of the quotas whose usage decided something. */
+  private final Set<String> consulted = new LinkedHashSet<>(0);
+
   private String lastPath = "";
   private int newQuotas;
   private int countingSteps;
@@ -40,14 +55,17 @@ public final class QuotaLedger {
     this.table = view.tables().quotas();
   }
 
-  /** Asks ahead of need for what a write to the path may be checked against. */
-  public void prefetch(String path) {
-    if (cache.current().isEmpty()) {
-      needsFreshVersion = true;
-      view.want(table.list());
-      return;
+  /** Asks ahead of need for the quotas that a change to the path counts against. */
+  public void prefetchLimits(String path) {
+    if (!cache.isCurrent()) {
+      cache.over(path, view);
     }
-    for (Quota quota : cache.in(view).over(path)) {
+  }
+
+  /** The same, with the usage that a write which grows the node may be checked against. */
+  public void prefetch(String path) {
+    prefetchLimits(path);
+    for (Quota quota : cache.latest().over(path)) {
       if (quota.isHard()) {
         needsFreshVersion = true;
         table.wantUsage(quota.path(), view);
@@ -64,15 +82,26 @@ public final class QuotaLedger {
   public boolean refuses(String path, Node before, Node after) {
     if (!before.exists() && Quotas.limitedBy(path).orElse(null) instanceof String limited) {
       return limited.length() > Quotas.MAX_PATH_CHARS
-          || cache.in(view).all().size() + newQuotas >= Quotas.MAX_QUOTAS;
+          || cache.count(view) + newQuotas >= Quotas.MAX_QUOTAS;
     }
-    for (Quota quota : cache.in(view).over(path)) {
+    for (Quota quota : over(path)) {
       Usage change = Usage.of(after).minus(Usage.of(before));
       if (quota.restricts(change) && quota.refuses(change, usage(quota.path()))) {
         return true;
       }
     }
     return false;
+  }
+
+  /** The path on which the change of a node sets other hard limits than there were, if any. */
+  public static Optional<String> restrictedBy(String path, Node before, Node after) {
+    return Quotas.limitedBy(path)
+        .filter(
+            limited -> {
+              Quota quota = Quota.of(limited, after);
+              return quota.isHard()
+                  && !(before.exists() && Quota.of(limited, before).hard().equals(quota.hard()));
+            });
   }
 
   /** Counts the change from one state of a path to another, or with the two swapped undoes it. */
@@ -83,18 +112,19 @@ public final class QuotaLedger {
     if (before.exists() != after.exists() && Quotas.limitedBy(path).isPresent()) {
       newQuotas += after.exists() ? 1 : -1;
     }
-    for (Quota quota : cache.in(view).over(path)) {
+    for (Quota quota : over(path)) {
       changes.merge(quota.path(), Usage.of(after).minus(Usage.of(before)), Usage::plus);
       lastPath = path;
     }
   }
 
   /** The node as a reader sees it: a quota's {@code zookeeper_stats} has the usage as its data. */
-  public Node shown(String path, Node node) {
+  public static Node shown(String path, Node node, ReadView view) {
     if (!(Quotas.reportedBy(path).orElse(null) instanceof String reported)) {
       return node;
     }
-    Usage usage = usage(reported);
+    Quotas table = view.tables().quotas();
+    Usage usage = table.usage(reported, view);
     if (view.get(table.baseline(reported)).versionstamp() == 0) {
       return node;
     }
@@ -121,9 +151,19 @@ public final class QuotaLedger {
 
   public void finish(TransactionBuilder into) {
     changes.forEach((path, change) -> table.add(path, change, lastPath.hashCode(), into));
+    if (!view.isFresh()) {
+      topLevels.forEach(topLevel -> table.dependOnLimits(topLevel, into));
+      consulted.forEach(path -> table.dependOnUsage(path, into));
+    }
+  }
+
+  private List<Quota> over(String path) {
+    topLevels.add(Paths.topLevel(path));
+    return cache.over(path, view);
   }
 
   private Usage usage(String path) {
+    consulted.add(path);
     return table.usage(path, view).plus(changes.getOrDefault(path, Usage.ZERO));
   }
 }

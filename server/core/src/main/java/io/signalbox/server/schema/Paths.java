@@ -90,4 +90,10 @@ public final class Paths {
   private static boolean isName(String path, int from, int to) {
     return to - from > 2 || !path.regionMatches(from, "..", 0, to - from);
   }
+
+  /** The child of the root that a valid path is, or lies under. The root gives itself. */
+  public static String topLevel(String path) {
+    int end = path.indexOf('/', 1);
+    return end < 0 ? path : path.substring(0, end);
+  }
 }

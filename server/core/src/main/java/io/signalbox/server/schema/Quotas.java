@@ -20,7 +20,7 @@ import java.util.Optional;
  * the quotas without reading anything.
  *
  * <p>A quota's {@link Usage} is the sum of several counters, to which writers add atomically. No
- * transaction conflicts on them.
+ * transaction that reads at a fresh version conflicts on them.
  */
 public final class Quotas {
   /** With the next, this bounds the list that every loop holds: 6 MB at worst. */
@@ -103,6 +103,30 @@ public final class Quotas {
         });
   }
 
+  /** One entry of the {@link #list}, if there is a quota on the path. */
+  public RangeRead<Optional<String>> limitsOn(String path) {
+    Key entry = entry(path);
+    return new RangeRead<>(
+        new Range(entry, entry.successor()),
+        1,
+        rows -> rows.stream().findFirst().map(row -> new String(row.value(), UTF_8)));
+  }
+
+  /**
+   * Makes a transaction conflict with any change to a quota that could cover the path.
+   *
+   * @param topLevel the {@link Paths#topLevel} of that path
+   */
+  public void dependOnLimits(String topLevel, TransactionBuilder into) {
+    into.dependOn(conflictKey(topLevel));
+  }
+
+  public void dependOnUsage(String path, TransactionBuilder into) {
+    for (int stripe = 0; stripe < STRIPES; stripe++) {
+      into.dependOn(stripe(path, stripe).range());
+    }
+  }
+
   /** Asks ahead of need for a quota's usage. */
   public void wantUsage(String path, ReadView view) {
     for (int stripe = 0; stripe < STRIPES; stripe++) {
@@ -166,12 +190,22 @@ public final class Quotas {
               ? new Mutation.SetVersionstampedValue(Keyspace.baseline(path), 0, new byte[] {0})
               : new Mutation.Clear(Keyspace.baseline(path)));
     }
-    Key entry = Keyspace.quotas().append(path.getBytes(UTF_8));
+    Key entry = entry(path);
     into.add(after.exists() ? new Mutation.Set(entry, limits(after)) : new Mutation.Clear(entry));
     into.add(new Mutation.SetVersionstampedValue(marker, 0, Keyspace.PRESENT));
+    into.add(new Mutation.Clear(conflictKey(Paths.topLevel(path))));
   }
 
-  private static byte[] limits(Node node) {
+  private static Key entry(String path) {
+    return Keyspace.quotas().append(path.getBytes(UTF_8));
+  }
+
+  private static Key conflictKey(String topLevel) {
+    return Keyspace.turn("quota " + Integer.toHexString(topLevel.hashCode()));
+  }
+
+  /** The text of the limits that a node holds, as it goes into the list. */
+  public static byte[] limits(Node node) {
     byte[] data = node.content().data();
     return data == null || data.length > MAX_LIMITS_BYTES ? Keyspace.PRESENT : data;
   }

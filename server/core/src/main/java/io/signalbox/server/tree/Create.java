@@ -77,6 +77,9 @@ record Create(Request.Create request) implements Operation {
     if (txn.lacksRoomFor(path, node)) {
       return Reply.refusal(ErrorCode.QUOTA_EXCEEDED);
     }
+    if (!QuotaRights.allow(txn, path, node, caller)) {
+      return Reply.refusal(ErrorCode.NO_AUTH);
+    }
     txn.putChild(path, node);
     if (!request.isSequential()) {
       txn.noteNamed(path);

@@ -15,6 +15,7 @@ import io.signalbox.server.schema.Paths;
 record Delete(Request.Delete request) implements Operation {
   @Override
   public void prefetch(TreeTransaction txn) {
+    txn.quotas().prefetchLimits(request.path());
     txn.want(request.path(), EventType.DELETED);
     txn.want(Paths.parent(request.path()), EventType.CHILDREN_CHANGED);
   }

@@ -5,6 +5,7 @@ import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
 import io.signalbox.server.auth.Caller;
 import io.signalbox.server.auth.Permission;
+import io.signalbox.server.quota.QuotaLedger;
 import io.signalbox.server.schema.Acls;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Nodes;
@@ -57,7 +58,7 @@ record Read(Request.Lookup request) implements ReadOperation {
       // The look that asked is over, and its result is thrown away.
       return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
     }
-    node = tree.shown(path, node);
+    node = QuotaLedger.shown(path, node, tree.view());
     return switch (request) {
       case Request.GetData _ ->
           Reply.withStat(new GetDataResponse(tree.data(path, node), node.stat()));

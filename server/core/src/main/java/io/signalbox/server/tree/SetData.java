@@ -40,6 +40,9 @@ record SetData(Request.SetData request) implements Operation {
     if (txn.lacksRoomFor(path, changed)) {
       return Reply.refusal(ErrorCode.QUOTA_EXCEEDED);
     }
+    if (!QuotaRights.allow(txn, path, changed, caller)) {
+      return Reply.refusal(ErrorCode.NO_AUTH);
+    }
     txn.putData(path, changed);
     return Reply.withStat(new SetDataResponse(changed.stat()));
   }

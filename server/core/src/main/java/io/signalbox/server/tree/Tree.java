@@ -1,10 +1,7 @@
 package io.signalbox.server.tree;
 
-import io.signalbox.server.quota.QuotaCache;
-import io.signalbox.server.quota.QuotaLedger;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Nodes.Aspect;
-import io.signalbox.server.schema.Quotas;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Tables;
 import java.util.List;
@@ -38,9 +35,6 @@ public abstract sealed class Tree permits TreeTransaction, Tree.Stored {
   /** The children of a node of which {@linkplain Aspect#EVERYTHING everything} was looked at. */
   abstract List<String> childNames(String path);
 
-  /** A node that has been looked at, as a reader sees it: see {@link QuotaLedger#shown}. */
-  abstract Node shown(String path, Node node);
-
   /** The data of a node that has been looked at. */
   final byte @Nullable [] data(String path, Node node) {
     Node.Content content = node.content();
@@ -69,13 +63,6 @@ public abstract sealed class Tree permits TreeTransaction, Tree.Stored {
     @Override
     List<String> childNames(String path) {
       return view.get(tables().nodes().childNames(path));
-    }
-
-    @Override
-    Node shown(String path, Node node) {
-      return Quotas.reportedBy(path).isEmpty()
-          ? node
-          : new QuotaLedger(view, new QuotaCache()).shown(path, node);
     }
   }
 }

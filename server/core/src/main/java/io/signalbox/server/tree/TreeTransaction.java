@@ -334,11 +334,6 @@ public final class TreeTransaction extends Tree {
   }
 
   @Override
-  Node shown(String path, Node node) {
-    return quotas.shown(path, node);
-  }
-
-  @Override
   List<String> childNames(String path) {
     List<String> stored = view.get(tables().nodes().childNames(path));
     Set<String> touched = touched(path).touchedChildren;

@@ -5,6 +5,7 @@ import io.signalbox.protocol.Request;
 import io.signalbox.server.auth.Caller;
 import io.signalbox.server.limits.ClientWork;
 import io.signalbox.server.schema.Node;
+import io.signalbox.server.schema.Quotas;
 import io.signalbox.server.tree.ReadOperation;
 import io.signalbox.server.tree.TreeTransaction;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ import java.util.List;
  *   <li>It is {@linkplain #afterSetbacks halved} if it is too large, or keeps meeting rivals.
  *   <li>It {@linkplain #endsAfter ends} once its replies are large, or its ACLs have been costly.
  *   <li>It ends before a read {@linkplain #endsBeforeRead of a busy node}, or {@linkplain
- *       #endsBefore of large data or in a full store}.
+ *       #endsBefore of large data or of usage, or in a full store}.
  *   <li>It ends before a call that {@linkplain #endsBeforeSecondOwner needs a second owner}.
  *   <li>Its {@linkplain #firstAlone first call goes alone} if the whole has been refused.
  * </ul>
@@ -122,11 +123,14 @@ public final class Batching {
 
   /**
    * Whether a batch ends before a read whose reply must not go into the receipt. A full store has
-   * no room for any, and large data have to be read within the limits of a batch of reads.
+   * no room for any, and large data have to be read within the limits of a batch of reads. A
+   * quota's usage needs the fresh version of such a batch, since nothing conflicts on it.
    */
   static boolean endsBefore(Call call, TreeTransaction txn) {
     return call.request() instanceof Request.Read read
-        && (txn.refusesGrowth() || ReadOperation.of(read).readsBigData(txn));
+        && (txn.refusesGrowth()
+            || Quotas.reportedBy(read.path()).isPresent()
+            || ReadOperation.of(read).readsBigData(txn));
   }
 
   /** Whether a batch ends before a read of a node that others have written since the version. */
