@@ -204,3 +204,8 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A write that was sent after a new quota's reply passed its limit](bug-a-write-passed-a-new-quota.md)
 - [A stranger who kept changing a quota kept dead clients' locks](bug-changing-a-quota-kept-locks-alive.md)
 - [A stranger could stop all creates in a protected subtree](bug-a-stranger-limited-a-protected-subtree.md)
+- [A multi over thousands of live nodes was never answered](bug-a-wide-multi-was-never-answered.md)
+- [A create of a busy lock node was never answered](bug-a-create-of-a-busy-lock-was-never-answered.md)
+- [A large multi starved on the store's false conflicts](bug-a-large-multi-starved-on-false-conflicts.md)
+- [A read that outlasted its version was tried for ever](bug-a-slow-count-was-retried-for-ever.md)
+- [Heavy multis on contended nodes stalled everybody](bug-heavy-multis-at-many-owners-stalled-everybody.md)

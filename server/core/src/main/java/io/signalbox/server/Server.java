@@ -121,7 +121,7 @@ public final class Server {
     ServerLimits limits = ServerLimits.of(serving.size(), bulky, alarm);
     for (int i = 0; i < serving.size(); i++) {
       StoreContext context = open.apply(serving.get(i));
-      OwnerPool pool = new OwnerPool(context.loop(), owners, bulky);
+      OwnerPool pool = new OwnerPool(context.loop(), owners, bulky, limits.heaviestWrites());
       Router router = new Router(context, pool, peering.network, limits.backpressure(), id);
       Admission admission = new Admission(context, router, serving.get(i).random, limits, id);
       server.admissions.add(admission);

@@ -138,6 +138,27 @@ class BoundedWorkTest {
   }
 
   @Test
+  void multisThatEachReadMuchTakeTurnsThoughTheyHaveDifferentOwners() {
+    List<Client> greedy = clients(8);
+    owner.must(times(8 * 500, i -> create("/" + i, new byte[16_000], PERSISTENT)));
+    for (int number = 0; number < greedy.size(); number++) {
+      owner.must(create("/p" + number, PERSISTENT));
+      markAsContended("/p" + number);
+    }
+    for (int number = 0; number < greedy.size(); number++) {
+      int first = 500 * number;
+      Op numbered = create("/p" + number + "/", Client.SEQUENTIAL);
+      greedy
+          .get(number)
+          .send(multi(times(500, i -> i == 0 ? numbered : check("/" + (first + i), -1))));
+    }
+
+    assertThat(rig.mostBytesUnderWay(0, () -> greedy.stream().allMatch(it -> it.hasReply(1))))
+        .isLessThan(SMALL.limits().memory().readBytes() / 3);
+    assertThat(greedy).allMatch(client -> client.reply(1).error() == OK);
+  }
+
+  @Test
   void aHerdThatListsAHugeDirectorySharesItsReads() {
     fillDirectory(20_000, "");
     List<Client> herd = clients(100);
@@ -264,6 +285,17 @@ class BoundedWorkTest {
     ACL[] acl = LargeAclTest.LARGE.clone();
     acl[0] = new ACL(1, new Id("ip", "11.0.0." + variant));
     return acl;
+  }
+
+  /** Has a sequential create lose to a plain one. */
+  private void markAsContended(String parent) {
+    Client loser = rig.connect(0);
+    ModelStore.Hold held = rig.store.holdNext(Rig.touching(parent));
+    int xid = loser.send(create(parent + "/", Client.SEQUENTIAL));
+    rig.await(held::hasCaught);
+    owner.must(create(parent + "/plain", PERSISTENT));
+    held.release();
+    assertThat(loser.reply(xid).error()).isEqualTo(OK);
   }
 
   private void fillDirectory(int children, String prefix) {

@@ -31,6 +31,12 @@ public final class BulkReader {
   /** The most that is asked of the store at once, before it is known how large the answers are. */
   private static final int MAX_QUERIES = 256;
 
+  /** The same for a read that has outlasted its version, and so must make fewer trips. */
+  private static final int MAX_QUERIES_IN_HASTE = 2048;
+
+  /** A read that has outlasted so many versions is refused, like one that is too large. */
+  private static final int MAX_OUTLASTED_VERSIONS = 3;
+
   private final StoreContext context;
   private final long maxBytes;
   private final SizeQueues queues;
@@ -74,6 +80,8 @@ public final class BulkReader {
     /** Null while it waits. */
     private @Nullable Group group;
 
+    private int outlastedVersions;
+
     Reading(
         @Nullable Object question, Function<ReadView, T> look, Consumer<WeighedResult<T>> done) {
       this.question = question;
@@ -101,13 +109,27 @@ public final class BulkReader {
         return false;
       }
       if (seen.isOverweight() && allowanceBytes < maxBytes) {
-        release();
-        queues.join(seen.bytes(), this);
+        retry(seen.bytes());
       } else {
         (seen.isOverweight() ? refused : served).increment();
         done.accept(seen);
       }
       return true;
+    }
+
+    /** Goes to the back of the queue, so that a read which keeps failing does not keep its turn. */
+    void retry(long allowanceBytes) {
+      release();
+      queues.join(allowanceBytes, this);
+    }
+
+    void onFailure(ReadView view, long allowanceBytes) {
+      if (view.isTooOld() && ++outlastedVersions == MAX_OUTLASTED_VERSIONS) {
+        refused.increment();
+        done.accept(new WeighedResult<>(view.version(), null, maxBytes + 1));
+      } else {
+        retry(allowanceBytes);
+      }
     }
 
     void release() {
@@ -152,26 +174,28 @@ public final class BulkReader {
               fresh ->
                   fresh.ifPresentOrElse(
                       version -> attempt(new ReadView(context.store(), context.tables(), version)),
-                      this::retry));
+                      () -> takeUnfinished().forEach(it -> it.retry(allowanceBytes))));
     }
 
     /** They all need the same, so the others are tried only once the first has it. */
     private void attempt(ReadView view) {
       for (Reading<?> reading : new ArrayList<>(unfinished)) {
         if (!reading.attempt(view, allowanceBytes)) {
-          view.load(MAX_QUERIES, allowanceBytes, () -> attempt(view), this::retry);
+          view.load(
+              reading.outlastedVersions == 0 ? MAX_QUERIES : MAX_QUERIES_IN_HASTE,
+              allowanceBytes,
+              () -> attempt(view),
+              () -> takeUnfinished().forEach(it -> it.onFailure(view, allowanceBytes)));
           return;
         }
         unfinished.remove(reading);
       }
     }
 
-    /** A read that outlasts every version must not keep its turn for ever. */
-    private void retry() {
-      for (Reading<?> reading : new ArrayList<>(unfinished)) {
-        reading.release();
-        queues.join(allowanceBytes, reading);
-      }
+    private List<Reading<?>> takeUnfinished() {
+      List<Reading<?>> taken = new ArrayList<>(unfinished);
+      unfinished.clear();
+      return taken;
     }
   }
 }

@@ -7,12 +7,14 @@ import io.signalbox.server.txn.StoreContext;
  * What all the serving loops of one server share, to keep their clients within bounds.
  *
  * @param loops how many there are
+ * @param heaviestWrites the multis that each need all the room that the server has for a read
  */
 public record ServerLimits(
     int loops,
     WatchBudget watches,
     BulkReader bulkReader,
     SizeQueues largeWrites,
+    SizeQueues heaviestWrites,
     Backpressure backpressure) {
   /**
    * The bulk loop serves no connection, so a large request that holds it up delays no small one.
@@ -25,6 +27,7 @@ public record ServerLimits(
         new WatchBudget(memory.watchBytes(), alarm, bulk.meters()),
         new BulkReader(bulk, memory.readBytes(), backpressure),
         ClientWork.queuesForLargeWrites(bulk.loop(), backpressure),
+        SizeQueues.oneAtATime(bulk.loop(), backpressure),
         backpressure);
   }
 }

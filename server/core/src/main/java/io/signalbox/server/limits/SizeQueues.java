@@ -5,13 +5,14 @@ import io.signalbox.runtime.Loop;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
  * Lets large pieces of work take turns, in one queue for each class of size. A class runs only a
  * few at a time, which bounds their memory, and no piece waits behind a much larger one. A session
- * has one piece at a time, so to serve in order is to serve the sessions in turn. All calls are
- * made on one loop.
+ * has one piece at a time, so to serve in order is to serve the sessions in turn. Its state belongs
+ * to one loop.
  */
 public final class SizeQueues {
   /** Work up to this size shares a queue, and so many pieces of it run at once. */
@@ -42,6 +43,21 @@ public final class SizeQueues {
     this.loop = loop;
     this.backpressure = backpressure;
     this.queues = classes.stream().map(Queue::new).toList();
+  }
+
+  /** One queue, for work of which the server has room for one piece at a time. */
+  static SizeQueues oneAtATime(Loop loop, Backpressure backpressure) {
+    return new SizeQueues(loop, backpressure, List.of(new SizeClass(Long.MAX_VALUE, 1)));
+  }
+
+  /**
+   * Has work that runs on another loop take a turn in the last queue. Any loop may call this.
+   *
+   * @param begin runs on that loop, and gets the task that ends the turn
+   */
+  public void joinFrom(Loop worker, Consumer<Runnable> begin) {
+    Turn turn = (_, end) -> worker.execute(() -> begin.accept(() -> loop.execute(end)));
+    loop.execute(() -> join(Long.MAX_VALUE, turn));
   }
 
   Loop loop() {

@@ -34,6 +34,10 @@ record NodeAccess(int call, String path, Role role, int version) {
     /** It reads the node between two writes. If that is any trouble, it can wait its turn. */
     READS;
 
+    boolean canBeDisturbed() {
+      return this != ADDS_CHILD && this != REMOVES_CHILD;
+    }
+
     boolean concernsData() {
       return this == WHOLE || this == REMOVES || this == DATA;
     }

@@ -2,6 +2,7 @@ package io.signalbox.server.write;
 
 import io.signalbox.runtime.BatchingExecutor;
 import io.signalbox.runtime.Loop;
+import io.signalbox.server.limits.SizeQueues;
 import io.signalbox.server.schema.ClusterView;
 import io.signalbox.server.schema.Hashes;
 import io.signalbox.server.txn.StoreContext;
@@ -23,36 +24,62 @@ public final class OwnerPool {
           new BatchingExecutor(asker, context.loop()),
           new BatchingExecutor(context.loop(), asker));
     }
-
-    BatchExecution newExecution(
-        WriteBatch batch, Route route, ClusterView clusterView, Consumer<BatchResult> done) {
-      return new BatchExecution(
-          context,
-          batch,
-          NodeAccess.of(batch.calls()),
-          route,
-          clusterView,
-          result -> back.execute(() -> done.accept(result)));
-    }
   }
 
   private final List<Owner> owners;
   private final Owner bulk;
+  private final SizeQueues heaviest;
 
-  public OwnerPool(Loop asker, List<StoreContext> owners, StoreContext bulk) {
+  public OwnerPool(Loop asker, List<StoreContext> owners, StoreContext bulk, SizeQueues heaviest) {
     this.owners = owners.stream().map(it -> new Owner(asker, it)).toList();
     this.bulk = new Owner(asker, bulk);
+    this.heaviest = heaviest;
   }
 
   /** The result comes on the asker's loop. */
   void execute(
       WriteBatch batch, Route.Owned route, ClusterView clusterView, Consumer<BatchResult> done) {
     Owner owner = owners.get(Math.floorMod(Hashes.mix(route.key().hashCode()), owners.size()));
-    owner.there.execute(owner.newExecution(batch, route, clusterView, done)::submit);
+    new Visit(owner, done).begin(batch, route, clusterView);
   }
 
   /** As {@link #execute}, for a batch that has no routing key. */
   void executeInBulk(WriteBatch batch, ClusterView clusterView, Consumer<BatchResult> done) {
-    bulk.there.execute(bulk.newExecution(batch, Route.ANYWHERE, clusterView, done)::submit);
+    new Visit(bulk, done).begin(batch, Route.ANYWHERE, clusterView);
+  }
+
+  /** One batch's stay on another loop. */
+  private final class Visit implements BatchExecution.Listener {
+    private final Owner owner;
+    private final Consumer<BatchResult> done;
+    private Runnable endTurn = () -> {};
+
+    Visit(Owner owner, Consumer<BatchResult> done) {
+      this.owner = owner;
+      this.done = done;
+    }
+
+    void begin(WriteBatch batch, Route route, ClusterView clusterView) {
+      List<NodeAccess> accesses = NodeAccess.of(batch.calls());
+      var execution = new BatchExecution(owner.context, batch, accesses, route, clusterView, this);
+      owner.there.execute(execution::submit);
+    }
+
+    /** Meanwhile it is in no commit queue, so the other writers of its nodes go on. */
+    @Override
+    public void awaitTurn(BatchExecution execution) {
+      heaviest.joinFrom(
+          owner.context.loop(),
+          end -> {
+            endTurn = end;
+            execution.submit();
+          });
+    }
+
+    @Override
+    public void ended(BatchResult result) {
+      endTurn.run();
+      owner.back.execute(() -> done.accept(result));
+    }
   }
 }

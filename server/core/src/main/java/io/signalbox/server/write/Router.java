@@ -36,6 +36,15 @@ public final class Router {
    */
   private static final int MIN_TICKS_TO_BLAME_OWNER = 4;
 
+  /**
+   * A wide multi that has failed this often, over so many ticks of a working store, is refused. It
+   * loses to what no mark can route, such as cleanups and the store's false conflicts, or it cannot
+   * be read while a version lasts.
+   */
+  private static final int MIN_FAILURES_TO_REFUSE = 3;
+
+  private static final int MIN_TICKS_TO_REFUSE = 200;
+
   private final StoreContext context;
   private final OwnerPool owners;
   private final Network network;
@@ -198,9 +207,11 @@ public final class Router {
     private Route route = Route.ANYWHERE;
     private @Nullable BatchExecutor owner;
     private @Nullable BatchExecutor avoided;
+    private final long submittedAtTick = ticks;
     private long sentAtTick;
     private int timesOutrunHere;
     private int redirects;
+    private int failures;
     private boolean isHeavy;
 
     PendingWrite(WriteBatch batch, Predecessor progress, WriteListener listener) {
@@ -215,8 +226,13 @@ public final class Router {
     }
 
     void sendTo(Route destination) {
-      route = destination;
-      if (route instanceof Route.Owned owned) {
+      route = isHopeless() ? Route.ANYWHERE : destination;
+      if (isHopeless()) {
+        // The refusal has a receipt, so it cannot commit as well as an earlier attempt.
+        BatchExecution refusal = executionHere();
+        refusal.refuse();
+        refusal.submit();
+      } else if (route instanceof Route.Owned owned) {
         owner = ownerOf(owned, timesOutrunHere > 0, avoided);
         sentAtTick = ticks;
         if (owner != thisServer) {
@@ -231,6 +247,13 @@ public final class Router {
       } else {
         executionHere().submit();
       }
+    }
+
+    private boolean isHopeless() {
+      return failures >= MIN_FAILURES_TO_REFUSE
+          && ticks - submittedAtTick >= MIN_TICKS_TO_REFUSE
+          && batch.calls().size() == 1
+          && isHeavy;
     }
 
     BatchExecution executionHere() {
@@ -279,11 +302,14 @@ public final class Router {
         case BatchResult.Redirected(long version, Route found) -> {
           remember(found);
           redirected.increment();
+          failures++;
           batch = Batching.afterSetbacks(batch, ++redirects).from(version);
           sendAgain(found, true);
         }
         case BatchResult.Abandoned _ -> {
           abandoned.increment();
+          failures++;
+          batch = isHeavy ? Batching.afterSetbacks(batch, failures) : batch;
           onAbandoned();
         }
       }

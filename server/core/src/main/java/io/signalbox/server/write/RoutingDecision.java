@@ -3,6 +3,7 @@ package io.signalbox.server.write;
 import io.signalbox.server.schema.ClusterView;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Node.ContentionMark;
+import io.signalbox.server.schema.Paths;
 import io.signalbox.server.tree.TreeTransaction;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +21,10 @@ import java.util.Map;
  * Otherwise a backlog would colocate all that is hot, and their one owner would be too busy ever to
  * clear it.
  *
+ * <p>A mark follows each abort, and for two kinds of request that never ends. A wide multi meets a
+ * new rival at each attempt, so once colocation has not been enough it marks all its nodes. And a
+ * node that keeps being deleted loses its mark, so whoever loses to that marks its parent.
+ *
  * @param calls how many of the batch's calls go together
  * @param route where they may run
  * @param moves marks that must be written before they can count on that routing key
@@ -33,17 +38,26 @@ record RoutingDecision(
 
   static final long NEVER_ABORTED = Long.MAX_VALUE;
 
-  /** The batch's last attempt, if it had one, read at {@code abortedVersion}. */
+  /** To lose a race for a name once is usual, and the next attempt has its answer. */
+  static final int CONFLICTS_TO_MARK_PARENT = 2;
+
+  /**
+   * What has befallen one execution of a batch so far.
+   *
+   * @param abortedVersion at which its last attempt read, or {@link #NEVER_ABORTED}
+   */
+  record History(Route sentTo, long abortedVersion, AclVersions abortedAcls, int conflicts) {}
+
   static RoutingDecision of(
       WriteBatch batch,
       List<NodeAccess> accesses,
-      long abortedVersion,
-      AclVersions abortedAcls,
+      History history,
       ClusterView clusterView,
       TreeTransaction txn) {
     // What has changed since the session last looked is being written by someone else.
-    long quietSince = Math.min(batch.minVersion(), abortedVersion);
+    long quietSince = Math.min(batch.minVersion(), history.abortedVersion);
     Map<String, ContentionMark> needed = new LinkedHashMap<>(2);
+    boolean metRival = false;
     for (NodeAccess access : accesses) {
       Node node = txn.stored(access.path());
       if (access.role() == NodeAccess.Role.READS) {
@@ -53,24 +67,76 @@ record RoutingDecision(
         continue;
       }
       ContentionMark mark = node.liveMark(clusterView);
-      boolean newAcl = abortedAcls.isOutdated(access.path(), node);
-      boolean disturbed = newAcl || (node.exists() && access.wasDisturbed(node, abortedVersion));
+      boolean newAcl = history.abortedAcls.isOutdated(access.path(), node);
+      boolean disturbed =
+          newAcl || (node.exists() && access.wasDisturbed(node, history.abortedVersion));
+      metRival |= disturbed && node.identity().czxid() <= history.abortedVersion;
       if (disturbed || (mark != null && access.honours(mark))) {
         boolean isSecond = !needed.isEmpty() && !needed.containsKey(access.path());
         if (isSecond && Batching.endsBeforeSecondOwner(batch, access.call())) {
           return of(access.call(), needed, clusterView, txn);
         }
-        ContentionMark need =
-            ContentionMark.drafted(false, newAcl || (disturbed && access.role().concernsData()));
-        needed.merge(access.path(), mark == null ? need : need.with(mark), ContentionMark::with);
+        need(access.path(), newAcl || (disturbed && access.role().concernsData()), needed);
+      }
+    }
+    if (batch.calls().size() == 1 && history.abortedVersion != NEVER_ABORTED) {
+      if (!metRival && history.conflicts >= CONFLICTS_TO_MARK_PARENT) {
+        needParentsOfFleeting(accesses, history.abortedVersion, needed, txn);
+      }
+      if (history.sentTo.equals(Route.COLOCATED)
+          && needed.size() > 1
+          && !of(1, needed, clusterView, txn).moves.isEmpty()) {
+        needAll(accesses, needed, txn);
       }
     }
     return of(batch.calls().size(), needed, clusterView, txn);
   }
 
+  /** Only its parent shows that a node has come and gone. */
+  private static void needParentsOfFleeting(
+      List<NodeAccess> accesses,
+      long sinceVersion,
+      Map<String, ContentionMark> needed,
+      TreeTransaction txn) {
+    for (NodeAccess access : accesses) {
+      Node node = txn.stored(access.path());
+      String parentPath = access.path();
+      if (access.role() != NodeAccess.Role.ADDS_CHILD || !node.exists()) {
+        if (node.exists() && node.identity().czxid() <= sinceVersion) {
+          continue;
+        }
+        parentPath = Paths.parent(access.path());
+      }
+      Node parent = txn.stored(parentPath);
+      if (parent.exists() && parent.pzxid() > sinceVersion) {
+        need(parentPath, true, needed);
+      }
+    }
+  }
+
+  private static void needAll(
+      List<NodeAccess> accesses, Map<String, ContentionMark> needed, TreeTransaction txn) {
+    for (NodeAccess access : accesses) {
+      if (access.role().canBeDisturbed() && txn.stored(access.path()).exists()) {
+        need(access.path(), access.role().concernsData(), needed);
+      }
+    }
+  }
+
+  private static void need(String path, boolean whole, Map<String, ContentionMark> needed) {
+    needed.merge(path, ContentionMark.drafted(false, whole), ContentionMark::with);
+  }
+
   /** Whether the calls may run on a loop that they were sent to by this route. */
   boolean allows(Route sentTo) {
     return route instanceof Route.Anywhere || (route.equals(sentTo) && moves.isEmpty());
+  }
+
+  /** The moves, and with them the renewals, so that no mark lapses before the next attempt. */
+  Map<String, ContentionMark> marksToWrite() {
+    Map<String, ContentionMark> all = new LinkedHashMap<>(moves);
+    all.putAll(renewals);
+    return all;
   }
 
   private static RoutingDecision of(
@@ -84,8 +150,9 @@ record RoutingDecision(
     Map<String, ContentionMark> renewals = new LinkedHashMap<>(2);
     needed.forEach(
         (path, need) -> {
-          ContentionMark wanted = need.with(ContentionMark.drafted(colocates, false));
           ContentionMark mark = txn.stored(path).liveMark(clusterView);
+          ContentionMark wanted = need.with(ContentionMark.drafted(colocates, false));
+          wanted = mark == null ? wanted : wanted.with(mark);
           if (mark == null || !mark.includes(wanted)) {
             moves.put(path, wanted);
           } else if (mark.versionstamp() <= clusterView.agingThrough()
@@ -93,12 +160,11 @@ record RoutingDecision(
             renewals.put(path, wanted);
           }
         });
-    var first = needed.entrySet().iterator().next();
+    String first = needed.keySet().iterator().next();
+    ContentionMark mark = txn.stored(first).liveMark(clusterView);
     return new RoutingDecision(
         calls,
-        colocates || first.getValue().colocated()
-            ? Route.COLOCATED
-            : new Route.OfNode(first.getKey()),
+        colocates || (mark != null && mark.colocated()) ? Route.COLOCATED : new Route.OfNode(first),
         moves,
         renewals);
   }
