@@ -73,14 +73,14 @@ class BusyNeighbourTest {
 
   @Test
   void aBigValueForItsParentDoesNotAbortTheCleanupOfALock() {
-    victim.cut();
+    dieBeforeOneExpirer();
 
     assertSurvives(Rig.touching("/busy/lock"), set("/busy", "v".repeat(17_000)));
   }
 
   @Test
   void aNewAclForItsParentDoesNotAbortTheCleanupOfALock() {
-    victim.cut();
+    dieBeforeOneExpirer();
 
     assertSurvives(Rig.touching("/busy/lock"), Client.setAcl("/busy"));
   }
@@ -154,6 +154,12 @@ class BusyNeighbourTest {
             txn.mutations().stream()
                 .anyMatch(mutation -> mutation.leastKey().toString().equals("~z256\\x00o")),
         set("/busy", "new"));
+  }
+
+  /** If the victim's slice changed hands just then, a second expirer would make an attempt too. */
+  private void dieBeforeOneExpirer() {
+    victim.cut();
+    rig.server(0).cleaner().kill();
   }
 
   /** Lets the write commit while the next matching transaction is on its way. */
