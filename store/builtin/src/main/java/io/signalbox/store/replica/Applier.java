@@ -43,6 +43,7 @@ final class Applier {
   private final Subscriptions subscriptions;
   private final Lookahead lookahead;
   private final SectionFetcher fetcher;
+  private final Witnesses witnesses = new Witnesses();
 
   private boolean loading = true;
   private boolean forced;
@@ -52,6 +53,10 @@ final class Applier {
   private long appliedWeight;
   private int batchesUnderWay;
   private int stuckTicks;
+
+  /** Those of them in which the peers that are now heard have had the chance to answer. */
+  private int askedTicks;
+
   private boolean startedWithPeers;
   private Optional<CorruptionException> damage = Optional.empty();
 
@@ -159,12 +164,15 @@ final class Applier {
   /** Lets it pass over the sections that it is now waiting for, if no peer has them. */
   void force() {
     forced = true;
+    witnesses.onForce();
   }
 
   void tick(GossipView view) {
     fetcher.tick(view);
     Optional<ApplyStep.Part> blocker = loading ? Optional.empty() : lookahead.blocker(commitRound);
     stuckTicks = blocker.isPresent() ? stuckTicks + 1 : 0;
+    askedTicks = blocker.filter(part -> !isInterrupted(part, view)).isPresent() ? askedTicks + 1 : 0;
+    witnesses.tick(view);
     blocker.ifPresent(part -> unblock(part, view));
     hasCaughtUp |= !loading && applied.round() >= view.requiredRound();
     forced &= handedOn().round() < view.requiredRound() || blocker.isPresent();
@@ -196,6 +204,7 @@ final class Applier {
       appliedWeight += step.entry.weight();
       step.parts.forEach(part -> sections.markOrdered(part.id, step.round()));
       stuckTicks = 0;
+      askedTicks = 0;
     }
     requireSameHistory(before, through);
     if (!steps.isEmpty()) {
@@ -302,9 +311,16 @@ final class Applier {
     shards.drop(partition);
   }
 
+  /** Time in which a holder could not be asked is no sign that it will not answer. */
+  private boolean isInterrupted(ApplyStep.Part part, GossipView view) {
+    return sections.isCongested()
+        || part.step().sets.holders(part.id.set()).stream()
+            .anyMatch(node -> witnesses.hasReturned(node, view));
+  }
+
   private void unblock(ApplyStep.Part part, GossipView view) {
     boolean isNowhere = fetcher.isNowhere(part);
-    if (!(isNowhere && stuckTicks >= DENIED_TICKS) && stuckTicks < STUCK_TICKS) {
+    if (!(isNowhere && askedTicks >= DENIED_TICKS) && askedTicks < STUCK_TICKS) {
       return;
     }
     long round = part.step().round();
@@ -316,15 +332,21 @@ final class Applier {
             .boxed()
             .toList();
     // What is in memory may be the newest copy there is, so it goes only for a newer one.
-    if (waiting.stream().allMatch(partition -> isReplaceable(partition, round, view))) {
+    List<Integer> replaceable =
+        waiting.stream().filter(partition -> isReplaceable(partition, round, view)).toList();
+    boolean maySkip = forced && witnesses.areAllPresent(view);
+    if (replaceable.equals(waiting) || (isNowhere && maySkip && !replaceable.isEmpty())) {
       LOG.info(
-          "Copying {} partitions, since their writes of round {} are gone", waiting.size(), round);
-      waiting.forEach(this::giveUp);
+          "Copying {} partitions, since their writes of round {} are gone",
+          replaceable.size(),
+          round);
+      replaceable.forEach(this::giveUp);
       replan();
-    } else if (isNowhere && forced) {
+    } else if (isNowhere && maySkip) {
       LOG.warn("Forced to do without the writes of {}", part.id);
       lookahead.skip(part);
       stuckTicks = DENIED_TICKS;
+      askedTicks = DENIED_TICKS;
     } else if (isNowhere && isAlone()) {
       throw damage.orElseGet(
           () -> new CorruptionException("sections.log.*", "it lacks round " + round));

@@ -49,6 +49,7 @@ final class Checkpoints {
   private final Shards shards;
   private final Applier applier;
   private final long[] fileBytes;
+  private final Timeout copyPatience = PartitionCopy.newPatience();
 
   private Optional<GossipView> view = Optional.empty();
   private Optional<PartitionCopy> copy = Optional.empty();
@@ -215,6 +216,7 @@ final class Checkpoints {
                 partition,
                 donors.get(context.random().nextInt(donors.size())),
                 applier.handedOn().round(),
+                copyPatience,
                 result -> onCopied(partition, result)));
     applier.advance();
   }

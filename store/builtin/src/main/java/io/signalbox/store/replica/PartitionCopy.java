@@ -22,12 +22,14 @@ import java.util.function.Consumer;
 final class PartitionCopy {
   private static final int RETRY_TICKS = 4;
   private static final int PATIENCE_TICKS = 40;
+  private static final int MAX_PATIENCE_TICKS = 600;
 
   private final NodeContext context;
   private final Loop files;
   private final int partition;
   private final int donor;
   private final long leastRound;
+  private final Timeout patience;
   private final Consumer<Optional<PartitionFile.Loaded>> done;
   private final long id;
 
@@ -44,23 +46,38 @@ final class PartitionCopy {
       int partition,
       int donor,
       long leastRound,
+      Timeout patience,
       Consumer<Optional<PartitionFile.Loaded>> done) {
     this.context = context;
     this.files = files;
     this.partition = partition;
     this.donor = donor;
     this.leastRound = leastRound;
+    this.patience = patience;
     this.done = done;
     this.id = context.random().nextLong();
     ask();
+  }
+
+  /** How long to wait for a piece. One serves for all of a node's attempts, so that it can learn. */
+  static Timeout newPatience() {
+    return new Timeout(PATIENCE_TICKS, MAX_PATIENCE_TICKS);
   }
 
   void tick(GossipView view) {
     if (!asking) {
       return;
     }
-    if (++silentTicks > PATIENCE_TICKS
-        || view.data(donor).roundOf(partition) == Report.Data.ABSENT) {
+    boolean isLate = ++silentTicks > patience.ticks();
+    // On a link that has proved to be narrow, the donor's reports may be queued behind the piece.
+    boolean isGone =
+        view.isSilent(donor)
+            ? silentTicks > patience.ticks() - PATIENCE_TICKS
+            : view.data(donor).roundOf(partition) == Report.Data.ABSENT;
+    if (isLate || isGone) {
+      if (isLate || view.isSilent(donor)) {
+        patience.onExpired();
+      }
       asking = false;
       files.execute(
           () -> {
@@ -75,6 +92,7 @@ final class PartitionCopy {
   void onPiece(Message.Piece answer) {
     if (asking && answer.copy() == id && answer.piece() == piece && !answer.blocks().isEmpty()) {
       asking = false;
+      patience.onAnswered(silentTicks);
       silentTicks = 0;
       piece++;
       files.execute(() -> write(answer.blocks()));

@@ -17,11 +17,17 @@ import java.util.TreeMap;
  */
 final class PartitionDonor {
   private static final int BLOCKS_PER_PIECE = 2;
-  private static final int PATIENCE_TICKS = 100;
+  private static final int PATIENCE_TICKS = 300;
+  private static final int RESEND_TICKS = 3;
 
   private final NodeContext context;
   private final Shards shards;
   private final Map<Integer, Transfer> byPeer = new TreeMap<>();
+
+  /** A peer asks again and again, but a piece is sent again only once it must have been lost. */
+  private final Map<Integer, Timeout> resendTimeouts = new TreeMap<>();
+
+  private long ticks;
 
   private static final class Transfer {
     final long copy;
@@ -33,6 +39,7 @@ final class PartitionDonor {
 
     boolean working = true;
     int silentTicks;
+    long sentTicks;
 
     Transfer(long copy, int partition) {
       this.copy = copy;
@@ -49,26 +56,38 @@ final class PartitionDonor {
     Transfer transfer = byPeer.get(node);
     if (transfer == null || transfer.copy != ask.copy()) {
       if (ask.piece() == 0 && (transfer == null || !transfer.working)) {
+        if (transfer != null) {
+          resendTimeout(node).onAnswered(ticks - transfer.sentTicks);
+        }
         begin(node, ask);
       }
     } else if (!transfer.working) {
       transfer.silentTicks = 0;
       Message.Piece last = transfer.last.orElseThrow();
-      if (ask.piece() == last.piece()) {
+      long waitedTicks = ticks - transfer.sentTicks;
+      if (ask.piece() == last.piece() && waitedTicks >= resendTimeout(node).ticks()) {
+        resendTimeout(node).onExpired();
+        transfer.sentTicks = ticks;
         context.sender().send(node, last);
       } else if (ask.piece() == last.piece() + 1 && last.blocks().getLast().hasRemaining()) {
+        resendTimeout(node).onAnswered(waitedTicks);
         make(node, transfer, ask.piece());
       }
     }
   }
 
   void tick() {
+    ticks++;
     for (int node : List.copyOf(byPeer.keySet())) {
       Transfer transfer = requireNonNull(byPeer.get(node));
       if (!transfer.working && ++transfer.silentTicks > PATIENCE_TICKS) {
         end(node);
       }
     }
+  }
+
+  private Timeout resendTimeout(int node) {
+    return resendTimeouts.computeIfAbsent(node, _ -> new Timeout(RESEND_TICKS, PATIENCE_TICKS));
   }
 
   private void begin(int node, Message.AskPiece ask) {
@@ -109,6 +128,7 @@ final class PartitionDonor {
                       () -> {
                         transfer.working = false;
                         transfer.last = Optional.of(piece);
+                        transfer.sentTicks = ticks;
                         context.sender().send(node, piece);
                       });
             });

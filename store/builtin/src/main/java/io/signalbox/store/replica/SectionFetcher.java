@@ -1,5 +1,7 @@
 package io.signalbox.store.replica;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.signalbox.store.protocol.GossipView;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.NodeContext;
@@ -24,6 +26,7 @@ final class SectionFetcher {
   private static final Duration GRACE = Duration.ofMillis(3);
 
   private static final int PATIENCE_TICKS = 4;
+  private static final int MAX_PATIENCE_TICKS = 40;
   private static final int MAX_IDS = 1024;
 
   private final NodeContext context;
@@ -36,12 +39,18 @@ final class SectionFetcher {
 
   private final Set<Integer> denied = new HashSet<>();
 
+  /** When each peer was asked a question that it has yet to answer. */
+  private final Map<Integer, Long> askedTicks = new HashMap<>();
+
+  private final Map<Integer, Timeout> timeouts = new HashMap<>();
+
   private Optional<SectionId> first = Optional.empty();
   private Optional<GossipView> view = Optional.empty();
   private State state = State.IDLE;
   private int peer;
   private long question;
   private int silentTicks;
+  private long ticks;
 
   private enum State {
     IDLE,
@@ -74,6 +83,10 @@ final class SectionFetcher {
 
   void tick(GossipView newView) {
     view = Optional.of(newView);
+    ticks++;
+    // What a peer said before it went quiet may not be true of the process that comes back.
+    denied.removeIf(newView::isSilent);
+    askedTicks.keySet().removeIf(newView::isSilent);
     if (state == State.ASKING && ++silentTicks > PATIENCE_TICKS) {
       search();
     }
@@ -83,8 +96,12 @@ final class SectionFetcher {
   void onSections(int node, long answered, List<Section> found) {
     List<Section> wanted = found.stream().filter(lookahead::offer).toList();
     wanted.forEach(sections::add);
+    if (askedTicks.remove(node) instanceof Long since) {
+      timeoutOf(node).onAnswered(ticks - since);
+    }
     if (state == State.ASKING && answered == question) {
-      if (wanted.isEmpty()) {
+      // An answer that has only what a late one brought first says nothing of the rest.
+      if (found.isEmpty()) {
         denied.add(node);
       } else {
         asked.remove(node);
@@ -128,7 +145,7 @@ final class SectionFetcher {
     question = context.random().nextLong();
     Optional<Integer> next =
         peers(head)
-            .filter(node -> !asked.contains(node))
+            .filter(node -> !asked.contains(node) && !mayBeAnswering(node))
             .min(Comparator.comparing(node -> node != peer));
     if (next.isEmpty() || sections.isCongested()) {
       asked.clear();
@@ -137,6 +154,9 @@ final class SectionFetcher {
     }
     peer = next.get();
     asked.add(peer);
+    if (askedTicks.put(peer, ticks) != null) {
+      timeoutOf(peer).onExpired();
+    }
     silentTicks = 0;
     List<SectionId> ids =
         parts.stream()
@@ -144,6 +164,14 @@ final class SectionFetcher {
             .filter(id -> id.set() == head.id.set() && !sections.has(id))
             .toList();
     context.sender().send(peer, new Message.AskSections(question, ids));
+  }
+
+  private boolean mayBeAnswering(int node) {
+    return askedTicks.get(node) instanceof Long since && ticks - since <= timeoutOf(node).ticks();
+  }
+
+  private Timeout timeoutOf(int node) {
+    return timeouts.computeIfAbsent(node, _ -> new Timeout(PATIENCE_TICKS, MAX_PATIENCE_TICKS));
   }
 
   private Stream<Integer> peers(ApplyStep.Part part) {
