@@ -364,10 +364,10 @@ public final class StoreNode {
     parts =
         Optional.of(
             new NodeComponents(identity.clusterId(), identity.node(), hasher, orderNode, dataNode));
-    boolean hasPeers = identity.layout().orElseThrow().members().size() > 1;
-    dataNode.start(hasPeers);
-    orderNode.useFormat(identity.layout().orElseThrow().format());
-    orderNode.start(hasPeers);
+    Layout latest = identity.layout().orElseThrow();
+    dataNode.start(!latest.isOnlyHolder(identity.node()));
+    orderNode.useFormat(latest.format());
+    orderNode.start(!latest.voters().equals(List.of(identity.node())));
     LOG.info("This is node {} of the store", identity.node() + 1);
   }
 

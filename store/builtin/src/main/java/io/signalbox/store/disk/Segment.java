@@ -1,5 +1,6 @@
 package io.signalbox.store.disk;
 
+import java.util.OptionalInt;
 import io.signalbox.runtime.Disk;
 import java.nio.ByteBuffer;
 import java.util.function.BiConsumer;
@@ -51,11 +52,12 @@ final class Segment {
   }
 
   /**
-   * Shows each record with its offset, and leaves the segment ended and durable.
+   * Shows each record with its offset, and leaves them durable. It tells where the segment is torn,
+   * if it is, and changes nothing.
    *
    * @param isLast only the last may lack its end, or have a torn one
    */
-  void recover(boolean isLast, BiConsumer<Integer, ByteBuffer> records) {
+  OptionalInt scan(boolean isLast, BiConsumer<Integer, ByteBuffer> records) {
     if (isLast) {
       // A killed process may have left some of it to the operating system.
       file.sync();
@@ -72,10 +74,16 @@ final class Segment {
       if (!isLast || provesSynced(offset)) {
         throw damage;
       }
-      file.truncate(offset);
-      appendEnd(offset);
-      file.sync();
+      return OptionalInt.of(offset);
     }
+    return OptionalInt.empty();
+  }
+
+  /** Cuts off a torn end, and ends the segment. */
+  void endAt(int offset) {
+    file.truncate(offset);
+    appendEnd(offset);
+    file.sync();
   }
 
   void append(ByteBuffer body, long syncedOffset) {

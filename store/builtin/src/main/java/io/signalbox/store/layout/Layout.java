@@ -102,6 +102,11 @@ public record Layout(
     return voters.contains(node) || placements.stream().anyMatch(each -> each.includes(node));
   }
 
+  /** Whether no other node has the data, or has begun to copy it. */
+  public boolean isOnlyHolder(int node) {
+    return placements.stream().allMatch(Placement.on(List.of(node))::equals);
+  }
+
   public Layout withMembers(List<Member> next) {
     int highest = next.stream().mapToInt(Member::id).max().orElseThrow();
     return new Layout(

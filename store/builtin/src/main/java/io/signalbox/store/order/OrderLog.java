@@ -33,6 +33,7 @@ final class OrderLog {
   private static final int ORDER_BYTES_PER_UNWRITTEN_BYTE = 16;
 
   private final WriteAheadLog wal;
+  private final CommitFile commitFile;
   private final Layout firstLayout;
   private final Runnable onSynced;
   private final long maxUnwrittenBytes;
@@ -50,6 +51,10 @@ final class OrderLog {
   private long commitRound;
   private long syncedRound;
   private long unchangedRound;
+
+  /** That of the last entry with more in it than the passing of time. */
+  private long busyRound;
+
   private Optional<Seal> seal = Optional.empty();
   private List<Incarnation> incarnations = List.of();
 
@@ -104,6 +109,7 @@ final class OrderLog {
   OrderLog(NodeContext context, WriteAheadLog.Loops loops, Runnable onSynced) {
     this.firstLayout = context.firstLayout();
     this.onSynced = onSynced;
+    this.commitFile = new CommitFile(context.disk(), loops.owner(), loops.background());
     this.maxUnwrittenBytes = context.tuning().maxOrderBytes() / ORDER_BYTES_PER_UNWRITTEN_BYTE;
     this.entries = new EntryList(firstLayout);
     this.wal =
@@ -115,11 +121,11 @@ final class OrderLog {
             this::onWalSynced);
   }
 
-  /** Reads the log from disk. A damaged one is thrown away, if there are peers to refill it. */
+  /** Reads the log from disk. A damaged one is set aside, if there are peers to refill it. */
   void recover(boolean hasPeers) {
     ArrayDeque<Appended> found = new ArrayDeque<>();
     try {
-      wal.recover(
+      wal.scan(
           (location, body) -> replay(location.segment(), RECORDS.decode(body), found),
           damage -> {
             throw damage;
@@ -135,17 +141,41 @@ final class OrderLog {
         throw damage;
       }
       LOG.warn("Taking the order log from the leader again, since {}", damage.getMessage());
-      wal.discard();
+      wal.setAside();
       segmentEnds.clear();
       entries = new EntryList(firstLayout);
       whole = false;
       commitRound = 0;
       seal = Optional.empty();
     }
+    requireOwnEnd(hasPeers);
+    wal.repair();
     commitRound = Math.max(commitRound, entries.base().round());
+    busyRound = entries.last().round();
     // A later layout may be from an upgrade that was never confirmed, and is about to be replaced.
     requireKnownFormat(committedLayout());
     syncedRound = entries.last().round();
+  }
+
+  /** A log that has lost its end is kept, but cannot vouch for what it once acknowledged. */
+  private void requireOwnEnd(boolean hasPeers) {
+    try {
+      commitFile.requireReached(entries.last().round());
+    } catch (CorruptionException damage) {
+      if (!hasPeers) {
+        throw damage;
+      }
+      LOG.warn("Relying on the other nodes' order logs, since {}", damage.getMessage());
+      whole = false;
+      seal = Optional.empty();
+    }
+  }
+
+  /** Notes outside the log how far it has come: see {@link CommitFile}. */
+  void noteCommitted() {
+    if (whole && busyRound > commitFile.writtenRound()) {
+      commitFile.write(Math.min(commitRound, syncedRound));
+    }
   }
 
   /** Nobody else may change them. */
@@ -231,6 +261,9 @@ final class OrderLog {
 
   void saveState(int newTerm, boolean newWhole) {
     Invariant.check(newTerm >= term, "a term never falls");
+    if (newWhole && !whole) {
+      wal.deleteSetAside();
+    }
     term = newTerm;
     whole = newWhole;
     write(new State(term, whole));
@@ -255,6 +288,7 @@ final class OrderLog {
     entry.layout().ifPresent(OrderLog::requireKnownFormat);
     forgetAfter(previousRound);
     entries.append(entry);
+    busyRound = entry.isEmpty() ? busyRound : entry.round();
     segmentEnds.merge(
         write(new Appended(previousRound, entry, commitRound)), End.of(entry), End::max);
     unsynced.add(new Unsynced(wal.appendedCount(), entry.round()));

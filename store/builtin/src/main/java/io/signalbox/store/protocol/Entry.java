@@ -20,6 +20,8 @@ public record Entry(
   /** About what an entry takes in memory, besides its body. */
   private static final int OVERHEAD_BYTES = 160;
 
+  private static final ByteBuffer NO_BUNDLES = BODIES.encode(new Body(List.of()));
+
   private record Body(List<OrderedBundle> bundles) {}
 
   public static Entry of(Position position, List<OrderedBundle> bundles, boolean hasCounts) {
@@ -37,6 +39,11 @@ public record Entry(
 
   public long round() {
     return position.round();
+  }
+
+  /** Whether it merely marks time. */
+  public boolean isEmpty() {
+    return layout.isEmpty() && body.equals(NO_BUNDLES);
   }
 
   public List<OrderedBundle> bundles() {

@@ -172,6 +172,7 @@ public record GossipView(
   private static boolean hasNothing(Report report) {
     return !report.order().equals(Report.Order.NONE)
         && report.order().lastRound() == 0
+        && report.data().logBytes() == 0
         && report.data().fileRounds().stream().allMatch(round -> round == 0)
         && !report.data().fileRounds().isEmpty();
   }

@@ -49,6 +49,10 @@ final class Applier {
   private boolean forced;
   private boolean hasCaughtUp;
   private long commitRound;
+
+  /** Through this round the order log that the node started with is known to be committed. */
+  private long recoveredRound;
+
   private Position applied = Position.START;
   private long appliedWeight;
   private int batchesUnderWay;
@@ -88,6 +92,11 @@ final class Applier {
         : hasCaughtUp ? "" : "replaying its log";
   }
 
+  /** Whether it is back where it was before it started, as far as its order log tells. */
+  boolean hasReplayed() {
+    return !loading && applied.round() >= recoveredRound;
+  }
+
   /** The last entry that every shard has applied. */
   Position applied() {
     return applied;
@@ -121,6 +130,13 @@ final class Applier {
 
   void start(boolean hasPeers) {
     startedWithPeers = hasPeers;
+  }
+
+  /** The first {@link #load}, once it has the order log that was on disk. */
+  void recover() {
+    // An only voter has committed all that it has synced, whether or not it has had time to note it.
+    recoveredRound = isOnlyVoter() ? log.last().round() : commitRound;
+    load();
   }
 
   /** Starts again from the checkpoints on disk. */
@@ -219,6 +235,9 @@ final class Applier {
         rows -> {
           batchesUnderWay--;
           applied = through;
+          if (hasReplayed() || !isAlone()) {
+            sections.open();
+          }
           newcomers.push(rows);
           advance();
         });
@@ -234,6 +253,14 @@ final class Applier {
     for (int partition : localPartitions.partitions().toArray()) {
       Position file = files.getOrDefault(partition, Position.START);
       localPartitions.setFile(partition, file);
+      if (file.round() == 0 && files.containsKey(partition)) {
+        localPartitions.setDamagedFile(partition);
+      } else if (file.round() > recoveredRound && isAlone() && isOnlyVoter()) {
+        throw new CorruptionException(
+            "order.log.*",
+            "it ends at round %d, but %s is from round %d"
+                .formatted(recoveredRound, PartitionFile.name(partition), file.round()));
+      }
       localPartitions.set(partition, LocalPartitions.State.ELSEWHERE);
       // With no file it is as it was at the start, if that is when it came here.
       boolean usable =
@@ -299,7 +326,11 @@ final class Applier {
 
   /** The log's layout is no guide to a node that is catching up: it may be from long ago. */
   private boolean isAlone() {
-    return !startedWithPeers && log.layout().members().size() == 1;
+    return !startedWithPeers && log.layout().isOnlyHolder(context.self());
+  }
+
+  private boolean isOnlyVoter() {
+    return log.layout().voters().equals(List.of(context.self()));
   }
 
   private void giveUp(int partition) {

@@ -97,6 +97,7 @@ final class Checkpoints {
             || newView.leadersLog().isFull();
     // A node that is catching up would checkpoint a round that is soon far behind.
     if (isDue
+        && applier.hasReplayed()
         && applier.applied().round() >= newView.requiredRound()
         && stale().findAny().isEmpty()) {
       dueRound = applier.applied().round();
@@ -178,6 +179,10 @@ final class Checkpoints {
   }
 
   private boolean hasUnwantedFile(int partition) {
+    if (localPartitions.hasDamagedFile(partition)) {
+      Layout newest = view.orElseThrow().layout();
+      return applier.hasReplayed() && !newest.holds(context.self(), partition);
+    }
     long round = localPartitions.file(partition).round();
     return round > 0 && round <= applier.handedOn().round();
   }

@@ -1,5 +1,6 @@
 package io.signalbox.store.replica;
 
+import java.util.BitSet;
 import io.signalbox.runtime.Invariant;
 import io.signalbox.store.layout.ReplicaSets;
 import io.signalbox.store.protocol.Position;
@@ -23,6 +24,7 @@ final class LocalPartitions {
   private final State[] states;
   private final long[] firstRounds;
   private final Position[] files;
+  private final BitSet damagedFiles = new BitSet();
 
   enum State {
     /** The layout does not give it to this node. */
@@ -78,6 +80,17 @@ final class LocalPartitions {
 
   void setFile(int partition, Position position) {
     files[partition] = position;
+    damagedFiles.clear(partition);
+  }
+
+  /** It has a file that is of no use. */
+  void setDamagedFile(int partition) {
+    files[partition] = Position.START;
+    damagedFiles.set(partition);
+  }
+
+  boolean hasDamagedFile(int partition) {
+    return damagedFiles.get(partition);
   }
 
   /** Whether it is in memory, or being copied, and takes the writes of this round. */

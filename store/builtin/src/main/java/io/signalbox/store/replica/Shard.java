@@ -125,7 +125,8 @@ final class Shard {
     }
   }
 
-  /** Replaces its partitions with their checkpoints, and tells where each of those is from. */
+  /** Replaces its partitions with their checkpoints, and tells where each of those is from. A damaged
+   * one is from the start, and stays on disk: it may be the only copy, and need not be beyond repair. */
   Map<Integer, Position> load(Disk disk, Consumer<CorruptionException> onDamage) {
     Arrays.fill(partitions, null);
     awaitingCopy.clear();
@@ -141,7 +142,7 @@ final class Shard {
           files.put(number, loaded.position());
         } catch (CorruptionException damage) {
           onDamage.accept(damage);
-          disk.delete(PartitionFile.name(number));
+          files.put(number, Position.START);
         }
       }
     }

@@ -1,0 +1,58 @@
+package io.signalbox.store.order;
+
+import io.signalbox.runtime.Disk;
+import io.signalbox.runtime.Loop;
+import io.signalbox.store.disk.BlockFile;
+import io.signalbox.store.disk.CorruptionException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * A file beside the order log that names a round which the log has had, synced and committed. A log
+ * that has lost its end looks just like one that was torn by a crash, and only this tells them
+ * apart. No commit waits for it, so it runs a moment behind.
+ */
+final class CommitFile {
+  static final String NAME = "committed";
+
+  private final Disk disk;
+  private final Loop owner;
+  private final Loop background;
+  private long writtenRound;
+  private boolean writing;
+
+  CommitFile(Disk disk, Loop owner, Loop background) {
+    this.disk = disk;
+    this.owner = owner;
+    this.background = background;
+  }
+
+  /** Throws {@link CorruptionException} if the log, which ends at this round, once went further. */
+  void requireReached(long lastRound) {
+    long round = disk.list().contains(NAME) ? BlockFile.readFirstBlock(disk, NAME).getLong() : 0;
+    if (lastRound < round) {
+      throw new CorruptionException(
+          "order.log.*",
+          "it ends at round %d, but the file '%s' shows that it had committed round %d"
+              .formatted(lastRound, NAME, round));
+    }
+  }
+
+  /** Does nothing while the disk is busy with the last one. */
+  void write(long round) {
+    if (writing || round <= writtenRound) {
+      return;
+    }
+    writing = true;
+    writtenRound = round;
+    background.execute(
+        () -> {
+          BlockFile.write(disk, NAME, List.of(ByteBuffer.allocate(Long.BYTES).putLong(0, round)));
+          owner.execute(() -> writing = false);
+        });
+  }
+
+  long writtenRound() {
+    return writtenRound;
+  }
+}
