@@ -209,3 +209,11 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A large multi starved on the store's false conflicts](bug-a-large-multi-starved-on-false-conflicts.md)
 - [A read that outlasted its version was tried for ever](bug-a-slow-count-was-retried-for-ever.md)
 - [Heavy multis on contended nodes stalled everybody](bug-heavy-multis-at-many-owners-stalled-everybody.md)
+- [A forced replica skipped writes that a paused peer had](bug-forced-replica-skipped-writes.md)
+- [An order log lost its end, and the node served less data](bug-order-log-lost-its-end-unnoticed.md)
+- [A node deleted or cut the only copy of a damaged file](bug-only-copy-was-deleted.md)
+- [A removal moved more onto the other nodes than their heaps held](bug-removal-overfilled-the-heaps.md)
+- [A disk past its high-water mark still filled](bug-disk-filled-past-its-mark.md)
+- [A short cut made a node drop all its data](bug-short-cut-made-a-node-copy-everything.md)
+- [An empty node never caught up over a narrow link](bug-copy-collapsed-on-a-narrow-link.md)
+- [A restart of the whole store cancelled the checkpoint that was due](bug-restart-cancelled-the-checkpoint.md)

@@ -50,8 +50,8 @@ final class Frontend {
 
     void onPeerClosed(Object link);
 
-    /** Calls back on the control loop. */
-    void onOperator(Message.FromOperator request, Consumer<Message.Status> done);
+    /** Calls back on the control loop with each answer, of which the last is the status. */
+    void onOperator(Message.FromOperator request, Consumer<Message> done);
   }
 
   private record Published(NodeComponents components, Layout layout, ByteBuffer news) {}
@@ -179,11 +179,13 @@ final class Frontend {
       link.setReading(false);
       control.onOperator(
           (Message.FromOperator) message,
-          status ->
+          answer ->
               loop.execute(
                   () -> {
-                    link.send(status.encode());
-                    link.close();
+                    link.send(answer.encode());
+                    if (answer instanceof Message.Status) {
+                      link.close();
+                    }
                   }));
     }
 

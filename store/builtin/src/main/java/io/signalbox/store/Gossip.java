@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.signalbox.runtime.Address;
 import io.signalbox.store.layout.Layout;
 import io.signalbox.store.layout.Member;
+import io.signalbox.store.protocol.Capacities;
 import io.signalbox.store.protocol.GossipView;
 import io.signalbox.store.protocol.LagDetector;
+import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.NodeContext;
 import io.signalbox.store.protocol.Report;
 import java.time.Duration;
@@ -16,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -44,6 +47,7 @@ final class Gossip {
   private final Map<Address, Heard> heard = new LinkedHashMap<>();
 
   private final Map<Integer, long[]> worstMicros = new HashMap<>();
+  private final Map<Integer, Message.Capacity> capacities = new HashMap<>();
   private final LagDetector lagDetector = new LagDetector(MAX_LAG_TICKS);
   private long ticks;
 
@@ -59,6 +63,19 @@ final class Gossip {
     if (!hasLostItsName) {
       heard.put(report.self().address(), new Heard(report, link, ticks));
     }
+  }
+
+  /**
+   * @param node the member that it came from
+   */
+  void hear(int node, Message.Capacity capacity) {
+    if (node == capacity.node()) {
+      capacities.put(node, capacity);
+    }
+  }
+
+  Optional<Message.Capacity> capacityOf(int node) {
+    return Optional.ofNullable(capacities.get(node));
   }
 
   void forget(Object link) {
@@ -138,7 +155,8 @@ final class Gossip {
         Collections.unmodifiableMap(reports),
         lagDetector.requiredRound(),
         applicants,
-        seeds);
+        seeds,
+        Capacities.of(capacities.values(), reports.keySet()));
   }
 
   /** Of two with one id it takes the one at the layout's address, or else the first to be heard. */

@@ -156,6 +156,8 @@ final class StatusText {
           "It is moving %d of its %d partitions."
               .formatted(status.partitionsToMove(), view.layout().partitions()));
     }
+    view.objectionToMoving()
+        .ifPresent(it -> lines.add("WARNING: the move waits, since " + it + "."));
     if (!view.wantedVoters().equals(view.layout().voters())) {
       lines.add("It is changing the voters of its order log.");
     }

@@ -206,7 +206,8 @@ public final class StoreNode {
   private StoreStatus currentStatus() {
     List<Report> reports = new ArrayList<>(gossip.peers());
     reports.add(report());
-    return new StoreStatus(identity.clusterId(), identity.layout(), settings.seeds(), reports);
+    return new StoreStatus(
+        identity.clusterId(), identity.layout(), settings.seeds(), reports, List.of());
   }
 
   private void tick() {
@@ -359,7 +360,8 @@ public final class StoreNode {
                     .mapToObj(i -> newLoop.apply("store-shard-" + i))
                     .toList()),
             orderNode::sendHeld,
-            report -> loop.execute(() -> data = report));
+            report -> loop.execute(() -> data = report),
+            own -> loop.execute(() -> gossip.hear(own.node(), own)));
     logListener.dataNode = dataNode;
     parts =
         Optional.of(
@@ -435,6 +437,7 @@ public final class StoreNode {
             switch (message) {
               case Report report -> onReport(link, report);
               case Message.Introduction it -> onIntroduction(it);
+              case Message.Capacity it -> gossip.hear(node, it);
               case Message.Ping it -> gossipMailbox.send(node, new Message.Pong(it.sentNanos()));
               case Message.Pong(long token) when Probes.isProbe(token) ->
                   mailboxes.forEach(mailbox -> mailbox.onPong(token));
@@ -450,7 +453,7 @@ public final class StoreNode {
     }
 
     @Override
-    public void onOperator(Message.FromOperator request, Consumer<Message.Status> done) {
+    public void onOperator(Message.FromOperator request, Consumer<Message> done) {
       onLoop.execute(
           () -> {
             switch (request) {
@@ -465,6 +468,7 @@ public final class StoreNode {
                         own.data().force();
                       });
             }
+            gossip.capacityOf(identity.node()).ifPresent(done);
             done.accept(new Message.Status(report(), identity.layout()));
           });
     }

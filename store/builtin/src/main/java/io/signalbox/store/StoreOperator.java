@@ -6,6 +6,7 @@ import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
 import io.signalbox.runtime.Release;
 import io.signalbox.store.layout.Layout;
+import io.signalbox.store.protocol.Capacities;
 import io.signalbox.store.protocol.GossipView;
 import io.signalbox.store.protocol.Message;
 import java.nio.BufferUnderflowException;
@@ -47,7 +48,8 @@ public record StoreOperator(Loop loop, Network network, String cluster, List<Add
 
   /**
    * Asks for a node to be drained and then removed. Ask again until the layout shows it as leaving,
-   * since a leader may be lost first. {@link Planner#objectionToRemoving} tells if it never will.
+   * since a leader may be lost first. {@link Capacities#objectionToRemoving} tells if it never
+   * will.
    */
   public void remove(int node, Consumer<StoreStatus> done) {
     new Asking(this, new Message.Remove(node), done).begin();
@@ -68,6 +70,7 @@ public record StoreOperator(Loop loop, Network network, String cluster, List<Add
     private final Consumer<StoreStatus> done;
     private final Set<Address> asked = new HashSet<>();
     private final List<Message.Status> answers = new ArrayList<>();
+    private final List<Message.Capacity> capacities = new ArrayList<>();
     private int open;
 
     Asking(StoreOperator operator, Message.FromOperator request, Consumer<StoreStatus> done) {
@@ -113,7 +116,10 @@ public record StoreOperator(Loop loop, Network network, String cluster, List<Add
 
     private void onAnswer(ByteBuffer frame) {
       try {
-        if (Message.CODEC.decode(frame) instanceof Message.Status status) {
+        Message message = Message.CODEC.decode(frame);
+        if (message instanceof Message.Capacity capacity) {
+          capacities.add(capacity);
+        } else if (message instanceof Message.Status status) {
           answers.add(status);
           status.layout().stream()
               .flatMap(layout -> layout.members().stream())
@@ -144,7 +150,8 @@ public record StoreOperator(Loop loop, Network network, String cluster, List<Add
               clusterId,
               layout,
               operator.seeds,
-              answers.stream().map(Message.Status::report).toList()));
+              answers.stream().map(Message.Status::report).toList(),
+              capacities));
     }
   }
 }

@@ -5,7 +5,9 @@ import io.signalbox.store.layout.Layout;
 import io.signalbox.store.layout.Member;
 import io.signalbox.store.layout.Placement;
 import io.signalbox.store.layout.Planner;
+import io.signalbox.store.protocol.Capacities;
 import io.signalbox.store.protocol.GossipView;
+import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.Report;
 import io.signalbox.store.protocol.Rounds;
 import java.time.Duration;
@@ -35,7 +37,12 @@ public final class StoreStatus {
     UNAVAILABLE
   }
 
-  StoreStatus(long clusterId, Optional<Layout> layout, List<Address> seeds, List<Report> reports) {
+  StoreStatus(
+      long clusterId,
+      Optional<Layout> layout,
+      List<Address> seeds,
+      List<Report> reports,
+      List<Message.Capacity> heard) {
     this.clusterId = clusterId;
     this.seeds = seeds;
     this.all = reports;
@@ -49,7 +56,8 @@ public final class StoreStatus {
             (one, next) -> layout.get().places(one.self()) ? one : next);
       }
     }
-    this.view = layout.map(it -> new GossipView(it, members, 0, List.of(), List.of()));
+    Capacities capacities = Capacities.of(heard, members.keySet());
+    this.view = layout.map(it -> new GossipView(it, members, 0, List.of(), List.of(), capacities));
   }
 
   /** The layout and its members' reports, unless no node that answers belongs to a store. */
@@ -101,7 +109,7 @@ public final class StoreStatus {
       int serving = spare(replicas, node -> serves(node, number));
       // A replica that is catching up logs new writes all the same, and one is enough to read from.
       boolean getsBy =
-          spare(replicas, this::runs) >= 0
+          spare(replicas, this::logs) >= 0
               && replicas.stream().anyMatch(node -> serves(node, number));
       spare = Math.min(spare, getsBy ? Math.max(0, serving) : -1);
     }
@@ -264,13 +272,17 @@ public final class StoreStatus {
         .isPresent();
   }
 
+  private boolean logs(int node) {
+    return runs(node) && !view.orElseThrow().data(node).obstacle().equals(Report.Data.OUT_OF_ROOM);
+  }
+
   private boolean votes(int node) {
     return runs(node) && view.orElseThrow().order(node).isJoined();
   }
 
   private boolean serves(int node, int partition) {
     Report.Data data = view.orElseThrow().data(node);
-    return runs(node)
+    return logs(node)
         && data.roundOf(partition) != Report.Data.ABSENT
         && periodsBehind(data.appliedRound()) <= 1;
   }

@@ -7,14 +7,23 @@ import io.signalbox.contract.Limits;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Transaction;
+import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.store.protocol.StoreTuning;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Past a high-water mark the store refuses what grows, and goes on with everything else. */
 class FullStoreTest {
   private static final int MARK_BYTES = 20 << 20;
   private static final byte[] VALUE = new byte[Limits.MAX_VALUE_BYTES];
+
+  /** The sizes on disk are those of production, divided by 64. */
+  private static final StoreTuning SCALED =
+      new StoreTuning(
+          96, 1 << 10, 1 << 20, 4 << 20, 32 << 20, 1 << 20, 256 << 10, Long.MAX_VALUE, 8 << 20);
 
   @Test
   void aFullHeapRefusesGrowthAcrossARestartAndClearsByItself() {
@@ -57,6 +66,81 @@ class FullStoreTest {
     story.letPass(1000);
     story.write(10);
     story.assertNothingLost();
+  }
+
+  /** What is only in the log at the mark needs room a second time, in the next checkpoint. */
+  @ParameterizedTest
+  @ValueSource(ints = {32, 96})
+  void aDiskThatWasFilledToItsMarkHasRoomForItsNextCheckpoint(int megabytes) {
+    Story story = withDisksOf(1, megabytes);
+    for (int i = 0; story.commit(set(i)) != Outcome.Aborted.FULL; i++) {
+      story.letPass(50);
+    }
+
+    overwrite(story, 1000);
+  }
+
+  @Test
+  void theLogThatIsKeptForADeadNodeDoesNotFillTheDisksOfTheLiving() {
+    Story story = withDisksOf(3, 24);
+    story.cluster.losePower((story.leader() + 1) % 3);
+
+    overwrite(story, 2000);
+  }
+
+  /** Something else takes the room that a large checkpoint was going to need. */
+  @Test
+  void aCheckpointThatDoesNotFitWaitsForDeletes() {
+    Story story = new Story(1, SCALED.withCheckpointBytes(30 << 20));
+    IntStream.range(0, 250).forEach(i -> story.commit(set(i)));
+    SimulatedDisk disk = story.cluster.disks[0];
+    disk.setCapacityBytes(disk.usedBytes() + (7 << 20));
+    story.letPass(10_000);
+    story.cluster.crash();
+    story.cluster.restart();
+    story.awaitCaughtUp();
+    story.letPass(1000);
+    assertThat(story.commit(set(0))).isEqualTo(Outcome.Aborted.FULL);
+
+    for (int i = 0; i < 250; i++) {
+      var clear = Transaction.blind(List.of(new Mutation.Clear(bigKey(i)))).asEssential();
+      assertThat(story.commit(clear)).isInstanceOf(Outcome.Committed.class);
+    }
+    story.letPass(5000);
+    story.write(10);
+  }
+
+  /** The store goes on growing, since the other two have room. */
+  @Test
+  void aNodeWithASmallerDiskFallsBehindAndCatchesUpWhenItHasRoom() {
+    Story story = new Story(3, SCALED);
+    story.cluster.disks[2].setCapacityBytes(20 << 20);
+    for (int i = 0; i < 300; i++) {
+      assertThat(story.commit(set(i))).isInstanceOf(Outcome.Committed.class);
+      story.letPass(50);
+    }
+    story.write(10);
+    assertThat(story.status().health()).isEqualTo(StoreStatus.Health.FRAGILE);
+
+    story.cluster.disks[2].setCapacityBytes(Long.MAX_VALUE);
+    story.awaitCaughtUp();
+    story.assertNothingLost();
+  }
+
+  private static Story withDisksOf(int nodes, int megabytes) {
+    Story story = new Story(nodes, SCALED);
+    IntStream.range(0, nodes)
+        .forEach(node -> story.cluster.disks[node].setCapacityBytes((long) megabytes << 20));
+    return story;
+  }
+
+  /** Like heartbeats, these add nothing but log. */
+  private static void overwrite(Story story, int times) {
+    var set = Transaction.blind(List.of(new Mutation.Set(Story.key(-1), new byte[20_000])));
+    for (int i = 0; i < times; i++) {
+      assertThat(story.commit(set.asEssential())).isInstanceOf(Outcome.Committed.class);
+      story.letPass(20);
+    }
   }
 
   private static int fill(Story story) {

@@ -185,7 +185,8 @@ class OperatorTest {
     AtomicInteger syncs = new AtomicInteger();
     story.cluster.disks[node].onSync(
         () -> {
-          if (syncs.incrementAndGet() % 100 == 0) {
+          // A write syncs each log in turn. An odd number stalls both, whichever comes first.
+          if (syncs.incrementAndGet() % 51 == 0) {
             story.cluster.process(node).setClock(Duration.ofMillis(50), 1);
           }
         });
@@ -239,6 +240,7 @@ class OperatorTest {
             })
         .isInstanceOf(DiskException.class)
         .hasMessageContaining(name + " is corrupt");
+    assertThat(story.cluster.disks[0].list()).contains(name);
   }
 
   @Test

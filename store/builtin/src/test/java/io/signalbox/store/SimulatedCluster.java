@@ -42,6 +42,8 @@ public final class SimulatedCluster implements StoreUnderTest {
   private final Map<Integer, Map<String, Simulation.SimulatedLoop>> loops = new TreeMap<>();
   private final Map<Integer, StoreNode> nodes = new TreeMap<>();
 
+  private final Map<Integer, String> zones = new TreeMap<>();
+  private final Bottleneck bottleneck;
   private final Map<Route, Long> stuckThrough = new HashMap<>();
 
   private long linksMade;
@@ -62,6 +64,7 @@ public final class SimulatedCluster implements StoreUnderTest {
     this.tuning = tuning;
     simulation = new Simulation(seed);
     network = new SimulatedNetwork(simulation);
+    bottleneck = new Bottleneck(simulation);
     seeds = IntStream.range(0, shape.nodes()).mapToObj(SimulatedCluster::address).toList();
     disks = new SimulatedDisk[shape.nodes() + MAX_ADDED];
     processes = new Simulation.Process[disks.length];
@@ -114,12 +117,14 @@ public final class SimulatedCluster implements StoreUnderTest {
         node,
         StoreNode.start(
             StoreSettings.of("test", itsSeeds, address(node))
-                .withRole(shape.zoneOf(node), node >= shape.orderOnly())
+                .withRole(zones.getOrDefault(node, shape.zoneOf(node)), node >= shape.orderOnly())
                 .withCopies(shape.copies())
                 .withLoops(2, 2)
                 .withTuning(itsTuning),
             name -> named.computeIfAbsent(name, _ -> process.newLoop()),
-            new InterceptedNetwork(network.host(host(node)), this::sender),
+            new InterceptedNetwork(
+                network.host(host(node)),
+                (loop, link) -> bottleneck.before(loop, link, sender(loop, link))),
             disks[node],
             simulation.random()));
   }
@@ -183,6 +188,14 @@ public final class SimulatedCluster implements StoreUnderTest {
   /** From now on a node that is added has its own address among its seeds. */
   public void listAddedNodesAsSeeds() {
     addedNodesListThemselves = true;
+  }
+
+  public void setZoneOfNewNodes(String zone) {
+    IntStream.range(size, disks.length).forEach(node -> zones.put(node, zone));
+  }
+
+  Bottleneck bottleneck() {
+    return bottleneck;
   }
 
   /** See {@link UnrulySender}. */

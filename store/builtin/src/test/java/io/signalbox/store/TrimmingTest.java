@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the two logs must keep, and what is said of that which they have dropped. */
 class TrimmingTest {
@@ -109,6 +111,34 @@ class TrimmingTest {
 
     assertThatNoException().isThrownBy(() -> story.letPass(3000));
     story.assertNothingLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aRestartDoesNotPutOffTheCheckpointThatIsDue(int nodes) {
+    Story story = new Story(nodes, SimulatedCluster.TINY.withCheckpointBytes(1 << 20));
+    for (int life = 0; life < 5; life++) {
+      overwrite(story, 9);
+      story.cluster.crash();
+      story.cluster.restart();
+      story.awaitCaughtUp();
+    }
+
+    assertThat(story.view().data(0).fileRounds()).allMatch(round -> round > 0);
+  }
+
+  @Test
+  void aLightLoadIsCheckpointedBeforeItsLogIsLarge() {
+    Story story = new Story(1, SimulatedCluster.TINY.withCheckpointBytes(4 << 20));
+    overwrite(story, 9);
+    story.letPass(65_000);
+
+    assertThat(story.view().data(0).fileRounds()).allMatch(round -> round > 0);
+  }
+
+  private static void overwrite(Story story, int times) {
+    var set = Transaction.blind(List.of(new Mutation.Set(Story.key(-1), new byte[90_000])));
+    IntStream.range(0, times).forEach(_ -> story.commit(set));
   }
 
   private static CountResult figureAt(Story story, long version, long versionstamp) {

@@ -10,6 +10,7 @@ import io.signalbox.store.layout.Layout;
 import io.signalbox.store.layout.Member;
 import io.signalbox.store.layout.Placement;
 import io.signalbox.store.layout.Planner;
+import io.signalbox.store.protocol.Capacities;
 import io.signalbox.store.protocol.GossipView;
 import io.signalbox.store.protocol.Report;
 import java.time.Duration;
@@ -66,21 +67,25 @@ public final class Resizing {
 
   /** Has the member drained, and returns once it is gone. It need not be running. */
   public StoreStatus remove(int node) {
-    status();
-    refuseIfUnsafe(node);
+    refuseIfUnsafe(node, status());
     return follow(
         (operator, done) -> operator.remove(node, done),
-        _ -> {
+        status -> {
           Optional<Member> member = newest.orElseThrow().member(node);
           // Somebody else's removal may have come first.
-          member.ifPresent(_ -> refuseIfUnsafe(node));
+          member.ifPresent(_ -> refuseIfUnsafe(node, status));
           return member.isEmpty();
         });
   }
 
-  private void refuseIfUnsafe(int node) {
+  private void refuseIfUnsafe(int node, StoreStatus status) {
     Layout layout = newest.orElseThrow();
-    Optional<String> objection = Planner.objectionToRemoving(layout, node);
+    Optional<String> objection =
+        status
+            .view()
+            .map(GossipView::capacities)
+            .orElse(Capacities.UNKNOWN)
+            .objectionToRemoving(layout, node);
     if (objection.isPresent() && layout.member(node).filter(Member::leaving).isEmpty()) {
       throw new CommandFailure("cannot remove node " + (node + 1) + ": " + objection.get());
     }
@@ -145,7 +150,9 @@ public final class Resizing {
             .filter(member -> !member.leaving() && view.report(member.id()).isEmpty())
             .map(member -> "node " + (member.id() + 1))
             .collect(Collectors.joining(" or "));
-    return Optional.of("there is no answer from " + silent).filter(_ -> !silent.isEmpty());
+    return Optional.of("there is no answer from " + silent)
+        .filter(_ -> !silent.isEmpty())
+        .or(view::objectionToMoving);
   }
 
   private static String progressOf(StoreStatus status) {

@@ -1,8 +1,8 @@
 package io.signalbox.store.disk;
 
-import java.util.OptionalInt;
 import io.signalbox.runtime.Disk;
 import java.nio.ByteBuffer;
+import java.util.OptionalInt;
 import java.util.function.BiConsumer;
 
 /**

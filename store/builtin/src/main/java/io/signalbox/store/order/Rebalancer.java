@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -94,6 +95,7 @@ final class Rebalancer {
               .or(
                   () ->
                       settled(isDead -> Planner.replicas(layout, isDead))
+                          .map(wanted -> affordable(layout, wanted, view))
                           .flatMap(wanted -> movePartitions(layout, wanted, view, round)));
     }
     viewsSinceStep = next.isPresent() ? 0 : viewsSinceStep;
@@ -131,7 +133,7 @@ final class Rebalancer {
     Optional<Integer> removal = removals.stream().findFirst();
     removal.ifPresent(removals::remove);
     removal
-        .filter(node -> Planner.objectionToRemoving(layout, node).isEmpty())
+        .filter(node -> mayRemove(node, layout, view))
         .ifPresent(node -> members.replaceAll(it -> it.id() == node ? it.asLeaving() : it));
     int id = layout.nextId();
     for (Member applicant : view.applicants()) {
@@ -145,6 +147,14 @@ final class Rebalancer {
     return members.equals(layout.members())
         ? Optional.empty()
         : Optional.of(layout.withMembers(List.copyOf(members)));
+  }
+
+  private static boolean mayRemove(int node, Layout layout, GossipView view) {
+    Optional<String> objection = view.capacities().objectionToRemoving(layout, node);
+    objection
+        .filter(_ -> layout.member(node).filter(it -> !it.leaving()).isPresent())
+        .ifPresent(it -> LOG.warn("Not removing node {}: {}", node + 1, it));
+    return objection.isEmpty();
   }
 
   /**
@@ -189,6 +199,21 @@ final class Rebalancer {
 
   private static boolean isNearTheEnd(GossipView view, int node) {
     return view.order(node).lastRound() >= view.requiredRound();
+  }
+
+  /** Of a plan that does not fit, as after a change of zones, only what has begun is carried on. */
+  private static List<List<Integer>> affordable(
+      Layout layout, List<List<Integer>> wanted, GossipView view) {
+    if (view.capacities().objectionTo(layout, wanted).isEmpty()) {
+      return wanted;
+    }
+    return IntStream.range(0, layout.partitions())
+        .mapToObj(
+            it ->
+                layout.placements().get(it).incoming().equals(wanted.get(it))
+                    ? wanted.get(it)
+                    : layout.replicas(it))
+        .toList();
   }
 
   private Optional<Layout> movePartitions(

@@ -23,18 +23,30 @@ import java.util.function.ToLongFunction;
  * @param requiredRound a node that has not applied this round is lagging: see {@link LagDetector}
  * @param applicants nodes that ask to be admitted
  * @param seeds those that this node will have at its next start
+ * @param capacities of the nodes in {@code reports}
  */
 public record GossipView(
     Layout layout,
     Map<Integer, Report> reports,
     long requiredRound,
     List<Member> applicants,
-    List<Address> seeds) {
+    List<Address> seeds,
+    Capacities capacities) {
   /** A disk or a link is slow if it takes this many times as long as others, plus a margin. */
   private static final int SLOW_FACTOR = 3;
 
   private static final int SLOW_DISK_MARGIN_MICROS = 3_000;
   private static final int SLOW_LINK_MARGIN_MICROS = 10_000;
+
+  /** A view in which no node has told its capacity. */
+  public GossipView(
+      Layout layout,
+      Map<Integer, Report> reports,
+      long requiredRound,
+      List<Member> applicants,
+      List<Address> seeds) {
+    this(layout, reports, requiredRound, applicants, seeds, Capacities.UNKNOWN);
+  }
 
   public Optional<Report> report(int node) {
     return Optional.ofNullable(reports.get(node));
@@ -71,6 +83,11 @@ public record GossipView(
   /** The same for each partition's replicas. */
   public List<List<Integer>> wantedReplicas() {
     return Planner.replicas(layout, this::isSilent);
+  }
+
+  /** Why the partitions are not moving to those, if that is for want of room. */
+  public Optional<String> objectionToMoving() {
+    return capacities.objectionTo(layout, wantedReplicas());
   }
 
   public boolean hearsAll() {
@@ -156,7 +173,8 @@ public record GossipView(
 
   /**
    * Whether growth must be refused. One node's heap is enough for that, since it could not start
-   * again with more. A node whose disk fills merely stops, which matters once too many would.
+   * again with more. A node whose disk fills merely falls behind, which matters once too many
+   * would.
    */
   public boolean isFull() {
     return reports.values().stream().anyMatch(report -> report.data().heapIsFull())

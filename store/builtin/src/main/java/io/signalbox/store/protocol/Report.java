@@ -82,6 +82,9 @@ public record Report(
       List<Long> fileRounds) {
     public static final long ABSENT = -1;
 
+    /** The obstacle of a node that logs no sections for now, since they would fill its disk. */
+    public static final String OUT_OF_ROOM = "waiting for room on its disk";
+
     public static final Data NONE =
         new Data("loading its checkpoint", 0, 0, 0, 0, 0, false, false, List.of(), List.of());
 

@@ -97,6 +97,10 @@ final class Applier {
     return !loading && applied.round() >= recoveredRound;
   }
 
+  boolean hasPeers() {
+    return !isAlone();
+  }
+
   /** The last entry that every shard has applied. */
   Position applied() {
     return applied;
@@ -134,7 +138,8 @@ final class Applier {
 
   /** The first {@link #load}, once it has the order log that was on disk. */
   void recover() {
-    // An only voter has committed all that it has synced, whether or not it has had time to note it.
+    // An only voter has committed all that it has synced, whether or not it has had time to note
+    // it.
     recoveredRound = isOnlyVoter() ? log.last().round() : commitRound;
     load();
   }
@@ -187,7 +192,8 @@ final class Applier {
     fetcher.tick(view);
     Optional<ApplyStep.Part> blocker = loading ? Optional.empty() : lookahead.blocker(commitRound);
     stuckTicks = blocker.isPresent() ? stuckTicks + 1 : 0;
-    askedTicks = blocker.filter(part -> !isInterrupted(part, view)).isPresent() ? askedTicks + 1 : 0;
+    askedTicks =
+        blocker.filter(part -> !isInterrupted(part, view)).isPresent() ? askedTicks + 1 : 0;
     witnesses.tick(view);
     blocker.ifPresent(part -> unblock(part, view));
     hasCaughtUp |= !loading && applied.round() >= view.requiredRound();

@@ -36,10 +36,20 @@ final class Checkpoints {
    */
   private static final long MIN_BYTES_PER_SECOND = 32 << 20;
 
+  private static final int TIGHT_PACE_FACTOR = 4;
+
   /**
    * With no peer to copy from for this long, the node's own older checkpoint is the best there is.
    */
   private static final int RELOAD_TICKS = 60;
+
+  /**
+   * Under a light load the log takes hours to reach its size, and its many small writes are slow to
+   * replay. So after this long, this many times less of it is enough.
+   */
+  private static final long LIGHT_LOAD_TICKS = Duration.ofMinutes(1).dividedBy(NodeContext.TICK);
+
+  private static final int LIGHT_LOAD_FACTOR = 8;
 
   private final NodeContext context;
   private final Loop files;
@@ -48,6 +58,7 @@ final class Checkpoints {
   private final SectionLog sections;
   private final Shards shards;
   private final Applier applier;
+  private final Room room;
   private final long[] fileBytes;
   private final Timeout copyPatience = PartitionCopy.newPatience();
 
@@ -59,6 +70,8 @@ final class Checkpoints {
   /** A file from before this round is to be written again. */
   private long dueRound;
 
+  private long ticksSinceDue;
+  private long sectionWeightWhenDue;
   private long dueSectionWeight;
   private long dueOrderWeight;
   private long lastSectionWeight;
@@ -71,7 +84,8 @@ final class Checkpoints {
       LocalPartitions localPartitions,
       SectionLog sections,
       Shards shards,
-      Applier applier) {
+      Applier applier,
+      Room room) {
     this.context = context;
     this.files = files;
     this.log = log;
@@ -79,6 +93,7 @@ final class Checkpoints {
     this.sections = sections;
     this.shards = shards;
     this.applier = applier;
+    this.room = room;
     this.fileBytes = new long[context.firstLayout().partitions()];
     scheduleNext();
   }
@@ -91,14 +106,17 @@ final class Checkpoints {
         Math.max(
             MIN_BYTES_PER_SECOND, 2 * logged * Duration.ofSeconds(1).dividedBy(NodeContext.TICK));
     copy.ifPresent(it -> it.tick(newView));
+    ticksSinceDue++;
     boolean isDue =
         sections.appendedWeight() >= dueSectionWeight
+            || isDueEarly()
             || applier.appliedWeight() >= dueOrderWeight
             || newView.leadersLog().isFull();
     // A node that is catching up would checkpoint a round that is soon far behind.
+    boolean isCurrent =
+        applier.hasReplayed() && applier.applied().round() >= newView.requiredRound();
     if (isDue
-        && applier.hasReplayed()
-        && applier.applied().round() >= newView.requiredRound()
+        && (isCurrent || (room.isExhausted() && !applier.isLoading() && applier.hasPeers()))
         && stale().findAny().isEmpty()) {
       dueRound = applier.applied().round();
       scheduleNext();
@@ -118,10 +136,21 @@ final class Checkpoints {
    */
   private void scheduleNext() {
     long interval = Math.max(LongStream.of(fileBytes).sum(), context.tuning().checkpointBytes());
+    ticksSinceDue = 0;
+    sectionWeightWhenDue = sections.appendedWeight();
     double factor = context.random().nextDouble(1, 2);
     dueSectionWeight = sections.appendedWeight() + (long) (factor * interval);
     dueOrderWeight =
         applier.appliedWeight() + (long) (factor * context.tuning().checkpointOrderBytes());
+  }
+
+  private boolean isDueEarly() {
+    long logged = sections.appendedWeight() - sectionWeightWhenDue;
+    long dataBytes = shards.sizes().stream().mapToLong(Partition.Size::dataBytes).sum();
+    long lightBytes = Math.max(dataBytes, context.tuning().checkpointBytes() / LIGHT_LOAD_FACTOR);
+    return (ticksSinceDue >= LIGHT_LOAD_TICKS && logged >= lightBytes)
+        || (room.isTight() && logged >= room.tightLogBytes())
+        || (room.isExhausted() && logged > 0);
   }
 
   private void next() {
@@ -134,17 +163,26 @@ final class Checkpoints {
             .filter(this::hasUnwantedFile)
             .findFirst();
     OptionalInt copiable = missing().filter(partition -> !donors(partition).isEmpty()).findFirst();
+    if (copiable.isPresent()) {
+      ticksWithoutDonor = 0;
+    }
     if (unwanted.isPresent()) {
       delete(unwanted.getAsInt());
-    } else if (copiable.isPresent()) {
+    } else if (copiable.isPresent() && hasRoomFor(copiable.getAsInt())) {
       copy(copiable.getAsInt());
     } else if (ticksWithoutDonor > RELOAD_TICKS) {
       LOG.info("Going back to its own checkpoint, since no peer has a newer one");
       ticksWithoutDonor = 0;
       applier.load();
     } else {
-      stale().findFirst().ifPresent(this::write);
+      stale().limit(1).filter(room::mayCheckpoint).findFirst().ifPresent(this::write);
     }
+  }
+
+  private boolean hasRoomFor(int partition) {
+    return room.mayCopy(
+        view.orElseThrow().capacities().sizeOf(partition),
+        applier.layout().replicas(partition).contains(context.self()));
   }
 
   /** Those of which this node is a replica come first: the others only help a move along. */
@@ -245,7 +283,8 @@ final class Checkpoints {
 
   private void write(int partition) {
     busy = true;
-    long pace = bytesPerSecond;
+    // On a tight disk it is a race against the log.
+    long pace = room.isTight() ? TIGHT_PACE_FACTOR * bytesPerSecond : bytesPerSecond;
     shards.snapshot(
         partition,
         0,
@@ -275,21 +314,22 @@ final class Checkpoints {
                           () -> writeNextBlock(partition, source, tempFile, pace));
                       tempFile.add(block);
                     } else {
-                      publish(partition, source.position(), tempFile);
+                      publish(partition, source, tempFile);
                     }
                   });
             });
   }
 
-  private void publish(int partition, Position position, BlockFile.TempFile tempFile) {
+  private void publish(int partition, PartitionFile source, BlockFile.TempFile tempFile) {
     long bytes = tempFile.size();
     tempFile.finish();
     tempFile.publish();
+    shards.loopOf(partition).execute(source::onSaved);
     context
         .loop()
         .execute(
             () -> {
-              onWritten(partition, position, bytes);
+              onWritten(partition, source.position(), bytes);
               onDone();
             });
   }

@@ -1,13 +1,15 @@
 package io.signalbox.store.replica;
 
-import java.util.BitSet;
 import io.signalbox.runtime.Invariant;
+import io.signalbox.store.layout.Layout;
 import io.signalbox.store.layout.ReplicaSets;
 import io.signalbox.store.protocol.Position;
 import io.signalbox.store.protocol.Report;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -111,10 +113,18 @@ final class LocalPartitions {
     return rounds;
   }
 
-  /** The oldest checkpoint of a partition that belongs here, if any does. */
-  OptionalLong oldestFileRound() {
+  /**
+   * The oldest checkpoint of a partition that belongs here, if any does. One that is only to come
+   * here needs no log until its copy begins, which may be long if there is no room for it.
+   */
+  OptionalLong oldestFileRound(Layout layout) {
+    IntPredicate isToCome =
+        partition ->
+            states[partition] == State.MISSING
+                && layout.placements().get(partition).incoming().contains(self)
+                && !layout.replicas(partition).contains(self);
     return partitions()
-        .filter(partition -> states[partition] != State.ELSEWHERE)
+        .filter(partition -> states[partition] != State.ELSEWHERE && !isToCome.test(partition))
         .mapToLong(partition -> files[partition].round())
         .min();
   }

@@ -38,10 +38,26 @@ final class Partition {
   /** Rounds that checkpoints and copies are reading, however old they get. */
   private final List<Long> pinnedRounds = new ArrayList<>();
 
+  /** What its data took at the round of its checkpoint. */
+  long savedBytes;
+
+  /**
+   * @param dataBytes what it takes without its past, which is more than its checkpoint would
+   * @param unsavedBytes how much that has grown since its checkpoint
+   */
+  record Size(long dataBytes, long unsavedBytes) {
+    static final Size NONE = new Size(0, 0);
+  }
+
   Partition(Position first, int expectedGroups) {
     this.first = first;
     this.firstRound = first.round();
     this.groups = new GroupIndex(expectedGroups);
+  }
+
+  Size size() {
+    long bytes = groups.heapBytes() + undoLog.pageBytes();
+    return new Size(bytes, Math.max(0, bytes - savedBytes));
   }
 
   /** An estimate of the memory that it takes. */

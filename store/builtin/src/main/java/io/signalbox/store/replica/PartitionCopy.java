@@ -59,7 +59,9 @@ final class PartitionCopy {
     ask();
   }
 
-  /** How long to wait for a piece. One serves for all of a node's attempts, so that it can learn. */
+  /**
+   * How long to wait for a piece. One serves for all of a node's attempts, so that it can learn.
+   */
   static Timeout newPatience() {
     return new Timeout(PATIENCE_TICKS, MAX_PATIENCE_TICKS);
   }

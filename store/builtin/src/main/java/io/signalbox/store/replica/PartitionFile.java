@@ -21,6 +21,7 @@ final class PartitionFile {
   private final Partition partition;
   private final Position position;
   private final int blockBytes;
+  private final long dataBytes;
   private final ArrayDeque<KeyGroup> bucket = new ArrayDeque<>();
   private boolean begun;
   private boolean closed;
@@ -35,6 +36,7 @@ final class PartitionFile {
     this.partition = partition;
     this.position = position;
     this.blockBytes = blockBytes;
+    this.dataBytes = partition.size().dataBytes();
     partition.pin(position.round());
   }
 
@@ -56,6 +58,7 @@ final class PartitionFile {
           group.restore(new PackedRows(rows, 0, rows.length), partition.undoLog);
         }
       }
+      partition.savedBytes = partition.size().dataBytes();
       return new Loaded(partition, position, bytes);
     }
   }
@@ -86,6 +89,11 @@ final class PartitionFile {
       close();
     }
     return out.finish();
+  }
+
+  /** Its blocks have become the partition's checkpoint. */
+  void onSaved() {
+    partition.savedBytes = dataBytes;
   }
 
   /** Lets the partition forget the round. Harmless if it has been done. */

@@ -1,7 +1,5 @@
 package io.signalbox.store.replica;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.signalbox.store.protocol.GossipView;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.NodeContext;
@@ -9,8 +7,10 @@ import io.signalbox.store.protocol.Section;
 import io.signalbox.store.protocol.SectionId;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;

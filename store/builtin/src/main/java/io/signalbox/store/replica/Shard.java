@@ -107,11 +107,15 @@ final class Shard {
         tails.put(cursor, cursor.read(current(cursor.partition), applied.round()));
       }
     }
+    return new Applied(tails, heapBytes());
+  }
+
+  long heapBytes() {
     long heapBytes = 0;
     for (Partition partition : partitions) {
       heapBytes += partition == null ? 0 : partition.heapBytes();
     }
-    return new Applied(tails, heapBytes);
+    return heapBytes;
   }
 
   /** What need not hold up the data loop. */
@@ -125,8 +129,11 @@ final class Shard {
     }
   }
 
-  /** Replaces its partitions with their checkpoints, and tells where each of those is from. A damaged
-   * one is from the start, and stays on disk: it may be the only copy, and need not be beyond repair. */
+  /**
+   * Replaces its partitions with their checkpoints, and tells where each of those is from. A
+   * damaged one is from the start, and stays on disk: it may be the only copy, and need not be
+   * beyond repair.
+   */
   Map<Integer, Position> load(Disk disk, Consumer<CorruptionException> onDamage) {
     Arrays.fill(partitions, null);
     awaitingCopy.clear();
@@ -147,6 +154,18 @@ final class Shard {
       }
     }
     return files;
+  }
+
+  /** Of each partition that it owns, loaded or not. */
+  Map<Integer, Partition.Size> sizes() {
+    Map<Integer, Partition.Size> sizes = new HashMap<>();
+    for (int number = 0; number < partitions.length; number++) {
+      if (isOwn[number]) {
+        sizes.put(
+            number, partitions[number] instanceof Partition it ? it.size() : Partition.Size.NONE);
+      }
+    }
+    return sizes;
   }
 
   void drop(int number) {

@@ -93,6 +93,10 @@ final class UndoLog {
     pageBytes += bytes;
   }
 
+  long pageBytes() {
+    return pageBytes;
+  }
+
   /** About what the pages take, and this log itself. */
   long heapBytes() {
     return pageBytes + (long) Math.max(0, chunks.size() - 1) * CHUNK_BYTES;

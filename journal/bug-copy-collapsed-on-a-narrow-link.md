@@ -1,0 +1,13 @@
+# An empty node never caught up over a narrow link
+
+2027-01-05 · current
+
+**How it showed.** At 5 Mbit/s the link carried 74 MB in two minutes, and the node had none of its data.
+
+**Cause.** It asked for a piece every 50 or 200 ms, the donor sent half a megabyte each time, and the copy was given up after 2 s.
+
+**Fix.** `Timeout` learns from the answers, and doubles when it expires. One says when a donor sends a piece again, one when a copy is given up, and one when a peer is asked for sections again.
+
+**Cost.** A donor whose peer has died keeps a round of one partition readable for 15 s, where it was 5.
+
+**Test.** `CatchingUpTest.anEmptyNodeCatchesUpOverANarrowLinkWithoutFloodingIt`.

@@ -1,0 +1,14 @@
+# A forced replica skipped writes that a paused peer had
+
+2027-01-05 · current
+
+**How it showed.** After `force-rejoin` with sound disks, the survivor paused for 2 s while the forced node caught up. That node passed over acknowledged writes, and served without them.
+
+**Cause.** "No peer has this section" meant "every peer that is heard now has denied it", which is true of none.
+
+**Fix.** `Witnesses` notes who was alive in the 10 s before the force, or has been since. A section is skipped only while all of those are heard and have loaded their checkpoints.
+A denial ends when its peer goes quiet, an answer that merely repeats a late one is no denial, and partitions that a peer can replace are copied first.
+
+**Cost.** If a witness dies for good during the catching up, the operator must force again. A skip can wait for 10 s.
+
+**Test.** `CatchingUpTest.aForcedReplicaPassesOverNoWriteThatAnAbsentPeerHas`.

@@ -1,0 +1,89 @@
+package io.signalbox.store.protocol;
+
+import io.signalbox.store.layout.Layout;
+import io.signalbox.store.layout.Planner;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * How large the partitions are, and how much each node can hold, as far as they have said. It tells
+ * whether a plan fits before anything moves. Immutable.
+ */
+public record Capacities(Map<Integer, Message.Capacity> byNode) {
+  public static final Capacities UNKNOWN = new Capacities(Map.of());
+
+  /**
+   * A store that is full must still be able to replace a node, and no two shares are quite even.
+   */
+  private static final double UNEVENNESS = 1.05;
+
+  private static final double MOST_FILL = 1.25;
+
+  /** Those of these nodes alone. */
+  public static Capacities of(Collection<Message.Capacity> heard, Collection<Integer> nodes) {
+    Map<Integer, Message.Capacity> byNode = new TreeMap<>();
+    heard.stream().filter(it -> nodes.contains(it.node())).forEach(it -> byNode.put(it.node(), it));
+    return new Capacities(byNode);
+  }
+
+  /** Zero if no node has said. */
+  public long sizeOf(int partition) {
+    return byNode.values().stream()
+        .map(Message.Capacity::partitionBytes)
+        .mapToLong(sizes -> partition < sizes.size() ? sizes.get(partition) : 0)
+        .max()
+        .orElse(0);
+  }
+
+  /** Why the node may not be removed, in the operator's words. Empty if it may. */
+  public Optional<String> objectionToRemoving(Layout layout, int node) {
+    Layout without =
+        layout.withMembers(
+            layout.members().stream().map(it -> it.id() == node ? it.asLeaving() : it).toList());
+    return Planner.objectionToRemoving(layout, node)
+        .or(() -> objectionTo(layout, Planner.replicas(without, _ -> false)));
+  }
+
+  /**
+   * Why the partitions may not move to these replicas. No node may be filled past its mark, unless
+   * another is as full already.
+   */
+  public Optional<String> objectionTo(Layout layout, List<List<Integer>> plan) {
+    long[] sizes = IntStream.range(0, layout.partitions()).mapToLong(this::sizeOf).toArray();
+    double fullest =
+        byNode.values().stream()
+            .filter(it -> it.dataBytes() > 0)
+            .mapToDouble(it -> (double) share(it.node(), layout::replicas, sizes) / it.dataBytes())
+            .max()
+            .orElse(0);
+    double mostFill = Math.clamp(UNEVENNESS * fullest, 1, MOST_FILL);
+    for (int node : layout.ids()) {
+      long planned = share(node, plan::get, sizes);
+      if (byNode.get(node) instanceof Message.Capacity it
+          && planned > mostFill * it.dataBytes()
+          && planned > share(node, layout::replicas, sizes)) {
+        return Optional.of(
+            ("node %d would have to hold %d MB, and has room for %d MB: add a node, delete data,"
+                    + " or give it a larger heap or disk")
+                .formatted(node + 1, Math.ceilDiv(planned, 1 << 20), it.dataBytes() >> 20));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Every node that holds anything also holds the last partition, that of the broadcast groups. */
+  private static long share(int node, IntFunction<List<Integer>> replicas, long[] sizes) {
+    int[] held =
+        IntStream.range(0, sizes.length - 1)
+            .filter(it -> replicas.apply(it).contains(node))
+            .toArray();
+    return held.length == 0
+        ? 0
+        : IntStream.of(held).mapToLong(it -> sizes[it]).sum() + sizes[sizes.length - 1];
+  }
+}

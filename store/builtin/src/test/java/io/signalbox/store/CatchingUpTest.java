@@ -1,0 +1,119 @@
+package io.signalbox.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Outcome;
+import io.signalbox.contract.ReadResult;
+import io.signalbox.contract.Transaction;
+import io.signalbox.store.protocol.StoreTuning;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A replica that is behind gets what it lacks, and no more, however badly it hears its peers. */
+class CatchingUpTest {
+  /** How the only peer that has the writes is away for a while. */
+  enum Absence {
+    PAUSE,
+    CUT,
+    RESTART
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aForcedReplicaPassesOverNoWriteThatAnAbsentPeerHas(Absence absence) {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    SimulatedCluster cluster = story.cluster;
+    int survivor = story.leader();
+    int behind = (survivor + 1) % 3;
+    int dead = (survivor + 2) % 3;
+    cluster.losePower(behind);
+    story.write(3000);
+    story.letPass(500);
+    cluster.losePower(dead);
+    cluster.start(behind);
+    story.letPass(2000);
+    delaySections(cluster, survivor);
+    story.forceRejoin();
+    story.letPass(1000);
+
+    switch (absence) {
+      case PAUSE -> cluster.process(survivor).pause();
+      case CUT -> cluster.cut(survivor);
+      case RESTART -> cluster.losePower(survivor);
+    }
+    story.letPass(15_000);
+    switch (absence) {
+      case PAUSE -> cluster.process(survivor).resume();
+      case CUT -> cluster.network.healAll();
+      case RESTART -> {
+        cluster.start(survivor);
+        story.letPass(2000);
+        story.forceRejoin();
+      }
+    }
+    story.letPass(20_000);
+
+    long version = story.tryFreshVersion().orElseThrow();
+    story.client = cluster.connect();
+    cluster.network.cut("client-2", SimulatedCluster.host(survivor));
+    assertThat(((ReadResult.Found) story.readAll(version)).pages())
+        .allMatch(page -> page.value() != null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4000, 8000})
+  void aReplicaThatIsCutOffWhileItFetchesCopiesNothing(int millis) {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    SimulatedCluster cluster = story.cluster;
+    int behind = (story.leader() + 1) % 3;
+    cluster.losePower(behind);
+    story.write(3000);
+    story.letPass(500);
+    delaySections(cluster, (behind + 1) % 3);
+    delaySections(cluster, (behind + 2) % 3);
+    cluster.start(behind);
+    story.letPass(1000);
+    cluster.cut(behind);
+    story.letPass(millis);
+    cluster.network.healAll();
+    story.awaitCaughtUp();
+
+    assertThat(cluster.disks[behind].list()).noneMatch(name -> name.startsWith("partition-"));
+    story.assertNothingLost();
+  }
+
+  /** A piece takes a quarter of a second, one second, or four. */
+  @ParameterizedTest
+  @ValueSource(ints = {128_000, 32_000, 8000})
+  void anEmptyNodeCatchesUpOverANarrowLinkWithoutFloodingIt(int bytesPerSecond) {
+    int dataBytes = 1_200_000;
+    Story story =
+        new Story(
+            3, new StoreTuning(12, 1 << 10, 16 << 10, 64 << 10, 0, 1 << 20, 16 << 10, 1L << 40, 0));
+    for (int i = 0; i < dataBytes / 1000; i++) {
+      var set = new Mutation.Set(Story.key(i), new byte[1000]);
+      assertThat(story.commit(Transaction.blind(List.of(set))))
+          .isInstanceOf(Outcome.Committed.class);
+    }
+    story.letPass(2000);
+    int empty = (story.leader() + 1) % 3;
+    story.cluster.losePower(empty);
+    story.cluster.wipe(empty);
+    story.cluster.bottleneck().narrow(empty, bytesPerSecond);
+    story.cluster.start(empty);
+    story.letPass((int) (2000L * dataBytes / bytesPerSecond));
+
+    assertThat(story.status().describe(empty)).isEqualTo("serving");
+
+    assertThat(story.cluster.bottleneck().carriedBytes()).isLessThan(2L * dataBytes);
+  }
+
+  /** So that a peer knows of committed writes for a while before it can fetch them. */
+  private static void delaySections(SimulatedCluster cluster, int node) {
+    cluster.loops(node).get("store-reads").stall(Duration.ofMillis(1500));
+  }
+}

@@ -1,0 +1,186 @@
+package io.signalbox.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.signalbox.fakes.SimulatedDisk;
+import io.signalbox.runtime.Disk;
+import io.signalbox.runtime.DiskException;
+import io.signalbox.store.protocol.StoreTuning;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A node whose own files show that it has lost writes says so, and destroys no only copy. */
+class DamagedDiskTest {
+  /** The logs are trimmed as soon as a checkpoint allows, which makes that the only copy. */
+  private static final StoreTuning NO_ROOM = StoreTuning.small(1 << 10, 1 << 10, 0);
+
+  /** Ways to lose the end of an order log, all of which leave one that looks sound. */
+  enum Loss {
+    HALF_A_FILE,
+    NEWEST_FILE,
+    ALL_FILES;
+
+    void happenTo(SimulatedDisk disk) {
+      String last = inUse(disk, "order").getLast();
+      if (this == HALF_A_FILE) {
+        disk.open(last).truncate(disk.writtenBytes(last) / 2);
+      }
+      disk.list().stream()
+          .filter(it -> it.startsWith("order.log"))
+          .filter(it -> this == ALL_FILES || (this == NEWEST_FILE && it.compareTo(last) >= 0))
+          .forEach(disk::delete);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aLoneNodeWhoseOrderLogHasLostItsEndStopsAndChangesNothing(Loss loss) {
+    Story story = crashedAfterWriting(1, 100);
+    SimulatedDisk disk = story.cluster.disks[0];
+    loss.happenTo(disk);
+    Map<String, ByteBuffer> before = contents(disk, "");
+
+    assertStops(story, "order.log.* is corrupt: it ends at round");
+    assertThat(contents(disk, "")).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void votersWhoseOrderLogsHaveAllLostTheirEndsWaitForTheOperator(Loss loss) {
+    Story story = crashedAfterWriting(3, 1100);
+    for (int node = 0; node < 3; node++) {
+      loss.happenTo(story.cluster.disks[node]);
+    }
+    story.cluster.restart();
+
+    assertThat(story.tryFreshVersion()).isEmpty();
+    assertThat(story.status().render()).contains("most replicas have lost their logs");
+  }
+
+  /** As on a disk of version 0.2, nothing says how far the order log had come. */
+  @Test
+  void aStoreThatHasSectionsIsNotNew() {
+    Story story = crashedAfterWriting(1, 100);
+    story.cluster.disks[0].delete("committed");
+    Loss.ALL_FILES.happenTo(story.cluster.disks[0]);
+    story.cluster.restart();
+
+    assertThat(story.tryFreshVersion()).isEmpty();
+  }
+
+  @Test
+  void aLoneNodeKeepsADamagedCheckpointAndServesOnceThatIsMended() {
+    Story story = new Story(1, NO_ROOM);
+    story.write(200);
+    story.letPass(2000);
+    story.cluster.crash();
+    SimulatedDisk disk = story.cluster.disks[0];
+    flip(disk, "partition-3", 40);
+
+    assertStops(story, "partition-3 is corrupt");
+    assertStops(story, "partition-3 is corrupt");
+    flip(disk, "partition-3", 40);
+    story.cluster.restart();
+    story.assertNothingLost();
+  }
+
+  /** Only the order log can tell it from a write that a crash has torn. */
+  @Test
+  void aLoneNodeDoesNotCutOffItsLastSectionIfThatIsDamaged() {
+    Story story = crashedAfterWriting(1, 100);
+    SimulatedDisk disk = story.cluster.disks[0];
+    String last = inUse(disk, "sections").getLast();
+    int offset = disk.writtenBytes(last) - 3;
+    flip(disk, last, offset);
+    Map<String, ByteBuffer> before = contents(disk, "sections");
+
+    assertStops(story, "sections.log.* is corrupt");
+    assertThat(contents(disk, "sections")).isEqualTo(before);
+    flip(disk, last, offset);
+    story.cluster.restart();
+    story.assertNothingLost();
+  }
+
+  @Test
+  void aMemberThatHasNeitherAVoteNorDataIsNoReasonToDropAnOrderLog() {
+    Story story = new Story(1, Story.NO_CHECKPOINTS);
+    story.cluster.add();
+    story.letPass(3000);
+    story.write(50);
+    story.cluster.crash();
+    SimulatedDisk disk = story.cluster.disks[0];
+    String first = inUse(disk, "order").getFirst();
+    flip(disk, first, 40);
+
+    assertStops(story, first + " is corrupt");
+    flip(disk, first, 40);
+    story.cluster.restart();
+    story.assertNothingLost();
+  }
+
+  @Test
+  void aDamagedOrderLogIsKeptUntilAPeerHasReplacedIt() {
+    Story story = crashedAfterWriting(3, 100);
+    SimulatedDisk disk = story.cluster.disks[0];
+    String first = inUse(disk, "order").getFirst();
+    flip(disk, first, 40);
+    story.cluster.start(0);
+    story.cluster.start(1);
+    story.letPass(2000);
+    assertThat(disk.list()).contains("damaged-" + first);
+
+    story.cluster.start(2);
+    story.awaitCaughtUp();
+    assertThat(disk.list()).noneMatch(it -> it.startsWith("damaged-"));
+    story.assertNothingLost();
+  }
+
+  private static Story crashedAfterWriting(int nodes, int idleMillis) {
+    StoreTuning tuning = StoreTuning.small(1 << 10, 1 << 20, 1 << 20).withCheckpointBytes(1L << 40);
+    Story story = new Story(nodes, tuning);
+    story.write(300);
+    story.letPass(idleMillis);
+    story.cluster.crash();
+    return story;
+  }
+
+  private static void assertStops(Story story, String message) {
+    assertThatThrownBy(
+            () -> {
+              story.cluster.restart();
+              story.letPass(5000);
+            })
+        .isInstanceOf(DiskException.class)
+        .hasMessageContaining(message);
+    story.cluster.crash();
+  }
+
+  private static List<String> inUse(SimulatedDisk disk, String log) {
+    return disk.list().stream()
+        .filter(it -> it.matches(log + "\\.log\\.\\d+") && disk.writtenBytes(it) > 200)
+        .toList();
+  }
+
+  /** Always the same bit, so that a second time mends it. */
+  private static void flip(SimulatedDisk disk, String name, int offset) {
+    Disk.File file = disk.open(name);
+    ByteBuffer bytes = file.read(0, (int) file.size());
+    file.truncate(0);
+    file.append(bytes.put(offset, (byte) (bytes.get(offset) ^ 1)));
+    file.truncate(file.size());
+  }
+
+  private static Map<String, ByteBuffer> contents(SimulatedDisk disk, String prefix) {
+    Map<String, ByteBuffer> contents = new TreeMap<>();
+    disk.list().stream()
+        .filter(name -> name.startsWith(prefix) && !name.endsWith(".draft"))
+        .forEach(name -> contents.put(name, disk.open(name).read(0, (int) disk.open(name).size())));
+    return contents;
+  }
+}
