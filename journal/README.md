@@ -217,3 +217,6 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A short cut made a node drop all its data](bug-short-cut-made-a-node-copy-everything.md)
 - [An empty node never caught up over a narrow link](bug-copy-collapsed-on-a-narrow-link.md)
 - [A restart of the whole store cancelled the checkpoint that was due](bug-restart-cancelled-the-checkpoint.md)
+- [Cleaning up under a long ACL ran the store out of memory](bug-cleanup-under-a-long-acl-killed-the-store.md)
+- [Refused multis killed a majority of the store](bug-refused-multis-killed-store-nodes.md)
+- [The shared feed grew faster than it was trimmed](bug-shared-feed-outgrew-its-trimming.md)

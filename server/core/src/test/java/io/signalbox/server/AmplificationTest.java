@@ -3,20 +3,32 @@ package io.signalbox.server;
 import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.addWatch;
 import static io.signalbox.server.Client.create;
+import static io.signalbox.server.Client.delete;
 import static io.signalbox.server.Client.exists;
+import static io.signalbox.server.Client.get;
+import static io.signalbox.server.Client.multi;
 import static io.signalbox.server.Client.set;
 import static io.signalbox.server.Client.setAcl;
+import static io.signalbox.server.Client.times;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.ModelStore;
 import io.signalbox.wireclient.Op;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A small request must not cost the store, or every server, a multiple of something large. */
 class AmplificationTest {
@@ -34,6 +46,114 @@ class AmplificationTest {
 
     assertThat(storedBytes() - before).isLessThan(80_000);
     rig.await(() -> watcher.events().contains("DATA_CHANGED " + node));
+  }
+
+  /** Each delete is a change of the parent, in a transaction of its own here. */
+  @ParameterizedTest
+  @ValueSource(strings = {"deletes", "expiries"})
+  void aParentsLongAclIsStoredOnceHoweverItsChildrenGo(String how) {
+    owner.must(create("/p", PERSISTENT));
+    List<Client> holders = Stream.generate(() -> rig.connect(0)).limit(50).toList();
+    holders.forEach(it -> it.must(create("/p/" + it.session, Client.EPHEMERAL)));
+    owner.must(setAcl("/p", LargeAclTest.LARGE));
+    watcher.must(addWatch("/p", false));
+    long before = storedBytes();
+
+    holders.forEach(
+        how.equals("deletes") ? it -> it.must(delete("/p/" + it.session)) : Client::cut);
+    rig.await(() -> watcher.events().size() == 50);
+
+    assertThat(storedBytes() - before).isLessThan(100_000);
+  }
+
+  @Test
+  void aLongAclStaysForAsLongAsTheFeedNeedsIt() {
+    owner.must(create("/a", PERSISTENT), setAcl("/a", LargeAclTest.LARGE));
+    watcher.must(addWatch("/a", false));
+    for (int round = 0; round < 4; round++) {
+      owner.must(set("/a", "v"));
+      rig.runFor(ofSeconds(50));
+      assertThat(rig.keys(key -> key.startsWith("A"))).hasSize(2);
+    }
+    rig.runFor(ofSeconds(60));
+    assertThat(rig.keys(key -> key.startsWith("A"))).isEmpty();
+
+    Client newcomer = rig.connect(rig.startServer());
+    newcomer.must(get("/a", true));
+    owner.must(set("/a", "again"));
+    newcomer.must(exists("/", false));
+    assertThat(newcomer.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  /** The server has to read each of these ACLs, and the event of the open node must not pass. */
+  @Test
+  void eventsKeepTheirOrderAndTheirAclsWhileThoseAreRead() {
+    rig.store.setMaxDelay(ofMillis(20));
+    owner.must(create("/a", PERSISTENT), create("/open", PERSISTENT));
+    watcher.must(addWatch("/", true));
+    List<String> expected = new ArrayList<>();
+    for (int round = 0; round < 20; round++) {
+      ACL[] acl = Arrays.copyOf(LargeAclTest.LARGE, 100 + round);
+      acl[0] = AclTest.anyone(round % 2 == 0 ? AclTest.ALL : AclTest.ALL & ~AclTest.READ);
+      owner.must(setAcl("/a", acl), set("/a", "v"));
+      owner.must(set("/open", "v"));
+      expected.addAll(round % 2 == 0 ? List.of("DATA_CHANGED /a") : List.of());
+      expected.add("DATA_CHANGED /open");
+    }
+    watcher.must(exists("/", false));
+
+    assertThat(watcher.events()).isEqualTo(expected);
+  }
+
+  @Test
+  void aLongPathIsStoredOnceForADeleteHoweverManyWatchesItFires() {
+    String node = nestWatches() + "/" + "p".repeat(8000);
+    owner.must(create(node, PERSISTENT));
+    IntStream.range(0, 7).forEach(_ -> rig.connect(0).must(addWatch("/", true)));
+    watcher.must(exists("/", false));
+    watcher.cut();
+    long before = storedBytes();
+
+    owner.must(delete(node));
+
+    assertThat(storedBytes()).isLessThan(before);
+    watcher.frames.clear();
+    watcher.connect(0);
+    watcher.must(watcher.setPersistentWatches(List.of(), List.of("/a")));
+    rig.runFor(ofSeconds(1));
+    assertThat(watcher.events()).containsExactly("DELETED " + node);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"refused", "checks", "echoes"})
+  void whatChangesNothingLeavesASmallReceipt(String what) {
+    Op[] requests =
+        switch (what) {
+          case "refused" -> new Op[] {multi(times(50_000, _ -> delete("")))};
+          case "checks" -> new Op[] {multi(times(50_000, _ -> Client.check("/a", -1)))};
+          default -> times(41, i -> i % 2 == 0 ? delete("") : get("/a", false));
+        };
+    byte[] noise = new byte[10_000];
+    new Random(1).nextBytes(noise);
+    owner.must(create("/a", noise, PERSISTENT));
+    long before = storedBytes();
+
+    watcher.outcomes(requests);
+
+    assertThat(storedBytes() - before).isLessThan(5000);
+  }
+
+  @Test
+  void aRefusedMultiIsAnsweredFromItsReceiptIfTheOutcomeIsLost() {
+    Op refused = multi(times(5000, i -> Client.check(i == 3000 ? "/absent" : "/", -1)));
+    ByteBuffer expected = owner.call(refused).body();
+    rig.store.setProbability(ModelStore.Fault.UNKNOWN_BUT_COMMITTED, 1);
+    int xid = owner.send(refused);
+    rig.runFor(ofMillis(100));
+    rig.store.setProbability(ModelStore.Fault.UNKNOWN_BUT_COMMITTED, 0);
+
+    assertThat(owner.reply(xid).body()).isEqualTo(expected);
+    assertThat(rig.count("replies.recovered")).isOne();
   }
 
   @Test

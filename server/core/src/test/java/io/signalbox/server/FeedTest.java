@@ -15,8 +15,6 @@ import io.signalbox.server.config.ServerTuning;
 import io.signalbox.wireclient.Op;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.apache.zookeeper.data.ACL;
-import org.apache.zookeeper.data.Id;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -86,24 +84,17 @@ class FeedTest {
 
   @Test
   void aLoopThatHasMissedMoreThanItCanHoldHangsUpAndItsSessionsLoseNothing() {
-    ACL[] wide =
-        IntStream.range(0, 2000)
-            .mapToObj(
-                i ->
-                    new ACL(
-                        31,
-                        i == 0
-                            ? new Id("world", "anyone")
-                            : new Id("ip", "10.0." + i / 250 + "." + i % 250)))
-            .toArray(ACL[]::new);
-    writer.must(Client.setAcl("/b", wide));
-    Client deaf = rig.connect(0);
-    deaf.must(addWatch("/b", false));
-    deaf.cut();
+    String far = "/" + "p".repeat(8000);
+    writer.must(create(far, PERSISTENT));
+    for (int i = 0; i < 9; i++) {
+      Client deaf = rig.connect(0);
+      deaf.must(addWatch(far, false));
+      deaf.cut();
+    }
     rig.server(1).store().setCut(true);
     writer.must(set("/a", "v"));
-    Op sets = multi(nCopies(100, set("/b", "v")).toArray(Op[]::new));
-    IntStream.range(0, 30).forEach(_ -> writer.must(sets));
+    Op sets = multi(nCopies(100, set(far, "v")).toArray(Op[]::new));
+    IntStream.range(0, 180).forEach(_ -> writer.must(sets));
     rig.server(1).store().setCut(false);
     rig.await(() -> !watcher.isConnected());
 

@@ -20,6 +20,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.protocol.ErrorCode;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -126,5 +127,43 @@ class FullStoreTest {
 
     assertThat(rig.server(1).admin().isStoreFull()).isFalse();
     assertThat(client.outcomes(times(100, i -> exists("/" + i, true)))).containsOnly(NO_NODE);
+  }
+
+  /**
+   * With its own copy of each event for eight watchers, a delete would leave more than it frees.
+   */
+  @Test
+  void farPastItsMarkItStillDeletesAndExpiresWatchedNodes() {
+    List<Client> watchers = Stream.generate(() -> rig.connect(1)).limit(8).toList();
+    watchers.forEach(it -> it.must(Client.addWatch("/", true), Client.list("/", true)));
+    rig.store.setOverfull(true);
+
+    client.must(delete("/b"));
+    other.cut();
+    rig.runFor(ofSeconds(15));
+
+    assertThat(watchers)
+        .allMatch(it -> it.events().containsAll(List.of("DELETED /b", "DELETED /lock")));
+  }
+
+  @Test
+  void farPastItsMarkWhatLeavesMoreThanItFreesIsRefusedOrWaits() {
+    rig.store.setFull(false);
+    client.must(create("/p", PERSISTENT), create("/p/plain", PERSISTENT));
+    other.must(create("/p/owned", EPHEMERAL), setAcl("/p", LargeAclTest.LARGE));
+    client.must(Client.addWatch("/p", false));
+    rig.store.setFull(true);
+    rig.store.setOverfull(true);
+
+    assertThat(client.outcomes(delete("/p/plain"), delete("/b"), exists("/p/plain", false)))
+        .containsExactly(QUOTA_EXCEEDED, OK, OK);
+    other.cut();
+    rig.runFor(ofSeconds(15));
+    assertThat(rig.keys(key -> key.startsWith("A"))).isEmpty();
+
+    rig.store.setOverfull(false);
+    rig.runFor(ofSeconds(1));
+    assertThat(client.outcomes(delete("/p/plain"), exists("/p/owned", false)))
+        .containsExactly(OK, NO_NODE);
   }
 }

@@ -19,6 +19,7 @@ import io.signalbox.wireclient.Op;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -163,5 +164,25 @@ class HighFanOutWatchTest extends WatchTest {
     hold.release();
     writer.reply(xid);
     return keys[0];
+  }
+
+  /** One step after another would trim under 4,000 a second here, whatever writers manage. */
+  @Test
+  void theSharedFeedIsTrimmedInStepsThatOverlap() {
+    Rig slow = new Rig(1);
+    Client setter = slow.connect(0);
+    setter.must(create("/a", PERSISTENT));
+    List<Client> gone = Stream.generate(() -> slow.connect(0)).limit(9).toList();
+    gone.forEach(each -> each.must(Client.addWatch("/a", false)));
+    gone.forEach(Client::cut);
+    setter.must(Client.multi(Client.times(40_000, _ -> set("/a", ""))));
+    slow.runFor(Duration.ofSeconds(60));
+    slow.store.setSyncTime(Duration.ofMillis(250));
+
+    slow.await(() -> slow.count("feeds.trimmed") > 0);
+    slow.runFor(Duration.ofSeconds(2));
+
+    assertThat(slow.count("feeds.trimmed")).isEqualTo(40_000);
+    assertThat(slow.keys(key -> key.startsWith("K") || key.startsWith("~z256\\x00l"))).isEmpty();
   }
 }

@@ -51,6 +51,25 @@ class FullStoreTest {
   }
 
   @Test
+  void whatIsDeferrableStopsAtASecondMarkThatARestartDoesNotRaise() {
+    Story story = new Story(3, StoreTuning.DEFAULT.withHighWaterMarks(MARK_BYTES, 0));
+    story.write(10);
+    int full = fill(story);
+
+    int taken = full;
+    while (story.commit(set(taken).asDeferrable()) != Outcome.Aborted.FULL) {
+      assertThat(++taken).isLessThan(2 * full);
+    }
+
+    assertThat(taken).isGreaterThan(full);
+    story.cluster.crash();
+    story.cluster.restart();
+    story.awaitCaughtUp();
+    assertThat(story.commit(set(taken).asDeferrable())).isEqualTo(Outcome.Aborted.FULL);
+    assertThat(story.commit(set(0).asEssential())).isInstanceOf(Outcome.Committed.class);
+  }
+
+  @Test
   void disksRefuseGrowthOnceTooFewHaveRoom() {
     Story story = new Story(3, StoreTuning.DEFAULT.withHighWaterMarks(Long.MAX_VALUE, MARK_BYTES));
     story.cluster.disks[0].setCapacityBytes(MARK_BYTES);

@@ -34,7 +34,8 @@ public sealed interface Outcome {
     TOO_LARGE,
     /**
      * The store holds as much as it safely can. Never the outcome of an {@linkplain
-     * Transaction#essential essential} transaction.
+     * Transaction#essential essential} transaction, unless it is {@linkplain Transaction#deferrable
+     * deferrable}.
      */
     FULL,
     /**

@@ -14,6 +14,8 @@ import java.util.List;
  *     at most {@link VersionstampFormat#maxSlots}
  * @param essential whether a {@linkplain Outcome.Aborted#FULL full} store must take it all the
  *     same. This is for what frees space, and for the little that keeps the service alive.
+ * @param deferrable whether it is essential, but leaves more in the store for a while than it
+ *     frees. A store may then refuse it after all, once it is well past being full.
  */
 public record Transaction(
     long readVersion,
@@ -21,7 +23,8 @@ public record Transaction(
     List<Range> readRanges,
     List<Mutation> mutations,
     int slots,
-    boolean essential) {
+    boolean essential,
+    boolean deferrable) {
 
   public Transaction {
     if (slots < 1 || mutations.isEmpty()) {
@@ -45,6 +48,17 @@ public record Transaction(
         "a transaction", sizeBytes(readKeys, readRanges, mutations), Limits.MAX_TRANSACTION_BYTES);
   }
 
+  /** A transaction that is not deferrable. */
+  public Transaction(
+      long readVersion,
+      List<Key> readKeys,
+      List<Range> readRanges,
+      List<Mutation> mutations,
+      int slots,
+      boolean essential) {
+    this(readVersion, readKeys, readRanges, mutations, slots, essential, false);
+  }
+
   /** A transaction that is not essential. */
   public Transaction(
       long readVersion,
@@ -63,6 +77,11 @@ public record Transaction(
   /** The same transaction, marked as essential. */
   public Transaction asEssential() {
     return new Transaction(readVersion, readKeys, readRanges, mutations, slots, true);
+  }
+
+  /** The same transaction, marked as essential and deferrable. */
+  public Transaction asDeferrable() {
+    return new Transaction(readVersion, readKeys, readRanges, mutations, slots, true, true);
   }
 
   public boolean isBlind() {

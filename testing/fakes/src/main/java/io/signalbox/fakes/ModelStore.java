@@ -87,6 +87,7 @@ public final class ModelStore {
   private long syncNanos;
   private boolean outage;
   private boolean full;
+  private boolean overfull;
   private long aborts;
   private long reads;
   private long scannedBytes;
@@ -132,6 +133,11 @@ public final class ModelStore {
   /** A full store takes only essential transactions. */
   public void setFull(boolean full) {
     this.full = full;
+  }
+
+  /** A store that is full and overfull also refuses deferrable transactions. */
+  public void setOverfull(boolean overfull) {
+    this.overfull = overfull;
   }
 
   public void setProbability(Fault fault, double probability) {
@@ -266,7 +272,7 @@ public final class ModelStore {
   private Outcome.Aborted refusalOf(Transaction transaction) {
     if (refusesWhatMayBeTooLarge && mayBeTooLarge(transaction)) {
       return Outcome.Aborted.TOO_LARGE;
-    } else if (full && !transaction.essential()) {
+    } else if (full && (!transaction.essential() || (overfull && transaction.deferrable()))) {
       return Outcome.Aborted.FULL;
     } else if (transaction.isBlind()) {
       return null;

@@ -121,7 +121,8 @@ final class RecordingStore implements Store {
         asked.readRanges(),
         mutations,
         asked.slots(),
-        asked.essential());
+        asked.essential(),
+        asked.deferrable());
   }
 
   private <A> void record(Call<A> call, Consumer<A> done, Consumer<Consumer<A>> send) {

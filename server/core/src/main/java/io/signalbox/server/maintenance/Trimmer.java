@@ -76,10 +76,7 @@ public final class Trimmer {
     long overdue = clock.versionAged(longestRetention(context.settings()));
     LongConsumer trimThrough =
         zxid ->
-            context
-                .transactionRunner()
-                .submit(
-                    new SharedFeedTrimming(context, zxid, version, () -> trimmingShared = false));
+            new SharedFeedTrimming(context, zxid, version, () -> trimmingShared = false).advance();
     context
         .readRunner()
         .read(

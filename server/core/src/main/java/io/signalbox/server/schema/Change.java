@@ -9,7 +9,8 @@ import java.util.List;
  * An entry of a log: something that happened to a node. Changes sort in commit order.
  *
  * @param ordinal orders the changes that share a zxid, such as those of a multi
- * @param acl the node's at that moment, as {@link Acls} encodes it
+ * @param acl the node's at that moment, as {@link Acls} encodes it. In the shared feed it may be a
+ *     reference, which {@link LongAcls} resolves before a session sees the change.
  */
 public record Change(long zxid, int ordinal, EventType type, String path, byte[] acl)
     implements LogPosition {
@@ -21,6 +22,10 @@ public record Change(long zxid, int ordinal, EventType type, String path, byte[]
 
   public boolean isVisibleTo(Credentials watcher) {
     return Acls.allow(acl, Permission.READ, watcher);
+  }
+
+  public Change withAcl(byte[] other) {
+    return new Change(zxid, ordinal, type, path, other);
   }
 
   /** About what it takes in the heap. */

@@ -82,8 +82,8 @@ public final class ChangeFeeds {
   }
 
   /**
-   * Completes a change from a watch's history, which leaves a node's ACL to the shared feed. The
-   * two are trimmed together, and the history first. It may miss.
+   * Completes a change from a watch's history, which leaves an ACL and a long path to the shared
+   * feed. The two are trimmed together, and the history first. It may miss.
    */
   public Change withAcl(Change change, ReadView view) {
     if (change.acl().length == 0) {
@@ -158,18 +158,20 @@ public final class ChangeFeeds {
 
   /** Drops all through the zxid, given that there is something. */
   public void trim(int feed, long throughZxid, TransactionBuilder into) {
-    trim(feed, versionstamps.after(Keyspace.feed(feed, LOG), throughZxid), throughZxid, into);
+    Key log = Keyspace.feed(feed, LOG);
+    into.add(new Mutation.ClearRange(new Range(log, versionstamps.after(log, throughZxid))));
+    markTrimmed(feed, throughZxid, into);
   }
 
-  /** Drops all through one of the {@linkplain #oldest oldest} entries. */
-  public void trim(int feed, Entry last, TransactionBuilder into) {
-    trim(feed, rowsOf(feed, last.change).end(), last.change.zxid(), into);
+  /** Drops the changes after one through another. The feed must be marked as trimmed so far. */
+  public void drop(int feed, LogPosition after, LogPosition last, TransactionBuilder into) {
+    into.add(
+        new Mutation.ClearRange(new Range(rowsOf(feed, after).end(), rowsOf(feed, last).end())));
   }
 
   /** Leaves a marker for any reader who is behind. Taking turns keeps that from ever going back. */
-  private void trim(int feed, Key end, long throughZxid, TransactionBuilder into) {
+  public void markTrimmed(int feed, long throughZxid, TransactionBuilder into) {
     into.takeTurn(Keyspace.turn("feed " + feed));
-    into.add(new Mutation.ClearRange(new Range(Keyspace.feed(feed, LOG), end)));
     into.add(versionstamps.set(Keyspace.feed(feed, TRIMMED), throughZxid, PRESENT));
   }
 

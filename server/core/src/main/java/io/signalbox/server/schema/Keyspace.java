@@ -54,6 +54,8 @@ import java.util.HexFormat;
  *                 m               its signal key: vs of the last signal
  *                 o               the zxid through which it is trimmed
  * ~z    feed                      the same, of the feeds that all servers tail
+ * A     hash      a               a long ACL that the shared feed names    LongAcls
+ *                 b               vs of the last change that names it
  * T     name                      (never there: only conflicted on)
  * x     slice     a session       last heartbeat, timeout, received        ExpiryIndex
  * y               a               published ages of versionstamps          ExpiryIndex
@@ -93,6 +95,9 @@ final class Keyspace {
   static final char PROBED = 'z';
 
   static final char TRIMMED = 'o';
+
+  static final char ACL = 'a';
+  static final char LAST_USE = 'b';
 
   static final char LAPSED = 'n';
 
@@ -189,6 +194,10 @@ final class Keyspace {
     return feed < ChangeFeeds.COUNT
         ? key('z', Integer.toString(feed), item)
         : key((char) Key.BROADCAST, "z" + feed, item);
+  }
+
+  static Key longAcl(String hash, char item) {
+    return key('A', hash, item);
   }
 
   static Key session(long id, char item) {

@@ -30,6 +30,9 @@ import java.util.Map;
 
 /** The tree in the store: nodes, each one's list of children, and each session's ephemerals. */
 public final class Nodes {
+  /** What a node takes in a store besides its path, its ACL and its data. */
+  private static final int OVERHEAD_BYTES = 400;
+
   /** Data up to this size comes with the Stat. More would slow every look at a big node. */
   public static final int MAX_INLINE_BYTES = 16 * 1024;
 
@@ -196,8 +199,19 @@ public final class Nodes {
     if (after.outgrows(before)) {
       into.grow();
     }
+    into.free(storedBytes(path, before) - storedBytes(path, after));
     NodeCounts.note(path, before, after, into);
     quotas.noteChange(path, before, after, into);
+  }
+
+  /** About what a node takes in a store, where its path is in two keys or three. */
+  private static long storedBytes(String path, Node node) {
+    return node.exists()
+        ? OVERHEAD_BYTES
+            + 3L * path.length()
+            + node.identity().acl().length
+            + Math.max(0, node.content().length())
+        : 0;
   }
 
   private void update(String path, Node before, Node after, TransactionBuilder into) {

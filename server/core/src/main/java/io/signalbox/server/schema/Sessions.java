@@ -10,13 +10,18 @@ import io.signalbox.contract.Row;
 import io.signalbox.protocol.Reply;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Sessions in the store: each one's state, and the receipts of its last two write batches. */
 public final class Sessions {
   /** The epoch, sequence and read version, the first slot, and the number of replies. */
   private static final int RECEIPT_HEADER_BYTES = 3 * Long.BYTES + 2 * Integer.BYTES;
+
+  /** A receipt of this size is neither compressed, nor counted as left in the store. */
+  private static final int SMALL_RECEIPT_BYTES = 512;
 
   /** Of the state's flags. Servers of 0.2 also set the next one, which means nothing now. */
   private static final int LIVE = 1;
@@ -70,11 +75,20 @@ public final class Sessions {
    * and with every other attempt at the batch, but not with the batches just before and after it.
    */
   public void writeReceipt(BatchId batch, Receipt receipt, TransactionBuilder into) {
+    writeReceipt(batch, receipt, false, into);
+  }
+
+  /** The same, and it may compress many replies, which needs the format of 0.3. */
+  public void writeReceipt(
+      BatchId batch, Receipt receipt, boolean compress, TransactionBuilder into) {
     ByteBuffer value = ByteBuffer.allocate(sizeBytes(receipt.replies()));
     value.putLong(receipt.epoch()).putLong(receipt.sequence()).putLong(receipt.readVersion());
     value.putInt(receipt.firstSlot()).putInt(receipt.replies().size());
     receipt.replies().forEach(reply -> reply.writeTo(value));
-    List<Row> chunks = Chunks.split(receiptPrefix(batch), value.array());
+    byte[] bytes = value.array();
+    bytes = compress && bytes.length > SMALL_RECEIPT_BYTES ? compressed(bytes) : bytes;
+    into.leave(Math.max(0, bytes.length - SMALL_RECEIPT_BYTES));
+    List<Row> chunks = Chunks.split(receiptPrefix(batch), bytes);
     Row first = chunks.getFirst();
     into.dependOn(Keyspace.session(batch.session(), STATE));
     into.dependOn(first.key());
@@ -84,7 +98,18 @@ public final class Sessions {
     }
   }
 
-  /** Whether a receipt of these replies takes more than one key. */
+  /** A negative number of replies marks the form. It is used only if it is the shorter. */
+  private static byte[] compressed(byte[] plain) {
+    ByteBuffer value = ByteBuffer.allocate(plain.length).put(plain, 0, RECEIPT_HEADER_BYTES);
+    int countAt = RECEIPT_HEADER_BYTES - Integer.BYTES;
+    value.putInt(countAt, -value.getInt(countAt));
+    ByteBuffer replies = ByteBuffer.wrap(plain).position(RECEIPT_HEADER_BYTES);
+    return CompressedReplies.write(replies, value)
+        ? Arrays.copyOf(value.array(), value.position())
+        : plain;
+  }
+
+  /** Whether a receipt of these replies may take more than one key. */
   public static boolean isBigReceipt(List<Reply> replies) {
     return Chunks.count(sizeBytes(replies)) > 1;
   }
@@ -148,12 +173,16 @@ public final class Sessions {
   private Versionstamped decodeReceipt(List<Row> chunks) {
     ByteBuffer value = ByteBuffer.wrap(Chunks.join(chunks));
     long firstVersionstamp = versionstamps.get(value);
-    List<Reply> replies = new ArrayList<>();
-    var receipt =
-        new Receipt(value.getLong(), value.getLong(), value.getLong(), value.getInt(), replies);
-    for (int left = value.getInt(); left > 0; left--) {
-      replies.add(Reply.readFrom(value));
-    }
-    return new Versionstamped(firstVersionstamp, receipt);
+    return new Versionstamped(
+        firstVersionstamp,
+        new Receipt(
+            value.getLong(), value.getLong(), value.getLong(), value.getInt(), replies(value)));
+  }
+
+  private static List<Reply> replies(ByteBuffer value) {
+    int count = value.getInt();
+    return count < 0
+        ? new CompressedReplies(-count, value)
+        : Stream.generate(() -> Reply.readFrom(value)).limit(count).toList();
   }
 }

@@ -1,6 +1,7 @@
 package io.signalbox.server.schema;
 
 import io.signalbox.contract.Key;
+import io.signalbox.contract.Limits;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Range;
 import io.signalbox.contract.Transaction;
@@ -15,7 +16,12 @@ public final class TransactionBuilder {
   private final List<Mutation> mutations = new ArrayList<>();
   private final List<ItemId> changed = new ArrayList<>();
   private long sizeBytes;
+  private long writtenBytes;
   private boolean grows;
+  private boolean isOversized;
+
+  /** What it leaves in the store besides nodes, less what it frees. */
+  private long leftBytes;
 
   /** Where among the mutations the change to the {@link NodeCounts} is, if there is one. */
   private OptionalInt nodeCountAt = OptionalInt.empty();
@@ -36,6 +42,27 @@ public final class TransactionBuilder {
     grows = true;
   }
 
+  /**
+   * Whatever an essential transaction leaves in the store for a while, such as events, is counted
+   * here. If that is more than it {@linkplain #free frees}, the transaction is deferrable.
+   */
+  public void leave(long bytes) {
+    leftBytes += bytes;
+  }
+
+  void free(long bytes) {
+    leftBytes -= bytes;
+  }
+
+  /** Makes it count as too large, though a store might take it. */
+  public void markOversized() {
+    isOversized = true;
+  }
+
+  public boolean fits() {
+    return !isOversized && sizeBytes <= Limits.MAX_TRANSACTION_BYTES;
+  }
+
   void dependOn(Key key) {
     keys.add(key);
     sizeBytes += Transaction.sizeBytes(key);
@@ -54,7 +81,9 @@ public final class TransactionBuilder {
 
   void add(Mutation mutation) {
     mutations.add(mutation);
-    sizeBytes += mutation.sizeBytes();
+    int bytes = mutation.sizeBytes();
+    sizeBytes += bytes;
+    writtenBytes += bytes;
   }
 
   /** Any stripe will do, so all of a transaction's changes go to the first that it names. */
@@ -85,7 +114,10 @@ public final class TransactionBuilder {
     mutations.addAll(other.mutations);
     changed.addAll(other.changed);
     sizeBytes += other.sizeBytes;
+    writtenBytes += other.writtenBytes;
     grows |= other.grows;
+    isOversized |= other.isOversized;
+    leftBytes += other.leftBytes;
   }
 
   public boolean changeNothing() {
@@ -96,7 +128,13 @@ public final class TransactionBuilder {
     return sizeBytes;
   }
 
+  /** The part of its size that is mutations. */
+  public long writtenBytes() {
+    return writtenBytes;
+  }
+
   public Transaction toTransaction(long readVersion, int slots) {
-    return new Transaction(readVersion, keys, ranges, mutations, slots, !grows);
+    return new Transaction(
+        readVersion, keys, ranges, mutations, slots, !grows, !grows && leftBytes > 0);
   }
 }

@@ -35,6 +35,9 @@ public final class WatchTables {
   /** It is no ACL, so to judge a change by it would fail, and not let anyone see the change. */
   private static final byte[] ACL_IS_IN_FEED = {0};
 
+  /** A history leaves a longer rest of a path to the shared feed: one change may be in dozens. */
+  private static final int MAX_HISTORY_PATH_BYTES = 256;
+
   private final Versionstamps versionstamps;
 
   WatchTables(Versionstamps versionstamps) {
@@ -175,11 +178,14 @@ public final class WatchTables {
     into.add(new Mutation.ClearRange(Range.startingWith(Keyspace.log(session))));
   }
 
-  /** The change must go to the shared feed too. Only that keeps its ACL, which may be long. */
+  /** The change must go to the shared feed too. Only that keeps its ACL, and a long path. */
   public void appendToHistory(Watch watch, Change change, TransactionBuilder into) {
     byte[] below = change.path().substring(watch.path().length()).getBytes(UTF_8);
-    byte[] acl = change.acl().length == 0 ? Acls.OPEN : ACL_IS_IN_FEED;
-    into.add(entry(Keyspace.history(watch), change, ordinal(change), value(change, below, acl)));
+    byte[] value =
+        below.length > MAX_HISTORY_PATH_BYTES
+            ? value(change, PRESENT, ACL_IS_IN_FEED)
+            : value(change, below, change.acl().length == 0 ? Acls.OPEN : ACL_IS_IN_FEED);
+    into.add(entry(Keyspace.history(watch), change, ordinal(change), value));
   }
 
   /** As {@link #log}, of a watch's history. Each change needs {@link ChangeFeeds#withAcl}. */

@@ -56,6 +56,7 @@ public final class TreeTransaction extends Tree {
   private final Set<String> namedLikeNumbered = new HashSet<>();
   private int slots;
   private boolean isStoreFull;
+  private boolean isFrugal;
   private boolean logsForAllWatches;
 
   /**
@@ -161,6 +162,25 @@ public final class TreeTransaction extends Tree {
     logsForAllWatches = true;
   }
 
+  /**
+   * Makes the transaction leave as little in the store as it can, at the risk of conflicts. It
+   * overrules {@link #logForAllWatches}.
+   */
+  public void beFrugal() {
+    isFrugal = true;
+    fanOut.beFrugal();
+  }
+
+  /** Lets its changes refer to their long ACLs, which needs the format of 0.3. */
+  public void referToLongAcls() {
+    fanOut.referToLongAcls();
+  }
+
+  /** How many changes it has made that could fire a watch. */
+  public int changeCount() {
+    return fanOut.size();
+  }
+
   public boolean refusesGrowth() {
     return isStoreFull;
   }
@@ -224,7 +244,7 @@ public final class TreeTransaction extends Tree {
     quotas.finish(builder);
     numberedNames.values().forEach(each -> each.addDependency(builder));
     fanOut.deliver(
-        shareAll || logsForAllWatches,
+        !isFrugal && (shareAll || logsForAllWatches),
         logsForAllWatches,
         path -> dependOnAcl(path, builder),
         builder);

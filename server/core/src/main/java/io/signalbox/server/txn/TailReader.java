@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,11 +66,28 @@ public final class TailReader implements Tail.Listener {
       int format,
       boolean missedFeeds,
       boolean missedRevocations,
-      boolean missedRegistrations) {}
+      boolean missedRegistrations) {
+    /** With these of the shared feed too, or else as having missed them. */
+    private Update withShared(Optional<List<ChangeFeeds.Entry>> shared) {
+      return new Update(
+          watermark,
+          concat(changes, shared.orElse(List.of())),
+          fences,
+          revoked,
+          registrations,
+          isBackingUp,
+          quotasChangedAt,
+          format,
+          missedFeeds || shared.isEmpty(),
+          missedRevocations,
+          missedRegistrations);
+    }
+  }
 
   private final Loop loop;
   private final Store store;
   private final Tables tables;
+  private final AclResolver acls;
   private final int feed;
   private final List<TailView> views = new ArrayList<>();
   private final Backlog registrations = new Backlog(PersistentWatchRegistry.log());
@@ -89,6 +107,7 @@ public final class TailReader implements Tail.Listener {
     this.loop = loop;
     this.store = store;
     this.tables = Tables.of(store.versionstamps());
+    this.acls = new AclResolver(new ReadRunner(loop, store, tables, 0));
     this.feed = feed;
     this.own = new Backlog(ChangeFeeds.log(feed));
   }
@@ -190,7 +209,7 @@ public final class TailReader implements Tail.Listener {
     Update update =
         new Update(
             version,
-            concat(ownNews.entries(), sharedNews.entries()),
+            ownNews.entries(),
             ownNews.fences(),
             concat(ownNews.fences(), revoked.fences()),
             tables
@@ -204,6 +223,10 @@ public final class TailReader implements Tail.Listener {
             !hasUpdated || registrations.droppedThrough > watermark);
     watermark = version;
     hasUpdated = true;
+    acls.resolve(version, sharedNews.entries(), entries -> post(update.withShared(entries)));
+  }
+
+  private void post(Update update) {
     views.forEach(view -> view.post(update));
   }
 

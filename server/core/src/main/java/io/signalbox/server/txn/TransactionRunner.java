@@ -224,6 +224,7 @@ public final class TransactionRunner {
     private long startedNanos;
     private int conflicts;
     private boolean foundStoreFull;
+    private boolean foundStoreOverfull;
 
     /** Halved when groups keep failing, since all that waits meanwhile would make them riskier. */
     private int maxWorks = Integer.MAX_VALUE;
@@ -270,6 +271,9 @@ public final class TransactionRunner {
       GroupCommit group = new GroupCommit(context, works, version, previous, shareAll);
       if (foundStoreFull) {
         group.refuseGrowth();
+      }
+      if (foundStoreOverfull) {
+        group.beFrugal();
       }
       group.decide(() -> onDecided(group), () -> onReadFailed(group));
       return group;
@@ -333,9 +337,23 @@ public final class TransactionRunner {
       } else if (outcome == Outcome.Aborted.TOO_LARGE) {
         split(group);
       } else {
-        foundStoreFull |= outcome == Outcome.Aborted.FULL;
+        if (outcome == Outcome.Aborted.FULL) {
+          onFull(group);
+        }
         retry();
       }
+    }
+
+    /** A deferrable group is tried frugally, and then in parts, to find the work at fault. */
+    private void onFull(GroupCommit group) {
+      if (foundStoreOverfull) {
+        maxWorks = Math.max(1, group.works().size() / 2);
+        if (group.works().size() == 1) {
+          group.works().getFirst().foundNoRoom();
+        }
+      }
+      foundStoreFull = true;
+      foundStoreOverfull |= requireNonNull(group.transaction()).deferrable();
     }
 
     private void decideAhead(GroupCommit group) {
@@ -350,6 +368,7 @@ public final class TransactionRunner {
     private void finish(Runnable report) {
       conflicts = 0;
       foundStoreFull = false;
+      foundStoreOverfull = false;
       maxWorks = (int) Math.min(Integer.MAX_VALUE, 2L * maxWorks);
       GroupCommit next = ahead;
       Outcome outcome = earlyOutcome;
@@ -374,6 +393,7 @@ public final class TransactionRunner {
     private void onConflict() {
       int size = requireNonNull(current).works().size();
       current.works().forEach(UnitOfWork::conflicted);
+      foundStoreOverfull = false;
       ungroup();
       // Unrelated units of work are split up, so that only the one at fault is delayed again.
       while (key == null && waiting.size() > 1) {

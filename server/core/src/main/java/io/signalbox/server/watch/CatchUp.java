@@ -4,6 +4,7 @@ import io.signalbox.runtime.Invariant;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.ChangeFeeds;
 import io.signalbox.server.schema.LogPosition;
+import io.signalbox.server.schema.LongAcls;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.Watch;
@@ -190,7 +191,7 @@ public final class CatchUp {
             .toList();
     boolean isLast = !watch.isPersistent() || changes.size() < rows;
     return new Page(
-        changes,
+        withLongAcls(changes, view),
         () ->
             isLast
                 ? List.of()
@@ -209,8 +210,23 @@ public final class CatchUp {
     }
     // A row has at least one entry, so fewer entries than rows are the feed's end.
     return new Page(
-        owed,
+        withLongAcls(owed, view),
         () -> entries.size() < rows ? List.of() : rest(feed, rows, entries.getLast().change()));
+  }
+
+  /** A change whose ACL is gone is being trimmed, and is left out as if it had been. */
+  private List<Change> withLongAcls(List<Change> changes, ReadView view) {
+    List<Change> whole = new ArrayList<>(changes.size());
+    for (Change change : changes) {
+      if (LongAcls.isReference(change.acl())) {
+        // The session is charged for each change's ACL, so a page must not have many.
+        view.expect(LongAcls.lengthOf(change.acl()), 0);
+        tables.longAcls().find(change.acl(), view).map(change::withAcl).ifPresent(whole::add);
+      } else {
+        whole.add(change);
+      }
+    }
+    return whole;
   }
 
   private static List<Source> rest(SharedFeed feed, int rowsRead, LogPosition last) {

@@ -22,7 +22,8 @@ import java.util.List;
  *   <li>It is {@linkplain #afterSetbacks halved} if it is too large, or keeps meeting rivals.
  *   <li>It {@linkplain #endsAfter ends} once its replies are large, or its ACLs have been costly.
  *   <li>It ends before a read {@linkplain #endsBeforeRead of a busy node}, or {@linkplain
- *       #endsBefore of large data or of usage, or in a full store}.
+ *       #endsBefore of large data or of usage, or in a full store}, or {@linkplain
+ *       #endsBeforeUnearned amid refusals}.
  *   <li>It ends before a call that {@linkplain #endsBeforeSecondOwner needs a second owner}.
  *   <li>Its {@linkplain #firstAlone first call goes alone} if the whole has been refused.
  * </ul>
@@ -39,6 +40,9 @@ public final class Batching {
 
   /** Replies that go into a receipt. After so many bytes the remaining calls are left over. */
   private static final int MAX_REPLY_BYTES = 256 * 1024;
+
+  /** The same for the reads of a batch that has changed nothing, which anybody may send. */
+  private static final int MAX_UNEARNED_REPLY_BYTES = 2048;
 
   /** A long batch may meet new rivals at every attempt. From this setback on, each halves it. */
   private static final int SETBACKS_TO_HALVE = 3;
@@ -131,6 +135,15 @@ public final class Batching {
         && (txn.refusesGrowth()
             || Quotas.reportedBy(read.path()).isPresent()
             || ReadOperation.of(read).readsBigData(txn));
+  }
+
+  /**
+   * Whether a batch whose writes have changed nothing ends before a call that has been executed.
+   *
+   * @param replyBytes of all its calls so far, and of that one
+   */
+  static boolean endsBeforeUnearned(Call call, int replyBytes) {
+    return call.request() instanceof Request.Read && replyBytes > MAX_UNEARNED_REPLY_BYTES;
   }
 
   /** Whether a batch ends before a read of a node that others have written since the version. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Row;
+import io.signalbox.contract.Store;
 import io.signalbox.contract.Transaction;
 import io.signalbox.contract.VersionstampFormat;
 import io.signalbox.fakes.ModelStore;
@@ -18,9 +19,11 @@ import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Release;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -50,8 +53,9 @@ class StoredBytesTest {
   /** Longer values are shown by their start, length and hash. */
   private static final int MAX_SHOWN_BYTES = 200;
 
-  private final VersionstampFormat versionstamps =
-      new ModelStore(new Simulation(1)).versionstamps();
+  private final Simulation simulation = new Simulation(1);
+  private final Store store = new ModelStore(simulation).connect(simulation.newProcess().newLoop());
+  private final VersionstampFormat versionstamps = store.versionstamps();
   private final Tables tables = Tables.of(versionstamps);
   private final StringBuilder text = new StringBuilder();
 
@@ -70,6 +74,28 @@ class StoredBytesTest {
       Files.writeString(GOLDEN, text);
     }
     assertThat(text.toString().lines().toList()).isEqualTo(Files.readAllLines(GOLDEN));
+  }
+
+  /** Its bytes are pinned by reading them, since another zlib may write other ones. */
+  @Test
+  void aCompressedReceiptIsRead() {
+    byte[] stream = HexFormat.of().parseHex("789cfbffffff6c0628f83fca1e658fb247d983980d000b376770");
+    ByteBuffer value = ByteBuffer.allocate(200).put(versionstamps.encode(VERSIONSTAMP));
+    value.putLong(OLD_ZXID).putLong(41).putLong(OLD_ZXID + 5).putInt(2);
+    value.putInt(-100).putInt(1200).put(stream);
+    Key first = Keyspace.session(SESSION, Keyspace.RECEIPT).append(new byte[] {1, 0, 0});
+    Row state = new Row(Keyspace.session(SESSION, Keyspace.STATE), new byte[15]);
+
+    var entry =
+        tables
+            .sessions()
+            .entry(SESSION)
+            .meaning()
+            .apply(List.of(state, new Row(first, value.array())));
+
+    assertThat(entry.receipts().getFirst().receipt().replies())
+        .hasSize(100)
+        .allMatch(reply -> reply.error() == ErrorCode.NO_NODE);
   }
 
   /** By reflection, so that a new kind of key cannot be left out. */
@@ -179,6 +205,18 @@ class StoredBytesTest {
             }
           });
     }
+    show(
+        "A change that refers to its ACL, and has a long path",
+        into -> {
+          byte[] reference = LongAcls.referenceTo(ACL);
+          Change far = new Change(change.zxid(), 3, change.type(), "/" + "p".repeat(300), ACL);
+          watchTables.appendToHistory(Watch.recursive("/"), far, into);
+          tables
+              .feeds()
+              .append(ChangeFeeds.SHARED, Watch.data("/a/b"), change.withAcl(reference), into);
+          ReadView empty = new ReadView(store, tables, OLD_ZXID);
+          tables.longAcls().keep(reference, change, empty, into);
+        });
     show(
         "A watch on a numbered node",
         into ->

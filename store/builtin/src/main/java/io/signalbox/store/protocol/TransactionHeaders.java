@@ -46,6 +46,9 @@ public final class TransactionHeaders {
   private static final int ESSENTIAL = 8;
   private static final int DEPENDENT = 16;
 
+  /** It needs no format: a leader of 0.2 ignores it, and takes the transaction as it always did. */
+  private static final int DEFERRABLE = 32;
+
   private final ByteBuffer in;
   private int index = -1;
   private int firstSlot;
@@ -143,6 +146,10 @@ public final class TransactionHeaders {
     return (flags & ESSENTIAL) != 0;
   }
 
+  public boolean isDeferrable() {
+    return (flags & DEFERRABLE) != 0;
+  }
+
   public long readRound() {
     return readRound;
   }
@@ -190,6 +197,7 @@ public final class TransactionHeaders {
 
   static int flags(Transaction transaction) {
     int flags = (transaction.essential() ? ESSENTIAL : 0) | (transaction.isBlind() ? BLIND : 0);
+    flags |= transaction.deferrable() ? DEFERRABLE : 0;
     for (Range range : transaction.readRanges()) {
       flags |= range.isWithinGroup() ? 0 : READS_WIDE;
     }

@@ -103,7 +103,8 @@ final class CountRecords {
             ranges,
             mutations,
             transaction.slots(),
-            transaction.essential()));
+            transaction.essential(),
+            transaction.deferrable()));
   }
 
   /** Reports a commit with the sums of its counts, or as unknown if they cannot be had. */

@@ -1,0 +1,65 @@
+package io.signalbox.server.schema;
+
+import io.signalbox.protocol.Reply;
+import java.nio.ByteBuffer;
+import java.util.AbstractList;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.DataFormatException;
+import java.util.zip.Deflater;
+import java.util.zip.Inflater;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A receipt's replies as their length and a zlib stream. Refusals and passed checks repeat a few
+ * bytes, so a megabyte of them takes two kB. They are expanded only if somebody looks at one, since
+ * most who read a receipt want only its number.
+ */
+final class CompressedReplies extends AbstractList<Reply> {
+  private final int count;
+  private final ByteBuffer stored;
+  private @Nullable List<Reply> replies;
+
+  CompressedReplies(int count, ByteBuffer stored) {
+    this.count = count;
+    this.stored = stored;
+  }
+
+  /** Compresses replies as {@link Reply#writeTo} wrote them, and tells whether they had room. */
+  static boolean write(ByteBuffer replies, ByteBuffer into) {
+    try (Deflater deflater = new Deflater()) {
+      into.putInt(replies.remaining());
+      deflater.setInput(replies);
+      deflater.finish();
+      while (!deflater.finished() && into.hasRemaining()) {
+        deflater.deflate(into);
+      }
+      return deflater.finished();
+    }
+  }
+
+  @Override
+  public int size() {
+    return count;
+  }
+
+  @Override
+  public Reply get(int index) {
+    if (replies == null) {
+      ByteBuffer plain = expanded();
+      replies = Stream.generate(() -> Reply.readFrom(plain)).limit(count).toList();
+    }
+    return replies.get(index);
+  }
+
+  private ByteBuffer expanded() {
+    ByteBuffer plain = ByteBuffer.allocate(stored.getInt());
+    try (Inflater inflater = new Inflater()) {
+      inflater.setInput(stored);
+      inflater.inflate(plain);
+      return plain.flip();
+    } catch (DataFormatException e) {
+      throw new IllegalStateException("a stored receipt is damaged", e);
+    }
+  }
+}
