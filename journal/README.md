@@ -220,3 +220,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [Cleaning up under a long ACL ran the store out of memory](bug-cleanup-under-a-long-acl-killed-the-store.md)
 - [Refused multis killed a majority of the store](bug-refused-multis-killed-store-nodes.md)
 - [The shared feed grew faster than it was trimmed](bug-shared-feed-outgrew-its-trimming.md)
+- [The only voter served from an old disk](bug-the-only-voter-served-from-an-old-disk.md)

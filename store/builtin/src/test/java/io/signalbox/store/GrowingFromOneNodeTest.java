@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.runtime.Address;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A store's only voter must know whom to ask at its next start, whatever its disk then is. */
 class GrowingFromOneNodeTest {
@@ -99,6 +102,47 @@ class GrowingFromOneNodeTest {
     story.remove(1);
     story.letPass(1000);
     assertThat(story.view().layout().ids()).containsExactly(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theOnlyVoterWaitsIfItsLearnerKnowsOfWritesThatItsDiskLacks(boolean isFromWhenItWasAlone) {
+    story.write(5);
+    SimulatedDisk alone = cluster.disks[0].copy();
+    cluster.add();
+    story.letPass(3000);
+    SimulatedDisk joined = cluster.disks[0].copy();
+    story.write(5);
+    story.letPass(100);
+    cluster.losePower(0);
+    SimulatedDisk newest = cluster.disks[0];
+
+    cluster.disks[0] = isFromWhenItWasAlone ? alone : joined;
+    cluster.start(0);
+    story.letPass(5000);
+    story.client = cluster.connect();
+    assertThat(story.tryFreshVersion()).isEmpty();
+    assertThat(story.status().describe(0)).contains("disk is an old copy");
+
+    cluster.losePower(0);
+    cluster.disks[0] = newest;
+    cluster.start(0);
+    story.awaitCaughtUp();
+    story.assertNothingLost();
+  }
+
+  @Test
+  void theOnlyVoterDoesNotWaitForEntriesThatItSentButNeverSynced() {
+    cluster.add();
+    story.letPass(3000);
+    story.write(5);
+    cluster.loops(0).get("store-sync-order").stall(Duration.ofSeconds(1));
+    story.letPass(500);
+    cluster.losePower(0);
+    cluster.start(0);
+
+    story.awaitCaughtUp();
+    story.assertNothingLost();
   }
 
   private void assertDoesNotServeFrom(SimulatedDisk old, List<Address> list) {

@@ -256,4 +256,21 @@ class OperatorTest {
     story.cluster.start(0);
     story.assertNothingLost();
   }
+
+  @Test
+  void votersWhoseDisksAreAllOldWaitIfALearnerKnowsBetter() {
+    Story story = new Story(4, Story.NO_CHECKPOINTS);
+    SimulatedDisk[] old = new SimulatedDisk[3];
+    IntStream.range(0, 3).forEach(node -> old[node] = story.cluster.disks[node].copy());
+    story.write(20);
+    story.letPass(100);
+    IntStream.range(0, 3).forEach(story.cluster::losePower);
+    System.arraycopy(old, 0, story.cluster.disks, 0, 3);
+    IntStream.range(0, 3).forEach(story.cluster::start);
+    story.letPass(5000);
+
+    story.client = story.cluster.connect();
+    assertThat(story.tryFreshVersion()).isEmpty();
+    assertThat(story.status().render()).contains("disk is an old copy");
+  }
 }

@@ -5,6 +5,7 @@ import io.signalbox.store.protocol.GossipView;
 import io.signalbox.store.protocol.NodeContext;
 import io.signalbox.store.protocol.OrderMessage;
 import io.signalbox.store.protocol.Position;
+import io.signalbox.store.protocol.Report;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,9 @@ import java.util.stream.Stream;
  *       answered, and so has all that it could be for, or those who answer first move to a new
  *       term.
  * </ul>
+ *
+ * <p>An only voter has no floor, and more disks may be old than a floor allows for. But the learners
+ * know what has committed, so while there is no leader it also waits if they know of more.
  *
  * <p>A node that can prove a {@link CleanStop} has forgotten nothing, and needs no floor.
  */
@@ -57,6 +61,7 @@ final class Rejoin {
 
   private int fenceTicks;
   private int leaderlessTicks;
+  private boolean lacksCommitted;
   private boolean forced;
   private boolean joined;
   private boolean abandoned;
@@ -82,6 +87,8 @@ final class Rejoin {
       return "";
     } else if (floor.isPresent()) {
       return "catching up with the order log";
+    } else if (lacksCommitted) {
+      return "committed writes are missing, so a voter's disk is an old copy: start it on its newest";
     }
     Stream<Integer> awaited = isAmongFewVoters() ? otherMembers() : peers();
     List<String> silent =
@@ -200,8 +207,13 @@ final class Rejoin {
     boolean isFenced =
         fenceTerm > 0 && heard.stream().allMatch(it -> it.currentTerm() >= fenceTerm);
     if (hasLeader || isFenced || heard.isEmpty()) {
-      consensus.observe(term);
-      settle(heard.stream().map(it -> it.last()).reduce(Position.START, Position::max));
+      Position best = heard.stream().map(it -> it.last()).reduce(Position.START, Position::max);
+      lacksCommitted = !hasLeader && !forced && isKnownToLack(best, heard.isEmpty());
+      if (!lacksCommitted) {
+        // If an only voter led a term twice, its learners could not tell the two logs apart.
+        consensus.observe(heard.isEmpty() ? highestTerm() : term);
+        settle(best);
+      }
     } else if (fenceTerm == 0
         && voterSets().stream().anyMatch(voters -> voters.contains(context.self()))
         && (peers().allMatch(answers::containsKey) || leaderlessTicks > LEADER_PATIENCE_TICKS)) {
@@ -209,6 +221,21 @@ final class Rejoin {
       consensus.observe(fenceTerm);
       tick();
     }
+  }
+
+  /** A learner's last entry would prove nothing, since a leader sends before it syncs. */
+  private boolean isKnownToLack(Position best, boolean isOnlyVoter) {
+    Position end = best.max(log.last());
+    return view.filter(
+            it ->
+                it.reports().values().stream()
+                        .anyMatch(report -> end.isBefore(report.order().committed()))
+                    || (isOnlyVoter && it.layout().epoch() > log.layout().epoch()))
+        .isPresent();
+  }
+
+  private int highestTerm() {
+    return answers.values().stream().mapToInt(it -> it.currentTerm()).max().orElse(0);
   }
 
   private void settle(Position newFloor) {
@@ -232,7 +259,9 @@ final class Rejoin {
   }
 
   private boolean hasHeardAllMembers() {
-    return view.isPresent() && otherMembers().allMatch(witnesses::contains);
+    return view.isPresent()
+        && otherMembers()
+            .allMatch(it -> witnesses.contains(it) && !view.get().order(it).equals(Report.Order.NONE));
   }
 
   private Stream<Integer> otherMembers() {
