@@ -43,11 +43,21 @@ import java.util.stream.Stream;
  * disk was emptied or copied. So it admits only nodes that are among them, and at its start it
  * waits to hear from them all. Its list may have gone back with its disk, but any other members
  * keep calling it, so it listens before it begins alone. If they get through only later, it stops.
+ *
+ * <p>They may also be down, and an image of the machine from when it was alone is the same in every
+ * byte as it was when it was right to serve. So a store that begins alone chooses at its birth:
+ * either it never grows, or its only voter waits at every start for the operator's word.
  */
 final class Identity {
   static final RecordCodec<Stored> RECORDS = new RecordCodec<>(Stored.class);
 
   private static final String FILE = "identity";
+
+  /** Is there if the store began alone, and may grow. It is empty. */
+  private static final String MAY_GROW_FILE = "may-grow";
+
+  private static final String UNCONFIRMED =
+      "waiting for force-rejoin to confirm that the store has no nodes besides store.nodes";
 
   /** Members give up a call that is not answered after a second, and make it again. */
   private static final int LISTENING_TICKS =
@@ -58,6 +68,8 @@ final class Identity {
   private final Map<Long, Message.Introduction> introductions = new TreeMap<>();
   private Optional<Stored> stored = Optional.empty();
   private volatile List<Address> nextSeeds;
+  private boolean mayGrow;
+  private boolean isConfirmed;
   private long joining;
   private int ticksToListen;
   private int ticksToListenIfMoved;
@@ -75,6 +87,8 @@ final class Identity {
     this.ticksToListen = hasFixedPort && settings.seeds().size() == 1 ? LISTENING_TICKS : 0;
     this.ticksToListenIfMoved = hasFixedPort ? LISTENING_TICKS : 0;
     this.disk = disk;
+    this.isConfirmed = settings.growth() == StoreSettings.Growth.CONFIRMED_BY_CALLER;
+    this.mayGrow = isConfirmed || disk.list().contains(MAY_GROW_FILE);
     this.nextSeeds = settings.seeds();
     disk.list().stream().filter(name -> name.endsWith(BlockFile.TEMP_SUFFIX)).forEach(disk::delete);
     try {
@@ -82,7 +96,7 @@ final class Identity {
       stored.ifPresent(this::requireOwn);
       layout().ifPresent(Layout::requireSupportedFormat);
     } catch (CorruptionException missingOrCorrupt) {
-      if (settings.seeds().equals(List.of(settings.address())) && !disk.list().isEmpty()) {
+      if (settings.seeds().equals(List.of(settings.address())) && !disk.list().stream().allMatch(MAY_GROW_FILE::equals)) {
         throw missingOrCorrupt;
       }
     }
@@ -99,7 +113,12 @@ final class Identity {
 
   /** Whether this node, if it leads, may admit a node at the address. */
   boolean mayAdmit(Address applicant) {
-    return !isOnlyVoter() || nextSeeds.contains(applicant);
+    return !isOnlyVoter() || (nextSeeds.contains(applicant) && !staysAlone());
+  }
+
+  /** The operator says that the nodes which it hears are all that it need wait for. */
+  void force() {
+    isConfirmed = true;
   }
 
   /** Zero while it has none. */
@@ -252,6 +271,10 @@ final class Identity {
     if (clusterId() < 0) {
       throw outgrown();
     }
+    if (isOnlyVoter() && !staysAlone() && !isConfirmed) {
+      obstacle = UNCONFIRMED;
+      return false;
+    }
     return isSharedByMost(stored.get().latest.ids(), peers)
         || isSharedByMost(stored.get().latest.voters(), peers);
   }
@@ -291,6 +314,10 @@ final class Identity {
 
   private boolean isAlone() {
     return stored.orElseThrow().latest.members().size() == 1;
+  }
+
+  private boolean staysAlone() {
+    return isAlone() && !mayGrow;
   }
 
   private static DiskException outgrown() {
@@ -341,7 +368,7 @@ final class Identity {
   private static String conditionOfAdmission(Layout layout) {
     return layout.voters().size() > 1
         ? ""
-        : ", for which store.nodes on %s must name it"
+        : ", for which store.nodes on %s must name it, and the store must have begun with store.may-grow"
             .formatted(layout.member(layout.voters().getFirst()).orElseThrow().address());
   }
 
@@ -357,12 +384,20 @@ final class Identity {
     List<Member> members =
         IntStream.range(0, seeds.size()).mapToObj(i -> seeds.get(i).withId(i)).toList();
     long holders = members.stream().filter(Member::holdsData).count();
+    boolean isToGrow = members.size() == 1 && settings.growth() != StoreSettings.Growth.NEVER;
     if (!allAgree) {
       obstacle =
           "the nodes of a new store must all have the same version, store.nodes and store.copies";
     } else if (holders < (members.size() == 1 ? 1 : settings.copies())) {
       obstacle = "%d nodes cannot hold %d copies of the data".formatted(holders, settings.copies());
+    } else if (isToGrow && !isConfirmed) {
+      obstacle = UNCONFIRMED;
     } else {
+      if (isToGrow) {
+        // First, so that no copy of the disk has the store without it.
+        BlockFile.write(disk, MAY_GROW_FILE, List.of());
+        mayGrow = true;
+      }
       Layout first = Planner.first(members, settings.copies(), settings.tuning().partitions());
       adopt(random.nextLong(1, Long.MAX_VALUE), 0, first, first);
     }

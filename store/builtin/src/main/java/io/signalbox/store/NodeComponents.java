@@ -8,4 +8,10 @@ import io.signalbox.store.replica.DataNode;
  * The working parts of a node, which exist once it knows its store. This is immutable, and each
  * part takes calls from any loop.
  */
-record NodeComponents(long clusterId, int self, KeyHasher hasher, OrderNode order, DataNode data) {}
+record NodeComponents(long clusterId, int self, KeyHasher hasher, OrderNode order, DataNode data) {
+  /** An operator has told the node to stop waiting for lost peers. */
+  void force() {
+    order.forceRejoin();
+    data.force();
+  }
+}

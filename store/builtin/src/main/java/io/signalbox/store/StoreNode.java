@@ -461,12 +461,7 @@ public final class StoreNode {
               case Message.Remove it -> parts.ifPresent(own -> own.order().remove(it.node()));
               case Message.RaiseFormat it ->
                   parts.ifPresent(own -> own.order().raiseFormat(it.format()));
-              case Message.ForceRejoin _ ->
-                  parts.ifPresent(
-                      own -> {
-                        own.order().forceRejoin();
-                        own.data().force();
-                      });
+              case Message.ForceRejoin _ -> parts.ifPresentOrElse(NodeComponents::force, identity::force);
             }
             gossip.capacityOf(identity.node()).ifPresent(done);
             done.accept(new Message.Status(report(), identity.layout()));

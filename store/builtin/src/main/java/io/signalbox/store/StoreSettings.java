@@ -15,6 +15,7 @@ import java.util.List;
  * @param zone what may fail together with it, or empty
  * @param holdsData false for a node that is to keep only the order log
  * @param copies how many copies of everything a store that it founds has, for good
+ * @param growth what a store of this node alone may become
  * @param frontLoops how many loops talk to clients and peers
  * @param shardLoops how many loops hold data
  */
@@ -25,10 +26,21 @@ public record StoreSettings(
     String zone,
     boolean holdsData,
     int copies,
+    Growth growth,
     int frontLoops,
     int shardLoops,
     StoreTuning tuning) {
   private static final int MAX_LOOPS = 64;
+
+  /** Whether a store of one node may admit more: see {@link Identity}. */
+  public enum Growth {
+    /** One that this node founds stays alone for good. */
+    NEVER,
+    /** One that this node founds may grow, and waits for the operator at each start until then. */
+    CONFIRMED_BY_OPERATOR,
+    /** Whoever starts the node knows all the store's nodes, and has named them as its seeds. */
+    CONFIRMED_BY_CALLER
+  }
 
   public StoreSettings {
     seeds = List.copyOf(seeds);
@@ -45,34 +57,39 @@ public record StoreSettings(
   }
 
   public static StoreSettings of(String cluster, List<Address> seeds, Address address) {
-    return new StoreSettings(cluster, seeds, address, "", true, 3, 2, 4, StoreTuning.DEFAULT);
+    return new StoreSettings(cluster, seeds, address, "", true, 3, Growth.CONFIRMED_BY_CALLER, 2, 4, StoreTuning.DEFAULT);
   }
 
   public StoreSettings withAddress(Address newAddress) {
     List<Address> newSeeds =
         seeds.stream().map(it -> it.equals(address) ? newAddress : it).toList();
     return new StoreSettings(
-        cluster, newSeeds, newAddress, zone, holdsData, copies, frontLoops, shardLoops, tuning);
+        cluster, newSeeds, newAddress, zone, holdsData, copies, growth, frontLoops, shardLoops, tuning);
   }
 
   public StoreSettings withRole(String newZone, boolean newHoldsData) {
     return new StoreSettings(
-        cluster, seeds, address, newZone, newHoldsData, copies, frontLoops, shardLoops, tuning);
+        cluster, seeds, address, newZone, newHoldsData, copies, growth, frontLoops, shardLoops, tuning);
   }
 
   public StoreSettings withCopies(int newCopies) {
     return new StoreSettings(
-        cluster, seeds, address, zone, holdsData, newCopies, frontLoops, shardLoops, tuning);
+        cluster, seeds, address, zone, holdsData, newCopies, growth, frontLoops, shardLoops, tuning);
+  }
+
+  public StoreSettings withGrowth(Growth newGrowth) {
+    return new StoreSettings(
+        cluster, seeds, address, zone, holdsData, copies, newGrowth, frontLoops, shardLoops, tuning);
   }
 
   public StoreSettings withLoops(int newFrontLoops, int newShardLoops) {
     return new StoreSettings(
-        cluster, seeds, address, zone, holdsData, copies, newFrontLoops, newShardLoops, tuning);
+        cluster, seeds, address, zone, holdsData, copies, growth, newFrontLoops, newShardLoops, tuning);
   }
 
   public StoreSettings withTuning(StoreTuning newTuning) {
     return new StoreSettings(
-        cluster, seeds, address, zone, holdsData, copies, frontLoops, shardLoops, newTuning);
+        cluster, seeds, address, zone, holdsData, copies, growth, frontLoops, shardLoops, newTuning);
   }
 
   /** A hash of what the nodes that found a store must agree on. */

@@ -145,6 +145,59 @@ class GrowingFromOneNodeTest {
     story.assertNothingLost();
   }
 
+  @Test
+  void aStoreThatWasNotFoundedToGrowStartsByItselfAndNeverGrows() {
+    foundAnew(StoreSettings.Growth.NEVER);
+    story.write(5);
+    // Too late: an image from before this would start by itself.
+    cluster.setGrowth(StoreSettings.Growth.CONFIRMED_BY_OPERATOR);
+    cluster.losePower(0);
+    cluster.start(0);
+    cluster.add();
+    cluster.add();
+    story.letPass(10_000);
+
+    assertThat(story.view().layout().members()).hasSize(1);
+    assertThat(story.status().render()).contains("must have begun with store.may-grow");
+    story.assertNothingLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anImageOfTheFounderWaitsForTheOperatorOrTheOthers(boolean isEmpty) {
+    foundAnew(StoreSettings.Growth.CONFIRMED_BY_OPERATOR);
+    story.forceRejoin();
+    story.awaitCaughtUp();
+    story.write(5);
+    SimulatedDisk image = cluster.disks[0].copy();
+    cluster.add();
+    cluster.add();
+    story.letPass(1000);
+    story.writeUntilBalanced();
+
+    cluster.losePower(0);
+    cluster.cut(0);
+    cluster.disks[0] = isEmpty ? new SimulatedDisk(cluster.simulation.random()) : image;
+    cluster.start(0, cluster.seeds, cluster.tuning);
+    story.letPass(10_000);
+    story.client = cluster.connect();
+    assertThat(story.tryFreshVersion()).isEmpty();
+    assertThat(story.status().describe(address(0))).contains("waiting for force-rejoin");
+
+    cluster.network.healAll();
+    story.awaitCaughtUp();
+    story.assertNothingLost();
+  }
+
+  private void foundAnew(StoreSettings.Growth growth) {
+    cluster.losePower(0);
+    cluster.wipe(0);
+    cluster.setGrowth(growth);
+    cluster.start(0);
+    story.letPass(2000);
+    story.client = cluster.connect();
+  }
+
   private void assertDoesNotServeFrom(SimulatedDisk old, List<Address> list) {
     cluster.disks[0] = old;
     cluster.start(0, list, cluster.tuning);

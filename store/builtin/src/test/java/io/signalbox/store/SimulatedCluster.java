@@ -51,6 +51,7 @@ public final class SimulatedCluster implements StoreUnderTest {
   private int clients;
   private int size;
   private boolean unruly;
+  private StoreSettings.Growth growth = StoreSettings.Growth.CONFIRMED_BY_CALLER;
   private boolean addedNodesListThemselves;
 
   private record Route(Loop from, Address to) {}
@@ -119,6 +120,7 @@ public final class SimulatedCluster implements StoreUnderTest {
             StoreSettings.of("test", itsSeeds, address(node))
                 .withRole(zones.getOrDefault(node, shape.zoneOf(node)), node >= shape.orderOnly())
                 .withCopies(shape.copies())
+                .withGrowth(growth)
                 .withLoops(2, 2)
                 .withTuning(itsTuning),
             name -> named.computeIfAbsent(name, _ -> process.newLoop()),
@@ -196,6 +198,11 @@ public final class SimulatedCluster implements StoreUnderTest {
 
   Bottleneck bottleneck() {
     return bottleneck;
+  }
+
+  /** For the nodes that start from now on. */
+  public void setGrowth(StoreSettings.Growth growth) {
+    this.growth = growth;
   }
 
   /** See {@link UnrulySender}. */

@@ -139,6 +139,14 @@ public final class Settings {
           "With false, a new store node takes no partitions, and is preferred as a voter of the"
               + " order log.");
 
+  public static final Setting<Boolean> STORE_MAY_GROW =
+      new Setting<>(
+          "store.may-grow",
+          Values::flag,
+          "false",
+          "With true, a new store of one node may admit more later, but until it has a second voter"
+              + " it waits for force-rejoin at every start. It is fixed when the store is founded.");
+
   public static final Setting<Integer> STORE_FRONT_LOOPS =
       new Setting<>(
           "store.front-loops",

@@ -17,6 +17,11 @@ public final class Supervision {
 
   private @Nullable PidFile pidFile;
 
+  /** Whether {@code local} has started the node, from a plan that has every node of the cluster. */
+  public boolean isPlanned() {
+    return pidPath != null;
+  }
+
   public void announceRunning() {
     if (pidPath != null) {
       pidFile = new PidFile(pidPath);

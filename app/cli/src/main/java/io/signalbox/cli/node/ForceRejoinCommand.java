@@ -20,6 +20,8 @@ public final class ForceRejoinCommand implements Runnable {
       has an old, empty or repaired disk, writes that only it and the missing node held are lost:
       a lock may get two owners. Then restart every server, and wipe the missing node before it
       comes back.
+      The only voter of a store that may grow waits for this command at every start. That is safe
+      if the store has never had a node that store.nodes on that machine does not name.
       It is safer to start the missing node, even with an empty disk. To go ahead, add \
       --accept-data-loss""";
 
