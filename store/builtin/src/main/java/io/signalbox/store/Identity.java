@@ -63,6 +63,9 @@ final class Identity {
   private static final int LISTENING_TICKS =
       (int) Duration.ofMillis(1250).dividedBy(NodeContext.TICK);
 
+  /** A force that changes nothing in this time must not take effect later, unasked. */
+  private static final int FORCED_TICKS = 2 * LISTENING_TICKS;
+
   private final StoreSettings settings;
   private final Disk disk;
   private final Map<Long, Message.Introduction> introductions = new TreeMap<>();
@@ -70,6 +73,7 @@ final class Identity {
   private volatile List<Address> nextSeeds;
   private boolean mayGrow;
   private boolean isConfirmed;
+  private int forcedTicks;
   private long joining;
   private int ticksToListen;
   private int ticksToListenIfMoved;
@@ -119,6 +123,14 @@ final class Identity {
   /** The operator says that the nodes which it hears are all that it need wait for. */
   void force() {
     isConfirmed = true;
+    forcedTicks = obstacle.equals(UNCONFIRMED) ? 0 : FORCED_TICKS;
+  }
+
+  /** Whether it has just been told to do without some nodes, which then holds for its log too. */
+  boolean takeForce() {
+    boolean wasForced = forcedTicks > 0;
+    forcedTicks = 0;
+    return wasForced;
   }
 
   /** Zero while it has none. */
@@ -241,6 +253,7 @@ final class Identity {
    */
   boolean confirm(Collection<Report> peers, Member self, RandomGenerator random) {
     ticksToListen = Math.max(0, ticksToListen - 1);
+    forcedTicks = Math.max(0, forcedTicks - 1);
     obstacle = "waiting for most nodes to agree on the cluster's identity";
     if (stored.isEmpty()) {
       find(peers, self, random);
@@ -296,7 +309,7 @@ final class Identity {
   private boolean isStillOnlyVoter(Collection<Report> peers) {
     long epoch = stored.orElseThrow().latest.epoch();
     return hasListened()
-        && otherSeeds(peers).stream().allMatch(Optional::isPresent)
+        && (forcedTicks > 0 || otherSeeds(peers).stream().allMatch(Optional::isPresent))
         && peers.stream()
             .noneMatch(it -> it.clusterId() == clusterId() && it.layoutEpoch() > epoch);
   }
@@ -336,7 +349,7 @@ final class Identity {
             || (!settings.seeds().contains(settings.address()) && !peers.isEmpty());
     for (long id : ids) {
       if (introductions.get(id) instanceof Message.Introduction it
-          && (joining == id || mostOthersAreIn(it, peers) || (heardAll && ids.size() == 1))) {
+          && (joining == id || mostOthersAreIn(it, peers) || ((heardAll || forcedTicks > 0) && ids.size() == 1))) {
         joining = id;
         obstacle = "waiting to be admitted" + conditionOfAdmission(it.latest());
         it.latest()

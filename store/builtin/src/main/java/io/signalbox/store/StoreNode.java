@@ -229,6 +229,9 @@ public final class StoreNode {
       GossipView view = view();
       parts.get().order().onView(view);
       parts.get().data().tick(view);
+      if (identity.takeForce()) {
+        parts.get().order().forceRejoin();
+      }
       if (view.layout().voters().contains(identity.node())) {
         Message ping = new Message.Ping(loop.nowNanos() & ~1L);
         view.layout().voters().forEach(node -> gossipMailbox.send(node, ping));

@@ -273,4 +273,43 @@ class OperatorTest {
     assertThat(story.tryFreshVersion()).isEmpty();
     assertThat(story.status().render()).contains("disk is an old copy");
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneForceEndsTheWaitOfAnEmptyDiskBesideALostNode(boolean survivorRestarts) {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    story.write(5);
+    story.letPass(500);
+    story.cluster.losePower(2);
+    story.cluster.losePower(1);
+    story.cluster.wipe(1);
+    story.cluster.start(1);
+    if (survivorRestarts) {
+      story.cluster.losePower(0);
+      story.cluster.start(0);
+    }
+    story.letPass(5000);
+    assertThat(story.tryFreshVersion()).isEmpty();
+
+    story.forceRejoin();
+    story.letPass(5000);
+    story.write(5);
+    story.assertNothingLost();
+  }
+
+  @Test
+  void aForceEndsTheWaitOfAnOnlyVoterForALostLearner() {
+    Story story = new Story(1, Story.NO_CHECKPOINTS);
+    story.cluster.add();
+    story.letPass(3000);
+    story.write(5);
+    story.cluster.crash();
+    story.cluster.start(0);
+    story.letPass(5000);
+    assertThat(story.tryFreshVersion()).isEmpty();
+
+    story.forceRejoin();
+    story.letPass(1000);
+    story.assertNothingLost();
+  }
 }

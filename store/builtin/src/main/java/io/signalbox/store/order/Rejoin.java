@@ -44,6 +44,9 @@ final class Rejoin {
   /** A node that answered once and does not take up the new term in this time has gone. */
   private static final int FENCE_PATIENCE_TICKS = 120;
 
+  /** After a force, a node that has not answered for this long is taken to be lost. */
+  private static final int FORCE_PATIENCE_TICKS = 120;
+
   private final NodeContext context;
   private final OrderLog log;
   private final Consensus consensus;
@@ -52,6 +55,10 @@ final class Rejoin {
 
   /** Those whose answers are from their present processes. Any other can only raise the floor. */
   private final Set<Integer> witnesses = new TreeSet<>();
+
+  private final Map<Integer, Long> answeredAtTicks = new TreeMap<>();
+  private long ticks;
+  private long forcedAtTicks;
 
   private Optional<GossipView> view = Optional.empty();
   private Optional<Position> floor = Optional.empty();
@@ -103,6 +110,7 @@ final class Rejoin {
   /** Goes on with whichever peers have answered, at the risk of losing acknowledged entries. */
   void force() {
     forced = true;
+    forcedAtTicks = ticks;
   }
 
   /** Another process has spoken as this node, and may have promised what this one lacks. */
@@ -148,6 +156,7 @@ final class Rejoin {
     if (!joined && answer.question() == question) {
       answers.put(node, answer);
       witnesses.add(node);
+      answeredAtTicks.put(node, ticks);
     }
   }
 
@@ -161,10 +170,12 @@ final class Rejoin {
     if (joined || abandoned) {
       return;
     }
+    ticks++;
     if (fenceTerm > 0 && ++fenceTicks > FENCE_PATIENCE_TICKS) {
       answers.values().removeIf(answer -> answer.currentTerm() < fenceTerm);
-      witnesses.retainAll(answers.keySet());
     }
+    answers.keySet().removeIf(this::isGivenUp);
+    witnesses.retainAll(answers.keySet());
     leaderlessTicks = hasHeardEnough() ? leaderlessTicks + 1 : 0;
     Stream.concat(peers(), otherMembers())
         .distinct()
@@ -247,9 +258,21 @@ final class Rejoin {
   }
 
   private boolean hasHeardEnough() {
-    return forced
+    return (forced && hasHeardTheLiving())
         || (voterSets().stream().allMatch(this::hasHeardEnoughOf)
             && (!isAmongFewVoters() || hasHeardAllMembers()));
+  }
+
+  /** A node that has answered since the force is not among those that the operator gave up. */
+  private boolean isGivenUp(int node) {
+    long answered = answeredAtTicks.getOrDefault(node, 0L);
+    return forced && answered <= forcedAtTicks && ticks - answered > FORCE_PATIENCE_TICKS;
+  }
+
+  /** A force may come before their first answers do. */
+  private boolean hasHeardTheLiving() {
+    return ticks - forcedAtTicks > FORCE_PATIENCE_TICKS
+        || view.stream().allMatch(it -> peers().allMatch(node -> it.isSilent(node) || answers.containsKey(node)));
   }
 
   /** One of one or two voters can make a majority with a new voter, which may be any member. */

@@ -110,6 +110,32 @@ class RejoinTest {
     assertThat(voter.poll()).contains(last);
   }
 
+  @Test
+  void aForceGivesUpTheLogOfAPeerThatAnsweredAndThenDied() {
+    ScriptedVoter voter = restarted(3);
+    voter.answerSurvey(1, 1, true, FIRST);
+    voter.answerSurvey(2, 1, false, START);
+    voter.forceRejoin();
+    for (int second = 0; second < 5; second++) {
+      voter.letPass(1000);
+      voter.answerSurvey(2, 2, false, START);
+    }
+
+    assertThat(voter.poll()).contains(START);
+  }
+
+  @Test
+  void aForceKeepsTheLogOfAPeerThatFallsSilentOnlyAfterIt() {
+    ScriptedVoter voter = restarted(3);
+    voter.answerSurvey(1, 1, true, FIRST);
+    voter.forceRejoin();
+    voter.letPass(100);
+    voter.answerSurvey(1, 1, true, FIRST);
+    voter.letPass(10_000);
+
+    assertThat(voter.poll()).isEmpty();
+  }
+
   private static ScriptedVoter restarted(int voters) {
     ScriptedVoter voter = new ScriptedVoter(voters);
     voter.restart();
