@@ -223,3 +223,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [The only voter served from an old disk](bug-the-only-voter-served-from-an-old-disk.md)
 - [A founder that was restored from an old image served alone](bug-a-restored-founder-served-alone.md)
 - [`force-rejoin` did not end some waits](bug-force-rejoin-did-not-end-some-waits.md)
+- [A layout that was given up made the store refuse every write](bug-a-lost-layout-refused-every-write.md)

@@ -189,10 +189,15 @@ final class Identity {
     }
   }
 
-  /** Takes a committed layout if it is newer, and tells whether it was. */
-  boolean learn(Layout layout, Executor background) {
+  /**
+   * Takes a committed layout if it is newer, and tells whether it did.
+   *
+   * @param isFromOwnLog then it also replaces another of its epoch, which force-rejoin has given up
+   */
+  boolean learn(Layout layout, boolean isFromOwnLog, Executor background) {
     Stored old = stored.orElseThrow();
-    if (layout.epoch() <= old.latest.epoch()) {
+    if (layout.epoch() < old.latest.epoch()
+        || (layout.epoch() == old.latest.epoch() && (!isFromOwnLog || layout.equals(old.latest)))) {
       return false;
     }
     layout.requireSupportedFormat();

@@ -325,8 +325,8 @@ public final class StoreNode {
     return new Mailbox.Directory(members, known, audible, gossip.started());
   }
 
-  private void learn(Layout layout) {
-    if (identity.learn(layout, backgroundLoop)) {
+  private void learn(Layout layout, boolean isFromOwnLog) {
+    if (identity.learn(layout, isFromOwnLog, backgroundLoop)) {
       parts.ifPresent(it -> it.order().useFormat(layout.format()));
       directory = directory();
       mailboxes.forEach(mailbox -> mailbox.update(directory));
@@ -417,7 +417,7 @@ public final class StoreNode {
             boolean changed =
                 order.leading() != report.leading() || order.isJoined() != report.isJoined();
             order = report;
-            learn(committedLayout);
+            learn(committedLayout, true);
             if (changed) {
               announce();
             }
@@ -487,7 +487,7 @@ public final class StoreNode {
       parts.ifPresent(_ -> identity.requireNotOutgrown(it.clusterId(), it.latest().epoch()));
       parts.ifPresent(_ -> identity.requireNoOtherStore(it));
       if (it.clusterId() == identity.clusterId()) {
-        learn(it.latest());
+        learn(it.latest(), false);
       } else {
         identity.onIntroduction(it);
       }

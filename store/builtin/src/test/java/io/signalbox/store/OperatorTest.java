@@ -312,4 +312,37 @@ class OperatorTest {
     story.letPass(1000);
     story.assertNothingLost();
   }
+
+  @Test
+  void aStoreTakesWritesAfterAForceHasGivenUpALayout() {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    SimulatedCluster cluster = story.cluster;
+    story.write(5);
+    story.letPass(1000);
+    SimulatedDisk old = cluster.disks[1].copy();
+    cluster.losePower(2);
+    int added = cluster.add();
+    story.letPass(1000);
+    cluster.losePower(0);
+    cluster.losePower(1);
+    cluster.disks[1] = old;
+    cluster.start(1);
+    cluster.start(2);
+    story.letPass(3000);
+    cluster.losePower(added);
+    story.forceRejoin();
+    story.letPass(3000);
+
+    story.client = cluster.connect();
+    story.write(5);
+    for (int node : new int[] {0, added}) {
+      cluster.wipe(node);
+      cluster.start(node);
+    }
+    story.letPass(3000);
+    story.writeUntilBalanced();
+    story.awaitCaughtUp();
+    assertThat(story.view().layout().ids()).containsExactly(0, 1, 2, added);
+    story.assertNothingLost();
+  }
 }

@@ -2,6 +2,7 @@ package io.signalbox.store.layout;
 
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Release;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -111,6 +112,26 @@ public record Layout(
     int highest = next.stream().mapToInt(Member::id).max().orElseThrow();
     return new Layout(
         epoch + 1, format, copies, Math.max(nextId, highest + 1), next, voters, placements);
+  }
+
+  /**
+   * This one again, to follow a later one that the order log has lost. The nodes that were admitted
+   * meanwhile have their ids on their disks, so they stay members.
+   */
+  public Layout after(Layout lost) {
+    List<Member> next = new ArrayList<>(members);
+    lost.members.stream()
+        .filter(it -> it.id() >= nextId && memberAt(it.address()).isEmpty())
+        .limit(MAX_MEMBERS - members.size())
+        .forEach(next::add);
+    return new Layout(
+        lost.epoch + 1,
+        Math.max(format, lost.format),
+        copies,
+        Math.max(nextId, lost.nextId),
+        List.copyOf(next),
+        voters,
+        placements);
   }
 
   public Layout withVoters(List<Integer> next) {

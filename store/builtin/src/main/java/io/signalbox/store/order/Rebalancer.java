@@ -77,6 +77,11 @@ final class Rebalancer {
    * @param round that of the entry that it would be in
    */
   Optional<Layout> next(Layout layout, GossipView view, long round) {
+    // Only force-rejoin loses a committed layout, and nodes and clients never go back in epochs.
+    if (view.layout().epoch() > layout.epoch()) {
+      LOG.warn("Replacing layout {}, which the order log has lost", view.layout().epoch());
+      return Optional.of(layout.after(view.layout()));
+    }
     viewsSinceStep++;
     viewsSinceMembersChanged++;
     silentViews.keySet().removeIf(node -> !view.isSilent(node) || layout.member(node).isEmpty());
