@@ -100,7 +100,8 @@ final class Identity {
       stored.ifPresent(this::requireOwn);
       layout().ifPresent(Layout::requireSupportedFormat);
     } catch (CorruptionException missingOrCorrupt) {
-      if (settings.seeds().equals(List.of(settings.address())) && !disk.list().stream().allMatch(MAY_GROW_FILE::equals)) {
+      if (settings.seeds().equals(List.of(settings.address()))
+          && !disk.list().stream().allMatch(MAY_GROW_FILE::equals)) {
         throw missingOrCorrupt;
       }
     }
@@ -354,7 +355,9 @@ final class Identity {
             || (!settings.seeds().contains(settings.address()) && !peers.isEmpty());
     for (long id : ids) {
       if (introductions.get(id) instanceof Message.Introduction it
-          && (joining == id || mostOthersAreIn(it, peers) || ((heardAll || forcedTicks > 0) && ids.size() == 1))) {
+          && (joining == id
+              || mostOthersAreIn(it, peers)
+              || ((heardAll || forcedTicks > 0) && ids.size() == 1))) {
         joining = id;
         obstacle = "waiting to be admitted" + conditionOfAdmission(it.latest());
         it.latest()

@@ -464,7 +464,8 @@ public final class StoreNode {
               case Message.Remove it -> parts.ifPresent(own -> own.order().remove(it.node()));
               case Message.RaiseFormat it ->
                   parts.ifPresent(own -> own.order().raiseFormat(it.format()));
-              case Message.ForceRejoin _ -> parts.ifPresentOrElse(NodeComponents::force, identity::force);
+              case Message.ForceRejoin _ ->
+                  parts.ifPresentOrElse(NodeComponents::force, identity::force);
             }
             gossip.capacityOf(identity.node()).ifPresent(done);
             done.accept(new Message.Status(report(), identity.layout()));

@@ -57,39 +57,103 @@ public record StoreSettings(
   }
 
   public static StoreSettings of(String cluster, List<Address> seeds, Address address) {
-    return new StoreSettings(cluster, seeds, address, "", true, 3, Growth.CONFIRMED_BY_CALLER, 2, 4, StoreTuning.DEFAULT);
+    return new StoreSettings(
+        cluster,
+        seeds,
+        address,
+        "",
+        true,
+        3,
+        Growth.CONFIRMED_BY_CALLER,
+        2,
+        4,
+        StoreTuning.DEFAULT);
   }
 
   public StoreSettings withAddress(Address newAddress) {
     List<Address> newSeeds =
         seeds.stream().map(it -> it.equals(address) ? newAddress : it).toList();
     return new StoreSettings(
-        cluster, newSeeds, newAddress, zone, holdsData, copies, growth, frontLoops, shardLoops, tuning);
+        cluster,
+        newSeeds,
+        newAddress,
+        zone,
+        holdsData,
+        copies,
+        growth,
+        frontLoops,
+        shardLoops,
+        tuning);
   }
 
   public StoreSettings withRole(String newZone, boolean newHoldsData) {
     return new StoreSettings(
-        cluster, seeds, address, newZone, newHoldsData, copies, growth, frontLoops, shardLoops, tuning);
+        cluster,
+        seeds,
+        address,
+        newZone,
+        newHoldsData,
+        copies,
+        growth,
+        frontLoops,
+        shardLoops,
+        tuning);
   }
 
   public StoreSettings withCopies(int newCopies) {
     return new StoreSettings(
-        cluster, seeds, address, zone, holdsData, newCopies, growth, frontLoops, shardLoops, tuning);
+        cluster,
+        seeds,
+        address,
+        zone,
+        holdsData,
+        newCopies,
+        growth,
+        frontLoops,
+        shardLoops,
+        tuning);
   }
 
   public StoreSettings withGrowth(Growth newGrowth) {
     return new StoreSettings(
-        cluster, seeds, address, zone, holdsData, copies, newGrowth, frontLoops, shardLoops, tuning);
+        cluster,
+        seeds,
+        address,
+        zone,
+        holdsData,
+        copies,
+        newGrowth,
+        frontLoops,
+        shardLoops,
+        tuning);
   }
 
   public StoreSettings withLoops(int newFrontLoops, int newShardLoops) {
     return new StoreSettings(
-        cluster, seeds, address, zone, holdsData, copies, growth, newFrontLoops, newShardLoops, tuning);
+        cluster,
+        seeds,
+        address,
+        zone,
+        holdsData,
+        copies,
+        growth,
+        newFrontLoops,
+        newShardLoops,
+        tuning);
   }
 
   public StoreSettings withTuning(StoreTuning newTuning) {
     return new StoreSettings(
-        cluster, seeds, address, zone, holdsData, copies, growth, frontLoops, shardLoops, newTuning);
+        cluster,
+        seeds,
+        address,
+        zone,
+        holdsData,
+        copies,
+        growth,
+        frontLoops,
+        shardLoops,
+        newTuning);
   }
 
   /** A hash of what the nodes that found a store must agree on. */

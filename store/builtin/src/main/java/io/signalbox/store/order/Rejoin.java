@@ -32,8 +32,8 @@ import java.util.stream.Stream;
  *       term.
  * </ul>
  *
- * <p>An only voter has no floor, and more disks may be old than a floor allows for. But the learners
- * know what has committed, so while there is no leader it also waits if they know of more.
+ * <p>An only voter has no floor, and more disks may be old than a floor allows for. But the
+ * learners know what has committed, so while there is no leader it also waits if they know of more.
  *
  * <p>A node that can prove a {@link CleanStop} has forgotten nothing, and needs no floor.
  */
@@ -272,7 +272,9 @@ final class Rejoin {
   /** A force may come before their first answers do. */
   private boolean hasHeardTheLiving() {
     return ticks - forcedAtTicks > FORCE_PATIENCE_TICKS
-        || view.stream().allMatch(it -> peers().allMatch(node -> it.isSilent(node) || answers.containsKey(node)));
+        || view.stream()
+            .allMatch(
+                it -> peers().allMatch(node -> it.isSilent(node) || answers.containsKey(node)));
   }
 
   /** One of one or two voters can make a majority with a new voter, which may be any member. */
@@ -284,7 +286,8 @@ final class Rejoin {
   private boolean hasHeardAllMembers() {
     return view.isPresent()
         && otherMembers()
-            .allMatch(it -> witnesses.contains(it) && !view.get().order(it).equals(Report.Order.NONE));
+            .allMatch(
+                it -> witnesses.contains(it) && !view.get().order(it).equals(Report.Order.NONE));
   }
 
   private Stream<Integer> otherMembers() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.store.layout.Layout;
 import io.signalbox.store.protocol.Entry;
+import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.OrderMessage;
 import io.signalbox.store.protocol.Position;
 import java.util.List;
@@ -134,6 +135,18 @@ class RejoinTest {
     voter.letPass(10_000);
 
     assertThat(voter.poll()).isEmpty();
+  }
+
+  @Test
+  void aVoterRemembersThroughARestartWhichProcessOfAPeerHasBeenReplaced() {
+    ScriptedVoter voter = new ScriptedVoter(3);
+    voter.receive(2, 8, new OrderMessage.Survey(0, 1, 0));
+    voter.append(1, 1, START, FIRST);
+    voter.restart();
+    voter.receive(2, 7, new OrderMessage.AskPreVote(0, 2, true, FIRST));
+
+    assertThat(voter.sentTo(2, Message.Stamped.class).getLast().message())
+        .isEqualTo(new OrderMessage.Superseded());
   }
 
   private static ScriptedVoter restarted(int voters) {

@@ -135,6 +135,12 @@ final class ScriptedVoter {
     letPass(STEP_MILLIS);
   }
 
+  /** The message comes from the peer's process of that number. */
+  void receive(int peer, long incarnation, OrderMessage message) {
+    node.receive(peer, new Message.Stamped(message, incarnation, List.of()));
+    letPass(STEP_MILLIS);
+  }
+
   /** The peer, as the leader of the term, sends entries and says that nothing has committed. */
   void append(int peer, int term, Position previous, Position... positions) {
     List<Entry> entries = Stream.of(positions).map(Entry::empty).toList();
