@@ -119,7 +119,8 @@ class RejoinTest {
     voter.forceRejoin();
     for (int second = 0; second < 5; second++) {
       voter.letPass(1000);
-      voter.answerSurvey(2, 2, false, START);
+      int term = voter.sentTo(2, OrderMessage.Survey.class).getLast().term();
+      voter.answerSurvey(2, Math.max(1, term), false, START);
     }
 
     assertThat(voter.poll()).contains(START);
