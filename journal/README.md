@@ -224,3 +224,12 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A founder that was restored from an old image served alone](bug-a-restored-founder-served-alone.md)
 - [`force-rejoin` did not end some waits](bug-force-rejoin-did-not-end-some-waits.md)
 - [A layout that was given up made the store refuse every write](bug-a-lost-layout-refused-every-write.md)
+- [An event was lost when a request preceded the login](bug-event-lost-before-the-login.md)
+- [An event on a slow link was lost at a reconnect](bug-event-lost-on-a-slow-link.md)
+- [The Go client got events again after a reconnect](bug-go-client-gets-events-again.md)
+- [A session that kept reconnecting lost events after six minutes](bug-events-lost-after-minutes-of-reconnecting.md)
+- [Short pieces of a watch list gave events out of order](bug-events-out-of-order-after-short-watch-lists.md)
+- [A persistent watch gets events again after a reconnect](bug-persistent-watch-repeats-events.md)
+- [A session that reconnected often never shed its spent watches](bug-spent-watches-pile-up.md)
+- [Empty watch lists kept the store full](bug-empty-watch-lists-keep-the-store-full.md)
+- [A client whose event was withheld could not reconnect to a full store](bug-no-reconnect-to-a-full-store.md)

@@ -168,6 +168,7 @@ class AmplificationTest {
 
     watcher.connect(0);
     watcher.must(watcher.setPersistentWatches(List.of(), List.of("/a/a")));
+    watcher.ping();
     rig.runFor(ofSeconds(1));
 
     assertThat(watcher.events()).containsExactly("DATA_CHANGED " + node);

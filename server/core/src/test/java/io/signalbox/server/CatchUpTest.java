@@ -89,6 +89,8 @@ class CatchUpTest {
     watcher.likeGo = true;
     watcher.connect(2);
     int read = watcher.send(exists("/", false));
+    // Only the first piece of its list, which is full and does not name the last watch.
+    watcher.send(watcher.setWatches(NONE, paths.subList(0, 65), NONE));
     rig.runFor(ofSeconds(60));
     watcher.reply(read);
 
@@ -96,8 +98,8 @@ class CatchUpTest {
   }
 
   /**
-   * A spent watch holds all back until silence ends the list. Here that happens while the server is
-   * held up after one of the steps that it takes for a login.
+   * A spent watch holds all back until the list ends. The server is held up after one of the steps
+   * that it takes for a login.
    */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})

@@ -20,9 +20,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.protocol.ErrorCode;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A full store takes no more data, and all else goes on. */
 class FullStoreTest {
@@ -52,6 +55,31 @@ class FullStoreTest {
         .containsExactly(
             QUOTA_EXCEEDED, NODE_EXISTS, QUOTA_EXCEEDED, QUOTA_EXCEEDED, OK, OK, NO_NODE, NO_NODE);
     assertThat(client.call(get("/a", false)).text()).isEqualTo("less");
+  }
+
+  /** Either way its client holds a watch that has fired, and lists it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClientThatNeverGotAnEventCanStillMove(boolean wasWithheld) {
+    rig.store.setFull(false);
+    rig.runFor(ofSeconds(1));
+    List<String> paths = IntStream.range(0, 20).mapToObj(i -> "/n" + i).toList();
+    paths.forEach(path -> other.must(create(path, PERSISTENT), get(path, true)));
+    client.must(AclTest.AS_ANN);
+    if (wasWithheld) {
+      client.must(setAcl("/n0", AclTest.ANN_ALL));
+    } else {
+      other.stopReading();
+    }
+    client.must(set("/n0", "v"));
+    rig.runFor(ofSeconds(60));
+    rig.store.setFull(true);
+    rig.runFor(ofSeconds(1));
+
+    other.cut();
+    other.connect(1);
+    other.must(other.setWatches(paths, List.of(), List.of()), delete("/lock"));
+    assertThat(other.events()).hasSize(wasWithheld ? 0 : 1);
   }
 
   /** Either could be repeated without end, and the store keeps each value for a while. */

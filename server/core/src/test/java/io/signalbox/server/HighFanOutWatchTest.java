@@ -130,7 +130,7 @@ class HighFanOutWatchTest extends WatchTest {
   void theSharedFeedDoesNotWaitForEver() {
     comeAndGoWhileAway(ofSeconds(400));
 
-    assertThat(watcher.events()).isEmpty();
+    assertThat(watcher.events()).containsExactly("CREATED /x");
     assertThat(rig.keys(key -> key.matches("(H|J|~z256\\\\x00l).*"))).isEmpty();
   }
 

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Persistent and recursive watches. Tests with a count of others run with and without a high
@@ -208,7 +209,7 @@ class PersistentWatchTest {
     crowd(others, "/a");
     watcher.must(addWatch("/a", true));
     writer.must(set("/a/b", "old"));
-    rig.runFor(ofSeconds(45));
+    rig.runFor(ofSeconds(285));
     watcher.cut();
     writer.must(delete("/a/b"));
 
@@ -216,6 +217,42 @@ class PersistentWatchTest {
     watcher.must(watcher.setPersistentWatches(List.of(), List.of("/a")), exists("/", false));
 
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /a/b", "DELETED /a/b");
+  }
+
+  /**
+   * The two runs send the server the same bytes, and one is owed what the other is not. So it must
+   * repeat events or lose them, and the next test cannot pass while this one does.
+   */
+  @Test
+  void nothingThatAClientSendsTellsWhetherItHasHadItsEvents() {
+    Client deaf = crowd(1, "/a").getFirst();
+    watcher.must(addWatch("/a", true));
+    long seen = watcher.lastZxid;
+    deaf.stopReading();
+    writer.must(set("/a/b", "v"));
+    rig.runFor(ofSeconds(1));
+    assertThat(watcher.events()).hasSize(1);
+    assertThat(watcher.lastZxid).as("all that it tells its next server").isEqualTo(seen);
+    assertThat(deaf.events()).isEmpty();
+
+    deaf.cut();
+    deaf.connect(2);
+    deaf.must(deaf.setPersistentWatches(List.of(), List.of("/a")), exists("/", false));
+    assertThat(deaf.events()).containsExactly("DATA_CHANGED /a/b");
+  }
+
+  @Test
+  @ExpectedToFail(
+      "No client confirms an event, so a persistent watch is sent again what is in doubt")
+  void anEventThatHadArrivedIsNotRepeated() {
+    watcher.must(addWatch("/a", true));
+    writer.must(set("/a/b", "v"));
+    rig.runFor(ofSeconds(1));
+
+    watcher.cut();
+    watcher.connect(2);
+    watcher.must(watcher.setPersistentWatches(List.of(), List.of("/a")), exists("/", false));
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a/b");
   }
 
   @Test

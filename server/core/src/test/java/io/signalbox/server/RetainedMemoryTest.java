@@ -30,6 +30,8 @@ class RetainedMemoryTest {
           create(path, PERSISTENT), setAcl(path, CatchUpMemoryTest.aclOf(60_000)), delete(path));
     }
     assertThat(watcher.events()).hasSize(2000);
+    // For so long the store keeps them, in case they are still on their way.
+    rig.runFor(ofMinutes(4));
 
     assertThat(settledHeapBytes() - before).isLessThan(MAX_GROWTH_BYTES);
     assertThat(watcher.isConnected()).isTrue();

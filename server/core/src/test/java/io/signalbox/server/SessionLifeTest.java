@@ -397,6 +397,7 @@ class SessionLifeTest {
     assertThat(owner.connect(0)).isTrue();
     rig.server(0).store().setCut(true);
     int last = IntStream.range(0, 3000).map(_ -> owner.send(get("/a", false))).max().orElseThrow();
+    owner.send(owner.setWatches(List.of(), List.of("/a"), List.of()));
     rig.runFor(TIMEOUT.dividedBy(2));
     rig.server(0).store().setCut(false);
 

@@ -195,6 +195,7 @@ class WatchTest {
 
     watcher.connect(2);
     watcher.must(watcher.setWatches(List.of("/b"), NONE, NONE));
+    watcher.ping();
     rig.runFor(ofSeconds(1));
 
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "DATA_CHANGED /b");
@@ -213,6 +214,7 @@ class WatchTest {
     watcher.connect(0);
     watcher.must(watcher.setWatches(List.of("/c"), NONE, NONE));
     watcher.must(watcher.setWatches(List.of("/b"), NONE, NONE));
+    watcher.ping();
     rig.runFor(ofSeconds(1));
 
     assertThat(watcher.events())
@@ -304,7 +306,8 @@ class WatchTest {
     writer.must(set("/b", "v"));
 
     watcher.connect(2);
-    watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
+    List<String> full = IntStream.range(0, 4000).mapToObj(i -> "/%027d".formatted(i)).toList();
+    watcher.must(watcher.setWatches(List.of("/a"), full, NONE));
     Client.Frame read = watcher.call(get("/b", false));
     assertThat(watcher.transcript()).containsSequence("DATA_CHANGED /b", "reply " + read.xid());
   }
@@ -411,8 +414,10 @@ class WatchTest {
 
     String session = "%016x\\x00".formatted(watcher.session);
     assertThat(rig.keys(key -> key.startsWith("l" + session)))
-        .as("only the note of how far the log is trimmed")
-        .containsExactly("l" + session + "a");
+        .as("only the note of how far the log is trimmed, and the event that nothing confirms")
+        .hasSize(2)
+        .startsWith("l" + session + "a")
+        .anyMatch(key -> key.startsWith("l" + session + "a\\xfe"));
     assertThat(rig.keys(key -> key.startsWith("o" + session + "f")))
         .singleElement()
         .asString()

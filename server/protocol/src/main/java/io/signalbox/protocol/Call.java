@@ -77,6 +77,10 @@ public record Call(int xid, Request request, ByteBuffer frame) {
     return hasOpCode(frame, OpCode.SET_WATCHES) || hasOpCode(frame, OpCode.SET_WATCHES2);
   }
 
+  public static boolean isAuth(ByteBuffer frame) {
+    return hasOpCode(frame, OpCode.AUTH);
+  }
+
   private static boolean hasOpCode(ByteBuffer frame, int opCode) {
     return frame.remaining() >= 2 * Integer.BYTES
         && frame.getInt(frame.position() + Integer.BYTES) == opCode;

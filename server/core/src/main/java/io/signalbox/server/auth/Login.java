@@ -65,6 +65,11 @@ public final class Login {
     }
   }
 
+  /** Takes a login ahead of its turn. If it fails, it will fail again when it is answered. */
+  public void foresee(Request.Auth auth) {
+    accepts(auth);
+  }
+
   public Reply whoAmI() {
     List<ClientInfo> ids =
         credentials.ids().stream()

@@ -5,7 +5,6 @@ import io.signalbox.server.clock.Ticker;
 import io.signalbox.server.maintenance.NodeReaper;
 import io.signalbox.server.maintenance.QuotaMonitor;
 import io.signalbox.server.maintenance.TransferMonitor;
-import io.signalbox.server.maintenance.Trimmer;
 import io.signalbox.server.report.ServerStatus;
 import io.signalbox.server.schema.ClusterView;
 import io.signalbox.server.schema.ExpiryIndex;
@@ -155,7 +154,6 @@ public final class Timekeeper {
             List.copyOf(alive),
             clock.versionAged(lifetime.dividedBy(2)),
             clock.versionAged(lifetime),
-            clock.versionAged(Trimmer.longestRetention(context.settings())),
             new ClusterView.Tick(tickedVersion, sentNanos, clock.versionAged(MAX_SILENCE))));
   }
 }

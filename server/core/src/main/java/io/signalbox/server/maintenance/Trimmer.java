@@ -9,6 +9,7 @@ import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.function.LongConsumer;
 
 /**
@@ -19,9 +20,16 @@ import java.util.function.LongConsumer;
 public final class Trimmer {
   /**
    * A session can stay alive without ever catching up, and the shared feed waits for it. But not
-   * past this: the log must be bounded, and the session then gets what ZooKeeper would give it.
+   * past this: the log must be bounded, so a {@link LogCompaction} first keeps what the session
+   * needs.
    */
   private static final Duration MAX_WAIT_FOR_A_SESSION = StoreClock.COARSE_SPAN;
+
+  /** A session's log is compacted this long before the shared feed stops waiting for it. */
+  private static final Duration COMPACTION_LEAD = Duration.ofSeconds(45);
+
+  /** How often a server looks for such sessions in a slice. */
+  private static final Duration COMPACTION_PERIOD = Duration.ofSeconds(10);
 
   private final StoreContext context;
   private final StoreClock clock;
@@ -35,6 +43,7 @@ public final class Trimmer {
 
   private final Duration feedRetention;
 
+  private final boolean[] isCompactionPaused = new boolean[ExpiryIndex.SLICES];
   private boolean trimmingShared;
 
   public Trimmer(StoreContext context, StoreClock clock) {
@@ -55,11 +64,40 @@ public final class Trimmer {
     return settings.maxSessionTimeout().plus(ExpiryIndex.SLACK).multipliedBy(2);
   }
 
-  /** Trims the loops' feeds that belong to the slice. */
+  /** Trims the loops' feeds that belong to the slice, and the logs of its lagging sessions. */
   public void trimFeeds(int slice, long version) {
     context
         .transactionRunner()
         .submit(new FeedTrimming(slice, clock.versionAged(feedRetention), version));
+    compactLogs(slice, version);
+  }
+
+  private void compactLogs(int slice, long version) {
+    Duration dueAge = longestRetention(context.settings()).minus(COMPACTION_LEAD);
+    long due = clock.versionAged(dueAge);
+    if (isCompactionPaused[slice] || due == 0) {
+      return;
+    }
+    isCompactionPaused[slice] = true;
+    // It goes further than is due, so that a session that stays behind is seldom worked on.
+    long through = clock.versionAged(dueAge.minus(COMPACTION_LEAD));
+    var heartbeats = context.tables().expiry().slice(slice);
+    context
+        .readRunner()
+        .read(
+            version,
+            () -> true,
+            view -> view.get(heartbeats).stream().filter(it -> it.received() < due).toList(),
+            behind -> compact(slice, behind.iterator(), due, through, version));
+  }
+
+  private void compact(int slice, Iterator<Heartbeat> left, long due, long through, long version) {
+    if (left.hasNext()) {
+      Runnable next = () -> compact(slice, left, due, through, version);
+      new LogCompaction(context, left.next(), through, version, next).begin(due);
+    } else {
+      context.loop().schedule(COMPACTION_PERIOD, () -> isCompactionPaused[slice] = false);
+    }
   }
 
   /** Trims what belongs to no slice: the shared feed and the registrations. */

@@ -9,11 +9,9 @@ import java.util.List;
  * @param members the servers that have ticked lately
  * @param agingThrough marks with versionstamps through here are due to be renewed
  * @param lapsedThrough marks with versionstamps through here count for nothing
- * @param overdueThrough events through here are kept for no session, however far behind it is
  */
-public record ClusterView(
-    List<Member> members, long agingThrough, long lapsedThrough, long overdueThrough, Tick tick) {
-  public static final ClusterView NONE = new ClusterView(List.of(), 0, 0, 0, new Tick(0, 0, 0));
+public record ClusterView(List<Member> members, long agingThrough, long lapsedThrough, Tick tick) {
+  public static final ClusterView NONE = new ClusterView(List.of(), 0, 0, new Tick(0, 0, 0));
 
   /**
    * The tick itself.

@@ -18,6 +18,15 @@ public record SessionState(boolean live, long epoch, int timeoutMillis, int feed
     return live && epoch == connectionEpoch;
   }
 
+  /** No handshake can resume it then, so it lives only until it expires. */
+  public SessionState withoutPassword() {
+    return new SessionState(live, epoch, timeoutMillis, feed, new byte[0]);
+  }
+
+  public boolean canBeResumed() {
+    return live && password.length > 0;
+  }
+
   public SessionState ended() {
     return new SessionState(false, epoch, timeoutMillis, feed, password);
   }

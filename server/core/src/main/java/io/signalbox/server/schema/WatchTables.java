@@ -122,6 +122,16 @@ public final class WatchTables {
     into.dependOn(keyUnderWatch(session, watch));
   }
 
+  public RangeRead<Boolean> isSubscribed(long session, Watch watch) {
+    Key key = keyUnderSession(session, watch);
+    return new RangeRead<>(new Range(key, key.successor()), 1, rows -> !rows.isEmpty());
+  }
+
+  /** As {@link #dependOnSubscriber}, but a move to another feed does not count. */
+  public void dependOnSubscription(long session, Watch watch, TransactionBuilder into) {
+    into.dependOn(keyUnderSession(session, watch));
+  }
+
   /** The first subscriptions of a session. */
   public RangeRead<List<Subscription>> subscriptions(long session, int limit) {
     return subscriptions(
@@ -197,6 +207,11 @@ public final class WatchTables {
         rows -> rows.stream().map(row -> decode(row, watch.path(), versionstamps)).toList());
   }
 
+  /** Whether a change from a history has not been completed from the shared feed. */
+  public static boolean lacksAcl(Change change) {
+    return Arrays.equals(change.acl(), ACL_IS_IN_FEED);
+  }
+
   /** Drops from the histories what these entries of the shared feed stand for. */
   public void trimHistories(List<ChangeFeeds.Entry> oldest, TransactionBuilder into) {
     Map<Watch, Long> histories = new LinkedHashMap<>();
@@ -214,7 +229,7 @@ public final class WatchTables {
   }
 
   static Mutation entry(Key log, Change change, byte[] ordinal) {
-    return entry(log, change, ordinal, value(change, change.path().getBytes(UTF_8), change.acl()));
+    return entry(log, change, ordinal, value(change));
   }
 
   private static Mutation entry(Key log, Change change, byte[] ordinal, byte[] value) {
@@ -224,6 +239,10 @@ public final class WatchTables {
 
   static byte[] ordinal(LogPosition change) {
     return ByteBuffer.allocate(Integer.BYTES).putInt(change.ordinal()).array();
+  }
+
+  static byte[] value(Change change) {
+    return value(change, change.path().getBytes(UTF_8), change.acl());
   }
 
   /** The type and the path. Any ACL but the open one follows, after a zero byte. */
@@ -239,7 +258,11 @@ public final class WatchTables {
   }
 
   private static Change decode(Row entry, String pathPrefix, Versionstamps versionstamps) {
-    ByteBuffer key = ByteBuffer.wrap(entry.key().bytes()).position(entry.key().groupLength() + 2);
+    return decode(entry, entry.key().groupLength() + 2, pathPrefix, versionstamps);
+  }
+
+  static Change decode(Row entry, int zxidAt, String pathPrefix, Versionstamps versionstamps) {
+    ByteBuffer key = ByteBuffer.wrap(entry.key().bytes()).position(zxidAt);
     byte[] value = entry.value();
     int end = pathEnd(value);
     String path = pathPrefix.concat(new String(value, 1, end - 1, UTF_8));

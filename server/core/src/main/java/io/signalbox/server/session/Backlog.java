@@ -6,7 +6,9 @@ import io.signalbox.runtime.Loop;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,9 @@ final class Backlog {
 
   /** Small, since every connection of an overloaded server has one that is partly empty. */
   private static final int CHUNK_BYTES = 2048;
+
+  /** More than an application has. Any others take effect in their turn. */
+  private static final int MAX_LOGINS_AHEAD = 64;
 
   private final Loop loop;
   private final Link link;
@@ -61,6 +66,27 @@ final class Backlog {
 
   boolean hasWatchList() {
     return watchLists > 0;
+  }
+
+  /** Decodes the first piece of a watch list, after the logins that are ahead of it. */
+  List<Call> loginsAndWatchList() {
+    List<Call> calls = new ArrayList<>();
+    for (ByteBuffer chunk : chunks) {
+      for (int at = chunk.position(); at < chunk.limit(); ) {
+        int length = chunk.getInt(at + Long.BYTES);
+        at += Long.BYTES + Integer.BYTES;
+        ByteBuffer frame = chunk.slice(at, length);
+        at += length;
+        boolean isList = Call.isWatchList(frame);
+        if (isList || (Call.isAuth(frame) && calls.size() < MAX_LOGINS_AHEAD)) {
+          Call.decode(frame).ifPresent(calls::add);
+        }
+        if (isList) {
+          return calls;
+        }
+      }
+    }
+    return calls;
   }
 
   int frames() {

@@ -6,7 +6,6 @@ import io.signalbox.protocol.Call;
 import io.signalbox.protocol.Frames;
 import io.signalbox.protocol.Handshake;
 import io.signalbox.protocol.Reply;
-import io.signalbox.protocol.Request;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.audit.ConnectionAudit;
@@ -278,10 +277,8 @@ final class Connection implements Link.Receiver {
     return isServing() && (hasCalls() || outbox.hasReply() || outbox.sentFrames() == 0);
   }
 
-  /** Whether a piece of a watch list is among the unanswered calls. */
-  boolean hasWatchList() {
-    return backlog.hasWatchList()
-        || inbox.stream().anyMatch(it -> it.call.request() instanceof Request.SetWatches);
+  Backlog backlog() {
+    return backlog;
   }
 
   /** The oldest unanswered call, given that there is one. */
@@ -336,13 +333,13 @@ final class Connection implements Link.Receiver {
     return outbox.answeredZxid();
   }
 
-  /**
-   * Queues an event, if the client may read its node. As in ZooKeeper, it spends a watch anyway.
-   */
-  void tell(Change change) {
-    if (change.isVisibleTo(login().credentials())) {
+  /** Queues an event, if the client may read its node, and tells whether it may. */
+  boolean tell(Change change) {
+    boolean isVisible = change.isVisibleTo(login().credentials());
+    if (isVisible) {
       outbox.add(Frames.event(change.zxid(), change.type(), change.path()));
     }
+    return isVisible;
   }
 
   /** Closes once all that is queued has gone out. */

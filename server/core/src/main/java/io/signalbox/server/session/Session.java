@@ -16,8 +16,10 @@ import io.signalbox.server.schema.Watch;
 import io.signalbox.server.txn.ReadRunner;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.watch.CatchUp;
+import io.signalbox.server.watch.EventKeeper;
 import io.signalbox.server.watch.Examination;
 import io.signalbox.server.watch.FeedReader;
+import io.signalbox.server.watch.Pieces;
 import io.signalbox.server.watch.Resubscription;
 import io.signalbox.server.watch.SessionWatches;
 import io.signalbox.server.watch.SetWatchesHandler;
@@ -44,10 +46,9 @@ final class Session implements FeedReader.Listener {
   /** Bounds the subscriptions that one batch adds or drops. No store finds that too large. */
   private static final int MAX_UPKEEP_PATH_CHARS = 64 * 1024;
 
-  private record Found(SessionState state, long trimmedZxid, Resubscription.Page subscriptions) {}
+  private record Found(SessionState state, Resubscription.Page subscriptions) {}
 
   private final StoreContext context;
-  private final Router router;
   private final Connection connection;
   private final Lease lease;
   private final WriteGate writeGate;
@@ -58,14 +59,12 @@ final class Session implements FeedReader.Listener {
   private final CatchUp catchUp;
   private final SetWatchesHandler setWatchesHandler;
   private final SubscriptionGc subscriptionGc;
+  private final EventKeeper eventKeeper;
   private final StepQueue steps;
   private final RequestPipeline requests;
 
   /** The last step that served no reads or writes. */
   private StepQueue.Step backgroundStep;
-
-  /** How far its log had been trimmed when this connection began. */
-  private long trimmedZxid;
 
   private boolean wasFull;
   private long offeredThrough;
@@ -83,7 +82,6 @@ final class Session implements FeedReader.Listener {
     this.watches =
         new SessionWatches(feedReader, this, connection.registry().watchBudget().newShare());
     this.context = context;
-    this.router = router;
     this.connection = connection;
     connection.showWatches(watches, this::delaysEventsThrough);
     this.lease = lease;
@@ -97,11 +95,12 @@ final class Session implements FeedReader.Listener {
     this.setWatchesHandler =
         new SetWatchesHandler(
             context,
-            () -> connection.isServing() && connection.hasCalls(),
+            new ListingClient(connection),
             watches,
             catchUp,
             handshake,
-            this::deliverBacklog);
+            lease.timeoutNanos());
+    this.eventKeeper = new EventKeeper(context, fence(), connection::isOpen);
     this.subscriptionGc =
         new SubscriptionGc(
             id, lease.timeoutNanos(), connection::processedNanos, watches, isResumed);
@@ -112,22 +111,18 @@ final class Session implements FeedReader.Listener {
   /** Picks up where earlier connections left off, at a version that shows this one attached. */
   void start(long version) {
     var state = context.tables().sessions().state(id);
-    var trimmed = context.tables().watchTables().trimmedThrough(id);
-    // A session that keeps moving never stays anywhere for long enough to collect its garbage.
-    long trimThrough = Math.max(lastZxidSeen, router.clusterView().overdueThrough());
     var resubscription =
         new Resubscription(
-            context, fence(), lastZxidSeen, trimThrough, watches, connection::isOpen, this::resume);
+            context, fence(), lastZxidSeen, watches, connection::isOpen, this::resume);
     context
         .readRunner()
         .forHandshakes()
         .read(
             Math.max(version, context.tail().watermark()),
             connection::isOpen,
-            at -> new Found(at.get(state), at.get(trimmed), resubscription.firstPage(at)),
+            at -> new Found(at.get(state), resubscription.firstPage(at)),
             found -> {
               if (found.state.admits(lease.epoch())) {
-                trimmedZxid = Math.max(found.trimmedZxid, trimThrough);
                 lease.enrolled();
                 resubscription.accept(found.subscriptions);
               } else {
@@ -140,8 +135,7 @@ final class Session implements FeedReader.Listener {
    * Once its subscriptions name this loop's feed, the session needs its log only for what came
    * before.
    */
-  private void resume(List<Watch> subscriptions, long version) {
-    setWatchesHandler.begin();
+  private void resume(List<Watch> subscriptions, long trimmedZxid, long version) {
     catchUp.add(subscriptions, lastZxidSeen, version, trimmedZxid);
     steps.end(backgroundStep, version, () -> {});
   }
@@ -150,6 +144,10 @@ final class Session implements FeedReader.Listener {
   void advance() {
     if (!connection.isServing()) {
       stopListening();
+      return;
+    }
+    if (steps.awaitsList() && setWatchesHandler.decide(nextRequest())) {
+      steps.noteListEnded();
       return;
     }
     if (steps.isIdle() && connection.isReady()) {
@@ -194,7 +192,6 @@ final class Session implements FeedReader.Listener {
 
   private void beginStep() {
     Call call = connection.nextCall();
-    Request request = call == null ? null : call.request();
     if (offeredThrough > steps.cursor()) {
       steps.advanceTo(offeredThrough);
       steps.finish();
@@ -206,12 +203,26 @@ final class Session implements FeedReader.Listener {
       connection.answer(knownZxid(), Reply.EMPTY);
       setWatchesHandler.noteReplied();
       steps.finish();
-    } else if (setWatchesHandler.isOpen() && endsList(request)) {
-      setWatchesHandler.end();
+    } else if (setWatchesHandler.decide(nextRequest())) {
       steps.finish();
-    } else if (!(subscriptionGc.isDue(call == null) && collectSubscriptions()) && call != null) {
+    } else if (!(subscriptionGc.isDue(call == null) && collectSubscriptions())
+        && call != null
+        && !awaitsList(call.request())) {
       serve(call);
     }
+  }
+
+  private @Nullable Request nextRequest() {
+    return connection.nextCall() instanceof Call call ? call.request() : null;
+  }
+
+  /** Whether its reply would overtake an event that the client may yet ask for. */
+  private boolean awaitsList(Request request) {
+    return !(request instanceof Request.SetWatches
+            || request instanceof Request.Proof
+            || request instanceof Request.Close)
+        && setWatchesHandler.isOpen()
+        && watches.hasUndeliveredThrough(steps.cursor());
   }
 
   private void serve(Call call) {
@@ -257,17 +268,6 @@ final class Session implements FeedReader.Listener {
     }
   }
 
-  private boolean endsList(@Nullable Request next) {
-    return switch (next) {
-      case Request.SetWatches _, Request.Proof _ -> false;
-      case null ->
-          connection.hasPinged()
-              && (setWatchesHandler.endsAtPing()
-                  || connection.processedNanos() >= lease.timeoutNanos());
-      default -> true;
-    };
-  }
-
   private void serve(List<Call> calls) {
     List<Watch> asked = RequestPipeline.watchesAskedFor(calls);
     ErrorCode room = checkRoomFor(asked);
@@ -292,9 +292,8 @@ final class Session implements FeedReader.Listener {
   }
 
   private void applySetWatches(Request.SetWatches piece) {
-    setWatchesHandler.keepWaiting(
-        connection.oldest().call().xid(), connection.oldest().arrivedNanos());
-    subscriptionGc.postpone();
+    setWatchesHandler.noteArrived(connection.oldest().call());
+    subscriptionGc.noteList();
     List<Watch> unknown =
         watches.subscribe(SetWatchesHandler.watchesOf(piece), MAX_UPKEEP_PATH_CHARS);
     if (!unknown.isEmpty()) {
@@ -315,7 +314,9 @@ final class Session implements FeedReader.Listener {
     examination.readOn(
         connection::isOpen,
         version -> {
-          if (examination.isFinished()) {
+          if (examination.hasLostTrack()) {
+            eventKeeper.giveUpSession(version, connection::close);
+          } else if (examination.isFinished()) {
             steps.endRead(backgroundStep, version, setWatchesHandler::notePiece);
           } else {
             connection.recount();
@@ -328,26 +329,32 @@ final class Session implements FeedReader.Listener {
     if (setWatchesHandler.isOpen()) {
       return false;
     }
-    if (connection.hasWatchList()) {
-      subscriptionGc.postpone();
-      return false;
-    }
     // An idle session's cursor stands still, though the feeds have had nothing for it.
     long quietThrough = watches.hasUndelivered() ? 0 : context.tail().watermark();
     var garbage = subscriptionGc.begin(Math.max(steps.cursor(), quietThrough));
-    lease.noteReceived(garbage.received());
     if (garbage.isEmpty()) {
+      lease.noteReceived(garbage.received());
       return false;
     }
     context.meters().counter("signalbox.sessions.garbage.collections").increment();
     beginBackgroundStep();
-    unsubscribe(garbage.unused(), garbage.trimThrough());
+    eventKeeper.save(
+        garbage.unconfirmed(),
+        steps.cursor(),
+        version -> {
+          lease.noteReceived(garbage.received());
+          if (garbage.dropsAnything()) {
+            unsubscribe(garbage.unused(), garbage.trimThrough());
+          } else {
+            steps.end(backgroundStep, version, () -> {});
+          }
+        });
     return true;
   }
 
   /** Takes as many batches as it needs, and at least one. */
   private void unsubscribe(List<Watch> unused, long trimThrough) {
-    int count = SessionWatches.countFitting(unused, MAX_UPKEEP_PATH_CHARS);
+    int count = Pieces.countFitting(unused, MAX_UPKEEP_PATH_CHARS);
     List<Watch> piece = unused.subList(0, count);
     requests.commitUpkeep(
         new WriteBatch.Upkeep(context.tail().feed(), List.of(), piece, trimThrough, false),
@@ -424,14 +431,8 @@ final class Session implements FeedReader.Listener {
     steps.observe(backgroundStep, version, look, then);
   }
 
-  /** A watch list that has ended may have been holding events back. */
-  private void deliverBacklog() {
-    if (steps.isIdle()) {
-      steps.finish();
-    }
-  }
-
   private void stopListening() {
+    setWatchesHandler.close();
     watches.close();
     feedReader.withdraw(fence());
   }

@@ -53,7 +53,7 @@ final class Items {
     }
     var session =
         new Item.Session(
-            id, state.live(), state.timeoutMillis(), Passwords.current(state.password()));
+            id, state.canBeResumed(), state.timeoutMillis(), Passwords.current(state.password()));
     if (state.live() && state.epoch() == ImportLock.State.LOADED_EPOCH) {
       boolean mayLimit = StoredFormat.check(view).orElse(0) >= Release.FORMAT_0_3;
       for (Heartbeat loaded : view.get(view.tables().expiry().heartbeat(id))) {

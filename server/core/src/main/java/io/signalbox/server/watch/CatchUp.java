@@ -41,7 +41,11 @@ public final class CatchUp {
     LogPosition after();
   }
 
-  private record SessionLog(LogPosition after, long throughZxid) implements Source {}
+  /**
+   * @param trimmedZxid how far it had been trimmed at the start
+   */
+  private record SessionLog(LogPosition after, long throughZxid, long trimmedZxid)
+      implements Source {}
 
   private record History(Watch watch, LogPosition after, long throughZxid) implements Source {}
 
@@ -104,7 +108,7 @@ public final class CatchUp {
     Long afterPersistent = Math.max(afterZxid, trimmedZxid);
     owed.forEach(
         watch -> owedAfter.put(watch, watch.isPersistent() ? afterPersistent : afterOneShot));
-    sources.add(new SessionLog(after, throughZxid));
+    sources.add(new SessionLog(after, throughZxid, trimmedZxid));
     if (isMany(owed.size())) {
       long rows = (long) FEED_ROWS_A_HISTORY * owed.size();
       sources.add(new SharedFeed(owedAfter, rows, after, throughZxid));
@@ -166,14 +170,24 @@ public final class CatchUp {
 
   private Page read(Source source, int rows, ReadView view) {
     return switch (source) {
-      case SessionLog(LogPosition after, long through) -> {
+      case SessionLog(LogPosition after, long through, long trimmed) -> {
         List<Change> changes = view.get(tables.watchTables().log(session, after, through, rows));
+        if (view.get(tables.watchTables().trimmedThrough(session))
+            > Math.max(trimmed, after.zxid())) {
+          // It has been compacted meanwhile. The next connection begins with what was kept.
+          yield new Page(
+              List.of(),
+              () -> {
+                watches.giveUp();
+                return List.of(source);
+              });
+        }
         yield new Page(
             changes,
             () ->
                 changes.size() < rows
                     ? List.of()
-                    : List.of(new SessionLog(changes.getLast(), through)));
+                    : List.of(new SessionLog(changes.getLast(), through, trimmed)));
       }
       case History history -> read(history, rows, view);
       case SharedFeed feed -> read(feed, rows, view);

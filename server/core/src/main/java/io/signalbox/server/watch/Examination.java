@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * What that finds is never earlier than the log's entry, if there is one, and so loses to it. A
  * long list is spared the nodes of those watches whose logs are known to be complete.
  *
+ * <p>That rule finds nothing for a persistent watch, nor for a node that came and went. If the log
+ * may have lost such a change, the examination {@linkplain #hasLostTrack fails}.
+ *
  * <p>Nodes may be large, so they are read a {@linkplain PageSize page} at a time, each at a version
  * of its own. The session hears of all later changes to them anyway.
  */
@@ -46,7 +49,7 @@ public final class Examination {
    *
    * @param evident for each, the change that its node shows to have been missed, or null
    */
-  private record Findings(long trimmedZxid, List<@Nullable Change> evident) {}
+  private record Findings(long trimmedZxid, List<@Nullable Change> evident, boolean hasLostTrack) {}
 
   private final StoreContext context;
   private final SessionWatches watches;
@@ -62,6 +65,7 @@ public final class Examination {
 
   private long sinceZxid;
   private int examined;
+  private boolean hasLostTrack;
 
   Examination(
       StoreContext context,
@@ -118,27 +122,47 @@ public final class Examination {
     return examined == listed.size();
   }
 
+  /** Whether a watch may be owed an event of which nothing is left. */
+  public boolean hasLostTrack() {
+    return hasLostTrack;
+  }
+
   private Findings examine(ReadView view) {
     Tables tables = view.tables();
     long trimmed = view.get(tables.watchTables().trimmedThrough(session));
-    boolean trustsLogs =
-        isLong
-            && trimmed <= sinceZxid
-            && view.get(tables.feeds().trimmedThrough(ChangeFeeds.SHARED))
-                <= Math.max(sinceZxid, receivedZxid);
+    long sharedTrimmed = view.get(tables.feeds().trimmedThrough(ChangeFeeds.SHARED));
+    long had = Math.max(sinceZxid, receivedZxid);
+    boolean trustsLogs = isLong && trimmed <= sinceZxid && sharedTrimmed <= had;
+    // A zero is no position. A client that has set a watch has had a reply.
+    boolean isTooFarBehind =
+        sinceZxid > 0
+            && (view.get(tables.unconfirmed().marks(session)).mustHaveSeen() > sinceZxid
+                || sharedTrimmed > Math.max(had, trimmed));
     List<@Nullable Change> evident = new ArrayList<>();
+    boolean isLost = false;
     int nodes = 0;
     for (Listed each : listed.subList(examined, listed.size())) {
-      if (each.kind == Kind.PERSISTENT
-          || (trustsLogs && watches.isLoggedSince(each.watch, sinceZxid))) {
+      if (each.kind == Kind.PERSISTENT) {
+        evident.add(null);
+        isLost |= isTooFarBehind;
+      } else if (trustsLogs && watches.isLoggedSince(each.watch, sinceZxid)) {
         evident.add(null);
       } else if (nodes++ < pageSize.items()) {
         evident.add(missed(each, view.node(each.watch.path()), view.version()));
+        isLost |= isTooFarBehind && evident.getLast() == null && mayHaveComeAndGone(each, view);
       } else {
         break;
       }
     }
-    return new Findings(trimmed, evident);
+    return new Findings(trimmed, evident, isLost);
+  }
+
+  private boolean mayHaveComeAndGone(Listed each, ReadView view) {
+    if (each.kind != Kind.EXISTENCE || each.watch.path().equals(Paths.ROOT)) {
+      return false;
+    }
+    Node parent = view.node(Paths.parent(each.watch.path()));
+    return !parent.exists() || parent.pzxid() > sinceZxid;
   }
 
   private @Nullable Change missed(Listed each, Node node, long version) {
@@ -166,6 +190,10 @@ public final class Examination {
   }
 
   private void accept(Findings findings, long version) {
+    hasLostTrack = findings.hasLostTrack;
+    if (hasLostTrack) {
+      return;
+    }
     sinceZxid = Math.min(sinceZxid, version);
     for (Change evident : findings.evident) {
       Watch watch = listed.get(examined++).watch;

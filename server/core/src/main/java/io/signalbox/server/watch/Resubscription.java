@@ -1,6 +1,9 @@
 package io.signalbox.server.watch;
 
+import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.ChangeFeeds;
+import io.signalbox.server.schema.LogPosition;
+import io.signalbox.server.schema.RangeRead;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.Watch;
@@ -17,7 +20,8 @@ import java.util.function.BooleanSupplier;
 /**
  * Moves a session's subscriptions to this server after a reconnect. It reads them a page at a time,
  * listens for them, and makes them name this server's feed while the next page is read. Only this
- * connection may change them, so each page may be read at any later version.
+ * connection may change them, so each page may be read at any later version. Then it reads the
+ * session's unconfirmed events.
  */
 public final class Resubscription {
   /** Keeps a piece far below what any store finds too large. */
@@ -27,36 +31,39 @@ public final class Resubscription {
   private static final int QUEUES = 4;
 
   /** Some subscriptions, and the version at which they were read. */
-  public record Page(List<Subscription> subscriptions, long version) {}
+  public record Page(
+      List<Subscription> subscriptions, long trimmedZxid, boolean hasEvents, long version) {}
 
   /** Hears that all is done. */
   public interface Listener {
-    /** The feeds bring every change to these watches that the version does not include. */
-    void resubscribed(List<Watch> watches, long version);
+    /**
+     * The feeds bring every change to these watches that the version does not include.
+     *
+     * @param trimmedZxid how far the log was trimmed before the unconfirmed events were read
+     */
+    void resubscribed(List<Watch> watches, long trimmedZxid, long version);
   }
 
   private final StoreContext context;
   private final long session;
   private final long epoch;
   private final long lastZxidSeen;
-  private final long trimThrough;
   private final SessionWatches watches;
   private final BooleanSupplier wanted;
   private final Listener listener;
   private final int pageRows;
   private final List<Watch> all = new ArrayList<>();
-  private long pathChars;
+  private long trimmedZxid;
   private long version;
   private int pieces;
   private int piecesUnderWay;
   private boolean hasReadAll;
 
-  /** It also trims the session's log through the given zxid, if there is anything to take over. */
+  /** It also drops what the client has seen from the log, if there is anything to take over. */
   public Resubscription(
       StoreContext context,
       ChangeFeeds.Fence connection,
       long lastZxidSeen,
-      long trimThrough,
       SessionWatches watches,
       BooleanSupplier wanted,
       Listener listener) {
@@ -64,7 +71,6 @@ public final class Resubscription {
     this.session = connection.session();
     this.epoch = connection.epoch();
     this.lastZxidSeen = lastZxidSeen;
-    this.trimThrough = trimThrough;
     this.watches = watches;
     this.wanted = wanted;
     this.listener = listener;
@@ -73,22 +79,32 @@ public final class Resubscription {
 
   /** The first page, for {@link #accept}. It is valid only if the view had no miss. */
   public Page firstPage(ReadView view) {
-    var first = context.tables().watchTables().subscriptions(session, pageRows);
-    return new Page(view.get(first), view.version());
+    return read(context.tables().watchTables().subscriptions(session, pageRows), view);
+  }
+
+  private Page read(RangeRead<List<Subscription>> subscriptions, ReadView view) {
+    Tables tables = context.tables();
+    var events = tables.unconfirmed().after(session, new LogPosition.EndOf(lastZxidSeen), 1);
+    return new Page(
+        view.get(subscriptions),
+        view.get(tables.watchTables().trimmedThrough(session)),
+        // A client that has had no reply holds no watch.
+        lastZxidSeen > 0 && !view.get(events).isEmpty(),
+        view.version());
   }
 
   /** Takes a page, at a version that shows this connection attached, and goes on from there. */
   public void accept(Page page) {
     List<Watch> found = page.subscriptions.stream().map(Subscription::watch).toList();
     all.addAll(found);
-    pathChars += found.stream().mapToLong(watch -> watch.path().length()).sum();
-    if (!wanted.getAsBoolean() || !watches.makeRoomToRestore(all.size(), pathChars)) {
+    if (!wanted.getAsBoolean() || !watches.makeRoomToRestore(found)) {
       return;
     }
     version = Math.max(version, page.version);
-    watches.restore(page.subscriptions, lastZxidSeen);
+    trimmedZxid = Math.max(page.trimmedZxid, lastZxidSeen);
+    watches.restore(page.subscriptions, lastZxidSeen, trimmedZxid);
     for (int from = 0, count; from < found.size(); from += count) {
-      count = SessionWatches.countFitting(found.subList(from, found.size()), MAX_PIECE_CHARS);
+      count = Pieces.countFitting(found.subList(from, found.size()), MAX_PIECE_CHARS);
       piecesUnderWay++;
       context
           .transactionRunner()
@@ -98,21 +114,40 @@ public final class Resubscription {
               "session " + session + " " + pieces++ % QUEUES,
               new Piece(found.subList(from, from + count)));
     }
-    hasReadAll = found.size() < pageRows;
-    if (hasReadAll) {
-      finishIfDone();
-    } else {
+    if (found.size() == pageRows) {
       var next =
           context.tables().watchTables().subscriptionsAfter(session, found.getLast(), pageRows);
-      context
-          .readRunner()
-          .read(version, wanted, at -> new Page(at.get(next), at.version()), this::accept);
+      context.readRunner().read(version, wanted, at -> read(next, at), this::accept);
+    } else if (page.hasEvents) {
+      readEvents(new LogPosition.EndOf(lastZxidSeen));
+    } else {
+      hasReadAll = true;
+      finishIfDone();
+    }
+  }
+
+  private void readEvents(LogPosition after) {
+    var next = context.tables().unconfirmed().after(session, after, pageRows);
+    context.readRunner().read(version, wanted, at -> at.get(next), this::acceptEvents);
+  }
+
+  private void acceptEvents(List<Change> events) {
+    List<Watch> named = events.stream().flatMap(it -> it.watches().stream()).distinct().toList();
+    if (!wanted.getAsBoolean() || !watches.makeRoomToRestore(named)) {
+      return;
+    }
+    watches.restoreEvents(events, lastZxidSeen);
+    if (events.size() == pageRows) {
+      readEvents(events.getLast());
+    } else {
+      hasReadAll = true;
+      finishIfDone();
     }
   }
 
   private void finishIfDone() {
     if (hasReadAll && piecesUnderWay == 0 && wanted.getAsBoolean()) {
-      listener.resubscribed(all, version);
+      listener.resubscribed(all, trimmedZxid, version);
     }
   }
 
@@ -134,7 +169,7 @@ public final class Resubscription {
 
     @Override
     public int weightBytes() {
-      return moved.stream().mapToInt(SessionWatches::weightChars).sum();
+      return moved.stream().mapToInt(Pieces::weightChars).sum();
     }
 
     @Override
@@ -150,8 +185,9 @@ public final class Resubscription {
         tables.sessions().dependOnEntry(session, txn.builder());
         var subscriber = new WatchTables.Subscriber(session, context.tail().feed());
         moved.forEach(watch -> tables.watchTables().redirect(subscriber, watch, txn.builder()));
-        if (txn.view().get(tables.watchTables().trimmedThrough(session)) < trimThrough) {
-          tables.watchTables().trim(session, trimThrough, txn.builder());
+        tables.unconfirmed().confirm(session, lastZxidSeen, txn.builder());
+        if (txn.view().get(tables.watchTables().trimmedThrough(session)) < lastZxidSeen) {
+          tables.watchTables().trim(session, lastZxidSeen, txn.builder());
         }
       }
     }

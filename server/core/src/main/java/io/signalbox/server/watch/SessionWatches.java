@@ -10,6 +10,7 @@ import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.LogPosition;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.schema.WatchTables;
+import io.signalbox.server.watch.LocalSubscription.State;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -17,7 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,54 +37,6 @@ public final class SessionWatches implements HeldWatches {
   /** The limit on a session's watches allows for paths of this length, on average. */
   private static final int USUAL_PATH_CHARS = 256;
 
-  /** A subscription takes up to six keys however short its path, and a store counts keys too. */
-  private static final int MIN_WEIGHT_CHARS = 48;
-
-  private enum State {
-    /** The client does not hold it. */
-    IDLE,
-    /** The client holds it. */
-    ARMED,
-    /** Left from an earlier connection, and the client may yet say that it holds it. */
-    UNLISTED,
-    /** Treated as armed, because the client cannot be waited for. */
-    PRESUMED
-  }
-
-  private static final class LocalSubscription {
-    private final int pathChars;
-    private State state = State.IDLE;
-    private long armedAt;
-    private long firedAt;
-
-    /**
-     * Its changes have been logged from this zxid on, if an earlier connection subscribed to it.
-     */
-    private long loggedFrom = Long.MAX_VALUE;
-
-    private boolean usedLately = true;
-    private boolean listening;
-
-    /** The last change that the client was told of, if the watch is a persistent one. */
-    private @Nullable LogPosition told;
-
-    LocalSubscription(Watch watch) {
-      this.pathChars = watch.path().length();
-    }
-
-    boolean isRestoredSince(long zxid) {
-      return (state == State.UNLISTED || state == State.PRESUMED) && armedAt == zxid;
-    }
-
-    boolean isHeld() {
-      return state == State.ARMED || state == State.PRESUMED;
-    }
-
-    boolean isFiredBy(Change change) {
-      return isHeld() && change.zxid() > armedAt && (told == null || change.compareTo(told) > 0);
-    }
-  }
-
   private final Map<Watch, LocalSubscription> byWatch = new LinkedHashMap<>();
   private final PriorityQueue<Change> changes = new PriorityQueue<>(1);
   private final FeedReader feedReader;
@@ -98,10 +51,13 @@ public final class SessionWatches implements HeldWatches {
 
   private boolean hasHadPersistent;
   private long pathChars;
-  private long unlistedPathChars;
+  private int unlistedCount;
+  private int presumedCount;
+  private int leftOver;
   private int heldCount;
   private long undeliveredBytes;
   private long answeredZxid;
+  private final Fired fired = new Fired();
 
   /** The listener is to pass on what it is offered to {@link #offer}. */
   public SessionWatches(
@@ -109,20 +65,6 @@ public final class SessionWatches implements HeldWatches {
     this.share = share;
     this.feedReader = feedReader;
     this.listener = listener;
-  }
-
-  /** What subscribing to the watch adds to a batch, which cannot be split. */
-  static int weightChars(Watch watch) {
-    return Math.max(MIN_WEIGHT_CHARS, watch.path().length());
-  }
-
-  /** How many of the watches go into a transaction that has room for about so much. */
-  public static int countFitting(List<Watch> watches, int maxChars) {
-    int count = 0;
-    for (int chars = 0; count < watches.size() && chars < maxChars; count++) {
-      chars += weightChars(watches.get(count));
-    }
-    return count;
   }
 
   @Override
@@ -143,8 +85,8 @@ public final class SessionWatches implements HeldWatches {
   }
 
   private void setState(LocalSubscription local, State state) {
-    unlistedPathChars -= local.state == State.UNLISTED ? local.pathChars : 0;
-    unlistedPathChars += state == State.UNLISTED ? local.pathChars : 0;
+    unlistedCount += (state == State.UNLISTED ? 1 : 0) - (local.state == State.UNLISTED ? 1 : 0);
+    presumedCount += (state == State.PRESUMED ? 1 : 0) - (local.state == State.PRESUMED ? 1 : 0);
     heldCount += (local.state == State.IDLE ? 1 : 0) - (state == State.IDLE ? 1 : 0);
     local.state = state;
   }
@@ -159,7 +101,8 @@ public final class SessionWatches implements HeldWatches {
     byWatch.keySet().forEach(watch -> feedReader.stopListening(watch, listener));
     byWatch.clear();
     heldCount = 0;
-    unlistedPathChars = 0;
+    unlistedCount = 0;
+    presumedCount = 0;
     share.set(0, 0);
   }
 
@@ -176,10 +119,15 @@ public final class SessionWatches implements HeldWatches {
       offered = changes.isEmpty() ? 1 : offered + 1;
       add(change);
       if (offered == MAX_BACKLOG) {
-        feedReader.giveUpOn(listener);
+        giveUp();
       }
     }
     return local.listening;
+  }
+
+  /** Hangs up, in a later task. */
+  void giveUp() {
+    feedReader.giveUpOn(listener);
   }
 
   private void listen(Watch watch, LocalSubscription local) {
@@ -190,34 +138,64 @@ public final class SessionWatches implements HeldWatches {
     }
   }
 
-  /**
-   * Takes this server's memory for so many subscriptions of earlier connections, if it has that
-   * much.
-   */
-  boolean makeRoomToRestore(int count, long chars) {
+  /** Takes this server's memory for more watches of earlier connections, if it has that much. */
+  boolean makeRoomToRestore(Collection<Watch> more) {
+    long count = byWatch.size();
+    long chars = pathChars;
+    for (Watch watch : more) {
+      count += byWatch.containsKey(watch) ? 0 : 1;
+      chars += byWatch.containsKey(watch) ? 0 : watch.path().length();
+    }
     boolean hasRoom = count == 0 || share.mayRestore(count, chars);
     if (hasRoom) {
       share.set(count, chars);
     } else {
-      feedReader.giveUpOn(listener);
+      giveUp();
     }
     return hasRoom;
   }
 
   /**
    * Takes over the subscriptions of earlier connections, of a client that has seen the given zxid.
+   *
+   * @param trimmedZxid how far the session's log has been trimmed
    */
-  void restore(List<WatchTables.Subscription> subscriptions, long lastZxidSeen) {
+  void restore(List<WatchTables.Subscription> subscriptions, long lastZxidSeen, long trimmedZxid) {
     for (WatchTables.Subscription subscription : subscriptions) {
       Watch watch = subscription.watch();
-      LocalSubscription local = new LocalSubscription(watch);
+      LocalSubscription local = addUnlisted(watch, lastZxidSeen);
       local.loggedFrom = subscription.versionstamp();
-      setState(local, State.UNLISTED);
-      local.armedAt = lastZxidSeen;
-      byWatch.put(watch, local);
-      pathChars += watch.path().length();
+      // What is kept from before is only a part, which could leave it with an older change as last.
+      local.told = watch.isPersistent() ? new LogPosition.EndOf(trimmedZxid) : null;
       listen(watch, local);
     }
+  }
+
+  /** Takes over, after all subscriptions, events that the client may not have had. */
+  void restoreEvents(List<Change> events, long lastZxidSeen) {
+    for (Change event : events) {
+      for (Watch watch : event.watches()) {
+        if (!byWatch.containsKey(watch)) {
+          addUnlisted(watch, lastZxidSeen).stored = false;
+        }
+      }
+      add(event);
+      fired.noteRestored(event);
+    }
+  }
+
+  private LocalSubscription addUnlisted(Watch watch, long lastZxidSeen) {
+    LocalSubscription local = add(watch);
+    setState(local, State.UNLISTED);
+    local.armedAt = lastZxidSeen;
+    return local;
+  }
+
+  private LocalSubscription add(Watch watch) {
+    LocalSubscription local = new LocalSubscription();
+    byWatch.put(watch, local);
+    pathChars += watch.path().length();
+    return local;
   }
 
   /** Why they cannot all be subscribed to, or OK. One that is new counts each time it is named. */
@@ -242,7 +220,7 @@ public final class SessionWatches implements HeldWatches {
   }
 
   public boolean isSubscribedToAll(Collection<Watch> watches) {
-    return byWatch.keySet().containsAll(watches);
+    return watches.stream().allMatch(it -> byWatch.containsKey(it) && subscriptionTo(it).stored);
   }
 
   /**
@@ -255,12 +233,11 @@ public final class SessionWatches implements HeldWatches {
     for (Iterator<Watch> each = watches.iterator(); each.hasNext() && chars < maxPathChars; ) {
       Watch watch = each.next();
       LocalSubscription local = byWatch.get(watch);
-      if (local == null) {
-        local = new LocalSubscription(watch);
-        byWatch.put(watch, local);
-        pathChars += watch.path().length();
+      if (local == null || !local.stored) {
+        local = local == null ? add(watch) : local;
+        local.stored = true;
         added.add(watch);
-        chars += weightChars(watch);
+        chars += Pieces.weightChars(watch);
       }
       listen(watch, local);
     }
@@ -270,13 +247,22 @@ public final class SessionWatches implements HeldWatches {
     return added;
   }
 
+  /** Returns the events of one-shot watches that have been sent since the previous call. */
+  List<Change> takeUnsaved() {
+    return byWatch.values().stream().flatMap(it -> it.takeUnsaved().stream()).distinct().toList();
+  }
+
   /** Returns, and forgets, subscriptions that have been of no use since the previous call. */
-  List<Watch> dropUnused() {
+  List<Watch> dropUnused(boolean sparesPresumed) {
     List<Watch> dropped = new ArrayList<>();
     for (var each = byWatch.entrySet().iterator(); each.hasNext(); ) {
       var entry = each.next();
       LocalSubscription local = entry.getValue();
-      if (local.state != State.ARMED && !local.usedLately) {
+      boolean mayGo =
+          local.state == State.IDLE
+              ? !local.withheld
+              : local.state == State.PRESUMED && !sparesPresumed;
+      if (mayGo && !local.usedLately) {
         each.remove();
         setState(local, State.IDLE);
         pathChars -= entry.getKey().path().length();
@@ -299,7 +285,7 @@ public final class SessionWatches implements HeldWatches {
       return check(check) ? reply : Reply.refusal(ErrorCode.NO_WATCHER);
     }
     if (reply.isOk() || (reply.error() == ErrorCode.NO_NODE && request instanceof Request.Exists)) {
-      Watch.askedFor(request).ifPresent(watch -> arm(watch, zxid));
+      Watch.askedFor(request).ifPresent(watch -> arm(watch, zxid, reply.isOk()));
     }
     return reply;
   }
@@ -310,11 +296,12 @@ public final class SessionWatches implements HeldWatches {
   private boolean check(Request.CheckWatches request) {
     boolean found = false;
     for (Watch watch : Watch.namedBy(request)) {
-      if (byWatch.get(watch) instanceof LocalSubscription local && local.isHeld()) {
+      if (byWatch.get(watch) instanceof LocalSubscription local && local.state != State.IDLE) {
         found = true;
         if (request.remove()) {
           setState(local, State.IDLE);
           local.firedAt = answeredZxid;
+          local.withheld = false;
           // If the reply is lost, the client comes back with the watch.
           local.usedLately = true;
         }
@@ -324,10 +311,14 @@ public final class SessionWatches implements HeldWatches {
   }
 
   /** The client holds a subscribed watch, by a reply with this zxid. */
-  private void arm(Watch watch, long zxid) {
+  private void arm(Watch watch, long zxid, boolean hasReadNode) {
     LocalSubscription local = subscriptionTo(watch);
     setState(local, State.ARMED);
     local.armedAt = zxid;
+    local.withheld = false;
+    if (hasReadNode) {
+      local.noteArmedAgain();
+    }
   }
 
   /**
@@ -339,8 +330,7 @@ public final class SessionWatches implements HeldWatches {
     if (local.state == State.ARMED || local.firedAt > zxid) {
       return false;
     }
-    // A persistent watch's old event would also fire, at the client, a watch that it has set since.
-    arm(watch, watch.isPersistent() ? Math.max(zxid, answeredZxid) : zxid);
+    arm(watch, zxid, false);
     return true;
   }
 
@@ -356,26 +346,61 @@ public final class SessionWatches implements HeldWatches {
         && local.isRestoredSince(zxid);
   }
 
-  /** The total length of the paths that the client may yet list. */
-  long unlistedPathChars() {
-    return unlistedPathChars;
+  /** Whether the client may yet list a watch whose events wait for that. */
+  boolean hasUnlisted() {
+    return unlistedCount > 0;
+  }
+
+  boolean hasPresumed() {
+    return presumedCount > 0;
+  }
+
+  /** Whether an event through the zxid may be owed to a watch that has not been listed. */
+  public boolean awaitsListThrough(long zxid) {
+    return hasUnlisted()
+        && changes.stream()
+            .filter(change -> change.zxid() <= zxid)
+            .flatMap(change -> watchesFiredBy(change).stream())
+            .anyMatch(it -> byWatch.containsKey(it) && subscriptionTo(it).state == State.UNLISTED);
+  }
+
+  /** The client holds the watch, by a list that has not had its turn. */
+  void foresee(Watch watch) {
+    if (byWatch.get(watch) instanceof LocalSubscription local && local.awaitsList()) {
+      setState(local, State.FORESEEN);
+    }
   }
 
   /** Stops waiting for the client's list, and takes the rest for held or for not held. */
   void endList(boolean presumeHeld) {
-    if (unlistedPathChars == 0) {
-      return;
-    }
     for (LocalSubscription local : byWatch.values()) {
-      if (local.state == State.UNLISTED) {
-        setState(local, presumeHeld ? State.PRESUMED : State.IDLE);
+      if (local.state == State.UNLISTED && presumeHeld) {
+        setState(local, State.PRESUMED);
+      } else if (!presumeHeld && (local.state == State.UNLISTED || local.state == State.PRESUMED)) {
+        setState(local, State.IDLE);
+        local.usedLately = false;
+        local.withheld = false;
+        leftOver++;
       }
     }
+  }
+
+  /** How many watches of earlier connections the client has turned out not to hold. */
+  int leftOver() {
+    return leftOver;
   }
 
   /** Whether changes may be logged for the session without its hearing of them. */
   boolean ignoresAny() {
     return byWatch.values().stream().anyMatch(local -> !local.listening);
+  }
+
+  long answeredZxid() {
+    return answeredZxid;
+  }
+
+  Fired fired() {
+    return fired;
   }
 
   public boolean hasUndelivered() {
@@ -403,8 +428,10 @@ public final class SessionWatches implements HeldWatches {
   /**
    * Gives out the events up to and including a zxid, in commit order. Every change up to there must
    * have been added, or be held back. It stops early at a change that the client may yet ask for.
+   *
+   * @param events tells whether the client was let see the change
    */
-  public void deliver(long throughZxid, Consumer<Change> events) {
+  public void deliver(long throughZxid, Predicate<Change> events) {
     while (!changes.isEmpty()
         && changes.peek().zxid() <= throughZxid
         && (knownThrough == null || hasUndeliveredThrough(knownThrough))) {
@@ -418,8 +445,8 @@ public final class SessionWatches implements HeldWatches {
         mayYetFire |= local != null && local.state == State.UNLISTED;
       }
       if (fires) {
-        concerned.forEach(watch -> spend(watch, byWatch.get(watch), change));
-        events.accept(change);
+        boolean isSent = events.test(change);
+        concerned.forEach(watch -> spend(watch, byWatch.get(watch), change, isSent));
       } else if (mayYetFire) {
         return;
       }
@@ -441,16 +468,25 @@ public final class SessionWatches implements HeldWatches {
   }
 
   /** One event serves every watch that it concerns, at the client and so here. */
-  private void spend(Watch watch, @Nullable LocalSubscription local, Change change) {
+  private void spend(
+      Watch watch, @Nullable LocalSubscription local, Change change, boolean isSent) {
     if (local == null || change.zxid() <= local.armedAt) {
       return;
     }
-    if (watch.isPersistent()) {
+    if (!isSent && local.awaitsList()) {
+      // The client may not have logged in again yet. Its list will fetch the change once more.
+      local.withheld = true;
+    } else if (watch.isPersistent()) {
       // One that is not listed yet has had all that came before, since delivery waits for it.
       if (local.state != State.IDLE && (local.told == null || change.compareTo(local.told) > 0)) {
         local.told = new LogPosition.At(change.zxid(), change.ordinal());
+        fired.notePersistent(change, isSent, local.loggedFrom < Long.MAX_VALUE);
       }
     } else {
+      if (local.state != State.IDLE && isSent) {
+        local.noteSent(change);
+      }
+      local.withheld = !isSent && (local.withheld || local.state != State.IDLE);
       setState(local, State.IDLE);
       local.firedAt = change.zxid();
       local.usedLately = true;

@@ -1,8 +1,8 @@
 package io.signalbox.server.watch;
 
-import static java.util.Objects.requireNonNull;
-
+import io.signalbox.protocol.Call;
 import io.signalbox.protocol.Handshake;
+import io.signalbox.protocol.Request;
 import io.signalbox.protocol.Request.SetWatches;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.schema.Paths;
@@ -10,7 +10,6 @@ import io.signalbox.server.schema.Watch;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,90 +20,154 @@ import org.jspecify.annotations.Nullable;
  * pieces, late or never.
  *
  * <p>Java and C send every piece ahead of anything else, and kazoo sends none, so any other request
- * ends the list. Go, known by its shorter handshake, may send requests before and between its
- * pieces. Its events cannot wait, so it is sent all that it might be owed, and ignores those that
- * it has had.
+ * or a ping ends the list. No silence does, since the next piece may only be held up.
+ *
+ * <p>Go and Node.js, known by their shorter handshake, may send requests before their list, and
+ * Node.js even before its login. Both send the list before their first ping, and none if they hold
+ * no watch. So a reply that an event may have to precede waits until the list can be seen behind
+ * its request, or until that ping. Go sends a further piece only after a full one has been
+ * answered. That cannot be waited for, so the watches that are left are then presumed to be held.
  */
 public final class SetWatchesHandler {
-  /** Clients cut their lists into pieces of this many characters of paths. */
-  private static final int PIECE_CHARS = 128 * 1024;
+  /** Go cuts its list at 128 kB, so a shorter piece than this had room for any further path. */
+  private static final int FULL_PIECE_BYTES = 128 * 1024 - Paths.MAX_PATH_BYTES - Integer.BYTES;
 
   /** Java and C give their pieces this xid, and Go an ordinary one. */
   private static final int XID_OF_A_LIST_SENT_FIRST = -8;
 
-  /** How long to wait for another piece when no stock client would send one. */
-  private static final Duration QUIET = Duration.ofMillis(250);
+  /** For so many timeouts a client may send nothing but pieces, before its events go anyway. */
+  private static final int MAX_TIMEOUTS_OF_LISTING = 4;
 
-  /** On a slow network a silence says less, so the wait is longer by this many round trips. */
-  private static final int QUIET_ROUND_TRIPS = 3;
+  /** What the handler needs to know of its connection. */
+  public interface Client {
+    boolean hasPinged();
+
+    /** For how long it has been heard from. */
+    long processedNanos();
+
+    /**
+     * The pieces that wait behind other calls. The logins that it sent ahead of them take effect.
+     */
+    List<Call> lookAhead();
+
+    /** Lets the session take its next step. */
+    void wake();
+  }
 
   private final StoreContext context;
   private final Loop loop;
-  private final BooleanSupplier hasCalls;
+  private final Client client;
   private final SessionWatches watches;
   private final CatchUp catchUp;
-  private final Runnable ended;
-  private final long welcomedNanos;
-
-  /** Null until the first piece has shown how long a round trip takes. */
-  private @Nullable Duration patience;
+  private final long timeoutNanos;
 
   private boolean mayListLate;
-  private boolean open;
+  private boolean hasListed;
+  private boolean wasFull;
+  private boolean hasLookedAhead;
+  private boolean isPingOverdue;
   private boolean owesReply;
+  private Loop.@Nullable Timer patience;
 
-  private Loop.Timer quiet = () -> {};
-
-  /**
-   * @param hasCalls whether the connection has calls that are still to be served
-   * @param ended runs if the list is ended by silence
-   */
   public SetWatchesHandler(
       StoreContext context,
-      BooleanSupplier hasCalls,
+      Client client,
       SessionWatches watches,
       CatchUp catchUp,
       Handshake handshake,
-      Runnable ended) {
+      long timeoutNanos) {
     this.context = context;
     this.loop = context.loop();
-    this.hasCalls = hasCalls;
+    this.client = client;
     this.watches = watches;
     this.catchUp = catchUp;
     this.mayListLate = !handshake.hasReadOnlyByte();
-    this.ended = ended;
-    this.welcomedNanos = loop.nowNanos();
+    this.timeoutNanos = timeoutNanos;
   }
 
-  /** Begins to wait, once the session's subscriptions have been restored. */
-  public void begin() {
-    open = watches.unlistedPathChars() > 0;
+  public void close() {
+    if (patience != null) {
+ patience.cancel();
+}
   }
 
+  /** Whether events may have to wait for the list. */
   public boolean isOpen() {
-    return open;
+    return watches.hasUnlisted();
   }
 
-  /** Whether a ping shows that the list is over. */
-  public boolean endsAtPing() {
-    return !mayListLate;
+  /** The connection's next call is a piece. */
+  public void noteArrived(Call piece) {
+    note(piece);
+    hasLookedAhead = false;
   }
 
-  /** The connection's next call is another piece. */
-  public void keepWaiting(int xid, long arrivedNanos) {
-    mayListLate &= xid != XID_OF_A_LIST_SENT_FIRST;
-    if (patience == null) {
-      patience = QUIET.plusNanos(QUIET_ROUND_TRIPS * Math.max(0, arrivedNanos - welcomedNanos));
+  private void note(Call piece) {
+    mayListLate &= piece.xid() != XID_OF_A_LIST_SENT_FIRST;
+    hasListed = true;
+    wasFull = piece.sizeBytes() >= FULL_PIECE_BYTES;
+  }
+
+  /**
+   * Decides what it can about the watches that have not been listed, and tells whether it has.
+   *
+   * @param next the connection's oldest unanswered request
+   */
+  public boolean decide(@Nullable Request next) {
+    if (!isOpen() && !watches.hasPresumed()) {
+      return false;
     }
-    quiet.cancel();
+    if (next instanceof SetWatches || next instanceof Request.Proof) {
+      return client.processedNanos() >= MAX_TIMEOUTS_OF_LISTING * timeoutNanos && presume();
+    }
+    boolean hasForeseen = next != null && mayListLate && lookAhead();
+    if (mayListLate && wasFull) {
+      return ((next != null || client.processedNanos() >= timeoutNanos) && presume())
+          || hasForeseen;
+    }
+    if (client.hasPinged() || (next != null && (hasListed || !mayListLate))) {
+      watches.endList(false);
+      return true;
+    }
+    return mayListLate && !hasListed && isPingOverdue() && presume();
   }
 
-  public void end() {
-    if (open) {
-      open = false;
-      quiet.cancel();
-      watches.endList(mayListLate);
+  /**
+   * Node.js pings only when it is idle, so a busy one shows that it has no list by going on without
+   * one. Time alone shows nothing, since the link may have stalled, and a stall may end with a few
+   * old requests ahead of the list.
+   */
+  private boolean isPingOverdue() {
+    if (patience == null && client.processedNanos() >= timeoutNanos / 3) {
+      patience =
+          loop.schedule(
+              Duration.ofNanos(timeoutNanos / 6),
+              () -> {
+                isPingOverdue = true;
+                client.wake();
+              });
     }
+    return isPingOverdue;
+  }
+
+  private boolean lookAhead() {
+    List<Call> pieces = hasLookedAhead ? List.of() : client.lookAhead();
+    for (Call piece : pieces) {
+      hasLookedAhead = true;
+      note(piece);
+      if (piece.request() instanceof SetWatches list) {
+        watchesOf(list).forEach(watches::foresee);
+      }
+    }
+    return !pieces.isEmpty();
+  }
+
+  private boolean presume() {
+    boolean wasOpen = isOpen();
+    if (wasOpen) {
+      watches.endList(true);
+    }
+    return wasOpen;
   }
 
   /**
@@ -128,19 +191,6 @@ public final class SetWatchesHandler {
 
   public void noteReplied() {
     owesReply = false;
-    if (open && watches.unlistedPathChars() < PIECE_CHARS) {
-      quiet = loop.schedule(requireNonNull(patience), this::onQuiet);
-    }
-  }
-
-  /** A call that has not had its turn may be the next piece. Then the delay is this server's. */
-  private void onQuiet() {
-    if (hasCalls.getAsBoolean()) {
-      quiet = loop.schedule(requireNonNull(patience), this::onQuiet);
-    } else {
-      end();
-      ended.run();
-    }
   }
 
   public static List<Watch> watchesOf(SetWatches piece) {

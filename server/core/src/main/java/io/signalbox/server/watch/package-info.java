@@ -3,7 +3,7 @@
  *
  * <p>While it is connected, its loop's {@link FeedReader} offers it what the feeds bring, and its
  * {@link SessionWatches} turn that into events. {@link SubscriptionGc} drops what the client no
- * longer needs. After a reconnect, {@link Resubscription} points the session's watches at its new
+ * longer needs, once {@link EventKeeper} has saved the events that may still be on their way. After a reconnect, {@link Resubscription} points the session's watches at its new
  * server, {@link CatchUp} reads what it missed, and {@link SetWatchesHandler} matches that against
  * the watches that the client says it still holds.
  *

@@ -218,6 +218,15 @@ class StoredBytesTest {
           tables.longAcls().keep(reference, change, empty, into);
         });
     show(
+        "An unconfirmed event, and the marks beside it",
+        into -> {
+          UnconfirmedEvents unconfirmed = tables.unconfirmed();
+          unconfirmed.keep(SESSION, new Change(OLD_ZXID, 3, EventType.DELETED, "/a/b", ACL), into);
+          unconfirmed.noteSent(SESSION, OLD_ZXID, into);
+          unconfirmed.forget(SESSION, OLD_ZXID - 1, into);
+          unconfirmed.noteLost(SESSION, OLD_ZXID, into);
+        });
+    show(
         "A watch on a numbered node",
         into ->
             watchTables.subscribe(

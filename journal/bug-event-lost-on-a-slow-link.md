@@ -1,0 +1,22 @@
+# An event on a slow link was lost at a reconnect
+
+2027-01-05 · current
+
+**How it showed.** An event waited behind older replies on a slow link, while the client went on pinging. The link broke, the client was back in two seconds, and it never heard of a create and delete.
+
+**The cause.** `SubscriptionGc` took a timeout and a half of the client's sending as proof of its receiving. It trimmed the log and dropped the spent subscription.
+
+**The fix.** Nothing that a client sends on a connection proves that, so each round first saves the events of the one-shot watches that have fired (`UnconfirmedEvents`). A reconnect restores them
+as watches that the client may list. An event stays until a reconnect confirms it, or until a later reply is four minutes old, or 1,000 more are saved. That reply's zxid is then noted.
+A client that comes back with less, and lists a watch whose change the node cannot show, is told that its session has expired. It loses its password and not its session, so that its locks outlast its knowing.
+A watch that was set again saves only creates and deletes, so a herd writes nothing. For persistent watches the log itself is kept for four minutes, or until 16 MB of later events have been sent.
+
+**Not chosen.** To keep the spent subscription would make every writer log for it, and would count against `session.max-watches`. To hang up in order to get a list makes Curator give up leaderships.
+
+**The cost.** New keys, written from format 3 on. One more commit in a round that has events to save. While any persistent watch has events, its session's log and the shared feed are kept for four to five
+minutes, where they were kept for 3 T and 83 s, and as much may be repeated to it.
+
+**What is left.** A client with a persistent watch that only pings sends the same bytes whether its events arrive or not, for any length of time. To keep them all has no bound, and to end its session would end
+every idle one. So after four minutes they are taken as received. `EventRetentionTest.persistentEventsOutlastAnyTimeOnASlowLink` is expected to fail.
+
+**The tests.** `EventRetentionTest`, from `oneShotEventsOutlastAnyTimeOnASlowLink` to `aClientThatHasMissedAReplyForTooLongIsToldThatItHasExpired`.

@@ -1,0 +1,19 @@
+# The Go client got events again after a reconnect
+
+2027-01-05 · current
+
+**How it showed.** After a reconnect the stock Go client's event channel showed events that it had had, and events of watches that were long spent. The checker excused any event to a Go client.
+
+**The cause.** Go may send requests before its list, so its first request made the server presume every subscription to be held.
+
+**The fix.** A reply waits only if a watch that has not been listed has a change before it. It waits until the list is seen behind the request, or until the first ping shows that there is none.
+A piece that had room for another path is the last. The checker's excuses are gone, and the imitation of Go now cuts its list where Go does.
+
+A first attempt gave up waiting after half a timeout by the clock. Seed 56 stalled the link for that long, and events came for a removed watch. Now only a client that goes on sending is given up on.
+
+**The cost.** A Go or Node.js client that holds no watch, but has spent one whose node has changed since its last reply, waits up to T/3 for its first reply, and T/2 if it never pings.
+
+**What is left.** Go sends a further piece only when the last is answered, and replies keep their order. So after a full piece of 128 kB a request cannot wait for the rest. A client that had the event and one
+that lost it have then sent the same bytes, and the second is owed it before the reply. Both are sent it. `WatchListTest.goWithALongListIsNotSentAgainTheEventOfASpentWatch` is expected to fail.
+
+**The tests.** `WatchListTest.goIsNotSentAgainTheEventOfASpentWatch`. The stock client does it in `ToursTest`.

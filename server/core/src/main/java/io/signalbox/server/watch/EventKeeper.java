@@ -1,0 +1,98 @@
+package io.signalbox.server.watch;
+
+import io.signalbox.runtime.Release;
+import io.signalbox.server.schema.Change;
+import io.signalbox.server.schema.ChangeFeeds.Fence;
+import io.signalbox.server.schema.UnconfirmedEvents;
+import io.signalbox.server.txn.StoreContext;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps one connection's {@link UnconfirmedEvents}, and gives up a session that has lost some. */
+public final class EventKeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(EventKeeper.class);
+
+  /**
+   * What a round of garbage collection must record before anything is dropped.
+   *
+   * @param sentThrough zero if no persistent watch has fired
+   * @param forgetThrough the zxid of a reply that was sent long ago, or zero
+   */
+  public record Update(List<Change> events, long sentThrough, long forgetThrough) {
+    boolean isEmpty() {
+      return events.isEmpty() && sentThrough == 0 && forgetThrough == 0;
+    }
+  }
+
+  private final StoreContext context;
+  private final Fence connection;
+  private final BooleanSupplier wanted;
+
+  public EventKeeper(StoreContext context, Fence connection, BooleanSupplier wanted) {
+    this.context = context;
+    this.connection = connection;
+    this.wanted = wanted;
+  }
+
+  /** Takes as many transactions as it needs. If that is none, it ends inside this call. */
+  public void save(Update update, long version, LongConsumer done) {
+    if (update.isEmpty() || context.tail().format() < Release.FORMAT_0_3) {
+      done.accept(version);
+    } else {
+      save(update, 0, version, done);
+    }
+  }
+
+  private void save(Update update, int from, long version, LongConsumer done) {
+    List<Change> left = update.events.subList(from, update.events.size());
+    List<Change> piece = Pieces.first(left);
+    boolean isLast = piece.size() == left.size();
+    UnconfirmedEvents table = context.tables().unconfirmed();
+    long session = connection.session();
+    context
+        .transactionRunner()
+        .submit(
+            new SessionUpdate(
+                connection,
+                version,
+                piece.stream().mapToInt(Change::weightBytes).sum(),
+                wanted,
+                (_, into) -> {
+                  piece.forEach(change -> table.keep(session, change, into));
+                  if (isLast && update.sentThrough > 0) {
+                    table.noteSent(session, update.sentThrough, into);
+                  }
+                  if (isLast && update.forgetThrough > 0) {
+                    table.forget(session, update.forgetThrough, into);
+                  }
+                },
+                isLast ? done : next -> save(update, from + piece.size(), next, done)));
+  }
+
+  /**
+   * The protocol has one way to tell a client that its watches cannot be trusted, which is that its
+   * session has expired. To end it at once would take its locks before it knew. So its password is
+   * taken away: its next handshake is refused, and the session expires in its own time.
+   */
+  public void giveUpSession(long version, Runnable done) {
+    long session = connection.session();
+    LOG.warn(
+        "Session 0x{} is so far behind that events for its watches are no longer kept."
+            + " It is told that it has expired",
+        Long.toHexString(session));
+    context
+        .transactionRunner()
+        .submit(
+            new SessionUpdate(
+                connection,
+                version,
+                0,
+                wanted,
+                (state, into) ->
+                    context.tables().sessions().write(session, state.withoutPassword(), into),
+                _ -> done.run()));
+  }
+}

@@ -1,0 +1,45 @@
+package io.signalbox.server.watch;
+
+import io.signalbox.server.schema.Change;
+
+/**
+ * What {@link SubscriptionGc} must know of one connection's events, besides those that it saves.
+ */
+final class Fired {
+  /** An event's frame, but for its path. */
+  private static final int EVENT_BYTES = 32;
+
+  private long lastRestoredZxid;
+  private long lastPersistentZxid;
+  private long persistentBytes;
+  private boolean hasReplayed;
+
+  /** An earlier connection has saved this event. */
+  void noteRestored(Change event) {
+    lastRestoredZxid = event.zxid();
+  }
+
+  void notePersistent(Change change, boolean isSent, boolean isRestored) {
+    lastPersistentZxid = Math.max(lastPersistentZxid, change.zxid());
+    persistentBytes += isSent ? EVENT_BYTES + change.path().length() : 0;
+    hasReplayed |= isRestored;
+  }
+
+  long lastRestoredZxid() {
+    return lastRestoredZxid;
+  }
+
+  long lastPersistentZxid() {
+    return lastPersistentZxid;
+  }
+
+  /** Of all the frames that persistent watches have been sent. */
+  long persistentBytes() {
+    return persistentBytes;
+  }
+
+  /** Whether a persistent watch of an earlier connection has fired. */
+  boolean hasReplayed() {
+    return hasReplayed;
+  }
+}

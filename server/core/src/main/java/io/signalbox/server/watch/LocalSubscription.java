@@ -1,0 +1,93 @@
+package io.signalbox.server.watch;
+
+import io.signalbox.protocol.EventType;
+import io.signalbox.server.schema.Acls;
+import io.signalbox.server.schema.Change;
+import io.signalbox.server.schema.LogPosition;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What {@link SessionWatches} knows of one watch. */
+final class LocalSubscription {
+  enum State {
+    /** The client does not hold it. */
+    IDLE,
+    /** The client holds it. */
+    ARMED,
+    /** Left from an earlier connection, and the client may yet say that it holds it. */
+    UNLISTED,
+    /** Named in a list that waits behind other calls. */
+    FORESEEN,
+    /** Treated as armed, because the client cannot be waited for. */
+    PRESUMED
+  }
+
+  State state = State.IDLE;
+  long armedAt;
+  long firedAt;
+
+  /** Its changes have been logged from this zxid on, if an earlier connection subscribed to it. */
+  long loggedFrom = Long.MAX_VALUE;
+
+  /** False if the store has no subscription, but only an event that the client may have missed. */
+  boolean stored = true;
+
+  boolean usedLately = true;
+  boolean listening;
+
+  /** An ACL has kept an event from it since it was armed or restored. The client still holds it. */
+  boolean withheld;
+
+  /** The last change that the client was told of, if the watch is a persistent one. */
+  @Nullable LogPosition told;
+
+  /** A one-shot watch's last event of each type, until the store has it as an unconfirmed one. */
+  private List<Change> unsaved = List.of();
+
+  /** Whether it is left from an earlier connection, and has been offered all since this zxid. */
+  boolean isRestoredSince(long zxid) {
+    return awaitsList() && armedAt == zxid && !withheld;
+  }
+
+  boolean awaitsList() {
+    return state != State.IDLE && state != State.ARMED;
+  }
+
+  boolean isHeld() {
+    return state != State.IDLE && state != State.UNLISTED;
+  }
+
+  boolean isFiredBy(Change change) {
+    return isHeld() && change.zxid() > armedAt && (told == null || change.compareTo(told) > 0);
+  }
+
+  List<Change> takeUnsaved() {
+    List<Change> taken = unsaved;
+    unsaved = List.of();
+    return taken;
+  }
+
+  /** The client has been let see the change, so its ACL, which may be long, is of no more use. */
+  void noteSent(Change change) {
+    Change event =
+        new Change(change.zxid(), change.ordinal(), change.type(), change.path(), Acls.OPEN);
+    unsaved =
+        Stream.concat(unsaved.stream().filter(it -> it.type() != event.type()), Stream.of(event))
+            .toList();
+  }
+
+  /**
+   * The client has set it again, on a node that exists, and so has almost surely had its event. If
+   * not, the node will show that its data or children have changed, though not that it came and
+   * went. So a herd costs the store nothing.
+   */
+  void noteArmedAgain() {
+    if (!unsaved.isEmpty()) {
+      unsaved =
+          unsaved.stream()
+              .filter(it -> it.type() == EventType.CREATED || it.type() == EventType.DELETED)
+              .toList();
+    }
+  }
+}

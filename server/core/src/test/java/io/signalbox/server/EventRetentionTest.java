@@ -1,0 +1,254 @@
+package io.signalbox.server;
+
+import static io.signalbox.server.AclTest.ANN_ALL;
+import static io.signalbox.server.AclTest.AS_ANN;
+import static io.signalbox.server.Client.EPHEMERAL;
+import static io.signalbox.server.Client.PERSISTENT;
+import static io.signalbox.server.Client.addWatch;
+import static io.signalbox.server.Client.create;
+import static io.signalbox.server.Client.delete;
+import static io.signalbox.server.Client.exists;
+import static io.signalbox.server.Client.get;
+import static io.signalbox.server.Client.set;
+import static io.signalbox.server.Client.setAcl;
+import static io.signalbox.server.Client.times;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.wireclient.Op;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * What is kept for a client that may not have had its events, and that it is bounded. Tests with a
+ * count of others run with and without a high fan-out.
+ */
+class EventRetentionTest {
+  private static final List<String> NONE = List.of();
+
+  private final Rig rig = new Rig(3);
+  private final Client writer = rig.connect(0);
+  private final Client watcher = rig.connect(1);
+
+  @BeforeEach
+  void createNodes() {
+    writer.must(AS_ANN, create("/a", PERSISTENT), create("/b", PERSISTENT));
+  }
+
+  /** A client on a slow link goes on pinging, since older replies keep arriving. */
+  @ParameterizedTest
+  @CsvSource({"0, 50", "9, 130", "9, 450"})
+  void oneShotEventsOutlastAnyTimeOnASlowLink(int others, int seconds) {
+    crowd(others, exists("/x", true), get("/a", true));
+    watcher.outcomes(exists("/x", true), get("/a", true), get("/b", true));
+    watcher.stopReading();
+    writer.must(delete("/a"), create("/x", PERSISTENT), delete("/x"), create("/a", PERSISTENT));
+    rig.runFor(ofSeconds(seconds));
+    watcher.cut();
+    writer.must(set("/b", "v"));
+
+    watcher.connect(2);
+    watcher.must(watcher.setWatches(List.of("/b"), NONE, NONE));
+    watcher.must(watcher.setWatches(List.of("/a"), List.of("/x"), NONE));
+
+    assertThat(watcher.events()).containsExactly("DELETED /a", "CREATED /x", "DATA_CHANGED /b");
+  }
+
+  @Test
+  void aWatchThatWasSetAgainBeforeItsEventArrivedStillGetsIt() {
+    watcher.call(exists("/x", true));
+    watcher.stopReading();
+    writer.must(create("/x", PERSISTENT), delete("/x"));
+    watcher.send(exists("/x", true));
+    rig.runFor(ofSeconds(100));
+
+    moveWith(watcher.setWatches(NONE, List.of("/x"), NONE));
+
+    assertThat(watcher.events()).containsExactly("CREATED /x");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 9})
+  void persistentEventsOutlastMinutesOnASlowLink(int others) {
+    crowd(others, addWatch("/a", false));
+    watcher.must(addWatch("/a", false));
+    watcher.stopReading();
+    writer.must(set("/a", "v"), delete("/a"));
+    rig.runFor(ofSeconds(230));
+
+    moveWith(watcher.setPersistentWatches(List.of("/a"), NONE));
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "DELETED /a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClientThatHasMissedAReplyForTooLongIsToldThatItHasExpired(boolean isPersistent) {
+    watcher.outcomes(
+        create("/lock", EPHEMERAL), isPersistent ? addWatch("/x", false) : exists("/x", true));
+    watcher.stopReading();
+    writer.must(create("/x", PERSISTENT), delete("/x"));
+    watcher.send(get("/b", false));
+    rig.runFor(ofSeconds(300));
+
+    assertExpiresAt(
+        isPersistent
+            ? watcher.setPersistentWatches(List.of("/x"), NONE)
+            : watcher.setWatches(NONE, List.of("/x"), NONE));
+  }
+
+  /** As on a link that loses all but the answers to pings. Nothing tells it from an idle client. */
+  @Test
+  @ExpectedToFail(
+      "No client confirms an event, and those of a persistent watch are not kept for ever")
+  void persistentEventsOutlastAnyTimeOnASlowLink() {
+    watcher.must(addWatch("/a", false));
+    watcher.stopReading();
+    writer.must(set("/a", "v"));
+    rig.runFor(ofSeconds(300));
+
+    moveWith(watcher.setPersistentWatches(List.of("/a"), NONE));
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 9})
+  void aSessionThatKeepsReconnectingKeepsTheFirstChangeOfEachWatchAndNoOther(int others) {
+    crowd(others, exists("/x", true));
+    watcher.outcomes(exists("/x", true), get("/a", true));
+    watcher.cut();
+    writer.must(create("/x", PERSISTENT), delete("/x"), delete("/a"), create("/a", PERSISTENT));
+    flap(ofSeconds(600), () -> writer.must(set("/a", "v")));
+    assertThat(logOf(watcher)).as("of 120 changes").hasSizeLessThan(85);
+
+    moveWith(watcher.setWatches(List.of("/a"), List.of("/x"), NONE));
+
+    assertThat(watcher.events()).containsExactly("CREATED /x", "DELETED /a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 9})
+  void aSessionThatKeepsReconnectingIsToldIfItsPersistentWatchHasLostAnEvent(int others) {
+    crowd(others, addWatch("/a", false));
+    watcher.must(create("/lock", EPHEMERAL), addWatch("/a", false));
+    watcher.cut();
+    writer.must(set("/a", "v"));
+    flap(ofSeconds(400), () -> {});
+
+    assertExpiresAt(watcher.setPersistentWatches(List.of("/a"), NONE));
+  }
+
+  @Test
+  void anIdleSessionWithShortConnectionsIsNotTakenToHaveLostWhatItWasSent() {
+    watcher.must(addWatch("/a", false));
+    for (int i = 0; i < 90; i++) {
+      writer.must(set("/a", "v"));
+      watcher.cut();
+      assertThat(watcher.connect(i % 3)).isTrue();
+      watcher.must(watcher.setPersistentWatches(List.of("/a"), NONE));
+      rig.runFor(ofSeconds(5));
+    }
+
+    assertThat(
+            watcher.frames.stream()
+                .filter(Client.Frame::isEvent)
+                .map(Client.Frame::zxid)
+                .distinct())
+        .hasSize(90);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 5", "true, 5", "false, 25"})
+  void spentWatchesGoHoweverShortTheConnections(boolean likeGo, int connectionSeconds) {
+    watcher.likeGo = likeGo;
+    for (int second = 1; second <= 200; second++) {
+      watcher.outcomes(exists("/lock-" + second, true), create("/lock-" + second, EPHEMERAL));
+      rig.runFor(ofSeconds(1));
+      if (second % connectionSeconds == 0) {
+        watcher.cut();
+        watcher.connect(second % 3);
+      }
+    }
+
+    assertThat(rig.keys(key -> key.startsWith("D/lock-"))).hasSizeLessThan(65);
+    assertThat(logOf(watcher)).hasSizeLessThan(65);
+  }
+
+  @Test
+  void savedEventsGoOnceAReplyHasLongFollowedThem() {
+    watcher.must(get("/a", true), set("/a", "v"));
+    rig.runFor(ofSeconds(300));
+
+    assertThat(logOf(watcher)).noneMatch(key -> key.contains("a\\xfe"));
+  }
+
+  @Test
+  void aBusyWaiterHasOnlySoManyEventsSaved() {
+    for (int second = 0; second < 100; second++) {
+      String prefix = "/lock-" + second + "-";
+      watcher.outcomes(times(40, i -> exists(prefix + i, true)));
+      watcher.must(times(40, i -> create(prefix + i, EPHEMERAL)));
+      rig.runFor(ofSeconds(1));
+    }
+
+    assertThat(logOf(watcher)).filteredOn(key -> key.contains("a\\xfe")).hasSizeLessThan(1700);
+  }
+
+  @Test
+  void emptyListsDoNotKeepALogFromBeingTrimmed() {
+    writer.must(setAcl("/a", ANN_ALL));
+    watcher.must(addWatch("/", true));
+    for (int second = 0; second < 100; second++) {
+      writer.must(set("/a", "v"));
+      watcher.must(watcher.setWatches(NONE, NONE, NONE));
+      rig.runFor(ofSeconds(1));
+    }
+
+    assertThat(logOf(watcher)).hasSizeLessThan(45);
+  }
+
+  /** Its lock must outlast its knowing, as for any session that expires. */
+  private void assertExpiresAt(Op list) {
+    watcher.cut();
+    assertThat(watcher.connect(2)).isTrue();
+    watcher.send(list);
+    rig.await(() -> !watcher.isConnected());
+    assertThat(watcher.connect(0)).isFalse();
+    rig.runFor(ofSeconds(9));
+    writer.must(exists("/lock", true));
+    rig.runFor(ofSeconds(6));
+    assertThat(writer.events()).containsExactly("DELETED /lock");
+  }
+
+  private void moveWith(Op list) {
+    watcher.cut();
+    assertThat(watcher.connect(2)).isTrue();
+    watcher.must(list, exists("/", false));
+  }
+
+  /** Each of the watcher's handshakes is a heartbeat, and it gets nothing else through. */
+  private void flap(Duration time, Runnable meanwhile) {
+    for (Duration end = rig.now().plus(time); rig.now().compareTo(end) < 0; ) {
+      rig.runFor(ofSeconds(5));
+      assertThat(watcher.connect(1)).isTrue();
+      watcher.cut();
+      meanwhile.run();
+    }
+  }
+
+  private void crowd(int size, Op... requests) {
+    IntStream.range(0, size).forEach(i -> rig.connect(i % 3).outcomes(requests));
+  }
+
+  private List<String> logOf(Client client) {
+    return rig.keys(key -> key.startsWith("l%016x".formatted(client.session)));
+  }
+}

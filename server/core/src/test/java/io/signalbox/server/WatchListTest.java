@@ -1,0 +1,150 @@
+package io.signalbox.server;
+
+import static io.signalbox.server.AclTest.ANN_ALL;
+import static io.signalbox.server.AclTest.AS_ANN;
+import static io.signalbox.server.Client.PERSISTENT;
+import static io.signalbox.server.Client.create;
+import static io.signalbox.server.Client.exists;
+import static io.signalbox.server.Client.get;
+import static io.signalbox.server.Client.set;
+import static io.signalbox.server.Client.setAcl;
+import static io.signalbox.server.Client.times;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.wireclient.Op;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A reconnected client's list of watches may come late, in pieces, or not at all. */
+class WatchListTest {
+  private static final List<String> NONE = List.of();
+
+  private final Rig rig = new Rig(3);
+  private final Client writer = rig.connect(0);
+  private final Client watcher = rig.connect(1);
+
+  @BeforeEach
+  void createNodes() {
+    writer.must(AS_ANN, create("/a", PERSISTENT), create("/b", PERSISTENT));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {400, 3000})
+  void noPauseBetweenShortPiecesEndsTheList(int pauseMillis) {
+    watcher.must(get("/a", true), get("/b", true));
+    watcher.cut();
+    writer.must(set("/a", "v"), set("/b", "v"));
+
+    watcher.connect(2);
+    watcher.must(watcher.setWatches(List.of("/b"), NONE, NONE));
+    rig.runFor(ofMillis(pauseMillis));
+    watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "DATA_CHANGED /b");
+  }
+
+  /** Node.js sends the requests that have waited, then its login, and then its list. */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "1, 1000", "3000, 0"})
+  void aProtectedNodesEventPrecedesTheRequestsThatPrecedeTheLogin(int requests, int pauseMillis) {
+    Op list = missAProtectedChange();
+    int first = watcher.send(exists("/", false));
+    Stream.of(times(requests - 1, _ -> exists("/", false))).forEach(watcher::send);
+    rig.runFor(ofMillis(pauseMillis));
+    watcher.must(AS_ANN, list);
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+    assertThat(watcher.transcript()).containsSequence("DATA_CHANGED /a", "reply " + first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEventThatIsWithheldBeforeALateLoginComesWithTheList(boolean pings) {
+    Op list = missAProtectedChange();
+    watcher.pinging = pings;
+    for (int second = 0; second < 7; second++) {
+      watcher.send(exists("/", false));
+      rig.runFor(ofSeconds(1));
+    }
+    watcher.must(AS_ANN, list);
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  private Op missAProtectedChange() {
+    watcher.likeGo = true;
+    writer.must(setAcl("/a", ANN_ALL));
+    watcher.must(AS_ANN, get("/a", true));
+    watcher.cut();
+    writer.must(set("/a", "v"));
+    watcher.connect(2);
+    return watcher.setWatches(List.of("/a"), NONE, NONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 1", "false, 60", "true, 60"})
+  void goIsNotSentAgainTheEventOfASpentWatch(boolean holdsAnother, int idleSeconds) {
+    watcher.likeGo = true;
+    watcher.must(get("/a", true), get("/b", holdsAnother));
+    writer.must(set("/a", "v"));
+    rig.runFor(ofSeconds(idleSeconds));
+    watcher.cut();
+
+    watcher.connect(2);
+    int read = watcher.send(get("/a", false));
+    if (holdsAnother) {
+      watcher.send(watcher.setWatches(List.of("/b"), NONE, NONE));
+      rig.runFor(ofMillis(100));
+      assertThat(watcher.hasReply(read)).as("the read waits only for the list").isTrue();
+    }
+    watcher.reply(read);
+    writer.must(set("/a", "w"));
+    rig.runFor(ofSeconds(1));
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  @Test
+  void aReplyWaitsForTheListOnlyIfASpentWatchHasAChangeBeforeIt() {
+    watcher.likeGo = true;
+    watcher.must(get("/a", true), set("/a", "v"));
+    watcher.cut();
+    watcher.connect(2);
+    Duration start = rig.now();
+    watcher.must(get("/b", false));
+    assertThat(rig.now().minus(start)).isLessThan(ofMillis(100));
+
+    watcher.must(set("/a", "w"));
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  /**
+   * Go sends its next piece only when the first is answered, which is after the read. If the event
+   * had been lost on its way, the server would have seen just the same, and would owe it.
+   */
+  @Test
+  @ExpectedToFail("A read that overtakes a list of over 128 kB cannot wait for all of it")
+  void goWithALongListIsNotSentAgainTheEventOfASpentWatch() {
+    watcher.likeGo = true;
+    watcher.must(get("/a", true));
+    writer.must(set("/a", "v"));
+    rig.runFor(ofSeconds(1));
+    watcher.cut();
+
+    watcher.connect(2);
+    List<String> full = IntStream.range(0, 4000).mapToObj(i -> "/%027d".formatted(i)).toList();
+    watcher.must(get("/a", false), watcher.setWatches(NONE, full, NONE));
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+}
