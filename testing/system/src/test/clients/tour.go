@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path"
+	"sync"
 	"time"
 
 	"github.com/samuel/go-zookeeper/zk"
@@ -26,8 +27,19 @@ func check(err error) {
 	}
 }
 
+// This client shows its application every event, also one for which it holds no watch.
+var heard sync.Map
+
+func hearOnce(event zk.Event) {
+	if event.Type == zk.EventNodeDataChanged {
+		if _, again := heard.LoadOrStore(event.Path, true); again {
+			fmt.Println("heard again of", event.Path)
+		}
+	}
+}
+
 func connect(server string) *zk.Conn {
-	client, _, err := zk.Connect([]string{server}, 40*time.Second)
+	client, _, err := zk.Connect([]string{server}, 40*time.Second, zk.WithEventCallback(hearOnce))
 	check(err)
 	return client
 }
@@ -65,9 +77,16 @@ func main() {
 	check(zk.NewLock(holder, root+"/lock", open).Lock())
 	_, _, changed, err := holder.GetW(root + "/private")
 	check(err)
+	_, _, spent, err := holder.GetW(root)
+	check(err)
+	must(other.Set(root, nil, -1))
+	<-spent
 	ask("kill the first server")
 	must(other.Set(root+"/private", []byte("new"), -1))
 	ask("start the first server")
+	// It tries until it has a server, and so may overtake its list of watches.
+	for _, _, err := holder.Get(root); err != nil; _, _, err = holder.Get(root) {
+	}
 	check((<-changed).Err)
 	data, _, err := holder.Get(root + "/private")
 	check(err)

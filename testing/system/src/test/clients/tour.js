@@ -50,6 +50,8 @@ async function tour(root, first, second) {
   await holder.call('getData', root + '/private', changed.resolve);
   await ask('kill the first server');
   await other.call('setData', root + '/private', Buffer.from('new'));
+  // A request that waits for the reconnect is sent ahead of the login and the watches.
+  holder.exists(root, () => {});
   await ask('start the first server');
   await changed.promise;
   console.log('woken to read', String(await holder.call('getData', root + '/private')));

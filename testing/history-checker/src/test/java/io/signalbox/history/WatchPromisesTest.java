@@ -172,13 +172,17 @@ class WatchPromisesTest {
   }
 
   @Test
-  void anEventIsRepeatedOnTheWireThoughOnlyGoClientsMaySeeThat() {
-    assertCaught(
-        RESUMABLE,
-        (script, lie) -> {
-          Peer watcher = heardThenReconnected(script, lie ? ClientKind.JAVA : ClientKind.GO);
-          watcher.hears(CREATED, "/n", 2);
-        });
+  void anEventIsRepeatedOnTheWire() {
+    for (ClientKind kind : List.of(ClientKind.JAVA, ClientKind.GO)) {
+      assertCaught(
+          RESUMABLE,
+          (script, lie) -> {
+            Peer watcher = heardThenReconnected(script, kind);
+            if (lie) {
+              watcher.hears(CREATED, "/n", 2);
+            }
+          });
+    }
   }
 
   @Test

@@ -87,8 +87,8 @@ public final class SetWatchesHandler {
 
   public void close() {
     if (patience != null) {
- patience.cancel();
-}
+      patience.cancel();
+    }
   }
 
   /** Whether events may have to wait for the list. */

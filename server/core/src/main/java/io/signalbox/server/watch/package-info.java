@@ -3,9 +3,10 @@
  *
  * <p>While it is connected, its loop's {@link FeedReader} offers it what the feeds bring, and its
  * {@link SessionWatches} turn that into events. {@link SubscriptionGc} drops what the client no
- * longer needs, once {@link EventKeeper} has saved the events that may still be on their way. After a reconnect, {@link Resubscription} points the session's watches at its new
- * server, {@link CatchUp} reads what it missed, and {@link SetWatchesHandler} matches that against
- * the watches that the client says it still holds.
+ * longer needs, once {@link EventKeeper} has saved the events that may still be on their way. After
+ * a reconnect, {@link Resubscription} points the session's watches at its new server, {@link
+ * CatchUp} reads what it missed, and {@link SetWatchesHandler} matches that against the watches
+ * that the client says it still holds.
  *
  * <p>The other half is the writer's: {@code EventFanOut} puts each change into the logs and feeds,
  * in the transaction that makes it.

@@ -59,7 +59,7 @@ final class Deliveries {
     this.guards = guards;
     this.timeline = timeline;
     this.verdict = verdict;
-    this.persistent = new PersistentDeliveries(session, tree, guards, verdict);
+    this.persistent = new PersistentDeliveries(tree, guards, verdict);
   }
 
   void check() {
@@ -239,13 +239,9 @@ final class Deliveries {
     repeatZxid = zxid;
   }
 
-  /** The client ignores it, but the promise is about the wire. */
+  /** Most clients ignore it, but Go shows it, and the promise is about the wire. */
   private void onUnwantedEvent(Notice notice, boolean isRepeat) {
     boolean resumed = connection != session.connections.getFirst();
-    if (resumed && connection.opened.kind() == ClientKind.GO) {
-      verdict.count(isRepeat ? "events repeated to Go clients" : "events for stray watches");
-      return;
-    }
     Watch stray =
         Watch.firedBy(notice.event()).stream().filter(strays::containsKey).findAny().orElse(null);
     if (isRepeat || (stray == null && !notice.event().path().equals("/"))) {

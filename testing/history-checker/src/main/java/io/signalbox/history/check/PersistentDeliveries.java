@@ -1,6 +1,5 @@
 package io.signalbox.history.check;
 
-import io.signalbox.history.ClientKind;
 import io.signalbox.history.Event;
 import io.signalbox.history.PersistentWatch;
 import io.signalbox.history.check.Connection.Notice;
@@ -22,15 +21,13 @@ import java.util.TreeMap;
  * else. An event may come again after a reconnect, but not twice on one connection.
  */
 final class PersistentDeliveries {
-  private final Session session;
   private final Tree tree;
   private final Guards guards;
   private final Verdict verdict;
   private final Map<PersistentWatch, Held> held = new LinkedHashMap<>();
   private final Map<Kind, NavigableMap<Long, Heard>> heard = new HashMap<>();
 
-  PersistentDeliveries(Session session, Tree tree, Guards guards, Verdict verdict) {
-    this.session = session;
+  PersistentDeliveries(Tree tree, Guards guards, Verdict verdict) {
     this.tree = tree;
     this.guards = guards;
     this.verdict = verdict;
@@ -50,14 +47,10 @@ final class PersistentDeliveries {
         now.isRepeat() ? "events repeated to persistent watches" : "events for persistent watches");
 
     List<Change> causes = tree.changesBehind(event);
-    boolean isGoResumed =
-        notice.connection().opened.kind() == ClientKind.GO
-            && notice.connection() != session.connections.getFirst();
     if (causes.isEmpty()) {
       verdict.violated(
           Promise.EVENT_FIRST, notice.nanos(), notice + " is for no change that was made");
     } else if (now.times > causes.size()
-        && !isGoResumed
         && causes.stream().allMatch(cause -> cause.step() != null)
         && now.times > causes.size() + tree.unnamedChangesBehind(event)) {
       verdict.violated(Promise.ORDERED, notice.nanos(), notice + " came twice on one connection");

@@ -124,7 +124,9 @@ public final class WireClient implements Client {
   }
 
   private Deque<Request> watchListPieces() {
-    int budget = PIECE_CHARACTERS.get(random.nextInt(PIECE_CHARACTERS.size()));
+    int drawn = PIECE_CHARACTERS.get(random.nextInt(PIECE_CHARACTERS.size()));
+    // Go sends requests between its pieces, so only a piece's size tells that it is the last.
+    int budget = kind == ClientKind.GO ? PIECE_CHARACTERS.getFirst() : drawn;
     Deque<Request> pieces = new ArrayDeque<>();
     int characters = budget;
     for (Map.Entry<Watch, Boolean> entry : watches.entrySet()) {
