@@ -13,6 +13,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.ModelStore;
 import io.signalbox.wireclient.Op;
 import java.time.Duration;
 import java.util.List;
@@ -110,6 +111,31 @@ class WatchListTest {
     watcher.reply(read);
     writer.must(set("/a", "w"));
     rig.runFor(ofSeconds(1));
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  @Test
+  void aListThatWaitsLongBehindOtherRequestsDoesNotFireItsWatchAgain() {
+    watcher.likeGo = true;
+    watcher.must(get("/a", true));
+    watcher.cut();
+    writer.must(set("/a", "v"));
+    watcher.connect(2);
+    Op list = watcher.setWatches(List.of("/a"), NONE, NONE);
+    ModelStore.Hold slow = rig.store.holdNext(Rig.touching("/b"));
+    for (int i = 0; i < 30; i++) {
+      watcher.send(set("/b", "v"));
+      watcher.send(AS_ANN);
+    }
+    int listed = watcher.send(list);
+    for (int i = 0; i < 29; i++) {
+      rig.await(slow::hasCaught);
+      rig.runFor(ofMillis(1800));
+      slow.release();
+      slow = rig.store.holdNext(Rig.touching(i < 28 ? "/b" : "/none"));
+    }
+    watcher.reply(listed);
 
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
   }

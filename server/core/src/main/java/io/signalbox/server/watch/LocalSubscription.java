@@ -33,6 +33,9 @@ final class LocalSubscription {
   /** False if the store has no subscription, but only an event that the client may have missed. */
   boolean stored = true;
 
+  /** A list that has not had its turn names it, and must find what has become of it since. */
+  boolean isInWaitingList;
+
   boolean usedLately = true;
   boolean listening;
 
@@ -56,6 +59,12 @@ final class LocalSubscription {
 
   boolean isHeld() {
     return state != State.IDLE && state != State.UNLISTED;
+  }
+
+  boolean isUnused(boolean sparesPresumed) {
+    return !usedLately
+        && !isInWaitingList
+        && (state == State.IDLE ? !withheld : state == State.PRESUMED && !sparesPresumed);
   }
 
   boolean isFiredBy(Change change) {

@@ -258,11 +258,7 @@ public final class SessionWatches implements HeldWatches {
     for (var each = byWatch.entrySet().iterator(); each.hasNext(); ) {
       var entry = each.next();
       LocalSubscription local = entry.getValue();
-      boolean mayGo =
-          local.state == State.IDLE
-              ? !local.withheld
-              : local.state == State.PRESUMED && !sparesPresumed;
-      if (mayGo && !local.usedLately) {
+      if (local.isUnused(sparesPresumed)) {
         each.remove();
         setState(local, State.IDLE);
         pathChars -= entry.getKey().path().length();
@@ -327,6 +323,7 @@ public final class SessionWatches implements HeldWatches {
    */
   boolean applySetWatches(Watch watch, long zxid) {
     LocalSubscription local = subscriptionTo(watch);
+    local.isInWaitingList = false;
     if (local.state == State.ARMED || local.firedAt > zxid) {
       return false;
     }
@@ -366,8 +363,9 @@ public final class SessionWatches implements HeldWatches {
 
   /** The client holds the watch, by a list that has not had its turn. */
   void foresee(Watch watch) {
-    if (byWatch.get(watch) instanceof LocalSubscription local && local.awaitsList()) {
-      setState(local, State.FORESEEN);
+    if (byWatch.get(watch) instanceof LocalSubscription local) {
+      local.isInWaitingList = true;
+      setState(local, local.awaitsList() ? State.FORESEEN : local.state);
     }
   }
 
