@@ -1,15 +1,15 @@
 package io.signalbox.server.maintenance;
 
-import io.signalbox.server.schema.WatchTables;
-import io.signalbox.server.schema.LongAcls;
 import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
 import io.signalbox.server.schema.LogPosition;
+import io.signalbox.server.schema.LongAcls;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.UnconfirmedEvents;
 import io.signalbox.server.schema.Watch;
+import io.signalbox.server.schema.WatchTables;
 import io.signalbox.server.schema.WatchTables.Subscription;
 import io.signalbox.server.tree.TreeTransaction;
 import io.signalbox.server.txn.StoreContext;
