@@ -75,7 +75,8 @@ class AmplificationTest {
       rig.runFor(ofSeconds(50));
       assertThat(rig.keys(key -> key.startsWith("A"))).hasSize(2);
     }
-    rig.runFor(ofSeconds(60));
+    // The feed keeps the events of a persistent watch for four minutes and two rounds.
+    rig.runFor(ofSeconds(230));
     assertThat(rig.keys(key -> key.startsWith("A"))).isEmpty();
 
     Client newcomer = rig.connect(rig.startServer());
