@@ -233,3 +233,5 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A session that reconnected often never shed its spent watches](bug-spent-watches-pile-up.md)
 - [Empty watch lists kept the store full](bug-empty-watch-lists-keep-the-store-full.md)
 - [A client whose event was withheld could not reconnect to a full store](bug-no-reconnect-to-a-full-store.md)
+- [A late heartbeat kept a dead client's lock](bug-late-heartbeat-keeps-a-lock.md)
+- [A queued handshake kept a dead client's lock](bug-queued-handshake-keeps-a-lock.md)

@@ -95,6 +95,77 @@ class AbsenceTest {
     assertLockGoesInTime();
   }
 
+  @Test
+  void aHeartbeatThatIsHeldUpWhileItsServerGoesOnCountsFromWhenItWasSent() {
+    ModelStore.Hold heartbeat = rig.store.holdNext(Rig.heartbeatOf(owner));
+    owner.pinging = false;
+    owner.send(get("/", false));
+    rig.await(heartbeat::hasCaught);
+    rig.runFor(ofMillis(4500));
+    heartbeat.release();
+
+    assertLockGoesInTime();
+    assertThat(rig.now().minus(owner.lastSent)).isGreaterThan(TIMEOUT);
+  }
+
+  @Test
+  void aShortPauseAndAShortCutDoNotAddUp() {
+    owner.pinging = false;
+    rig.server(0).pause();
+    owner.send(get("/", false));
+    rig.runFor(ofMillis(1800));
+    rig.server(0).resume();
+    rig.runFor(ofMillis(1));
+    rig.server(0).setCut(true);
+    rig.runFor(ofMillis(1800));
+    rig.server(0).setCut(false);
+
+    assertLockGoesInTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4500, 9000, 15_000})
+  void aDeadClientsHandshakeThatIsHeldUpCountsFromItsArrival(int heldMillis) {
+    owner.pinging = false;
+    owner.cut();
+    holdUpHandshake(owner, ofMillis(heldMillis));
+
+    assertLockGoesInTime();
+    assertThat(rig.now().minus(owner.lastHeard))
+        .isGreaterThan(TIMEOUT.multipliedBy(2).dividedBy(3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4500, 9000})
+  void aHandshakeThatIsHeldUpDoesNotShortenTheLeaseOfTheConnectionBeforeIt(int heldMillis) {
+    owner.pinging = false;
+    holdUpHandshake(sameSession(owner.lastZxid), ofMillis(heldMillis));
+    Duration lastAnswered = rig.now();
+    while (owner.isConnected()) {
+      int xid = owner.send(get("/", false));
+      rig.runFor(ofMillis(200));
+      lastAnswered = owner.hasReply(xid) ? owner.lastSent : lastAnswered;
+    }
+
+    rig.await(() -> !observer.events().isEmpty());
+    assertThat(rig.now().minus(lastAnswered)).isGreaterThan(TIMEOUT);
+  }
+
+  /** As one with twenty addresses does on a slow store. */
+  @Test
+  void aClientThatGivesUpOnEveryHandshakeKeepsItsSession() {
+    owner.cut();
+    rig.store.setMaxDelay(ofMillis(200));
+    for (int tries = 0; tries < 20; tries++) {
+      owner.beginToConnect(tries % 3);
+      rig.runFor(ofMillis(10));
+      owner.cut();
+      rig.runFor(ofSeconds(2));
+    }
+
+    assertThat(owner.connect(0)).isTrue();
+  }
+
   @ParameterizedTest
   @EnumSource
   void aDeadClientsHandshakeIsNotTakenForNew(Absence absence) {
@@ -312,6 +383,15 @@ class AbsenceTest {
       thief.password[at]++;
       assertThat(thief.connect(0)).isFalse();
     }
+  }
+
+  /** Every attempt at it is lost for so long. */
+  private void holdUpHandshake(Client client, Duration length) {
+    Duration end = rig.now().plus(length);
+    for (int attempt = 0; attempt < 20; attempt++) {
+      rig.store.holdNext(Rig.writesFor(client).and(_ -> rig.now().compareTo(end) < 0));
+    }
+    client.beginToConnect(2);
   }
 
   private int startExportableServer() {

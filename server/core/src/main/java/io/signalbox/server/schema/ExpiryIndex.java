@@ -84,9 +84,18 @@ public final class ExpiryIndex {
 
   public void writeHeartbeat(
       long session, int timeoutMillis, long received, TransactionBuilder into) {
+    write(new Heartbeat(session, Versionstamps.pending(0), timeoutMillis, received), into);
+  }
+
+  /** Makes a heartbeat count from an earlier versionstamp than that of its commit. */
+  public void backdate(Heartbeat late, long versionstamp, TransactionBuilder into) {
+    write(new Heartbeat(late.session, versionstamp, late.timeoutMillis, late.received), into);
+  }
+
+  private void write(Heartbeat row, TransactionBuilder into) {
     ByteBuffer value = ByteBuffer.allocate(Integer.BYTES + Long.BYTES);
-    value.putInt(timeoutMillis).putLong(received);
-    into.add(new Mutation.SetVersionstampedValue(heartbeatKey(session), 0, value.array()));
+    value.putInt(row.timeoutMillis).putLong(row.received);
+    into.add(versionstamps.set(heartbeatKey(row.session), row.versionstamp, value.array()));
   }
 
   /** Keeps an ended session in the index, so that an expirer comes back for its watches. */

@@ -110,7 +110,7 @@ public final class Admission {
         .forHandshakes()
         .read(
             ReadRunner.FRESH,
-            connection::isOpen,
+            () -> connection.isOpen() || isSignOfLife(handshake, arrivedNanos),
             view -> {
               // A client may come before the server's own check has ended.
               StoredFormat.check(view);
@@ -127,6 +127,12 @@ public final class Admission {
                 attach(connection, handshake, arrival, fresh);
               }
             });
+  }
+
+  /** A client with many addresses may give each handshake less time than one takes. */
+  private boolean isSignOfLife(Handshake handshake, long arrivedNanos) {
+    return handshake.sessionId() != 0
+        && context.loop().nowNanos() - arrivedNanos < PauseDetector.MAX_HANDSHAKE_DELAY.toNanos();
   }
 
   private void attach(
@@ -156,15 +162,7 @@ public final class Admission {
         new SessionAttach.Listener() {
           @Override
           public void attached(SessionAttach.Grant grant, long version) {
-            Lease lease =
-                new Lease(
-                    heartbeats,
-                    connection,
-                    id,
-                    grant.epoch(),
-                    timeoutMillis,
-                    grant.heartbeatNanos(),
-                    grant.received());
+            Lease lease = new Lease(heartbeats, connection, id, timeoutMillis, grant);
             var gate = new WriteGate(context.loop(), connection.liveness(), grant.isSuspect());
             Session session =
                 new Session(context, router, feedReader, connection, lease, handshake, gate);

@@ -84,6 +84,7 @@ final class Heartbeats {
           .writeHeartbeat(lease.session(), lease.timeoutMillis(), lease.received(), heartbeats);
     }
     long sentNanos = context.loop().nowNanos();
+    batch.forEach(lease -> lease.backdating().noteSent(sentNanos));
     context
         .store()
         .commit(
@@ -91,6 +92,7 @@ final class Heartbeats {
                 Math.max(pauseDetector.version(), context.tail().watermark()), 1),
             outcome -> {
               if (outcome instanceof Outcome.Committed committed) {
+                batch.forEach(lease -> lease.backdating().noteCommitted(committed.version()));
                 context
                     .tail()
                     .whenReached(
@@ -98,6 +100,9 @@ final class Heartbeats {
                         () ->
                             batch.forEach(lease -> lease.renewed(sentNanos, committed.version())));
               } else {
+                if (outcome instanceof Outcome.Unknown) {
+                  batch.forEach(lease -> lease.backdating().noteUnknown());
+                }
                 retryLater(batch);
               }
             });

@@ -35,6 +35,15 @@ final class PauseDetector {
   /** With no tick for this long, the loop asks the store itself whether it is in touch. */
   private static final Duration CHECK = Duration.ofMillis(250);
 
+  /** A shorter absence is a lapse, if it is this long. It adds to any later delay of a frame. */
+  private static final Duration MIN_LAPSE = Duration.ofMillis(500);
+
+  /** After a lapse, what waited in sockets comes in this long. */
+  private static final Duration LAPSE_QUARANTINE = Duration.ofMillis(100);
+
+  /** A handshake counts as a heartbeat from no later than this after its arrival. */
+  static final Duration MAX_HANDSHAKE_DELAY = Duration.ofMillis(1500);
+
   enum Verdict {
     FRESH,
     STALE,
@@ -43,6 +52,8 @@ final class PauseDetector {
   }
 
   private record Contact(long nanos, long version) {}
+
+  private record Lapse(long fromNanos, long toNanos) {}
 
   /** The loop was running, and so cut off, for {@code cutNanos} of it. */
   private record Absence(long fromNanos, long toNanos, long cutNanos) {
@@ -62,6 +73,11 @@ final class PauseDetector {
 
   /** The ticks since which sessions have hardly aged, oldest first: a second or two of them. */
   private final Deque<Contact> youngTicks = new ArrayDeque<>();
+
+  private final RecentTicks recentTicks = new RecentTicks();
+
+  /** Those that ended within {@link #MAX_DELAY} of the last, oldest first. */
+  private final Deque<Lapse> lapses = new ArrayDeque<>();
 
   /** Bounded by the connections: each has one heartbeat or handshake under way. */
   private List<Runnable> waiters = new ArrayList<>();
@@ -96,7 +112,7 @@ final class PauseDetector {
 
   /** Judges a frame of a connection that was admitted at the given time. */
   Verdict ofFrame(long admittedNanos, long arrivedNanos) {
-    if (isAwayAt(arrivedNanos)) {
+    if (arrivedNanos - last.nanos > MIN_LAPSE.toNanos()) {
       return ofSignFrom(last.nanos);
     }
     if (absence != null
@@ -104,10 +120,35 @@ final class PauseDetector {
         && absence.mayHaveHeldUp(arrivedNanos)) {
       return ofSignFrom(absence.fromNanos);
     }
+    for (Lapse lapse : lapses) {
+      if (arrivedNanos - lapse.fromNanos > 0
+          && arrivedNanos - lapse.toNanos < LAPSE_QUARANTINE.toNanos()) {
+        return ofSignFrom(lapse.fromNanos);
+      }
+    }
     return ofSignFrom(arrivedNanos);
   }
 
-  /** A handshake that has only waited its turn is fresh, or a storm of them would never clear. */
+  RecentTicks recentTicks() {
+    return recentTicks;
+  }
+
+  /**
+   * The time from which a handshake counts as a heartbeat, which is now unless it has waited long.
+   * A wait for the store to come back is left out, since no tick was sent then that succeeded.
+   */
+  long dateOfHandshake(long arrivedNanos) {
+    long nowNanos = context.loop().nowNanos();
+    long latestNanos =
+        recentTicks.firstSentFrom(arrivedNanos).map(ClusterView.Tick::sentNanos).orElse(nowNanos)
+            + MAX_HANDSHAKE_DELAY.toNanos();
+    return latestNanos - nowNanos < 0 ? latestNanos : nowNanos;
+  }
+
+  /**
+   * A handshake that has only waited its turn is fresh, or a storm of them would never clear. It
+   * has {@linkplain #dateOfHandshake a date} instead.
+   */
   Verdict ofHandshake(long arrivedNanos) {
     if (isAwayAt(context.loop().nowNanos())) {
       return Verdict.UNKNOWN;
@@ -125,6 +166,7 @@ final class PauseDetector {
   void onTick(ClusterView.Tick tick) {
     noteContact(tick.version());
     tickSentNanos = tick.sentNanos();
+    recentTicks.add(tick);
     youngTicks.add(new Contact(last.nanos, tick.version()));
     while (youngTicks.size() > 1 && youngTicks.getFirst().version <= tick.agedThrough()) {
       youngTicks.remove();
@@ -175,6 +217,9 @@ final class PauseDetector {
     if (isAwayAt(nowNanos) && last.version > 0) {
       absence = new Absence(last.nanos, nowNanos, checksSinceContact * CHECK.toNanos());
       context.meters().counter("signalbox.absences").increment();
+    } else if (nowNanos - last.nanos > MIN_LAPSE.toNanos()) {
+      lapses.removeIf(lapse -> nowNanos - lapse.toNanos > MAX_DELAY.toNanos());
+      lapses.add(new Lapse(last.nanos, nowNanos));
     }
     checksSinceContact = 0;
     last = new Contact(nowNanos, Math.max(last.version, version));

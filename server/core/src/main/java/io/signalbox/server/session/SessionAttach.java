@@ -3,6 +3,7 @@ package io.signalbox.server.session;
 import io.signalbox.runtime.Release;
 import io.signalbox.server.auth.ZooKeeperPasswords;
 import io.signalbox.server.config.MigrationSettings;
+import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
 import io.signalbox.server.schema.ImportLock;
 import io.signalbox.server.schema.Passwords;
@@ -43,7 +44,12 @@ final class SessionAttach implements UnitOfWork {
 
   /** An attach is a heartbeat, and this one was sent no sooner than {@code heartbeatNanos}. */
   record Grant(
-      byte[] password, long epoch, long heartbeatNanos, long received, boolean isSuspect) {}
+      byte[] password,
+      long epoch,
+      long heartbeatNanos,
+      long received,
+      boolean isSuspect,
+      Backdating backdating) {}
 
   interface Listener {
     void attached(Grant grant, long version);
@@ -65,6 +71,7 @@ final class SessionAttach implements UnitOfWork {
   /** Those of its own attempts, any of which may have committed. */
   private final Set<Long> ownEpochs = new HashSet<>(2);
 
+  private boolean hasConflicted;
   private boolean locked;
 
   /** Null unless the last run gave the session to the connection. */
@@ -118,8 +125,8 @@ final class SessionAttach implements UnitOfWork {
                 claim.lastZxidSeen);
     locked =
         !importLock.admitsClients(migration.awaitImport()) || (resumes && mayBeAbandoned(state));
-    // A client that has hung up may be on another server by now, and must not be taken from it.
     grant = null;
+    // A client that has hung up may be on another server by now, and must not be taken from it.
     boolean granted =
         !locked
             && wanted.getAsBoolean()
@@ -130,15 +137,26 @@ final class SessionAttach implements UnitOfWork {
       long epoch = Math.max(state.epoch() + 1, txn.view().version());
       ownEpochs.add(epoch);
       long received = claim.isNew ? freshVersion : claim.lastZxidSeen;
+      long lastVersionstamp = 0;
       for (Heartbeat last : txn.view().get(tables.expiry().heartbeat(claim.session))) {
         received = Math.max(received, last.received());
+        lastVersionstamp = last.versionstamp();
       }
+      long dateNanos = context.loop().nowNanos();
+      if (resumes && !hasConflicted) {
+        // An earlier date must not cut short the lease of a connection that is still being served.
+        // That one could keep aborting this, so a later attempt does without.
+        tables.expiry().dependOnHeartbeat(claim.session, txn.builder());
+        dateNanos = pauseDetector.dateOfHandshake(claim.arrival.nanos);
+      }
+      var backdating =
+          new Backdating(
+              context, pauseDetector.recentTicks(), claim, epoch, dateNanos, lastVersionstamp);
       byte[] secret = resumes ? Passwords.current(state.password()) : claim.password;
       secret = migration.exportableSessions() ? ZooKeeperPasswords.of(claim.session) : secret;
       byte[] passwords = Passwords.of(secret, claim.password);
       var attached = new SessionState(true, epoch, claim.timeoutMillis, claim.feed, passwords);
-      grant =
-          new Grant(password(secret, epoch), epoch, context.loop().nowNanos(), received, isSuspect);
+      grant = new Grant(password(secret, epoch), epoch, dateNanos, received, isSuspect, backdating);
       pauseDetector.guard(txn.builder());
       tables.importLock().dependOn(txn.builder());
       tables.sessions().dependOnEntry(claim.session, txn.builder());
@@ -146,6 +164,22 @@ final class SessionAttach implements UnitOfWork {
       tables.expiry().writeHeartbeat(claim.session, claim.timeoutMillis, received, txn.builder());
       if (resumes) {
         tables.feeds().fence(claim.session, state, txn.builder());
+      }
+    } else if (resumes && !locked) {
+      countAsHeartbeat(state, txn);
+    }
+  }
+
+  /** A client that gave up on its handshake was alive when it sent it, and is trying elsewhere. */
+  private void countAsHeartbeat(SessionState state, TreeTransaction txn) {
+    ExpiryIndex expiry = txn.tables().expiry();
+    if (context.loop().nowNanos() - claim.arrival.nanos
+        < PauseDetector.MAX_HANDSHAKE_DELAY.toNanos()) {
+      for (Heartbeat last : txn.view().get(expiry.heartbeat(claim.session))) {
+        pauseDetector.guard(txn.builder());
+        txn.tables().importLock().dependOn(txn.builder());
+        txn.tables().sessions().dependOnEntry(claim.session, txn.builder());
+        expiry.writeHeartbeat(claim.session, state.timeoutMillis(), last.received(), txn.builder());
       }
     }
   }
@@ -179,7 +213,22 @@ final class SessionAttach implements UnitOfWork {
   }
 
   @Override
+  public void conflicted() {
+    hasConflicted = true;
+  }
+
+  @Override
+  public void dropped() {
+    if (grant != null && !hasConflicted) {
+      grant.backdating.noteUnknown();
+    }
+  }
+
+  @Override
   public void done(long version) {
+    if (grant != null && !hasConflicted) {
+      grant.backdating.noteCommitted(version);
+    }
     if (!wanted.getAsBoolean()) {
       return;
     }

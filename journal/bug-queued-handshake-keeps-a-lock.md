@@ -1,0 +1,16 @@
+# A queued handshake kept a dead client's lock
+
+2027-01-05 · current
+
+**How it showed.** A lock's holder sent a handshake to a server with a backlog, and died. Its lock lasted until T + 7 to 11 s.
+
+**Cause.** An attach is a heartbeat, and counted from its commit however long it had waited.
+
+**Fix.** Its lease now counts from 1.5 s after its arrival at the latest, leaving out a wait for the store to come back. If the client then says nothing, the heartbeat is [backdated](bug-late-heartbeat-keeps-a-lock.md) to match.
+The date must not undercut a heartbeat on which the previous connection was still answering, so the attach depends on that key. A busy previous connection could abort it for ever, so after one conflict it goes undated.
+
+A resuming handshake whose client has hung up now counts as a heartbeat too, if it is under 1.5 s old, and moves nothing. A client with twenty addresses gives each only T/20.
+
+**Cost.** A handshake that has waited for T/3 + 3 s is closed unanswered, since its answer would promise more than its date allows. One that races its session's last heartbeat takes a second commit.
+
+**Tests.** In `AbsenceTest`: `aDeadClientsHandshakeThatIsHeldUpCountsFromItsArrival`, `aHandshakeThatIsHeldUpDoesNotShortenTheLeaseOfTheConnectionBeforeIt` and `aClientThatGivesUpOnEveryHandshakeKeepsItsSession`.
