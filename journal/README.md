@@ -235,3 +235,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A client whose event was withheld could not reconnect to a full store](bug-no-reconnect-to-a-full-store.md)
 - [A late heartbeat kept a dead client's lock](bug-late-heartbeat-keeps-a-lock.md)
 - [A queued handshake kept a dead client's lock](bug-queued-handshake-keeps-a-lock.md)
+- [ZooKeeper 3.4's C client lost the second event of a zxid](bug-old-c-client-loses-an-event.md)

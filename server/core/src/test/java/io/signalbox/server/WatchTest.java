@@ -25,6 +25,8 @@ import java.util.stream.IntStream;
 import org.apache.zookeeper.proto.AuthPacket;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The promises <i>ordered</i>, <i>event-first</i> and <i>resumable</i>. */
 class WatchTest {
@@ -144,6 +146,30 @@ class WatchTest {
       rig.await(() -> watcher.events().size() == events);
       assertThat(watcher.frames.getLast().zxid()).isGreaterThan(armedAt);
     }
+  }
+
+  /** It has Go's short handshake, and takes the zxid of every frame that has one. */
+  @Test
+  void anOldCClientThatIsCutOffBetweenTwoEventsOfOneZxidGetsTheSecond() {
+    Client client = new Client(rig, 10_000);
+    client.likeGo = true;
+    client.xids = 1_800_000_000;
+    client.connect(0);
+    client.must(create("/one", PERSISTENT), create("/two", PERSISTENT));
+    client.must(get("/one", true), get("/two", true));
+    client.frames.clear();
+    rig.connect(1).must(Client.multi(set("/one", "new"), set("/two", "new")));
+    rig.await(() -> !client.frames.isEmpty());
+    client.cut();
+    client.lastZxid = Math.max(client.lastZxid, client.frames.getFirst().zxid());
+    client.frames.clear();
+
+    client.connect(1);
+    // Its list has the xid -8.
+    client.xids = -9;
+    client.send(client.setWatches(List.of("/two"), List.of(), List.of()));
+    rig.runFor(Duration.ofSeconds(2));
+    assertThat(client.events()).hasSize(1).allMatch(event -> event.endsWith(" /two"));
   }
 
   /** The Node.js client takes the zxid of every reply, even a zero. */

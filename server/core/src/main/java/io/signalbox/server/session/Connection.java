@@ -66,6 +66,7 @@ final class Connection implements Link.Receiver {
   private final Backlog backlog;
   private final ClientAccount account;
   private final Outbox outbox;
+  private final ClientLibrary library = new ClientLibrary();
   private final Liveness liveness;
   private final long openedNanos;
   private State state = State.NEW;
@@ -95,7 +96,7 @@ final class Connection implements Link.Receiver {
     this.account = new ClientAccount(registry.buffers(), this::evict);
     this.openedNanos = loop.nowNanos();
     this.outbox = new Outbox(loop, link, openedNanos);
-    this.liveness = new Liveness(this, link, outbox);
+    this.liveness = new Liveness(this, link, outbox, library);
     registry.add(this);
   }
 
@@ -108,11 +109,16 @@ final class Connection implements Link.Receiver {
         state = State.GREETED;
         login = new Login(settings.secrets(), link);
         audit = new ConnectionAudit(settings.audit(), login);
-        Handshake.decode(frame).ifPresentOrElse(hello -> greeter.accept(this, hello), this::close);
+        Handshake.decode(frame).ifPresentOrElse(this::greet, this::close);
       }
       case GREETED, SERVING -> receive(frame);
       case CLOSING, CLOSED -> {}
     }
+  }
+
+  private void greet(Handshake handshake) {
+    library.noteHandshake(handshake);
+    greeter.accept(this, handshake);
   }
 
   private void receive(ByteBuffer frame) {
@@ -147,7 +153,7 @@ final class Connection implements Link.Receiver {
   }
 
   private void enter(Call call, long sinceNanos) {
-    liveness.noteCall(call.xid());
+    library.noteCall(call.xid());
     inbox.add(new Waiting(call, heardNanos(), sinceNanos));
     waitingBytes += call.weightBytes();
     registry.noteWaiting(call.weightBytes());
@@ -337,9 +343,17 @@ final class Connection implements Link.Receiver {
   boolean tell(Change change) {
     boolean isVisible = change.isVisibleTo(login().credentials());
     if (isVisible) {
-      outbox.add(Frames.event(change.zxid(), change.type(), change.path()));
+      outbox.add(event(change));
     }
     return isVisible;
+  }
+
+  /**
+   * The C client of ZooKeeper 3.4 takes an event's zxid for its last, and would lose the other
+   * events of that zxid at a reconnect. It is told none, as by the servers of its time.
+   */
+  private ByteBuffer event(Change change) {
+    return Frames.event(library.isOldC() ? -1 : change.zxid(), change.type(), change.path());
   }
 
   /** Closes once all that is queued has gone out. */
