@@ -1,5 +1,7 @@
 package io.signalbox.server;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.create;
 import static io.signalbox.server.Client.delete;
@@ -170,6 +172,20 @@ class WatchTest {
     client.send(client.setWatches(List.of("/two"), List.of(), List.of()));
     rig.runFor(Duration.ofSeconds(2));
     assertThat(client.events()).hasSize(1).allMatch(event -> event.endsWith(" /two"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3000})
+  void aClosingSessionHearsOfItsOwnEphemeralsDeletionBeforeTheReply(int ephemerals) {
+    Client client = rig.connect(0);
+    client.must(Client.times(ephemerals, i -> create("/own" + i, Client.EPHEMERAL)));
+    client.must(get("/own0", true), get("/own" + (ephemerals - 1), true));
+    client.frames.clear();
+
+    int xid = client.call(Client.close()).xid();
+
+    assertThat(client.events()).contains("DELETED /own0", "DELETED /own" + (ephemerals - 1));
+    assertThat(client.transcript()).endsWith("reply " + xid);
   }
 
   /** The Node.js client takes the zxid of every reply, even a zero. */

@@ -456,9 +456,10 @@ final class Connection implements Link.Receiver {
     backlog.clear();
   }
 
-  /** Sends a last frame that says the session is over, which needs no lease. */
+  /** Sends what is queued, and a last frame that says the session is over. That needs no lease. */
   void closeWith(ByteBuffer frame) {
-    link.send(frame);
+    outbox.add(frame);
+    outbox.sendAll();
     close();
   }
 

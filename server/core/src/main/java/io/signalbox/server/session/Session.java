@@ -142,8 +142,10 @@ final class Session implements FeedReader.Listener {
 
   /** Takes the next step, if one is due and may begin. */
   void advance() {
-    if (!connection.isServing()) {
+    if (!connection.isOpen()) {
       stopListening();
+    }
+    if (!connection.isServing()) {
       return;
     }
     if (steps.awaitsList() && setWatchesHandler.decide(nextRequest())) {
@@ -367,19 +369,29 @@ final class Session implements FeedReader.Listener {
         });
   }
 
-  /** As in ZooKeeper, the reply waits until the ephemerals are gone. */
+  /** As in ZooKeeper, the reply waits until the ephemerals are gone, and follows their events. */
   private void close(Call call) {
     connection.beginClosing();
-    stopListening();
+    feedReader.withdraw(fence());
     SessionTermination.close(
         context,
         id,
         lease.epoch(),
         steps.cursor(),
-        closed ->
-            closed.ifPresentOrElse(
-                version -> connection.closeWith(Frames.reply(call.xid(), version, Reply.EMPTY)),
-                connection::close));
+        closed -> closed.ifPresentOrElse(version -> closed(call, version), connection::close));
+  }
+
+  private void closed(Call call, long version) {
+    context
+        .tail()
+        .whenReached(
+            version,
+            () -> {
+              if (connection.isOpen()) {
+                watches.deliver(version, connection::tell);
+                connection.closeWith(Frames.reply(call.xid(), version, Reply.EMPTY));
+              }
+            });
   }
 
   private void prove(Request.Proof proof) {
