@@ -237,3 +237,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A queued handshake kept a dead client's lock](bug-queued-handshake-keeps-a-lock.md)
 - [ZooKeeper 3.4's C client lost the second event of a zxid](bug-old-c-client-loses-an-event.md)
 - [A closing session was not told of the deletion of its own ephemerals](bug-closing-session-misses-its-events.md)
+- [kazoo stopped for good when a server hung up during SASL](bug-kazoo-stops-after-a-hang-up-in-sasl.md)

@@ -3,6 +3,7 @@ package io.signalbox.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.ModelStore;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.OpCode;
 import io.signalbox.server.Client.Frame;
@@ -10,6 +11,7 @@ import io.signalbox.server.auth.SaslExchange;
 import io.signalbox.server.auth.Secrets;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.wireclient.Op;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -115,6 +117,37 @@ class SaslTest {
     rig.await(() -> !client.isConnected());
     assertThat(client.frames).isEmpty();
     assertThat(client.connect(0)).isTrue();
+  }
+
+  /** kazoo takes even a hang-up for a refusal. */
+  @Test
+  void aLoginThatFindsNoRoomWaitsForIt() {
+    int xid = client.send(KERBEROS_TOKEN);
+    rig.await(() -> !waitingLogins.isEmpty());
+
+    waitingLogins.removeFirst().accept(new SaslExchange.Overloaded());
+    rig.await(() -> !waitingLogins.isEmpty() || !client.isConnected());
+    assertThat(client.isConnected()).isTrue();
+    waitingLogins.removeFirst().accept(new SaslExchange.Proved(null, "ann@HOME"));
+
+    assertThat(client.reply(xid).error()).isEqualTo(ErrorCode.OK);
+    rig.runFor(Duration.ofSeconds(20));
+    assertThat(users()).contains("ann@HOME");
+  }
+
+  @Test
+  void aStoppingServerAnswersNoHandshakeOnlyToHangUpOnTheLogin() {
+    client.cut();
+    ModelStore.Hold attach = rig.store.holdNext(Rig.writesFor(client));
+    client.beginToConnect(0);
+    rig.await(attach::hasCaught);
+
+    rig.server(0).admin().drain(Duration.ofSeconds(1), _ -> {});
+    rig.runFor(Duration.ofMillis(500));
+    attach.release();
+
+    rig.await(() -> !client.isConnected());
+    assertThat(client.wasAnswered()).isFalse();
   }
 
   @Test

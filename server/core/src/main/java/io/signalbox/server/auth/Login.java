@@ -5,9 +5,11 @@ import io.signalbox.protocol.Jute;
 import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
 import io.signalbox.runtime.Link;
+import io.signalbox.runtime.Loop;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.zookeeper.data.ClientInfo;
 import org.apache.zookeeper.data.Id;
@@ -29,6 +31,8 @@ public final class Login {
   /** Every first token of GSSAPI begins so (RFC 2743, 3.1). DIGEST-MD5's is empty, or text. */
   private static final byte GSSAPI_TAG = 0x60;
 
+  private static final Duration RETRY = Duration.ofMillis(200);
+
   private final Secrets secrets;
   private Credentials credentials;
 
@@ -48,10 +52,18 @@ public final class Login {
 
   /**
    * Gives the reply in a later task of the loop. After a refusal the connection must be closed.
-   * There is no reply if the server is too busy to judge: then too it must hang up, since a client
-   * tries again after a lost connection, but never after a refusal.
+   * There is no reply if the server stays too busy to judge: then too it must hang up, since no
+   * client tries again after a refusal.
+   *
+   * @param patience how long to wait for room. kazoo takes a hang-up during SASL for a refusal, so
+   *     this must be long enough for it to have left by itself.
    */
-  public void answer(Request.Proof proof, Executor loop, Consumer<Optional<Reply>> then) {
+  public void answer(
+      Request.Proof proof,
+      Loop loop,
+      Duration patience,
+      BooleanSupplier isWanted,
+      Consumer<Optional<Reply>> then) {
     switch (proof) {
       case Request.Auth auth ->
           loop.execute(() -> then.accept(Optional.of(accepts(auth) ? Reply.EMPTY : FAILED)));
@@ -60,7 +72,7 @@ public final class Login {
           loop.execute(() -> then.accept(Optional.of(replyWith(null))));
       case Request.Sasl(byte[] token) -> {
         exchange = exchange == null ? beginExchange(token) : exchange;
-        exchange.answer(token, outcome -> loop.execute(() -> then.accept(conclude(outcome))));
+        new Step(exchange, token, loop, isWanted, then).begin(patience);
       }
     }
   }
@@ -128,5 +140,49 @@ public final class Login {
     boolean fits = more.chars() <= Credentials.MAX_CHARS;
     credentials = fits ? more : credentials;
     return fits;
+  }
+
+  /** One token of an exchange, which is offered until there is room to judge it. */
+  private final class Step {
+    private final SaslExchange judge;
+    private final byte[] token;
+    private final Loop loop;
+    private final BooleanSupplier isWanted;
+    private final Consumer<Optional<Reply>> then;
+    private Loop.@Nullable Timer giveUp;
+
+    Step(
+        SaslExchange judge,
+        byte[] token,
+        Loop loop,
+        BooleanSupplier isWanted,
+        Consumer<Optional<Reply>> then) {
+      this.judge = judge;
+      this.token = token;
+      this.loop = loop;
+      this.isWanted = isWanted;
+      this.then = then;
+    }
+
+    void begin(Duration patience) {
+      if (isWanted.getAsBoolean()) {
+        judge.answer(token, outcome -> loop.execute(() -> take(outcome, patience)));
+      }
+    }
+
+    private void take(SaslExchange.Outcome outcome, Duration patience) {
+      Optional<Reply> reply = conclude(outcome);
+      if (reply.isPresent()) {
+        if (giveUp != null) {
+          giveUp.cancel();
+        }
+        then.accept(reply);
+        return;
+      }
+      if (giveUp == null) {
+        giveUp = loop.schedule(patience, () -> then.accept(Optional.empty()));
+      }
+      loop.schedule(RETRY, () -> begin(patience));
+    }
   }
 }

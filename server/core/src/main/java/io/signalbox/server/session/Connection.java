@@ -403,7 +403,8 @@ final class Connection implements Link.Receiver {
   void retire() {
     retiring = true;
     backlog.clear();
-    if (state == State.NEW) {
+    // An answer to its handshake would start kazoo's SASL, in which a hang-up stops it for good.
+    if (state == State.NEW || state == State.GREETED) {
       close();
     }
     flush();

@@ -27,6 +27,7 @@ import io.signalbox.server.watch.SubscriptionGc;
 import io.signalbox.server.write.Batching;
 import io.signalbox.server.write.Router;
 import io.signalbox.server.write.WriteBatch;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -398,7 +399,11 @@ final class Session implements FeedReader.Listener {
     connection
         .login()
         .answer(
-            proof, context.loop(), reply -> reply.ifPresentOrElse(this::proved, this::dismissed));
+            proof,
+            context.loop(),
+            Duration.ofNanos(lease.timeoutNanos()),
+            connection::isOpen,
+            reply -> reply.ifPresentOrElse(this::proved, this::dismissed));
   }
 
   private void proved(Reply reply) {
