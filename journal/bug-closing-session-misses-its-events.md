@@ -10,4 +10,4 @@
 
 **Cost.** The reply to a close waits for the feed, as every other reply does.
 
-**Test.** `WatchTest.aClosingSessionHearsOfItsOwnEphemeralsDeletionBeforeTheReply`.
+**Test.** `ClientHabitsTest.aClosingSessionHearsOfItsOwnEphemeralsDeletionBeforeTheReply`.

@@ -12,6 +12,9 @@
 gives the row the versionstamp of a tick from when it was sent. That conflicts with any newer heartbeat, and needs no new format. The lease has always counted from that time, so nobody expires early.
 `PauseDetector` now also dates a frame from the start of any gap of over 0.5 s in which it may have waited.
 
-**Cost.** One transaction for each dead client whose last heartbeat was late. The date is in the server's memory until then, so if that server dies too, the lock is late as before.
+**Cost.** One transaction for each dead client whose last heartbeat was late.
+
+**Still open.** The date is only in the server's memory for T/2, so if that server dies too, the lock is late as before. Correcting at once would double the heartbeats of an overloaded store.
+`AbsenceTest.evenIfThatServerThenDies` is expected to fail.
 
 **Tests.** `AbsenceTest.aHeartbeatThatIsHeldUpWhileItsServerGoesOnCountsFromWhenItWasSent` and `aShortPauseAndAShortCutDoNotAddUp`.

@@ -11,4 +11,4 @@ so its next handshake and its next list claimed that it had seen nothing.
 **Fix.** Such a reply repeats the highest zxid that the client has already: that of its handshake, or of the last reply. It cannot be the store's present
 one, which would tell the client that it has had the events of the list's later pieces. There is no cost.
 
-**Tests.** `WatchTest.aClientThatKeepsTheZxidOfEveryReplyGetsNoFalseEventAtItsSecondReconnect` and `aRefusalThatNeedsNoStoreRepeatsTheClientsLastZxid`.
+**Tests.** `ClientHabitsTest.aClientThatKeepsTheZxidOfEveryReplyGetsNoFalseEventAtItsSecondReconnect` and `aRefusalThatNeedsNoStoreRepeatsTheClientsLastZxid`.

@@ -9,4 +9,4 @@
 **Fix.** Its events carry the zxid -1, as they did in the ZooKeeper of its time. `ClientLibrary` knows it by a handshake with no read-only byte, together with the C library's xids, so Go and Node.js
 still get zxids. There is no cost: this client shows them to no application.
 
-**Test.** `WatchTest.anOldCClientThatIsCutOffBetweenTwoEventsOfOneZxidGetsTheSecond`.
+**Test.** `ClientHabitsTest.anOldCClientThatIsCutOffBetweenTwoEventsOfOneZxidGetsTheSecond`.

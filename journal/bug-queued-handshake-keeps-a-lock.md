@@ -6,7 +6,7 @@
 
 **Cause.** An attach is a heartbeat, and counted from its commit however long it had waited.
 
-**Fix.** Its lease now counts from 1.5 s after its arrival at the latest, leaving out a wait for the store to come back. If the client then says nothing, the heartbeat is [backdated](bug-late-heartbeat-keeps-a-lock.md) to match.
+**Fix.** Its lease now counts from 1.5 s after its arrival at the latest, leaving out a wait for the store to come back. The heartbeat is written with that date, or [backdated](bug-late-heartbeat-keeps-a-lock.md) later if its commit is what was slow.
 The date must not undercut a heartbeat on which the previous connection was still answering, so the attach depends on that key. A busy previous connection could abort it for ever, so after one conflict it goes undated.
 
 A resuming handshake whose client has hung up now counts as a heartbeat too, if it is under 1.5 s old, and moves nothing. A client with twenty addresses gives each only T/20.

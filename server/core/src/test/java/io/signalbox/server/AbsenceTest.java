@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What a server finds waiting after it has been away is neither a sign of life nor a request to
@@ -109,15 +110,33 @@ class AbsenceTest {
   }
 
   @Test
-  void aShortPauseAndAShortCutDoNotAddUp() {
+  @ExpectedToFail("Only the server that sent a heartbeat knows that it was late")
+  void evenIfThatServerThenDies() {
+    ModelStore.Hold heartbeat = rig.store.holdNext(Rig.heartbeatOf(owner));
     owner.pinging = false;
+    owner.send(get("/", false));
+    rig.await(heartbeat::hasCaught);
+    rig.runFor(ofMillis(4500));
+    heartbeat.release();
+    rig.runFor(ofMillis(100));
+    rig.server(0).kill();
+
+    assertLockGoesInTime();
+  }
+
+  /** The outcome depends on where the server is between two ticks. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, 20, 30, 40, 50, 60, 70, 80, 90})
+  void aShortPauseAndAShortCutDoNotAddUp(int phaseMillis) {
+    owner.pinging = false;
+    rig.runFor(ofMillis(phaseMillis));
     rig.server(0).pause();
     owner.send(get("/", false));
     rig.runFor(ofMillis(1800));
     rig.server(0).resume();
     rig.runFor(ofMillis(1));
     rig.server(0).setCut(true);
-    rig.runFor(ofMillis(1800));
+    rig.runFor(ofMillis(1850));
     rig.server(0).setCut(false);
 
     assertLockGoesInTime();
@@ -129,6 +148,8 @@ class AbsenceTest {
     owner.pinging = false;
     owner.cut();
     holdUpHandshake(owner, ofMillis(heldMillis));
+    rig.runFor(ofMillis(heldMillis + 3000));
+    rig.server(2).kill();
 
     assertLockGoesInTime();
     assertThat(rig.now().minus(owner.lastHeard))

@@ -1,7 +1,5 @@
 package io.signalbox.server;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.create;
 import static io.signalbox.server.Client.delete;
@@ -27,8 +25,6 @@ import java.util.stream.IntStream;
 import org.apache.zookeeper.proto.AuthPacket;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The promises <i>ordered</i>, <i>event-first</i> and <i>resumable</i>. */
 class WatchTest {
@@ -148,69 +144,6 @@ class WatchTest {
       rig.await(() -> watcher.events().size() == events);
       assertThat(watcher.frames.getLast().zxid()).isGreaterThan(armedAt);
     }
-  }
-
-  /** It has Go's short handshake, and takes the zxid of every frame that has one. */
-  @Test
-  void anOldCClientThatIsCutOffBetweenTwoEventsOfOneZxidGetsTheSecond() {
-    Client client = new Client(rig, 10_000);
-    client.likeGo = true;
-    client.xids = 1_800_000_000;
-    client.connect(0);
-    client.must(create("/one", PERSISTENT), create("/two", PERSISTENT));
-    client.must(get("/one", true), get("/two", true));
-    client.frames.clear();
-    rig.connect(1).must(Client.multi(set("/one", "new"), set("/two", "new")));
-    rig.await(() -> !client.frames.isEmpty());
-    client.cut();
-    client.lastZxid = Math.max(client.lastZxid, client.frames.getFirst().zxid());
-    client.frames.clear();
-
-    client.connect(1);
-    // Its list has the xid -8.
-    client.xids = -9;
-    client.send(client.setWatches(List.of("/two"), List.of(), List.of()));
-    rig.runFor(Duration.ofSeconds(2));
-    assertThat(client.events()).hasSize(1).allMatch(event -> event.endsWith(" /two"));
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 3000})
-  void aClosingSessionHearsOfItsOwnEphemeralsDeletionBeforeTheReply(int ephemerals) {
-    Client client = rig.connect(0);
-    client.must(Client.times(ephemerals, i -> create("/own" + i, Client.EPHEMERAL)));
-    client.must(get("/own0", true), get("/own" + (ephemerals - 1), true));
-    client.frames.clear();
-
-    int xid = client.call(Client.close()).xid();
-
-    assertThat(client.events()).contains("DELETED /own0", "DELETED /own" + (ephemerals - 1));
-    assertThat(client.transcript()).endsWith("reply " + xid);
-  }
-
-  /** The Node.js client takes the zxid of every reply, even a zero. */
-  @Test
-  void aClientThatKeepsTheZxidOfEveryReplyGetsNoFalseEventAtItsSecondReconnect() {
-    Client client = rig.connect(0);
-    client.must(create("/kept", PERSISTENT), get("/kept", true));
-    long seenZxid = client.lastZxid;
-    for (int server : List.of(1, 0)) {
-      client.cut();
-      client.connect(server);
-      Op list = client.setWatches(List.of("/kept"), List.of(), List.of());
-      client.lastZxid = client.call(list).zxid();
-    }
-
-    assertThat(client.events()).isEmpty();
-    assertThat(client.lastZxid).isEqualTo(seenZxid);
-  }
-
-  @Test
-  void aRefusalThatNeedsNoStoreRepeatsTheClientsLastZxid() {
-    Client client = rig.connect(0);
-    long seenZxid = client.call(exists("/", false)).zxid();
-
-    assertThat(client.call(new Op(OpCode.GET_DATA)).zxid()).isEqualTo(seenZxid);
   }
 
   @Test

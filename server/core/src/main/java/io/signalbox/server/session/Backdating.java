@@ -101,6 +101,11 @@ final class Backdating implements UnitOfWork {
     lateVersion = 0;
   }
 
+  /** The versionstamp that goes with its date, or the greatest if that is too recent to tell. */
+  long versionstamp() {
+    return Math.max(leastVersionstamp, versionAt(dateNanos));
+  }
+
   private long versionAt(long nanos) {
     return ticks.firstSentFrom(nanos).map(tick -> tick.version()).orElse(Long.MAX_VALUE);
   }
@@ -121,7 +126,7 @@ final class Backdating implements UnitOfWork {
   public void apply(TreeTransaction txn) {
     ExpiryIndex expiry = txn.tables().expiry();
     Sessions sessions = txn.tables().sessions();
-    long versionstamp = Math.max(leastVersionstamp, versionAt(dateNanos));
+    long versionstamp = versionstamp();
     boolean isCurrent = txn.view().get(sessions.state(session)).admits(epoch);
     for (Heartbeat last : txn.view().get(expiry.heartbeat(session))) {
       if (isCurrent && last.versionstamp() > versionstamp) {

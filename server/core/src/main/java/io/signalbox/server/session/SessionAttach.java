@@ -161,12 +161,24 @@ final class SessionAttach implements UnitOfWork {
       tables.importLock().dependOn(txn.builder());
       tables.sessions().dependOnEntry(claim.session, txn.builder());
       tables.sessions().write(claim.session, attached, txn.builder());
-      tables.expiry().writeHeartbeat(claim.session, claim.timeoutMillis, received, txn.builder());
+      writeHeartbeat(grant, txn);
       if (resumes) {
         tables.feeds().fence(claim.session, state, txn.builder());
       }
     } else if (resumes && !locked) {
       countAsHeartbeat(state, txn);
+    }
+  }
+
+  /** One that is late already gets its date at once, which then outlasts this server. */
+  private void writeHeartbeat(Grant granted, TreeTransaction txn) {
+    ExpiryIndex expiry = txn.tables().expiry();
+    long versionstamp = granted.backdating.versionstamp();
+    if (versionstamp < txn.view().version() && !hasConflicted && !claim.isNew) {
+      var row = new Heartbeat(claim.session, versionstamp, claim.timeoutMillis, granted.received);
+      expiry.backdate(row, versionstamp, txn.builder());
+    } else {
+      expiry.writeHeartbeat(claim.session, claim.timeoutMillis, granted.received, txn.builder());
     }
   }
 
