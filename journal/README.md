@@ -170,6 +170,10 @@ The new store is among [the shaping decisions](#the-decisions-that-shaped-the-sy
 - [One client for the test tools](one-test-client.md), which shares no code with the server
 - [Following the guides](following-the-guides.md) from a fresh clone, and the nine things that were wrong
 
+## The third round's checks
+
+- [The promises that we check](promises.md), as they were worded when the round began
+
 ## The bugs of version 0.2
 
 The third round added nothing, and went to bugs that reading and aimed experiments had found. Each entry tells how one showed, its cause, its fix and its test.
