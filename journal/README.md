@@ -242,3 +242,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [ZooKeeper 3.4's C client lost the second event of a zxid](bug-old-c-client-loses-an-event.md)
 - [A closing session was not told of the deletion of its own ephemerals](bug-closing-session-misses-its-events.md)
 - [kazoo stopped for good when a server hung up during SASL](bug-kazoo-stops-after-a-hang-up-in-sasl.md)
+- [A cleanup's events went by an ACL that had been replaced](bug-cleanup-goes-by-a-replaced-acl.md)

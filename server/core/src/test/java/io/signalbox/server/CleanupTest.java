@@ -7,7 +7,9 @@ import static io.signalbox.server.Client.close;
 import static io.signalbox.server.Client.create;
 import static io.signalbox.server.Client.delete;
 import static io.signalbox.server.Client.exists;
+import static io.signalbox.server.Client.get;
 import static io.signalbox.server.Client.list;
+import static io.signalbox.server.Client.setAcl;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** <i>Prompt-cleanup</i> holds whatever the dead leave behind, and whatever the living do. */
 class CleanupTest {
@@ -120,6 +123,57 @@ class CleanupTest {
 
     assertThat(locksLeft()).isZero();
     assertThat(rig.count("commit.conflicts") - before).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCleanupThatHasConflictedStillGoesByTheLatestAcl(boolean opens) {
+    assertThat(eventsAfterNewAcl(opens, () -> rival.must(list("/locks", true))))
+        .isEqualTo(opens ? List.of("DELETED /locks/0") : List.of());
+  }
+
+  @Test
+  @ExpectedToFail("A cleanup that new ACLs have aborted twice stops depending on them")
+  void aCleanupThatNewAclsKeepAbortingStillGoesByTheLatest() {
+    Runnable abort = () -> rival.must(list("/locks", true), setAcl("/locks"));
+
+    assertThat(eventsAfterNewAcl(true, abort, abort)).containsExactly("DELETED /locks/0");
+  }
+
+  @Test
+  void aStreamOfNewAclsAbortsACleanupOnlyAFewTimesHoweverManyStepsItTakes() {
+    dieHolding(10_000);
+    rig.server(0).cleaner().kill();
+    rival.must(addWatch("/locks", false));
+    double before = rig.count("commit.conflicts");
+
+    outrunEveryCleanup(_ -> rival.must(setAcl("/locks")));
+
+    assertThat(locksLeft()).isZero();
+    assertThat(rig.count("commit.conflicts") - before).isLessThan(5);
+  }
+
+  /** The lock's ACL is opened or closed during the attempt that follows those which are aborted. */
+  private List<String> eventsAfterNewAcl(boolean opens, Runnable... aborts) {
+    Client waiter = rig.connect(1);
+    dieHolding(1);
+    rig.server(0).cleaner().kill();
+    Op shut = setAcl("/locks/0", AclTest.ANN_ALL);
+    rival.must(AclTest.AS_ANN, opens ? shut : setAcl("/locks/0"));
+    if (!opens) {
+      waiter.must(get("/locks/0", true));
+    }
+    outrunEveryCleanup(
+        attempt -> {
+          if (attempt < aborts.length) {
+            aborts[attempt].run();
+          } else if (attempt == aborts.length) {
+            rival.must(opens ? setAcl("/locks/0") : shut);
+            waiter.call(get("/locks/0", true));
+          }
+        });
+    assertThat(locksLeft()).isZero();
+    return waiter.events();
   }
 
   private void dieHolding(int locks) {

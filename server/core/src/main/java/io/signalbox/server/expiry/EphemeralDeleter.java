@@ -7,6 +7,7 @@ import io.signalbox.server.audit.AuditEvent;
 import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.RangeRead;
+import io.signalbox.server.tree.AclRaces;
 import io.signalbox.server.tree.DeleteEphemeral;
 import io.signalbox.server.tree.TreeTransaction;
 import io.signalbox.server.txn.CommitTime;
@@ -40,6 +41,7 @@ final class EphemeralDeleter {
 
   private final StoreContext context;
   private final long session;
+  private final AclRaces aclRaces;
   private final LongConsumer finished;
   private long version;
   private String listedThrough = "";
@@ -68,8 +70,10 @@ final class EphemeralDeleter {
       long version,
       int stepped,
       boolean hasConflicted,
+      AclRaces aclRaces,
       LongConsumer finished) {
     this.hasConflicted = hasConflicted;
+    this.aclRaces = aclRaces;
     this.context = context;
     this.session = session;
     this.version = version;
@@ -191,6 +195,7 @@ final class EphemeralDeleter {
   }
 
   private final class Step implements UnitOfWork {
+    private final AclRaces races = aclRaces.forNextStep();
     private List<String> paths;
     private boolean holdsUpListing;
     private int attempts;
@@ -224,6 +229,7 @@ final class EphemeralDeleter {
       if (hasConflicted) {
         txn.logForAllWatches();
       }
+      txn.raceAcls(races);
       txn.nextSlot();
       deleted = delete(paths, session, txn);
     }

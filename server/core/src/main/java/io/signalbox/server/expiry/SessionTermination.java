@@ -14,6 +14,7 @@ import io.signalbox.server.schema.SessionState;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.schema.WatchTables;
+import io.signalbox.server.tree.AclRaces;
 import io.signalbox.server.tree.DeleteEphemeral;
 import io.signalbox.server.tree.TreeTransaction;
 import io.signalbox.server.txn.ReadBudget;
@@ -74,6 +75,7 @@ public final class SessionTermination implements UnitOfWork {
   private final long session;
   private final Cause cause;
   private final Consumer<OptionalLong> ended;
+  private final AclRaces aclRaces = new AclRaces();
   private long minVersion;
   private int stepItems;
 
@@ -231,6 +233,7 @@ public final class SessionTermination implements UnitOfWork {
     if (hasConflicted) {
       txn.logForAllWatches();
     }
+    txn.raceAcls(aclRaces);
     txn.nextSlot();
     boolean ownsNothing = removeEphemerals(txn);
     progress = ownsNothing ? Progress.FINISHED : Progress.UNFINISHED;
@@ -319,7 +322,8 @@ public final class SessionTermination implements UnitOfWork {
                   : OptionalLong.empty());
       case UNFINISHED -> {
         giveWay();
-        new EphemeralDeleter(context, session, version, takenItems, hasConflicted, this::goOn)
+        new EphemeralDeleter(
+                context, session, version, takenItems, hasConflicted, aclRaces, this::goOn)
             .advance();
       }
     }

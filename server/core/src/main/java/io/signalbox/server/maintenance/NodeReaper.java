@@ -8,6 +8,7 @@ import io.signalbox.server.schema.Lifespan;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.ReapCandidates;
 import io.signalbox.server.schema.ReapCandidates.Candidate;
+import io.signalbox.server.tree.AclRaces;
 import io.signalbox.server.tree.Reap;
 import io.signalbox.server.tree.TreeTransaction;
 import io.signalbox.server.txn.StoreContext;
@@ -152,6 +153,7 @@ public final class NodeReaper {
     private final Pass pass;
     private final Candidate candidate;
     private final Reap reap;
+    private final AclRaces aclRaces = new AclRaces();
     private boolean reaps;
 
     Visit(Pass pass, Candidate candidate) {
@@ -195,6 +197,7 @@ public final class NodeReaper {
       Optional<Candidate> later = postponement(candidate, node, loadedZxid);
       reaps = later.isEmpty();
       if (reaps) {
+        txn.raceAcls(aclRaces);
         reap.apply(txn);
       } else {
         candidates.dependOn(later.get(), txn.builder());

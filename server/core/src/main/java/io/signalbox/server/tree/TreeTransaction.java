@@ -58,6 +58,7 @@ public final class TreeTransaction extends Tree {
   private boolean isStoreFull;
   private boolean isFrugal;
   private boolean logsForAllWatches;
+  private @Nullable AclRaces aclRaces;
 
   /**
    * @param nowMillis goes into Stats, and decides nothing
@@ -181,6 +182,11 @@ public final class TreeTransaction extends Tree {
     return fanOut.size();
   }
 
+  /** Makes the transaction depend on its events' ACLs even if it ignores who subscribes. */
+  public void raceAcls(AclRaces races) {
+    aclRaces = races;
+  }
+
   public boolean refusesGrowth() {
     return isStoreFull;
   }
@@ -243,6 +249,15 @@ public final class TreeTransaction extends Tree {
     }
     quotas.finish(builder);
     numberedNames.values().forEach(each -> each.addDependency(builder));
+    if (aclRaces != null) {
+      List<String> paths = fanOut.changedPaths().filter(it -> touched(it).stored.exists()).toList();
+      for (String path : paths) {
+        aclRaces.note(path, touched(path).stored.identity().aversion(), view.version());
+      }
+      if ((shareAll || logsForAllWatches) && aclRaces.mayRiskAnother()) {
+        paths.forEach(path -> dependOnAcl(path, builder));
+      }
+    }
     fanOut.deliver(
         !isFrugal && (shareAll || logsForAllWatches),
         logsForAllWatches,
