@@ -243,3 +243,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A closing session was not told of the deletion of its own ephemerals](bug-closing-session-misses-its-events.md)
 - [kazoo stopped for good when a server hung up during SASL](bug-kazoo-stops-after-a-hang-up-in-sasl.md)
 - [A cleanup's events went by an ACL that had been replaced](bug-cleanup-goes-by-a-replaced-acl.md)
+- [Losing a zone while a vote moves stops the store](bug-a-zone-lost-while-a-vote-moves.md)

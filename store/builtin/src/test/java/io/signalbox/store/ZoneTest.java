@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where a client in zone a sends its calls, when six nodes in three zones are equally near. */
 class ZoneTest {
@@ -79,6 +80,25 @@ class ZoneTest {
     story.cluster.start(1);
     story.letPass(3000);
 
+    story.write(5);
+    story.assertNothingLost();
+  }
+
+  @Test
+  @ExpectedToFail("that zone has two of four voters")
+  void aZoneMayBeLostWhileAVotePassesBetweenTwoOfItsNodes() {
+    Story story = new Story(new Shape(4, 3, 3, 0), Story.NO_CHECKPOINTS);
+    story.write(5);
+    story.remove(0);
+    for (int waited = 0; waited < 3000 && !story.view().layout().voters().contains(3); waited++) {
+      story.letPass(10);
+    }
+    story.letPass(100);
+    story.cluster.losePower(0);
+    story.cluster.losePower(3);
+    story.letPass(10_000);
+
+    assertThat(story.tryFreshVersion()).isPresent();
     story.write(5);
     story.assertNothingLost();
   }
