@@ -93,10 +93,12 @@ class DamagedDiskTest {
   /** Only the order log can tell it from a write that a crash has torn. */
   @Test
   void aLoneNodeDoesNotCutOffItsLastSectionIfThatIsDamaged() {
-    Story story = crashedAfterWriting(1, 100);
+    Story story = idleAfterWriting(1, 100);
     SimulatedDisk disk = story.cluster.disks[0];
     String last = inUse(disk, "sections").getLast();
+    // Before the crash, which may leave padding after the last record.
     int offset = disk.writtenBytes(last) - 3;
+    story.cluster.crash();
     flip(disk, last, offset);
     Map<String, ByteBuffer> before = contents(disk, "sections");
 
@@ -142,11 +144,16 @@ class DamagedDiskTest {
   }
 
   private static Story crashedAfterWriting(int nodes, int idleMillis) {
+    Story story = idleAfterWriting(nodes, idleMillis);
+    story.cluster.crash();
+    return story;
+  }
+
+  private static Story idleAfterWriting(int nodes, int idleMillis) {
     StoreTuning tuning = StoreTuning.small(1 << 10, 1 << 20, 1 << 20).withCheckpointBytes(1L << 40);
     Story story = new Story(nodes, tuning);
     story.write(300);
     story.letPass(idleMillis);
-    story.cluster.crash();
     return story;
   }
 
