@@ -78,6 +78,10 @@ final class Nodes {
   /** Other loops read it, for the hasher. */
   private volatile Optional<Known> known = Optional.empty();
 
+  /** The seeds at which another store has last answered. */
+  private final Set<Address> strangers = new HashSet<>();
+
+  private volatile boolean replaced;
   private Position committed = Position.START;
   private long requiredRound;
   private int rotation;
@@ -100,6 +104,11 @@ final class Nodes {
   /** Any loop may ask. It is the same for every layout. */
   Optional<KeyHasher> hasher() {
     return known.map(Known::hasher);
+  }
+
+  /** Whether the store is silent, and another answers at most of its seeds. Any thread may ask. */
+  boolean isReplaced() {
+    return replaced;
   }
 
   Known known() {
@@ -153,6 +162,7 @@ final class Nodes {
           .filter(member -> !zone.isEmpty() && member.zone().equals(zone))
           .forEach(member -> inOwnZone.add(member.id()));
     }
+    strangers.remove(from.address);
     from.node = welcome.node();
     idsFound.put(from.address, from.node);
     byNode.merge(from.node, from, (old, now) -> old.isKnown() ? old : now);
@@ -184,6 +194,7 @@ final class Nodes {
           Math.max(highestRound, connection.news.map(Message.News::appliedRound).orElse(0L));
       anyAlive |= isAlive(connection);
     }
+    replaced = !anyAlive && strangers.size() > seeds.size() / 2;
     lagDetector.tick(highestRound);
     requiredRound = lagDetector.requiredRound();
     for (Connection connection : connections()) {
@@ -334,6 +345,9 @@ final class Nodes {
   }
 
   private void warnOfStranger(Address address, long clusterId) {
+    if (seeds.contains(address)) {
+      strangers.add(address);
+    }
     if (!warned) {
       warned = true;
       LOG.error(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.system.Eventually;
 import io.signalbox.system.Launcher;
 import io.signalbox.system.LocalCluster;
 import java.nio.file.Files;
@@ -88,6 +89,27 @@ class BackupAndRestoreTest {
       String highest = refusal.output().replaceAll("(?s).*at most (0x\\w+).*", "$1");
       Launcher.run("restore", "--dir", store, "--above", highest, file).orThrow();
       assertThat(Launcher.run("backup", "--dir", store, file).orThrow()).doesNotContain("warning");
+    }
+  }
+
+  @Test
+  void aServerThatOutlivesItsStoreEndsOnceTheNewOneIsRestoredAndNoSooner() throws Exception {
+    Path file = directory.resolve("backup");
+    try (LocalCluster cluster = LocalCluster.up(directory.resolve("cluster"), 1, 1)) {
+      Clients.create(cluster.connectString(), "/routes");
+      Launcher.run("backup", "--dir", cluster.directory(), file).orThrow();
+      cluster.kill("store-1");
+      cluster.wipe("store-1");
+      cluster.start("store-1");
+      Eventually.holds(() -> assertThat(cluster.log("server-1")).contains("Ignoring the store"));
+      Launcher.run("backup", "--dir", cluster.directory(), directory.resolve("empty")).orThrow();
+      assertThat(cluster.log("server-1")).doesNotContain("Stopping");
+
+      Launcher.run("restore", "--dir", cluster.directory(), file).orThrow();
+
+      Eventually.holds(() -> assertThat(cluster.log("server-1")).contains("replaced and restored"));
+      Eventually.holds(() -> cluster.start("server-1"));
+      assertThat(Clients.exists(cluster.connectString(), "/routes")).isTrue();
     }
   }
 

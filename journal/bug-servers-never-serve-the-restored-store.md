@@ -1,0 +1,12 @@
+# Servers that outlived their store neither served the restored one nor ended
+
+2027-01-05 · current
+
+After a store was lost, made anew and restored, its servers logged one error and answered nobody.
+
+**Cause.** A client of the store keeps to the first store that it meets, since versions mean nothing in another. Nothing acted on that.
+
+**Fix.** If its own store is silent and another answers at most of the seeds, a server asks that one each second whether it has been loaded, and then exits with 1 (`RestoreWatcher`). Exiting sooner would have
+brought it back to serve an empty tree.
+
+**Test.** `BackupAndRestoreTest.aServerThatOutlivesItsStoreEndsOnceTheNewOneIsRestoredAndNoSooner`.
