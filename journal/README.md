@@ -244,3 +244,17 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [kazoo stopped for good when a server hung up during SASL](bug-kazoo-stops-after-a-hang-up-in-sasl.md)
 - [A cleanup's events went by an ACL that had been replaced](bug-cleanup-goes-by-a-replaced-acl.md)
 - [Losing a zone while a vote moves stops the store](bug-a-zone-lost-while-a-vote-moves.md)
+- [Servers that outlived their store neither served the restored one nor ended](bug-servers-never-serve-the-restored-store.md)
+- [Servers went on in a tree that was cleared under them](bug-servers-go-on-in-a-cleared-tree.md)
+- [One server's fast wall clock ended a long TTL](bug-fast-wall-clock-ends-a-long-ttl.md)
+- [A load's own time counted against a short TTL](bug-load-counts-against-a-short-ttl.md)
+- [A following import cut over without the writes of a later leader](bug-cut-over-misses-the-death-of-the-followed-leader.md)
+- [A cut-over lost writes that ZooKeeper's leader had not logged yet](bug-cut-over-misses-writes-that-the-leader-had-not-logged.md)
+- [The backup of a lost store replaced the good backup](bug-backup-of-a-lost-store-replaces-the-good-one.md)
+- [An import took a damaged length for the end of the log](bug-import-takes-a-damaged-length-for-the-end.md)
+- [An import passed over a damaged snapshot, or a missing last log](bug-import-passes-over-a-damaged-snapshot.md)
+- [A second restore revived a session whose lock the first had lost](bug-second-restore-revives-a-session.md)
+- [An export wrapped a sequential counter](bug-export-wraps-a-sequential-counter.md)
+- [An export of a backup repeated the lost cluster's zxids](bug-export-of-a-backup-repeats-zxids.md)
+- [No backup worked after a restore with the highest --above](bug-no-backup-after-the-highest-restore.md)
+- [The guide's way back to ZooKeeper locked out clients that had only read](bug-way-back-to-zookeeper-locks-out-readers.md)

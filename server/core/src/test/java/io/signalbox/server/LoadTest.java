@@ -258,6 +258,17 @@ class LoadTest {
   }
 
   @Test
+  void theTimeThatALoadTakesDoesNotCountAgainstATtl() {
+    owner.must(Client.withTtl("/t", Duration.ofSeconds(20)));
+    copy = new Copy(old).finish();
+    BulkLoad load = fillLongRunningStore();
+    rig.runFor(Duration.ofSeconds(15));
+    complete(load.open());
+
+    checkIsReapedAfterTwentySeconds("/t");
+  }
+
+  @Test
   void aLoadedTtlNodeDoesNotGoEarlyWithItsLastChild() {
     owner.must(Client.withTtl("/t", Duration.ofSeconds(20)), create("/t/child", PERSISTENT));
     copy = new Copy(old).finish();

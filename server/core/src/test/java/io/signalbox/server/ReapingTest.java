@@ -17,6 +17,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.protocol.ErrorCode;
+import io.signalbox.server.config.ServerSettings;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -144,6 +145,18 @@ class ReapingTest {
 
     assertThat(isThere("/t")).isFalse();
     assertThat(candidates()).isEmpty();
+  }
+
+  @Test
+  void oneServersFastClockDoesNotEndItEarly() {
+    rig.startServer(ServerSettings.DEFAULTS, Duration.ofDays(1));
+    client.must(withTtl("/t", ofMinutes(4)));
+
+    rig.runFor(ofMinutes(4).minusMillis(100));
+    assertThat(isThere("/t")).isTrue();
+    rig.runFor(ofSeconds(2));
+
+    assertThat(isThere("/t")).isFalse();
   }
 
   @Test

@@ -134,8 +134,13 @@ final class Rig {
 
   /** The same, for one that is set up unlike the others. */
   int startServer(ServerSettings settings) {
+    return startServer(settings, Duration.ZERO);
+  }
+
+  /** The same, for one whose wall clock is ahead. */
+  int startServer(ServerSettings settings, Duration ahead) {
     int number = servers.size();
-    InstantSource clock = () -> Instant.ofEpochMilli(simulation.nowNanos() / 1_000_000);
+    InstantSource clock = () -> Instant.ofEpochMilli(simulation.nowNanos() / 1_000_000).plus(ahead);
     Simulation.Process process = simulation.newProcess();
     Simulation.Process cleaning = simulation.newProcess();
     // The loops of one server share a clock.

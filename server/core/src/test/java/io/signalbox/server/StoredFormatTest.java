@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Outcome;
+import io.signalbox.contract.Range;
 import io.signalbox.contract.Store;
 import io.signalbox.contract.Transaction;
 import io.signalbox.runtime.FormatMismatch;
@@ -23,6 +24,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nothing touches a store that another version of Signalbox has laid out. */
 class StoredFormatTest {
@@ -124,6 +126,35 @@ class StoredFormatTest {
     assertThat(reader.hasReply(read)).isFalse();
     assertThat(writer.hasReply(write)).isFalse();
     assertThat(rig.keys(key -> key.startsWith("n/b"))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aServerWhoseTreeIsClearedUnderItStopsAndAnswersNothing(boolean isRestored) {
+    Rig rig = new Rig(1);
+    Client reader = rig.connect(0);
+    Copy backup = new Copy(rig).finish();
+    reader.must(Client.create("/lock", Client.EPHEMERAL));
+    Rig.Node server = rig.server(0);
+    List<RuntimeException> thrown = new ArrayList<>();
+    server.process().onThrow(thrown::add);
+    server.cleaner().onThrow(thrown::add);
+    server.pause();
+    rig.runFor(Duration.ofMillis(100));
+
+    Store store = rig.store.connect(rig.clientLoop);
+    Mutation clear = new Mutation.ClearRange(new Range(key(""), key("\u00fe")));
+    Outcome outcome = rig.ask(done -> store.commit(Transaction.blind(List.of(clear)), done));
+    assertThat(outcome).isInstanceOf(Outcome.Committed.class);
+    if (isRestored) {
+      assertThat(backup.load(rig)).isCompleted();
+    }
+    int read = reader.send(Client.get("/lock", false));
+    server.resume();
+    rig.runFor(Duration.ofSeconds(3));
+
+    assertThat(reader.hasReply(read)).isFalse();
+    assertThat(thrown).isNotEmpty().hasOnlyElementsOfType(FormatMismatch.class);
   }
 
   @Test

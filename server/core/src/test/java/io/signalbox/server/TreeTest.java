@@ -101,10 +101,10 @@ class TreeTest {
     assertThat(client.call(get("/big", false)).text()).isEqualTo("small");
     assertThat(rig.store.contents().values()).allMatch(value -> value.length < 20_000);
     client.must(close());
-    assertThat(rig.keys(key -> !key.matches("[#yz].*|~z.*|~w\\\\x00v|n/\\\\x00.*"))).isEmpty();
+    assertThat(rig.keys(key -> !key.matches("[#yz].*|~z.*|~w\\\\x00[uv]|n/\\\\x00.*"))).isEmpty();
     // Only the feeds may take their time.
     rig.runFor(Duration.ofSeconds(15));
-    assertThat(rig.keys(key -> !key.matches("[#y].*|~w\\\\x00v|~?z\\d+\\\\x00[mo]|n/\\\\x00.*")))
+    assertThat(rig.keys(key -> !key.matches("[#y].*|~w\\\\x00[uv]|~?z\\d+\\\\x00[mo]|n/\\\\x00.*")))
         .isEmpty();
   }
 

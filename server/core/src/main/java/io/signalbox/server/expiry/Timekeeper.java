@@ -1,5 +1,7 @@
 package io.signalbox.server.expiry;
 
+import io.signalbox.runtime.Release;
+import io.signalbox.server.clock.AgreedWallClock;
 import io.signalbox.server.clock.StoreClock;
 import io.signalbox.server.clock.Ticker;
 import io.signalbox.server.maintenance.NodeReaper;
@@ -18,6 +20,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -46,6 +49,7 @@ public final class Timekeeper {
   private final Member self;
   private final Consumer<ClusterView> clusterViews;
   private final StoreClock clock;
+  private final AgreedWallClock wallClock;
   private final Ticker ticker;
   private final SessionExpirer expirer;
   private final TransferMonitor transfers;
@@ -61,7 +65,7 @@ public final class Timekeeper {
       StoreContext context,
       Member self,
       RandomGenerator random,
-      InstantSource wallClock,
+      InstantSource ownWallClock,
       LoadExchange loadExchange,
       Consumer<ClusterView> clusterViews) {
     this.loadExchange = loadExchange;
@@ -70,6 +74,7 @@ public final class Timekeeper {
     this.self = self;
     this.clusterViews = clusterViews;
     this.clock = new StoreClock(context.settings().tuning().markLifetime());
+    this.wallClock = new AgreedWallClock(ownWallClock);
     this.ticker = new Ticker(context, random, this::writeMembership, this::onConfirmed);
     this.transfers = new TransferMonitor(context, clock);
     this.quotas = new QuotaMonitor(context);
@@ -104,7 +109,9 @@ public final class Timekeeper {
     if (resigned) {
       expiry.forget(self, tick);
     } else {
-      expiry.tick(self, loadExchange.load(), tick);
+      boolean mayTell = context.tail().format() >= Release.FORMAT_0_3;
+      var wallMillis = mayTell ? OptionalLong.of(wallClock.ownMillis()) : OptionalLong.empty();
+      expiry.tick(self, loadExchange.load(), wallMillis, tick);
     }
     // One that was only slow puts itself back with its next tick.
     departed.forEach(member -> expiry.evict(member, tick));
@@ -124,12 +131,17 @@ public final class Timekeeper {
       learnedAgesVersionstamp = membership.agesVersionstamp();
       clock.learn(membership.ages(), learnedAgesVersionstamp);
     }
+    List<LastTick> others =
+        membership.ticks().stream()
+            .filter(it -> !it.member().equals(self) && !isSilent(it))
+            .toList();
+    wallClock.onTicks(others);
     transfers.onTick(tickedVersion);
     if (!resigned || alive.isEmpty()) {
       expirer.consult(membership, tickedVersion, tick.count());
     }
     expirer.expireDue();
-    announce(membership, tick.sentNanos());
+    announce(membership, others, tick.sentNanos());
     quotas.onTick(hasLowestId() && !resigned && !transfers.isLocked());
   }
 
@@ -137,17 +149,17 @@ public final class Timekeeper {
     return alive.stream().allMatch(member -> member.id() >= self.id());
   }
 
-  private void announce(Membership membership, long sentNanos) {
+  private boolean isSilent(LastTick tick) {
+    return clock.nanosSince(tick.versionstamp()) >= MAX_SILENCE.toNanos();
+  }
+
+  private void announce(Membership membership, List<LastTick> others, long sentNanos) {
     alive = new ArrayList<>();
     departed = new ArrayList<>();
     for (LastTick tick : membership.ticks()) {
-      boolean silent = clock.nanosSince(tick.versionstamp()) >= MAX_SILENCE.toNanos();
-      (silent ? departed : alive).add(tick.member());
+      (isSilent(tick) ? departed : alive).add(tick.member());
     }
-    loadExchange.onTicks(
-        membership.ticks().stream()
-            .filter(it -> !it.member().equals(self) && !departed.contains(it.member()))
-            .toList());
+    loadExchange.onTicks(others);
     Duration lifetime = context.settings().tuning().markLifetime();
     clusterViews.accept(
         new ClusterView(

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * no harm.
  *
  * <p>A time to live is measured by the {@link StoreClock}, like a session's timeout. Only one that
- * is too long for that is left to the wall clock, once the node has been untouched for {@link
+ * is too long for that is left to the wall clocks, once the node has been untouched for {@link
  * #MAX_AGE}.
  */
 public final class NodeReaper {
@@ -75,16 +75,18 @@ public final class NodeReaper {
   /**
    * When to come back to a candidate, unless its time has come. The zxids of an import or a restore
    * are another service's, and say nothing of age here. So a node that has not been set since then
-   * counts from its candidate, which is no older than the loading of that node.
+   * counts from its candidate, and at the earliest from the end of the load, before which nobody
+   * could set it.
    */
-  private Optional<Candidate> postponement(Candidate candidate, Node node, long loadedZxid) {
+  private Optional<Candidate> postponement(
+      Candidate candidate, Node node, long loadedZxid, long opened) {
     String path = candidate.path();
     Lifespan lifespan = node.identity().lifespan();
     if (!lifespan.hasTtl()) {
       return Optional.empty();
     }
     long mzxid = node.content().mzxid();
-    long since = mzxid > loadedZxid ? mzxid : candidate.versionstamp();
+    long since = mzxid > loadedZxid ? mzxid : Math.max(opened, candidate.versionstamp());
     long nowMillis = wallClock.millis();
     long endMillis = node.content().mtime() + lifespan.ttlMillis();
     if (lifespan.ttlMillis() > MAX_AGE.toMillis() && nowMillis < endMillis) {
@@ -176,6 +178,7 @@ public final class NodeReaper {
     public void prefetch(TreeTransaction txn) {
       txn.view().want(candidates.inPlaceOf(candidate));
       txn.view().want(txn.tables().importLock().state());
+      txn.view().want(txn.tables().importLock().opened());
       reap.prefetch(txn);
     }
 
@@ -194,7 +197,8 @@ public final class NodeReaper {
 
     private void reapOrPostpone(Node node, TreeTransaction txn) {
       long loadedZxid = txn.view().get(txn.tables().importLock().state()).loadedZxid();
-      Optional<Candidate> later = postponement(candidate, node, loadedZxid);
+      long opened = txn.view().get(txn.tables().importLock().opened());
+      Optional<Candidate> later = postponement(candidate, node, loadedZxid, opened);
       reaps = later.isEmpty();
       if (reaps) {
         txn.raceAcls(aclRaces);

@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * The table of every session's last heartbeat, which is scanned to find the sessions that are due
@@ -35,6 +36,9 @@ public final class ExpiryIndex {
 
   /** In place of a timeout, marks a session that has ended and has nothing left but watches. */
   private static final int ONLY_WATCHES = -1;
+
+  /** Since 0.3, the flag of a tick whose load is followed by a wall clock. */
+  private static final int HAS_WALL_CLOCK = 2;
 
   private final Versionstamps versionstamps;
 
@@ -80,7 +84,12 @@ public final class ExpiryIndex {
       long agesVersionstamp, List<Age> ages, long[] claims, List<LastTick> ticks) {}
 
   /** A server's last sign of life. */
-  public record LastTick(Member member, long versionstamp, ServerLoad load) {}
+  public record LastTick(
+      Member member, long versionstamp, ServerLoad load, OptionalLong wallMillis) {
+    public LastTick(Member member, long versionstamp, ServerLoad load) {
+      this(member, versionstamp, load, OptionalLong.empty());
+    }
+  }
 
   public void writeHeartbeat(
       long session, int timeoutMillis, long received, TransactionBuilder into) {
@@ -137,9 +146,18 @@ public final class ExpiryIndex {
   }
 
   public void tick(Member member, ServerLoad load, TransactionBuilder into) {
+    tick(member, load, OptionalLong.empty(), into);
+  }
+
+  /** The wall clock needs the format of 0.3. */
+  public void tick(
+      Member member, ServerLoad load, OptionalLong wallMillis, TransactionBuilder into) {
     byte[] address = member.address().toString().getBytes(UTF_8);
-    ByteBuffer value = ByteBuffer.allocate(ServerLoad.BYTES + address.length);
-    load.encode(value);
+    ByteBuffer value =
+        ByteBuffer.allocate(
+            ServerLoad.BYTES + (wallMillis.isPresent() ? Long.BYTES : 0) + address.length);
+    load.encode(value, wallMillis.isPresent() ? HAS_WALL_CLOCK : 0);
+    wallMillis.ifPresent(value::putLong);
     into.add(new Mutation.SetVersionstampedValue(tickKey(member), 0, value.put(address).array()));
   }
 
@@ -220,9 +238,12 @@ public final class ExpiryIndex {
         case CLAIM -> claims[row.key().bytes()[row.key().length() - 1]] = versionstamp;
         default -> {
           ServerLoad load = ServerLoad.decode(value);
+          boolean hasWallClock = (value.get(value.position() - 1) & HAS_WALL_CLOCK) != 0;
+          var wallMillis = hasWallClock ? OptionalLong.of(value.getLong()) : OptionalLong.empty();
           Address address = Address.parse(UTF_8.decode(value).toString());
           ticks.add(
-              new LastTick(new Member(Keyspace.lastId(row.key()), address), versionstamp, load));
+              new LastTick(
+                  new Member(Keyspace.lastId(row.key()), address), versionstamp, load, wallMillis));
         }
       }
     }

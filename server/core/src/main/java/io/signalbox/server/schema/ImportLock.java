@@ -4,6 +4,7 @@ import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Range;
 import io.signalbox.contract.Row;
+import io.signalbox.runtime.Release;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -12,7 +13,11 @@ import java.util.List;
  * lock releases it, and only when all is there, so what an interrupted one leaves is never served.
  */
 public final class ImportLock {
-  ImportLock() {}
+  private final Versionstamps versionstamps;
+
+  ImportLock(Versionstamps versionstamps) {
+    this.versionstamps = versionstamps;
+  }
 
   /**
    * Who is loading, and what has been loaded.
@@ -65,8 +70,19 @@ public final class ImportLock {
     write(new State(loader, loadedZxid, true), into);
   }
 
-  public void open(long loadedZxid, TransactionBuilder into) {
+  public void open(long loadedZxid, int format, TransactionBuilder into) {
     write(new State(0, loadedZxid, true), into);
+    if (format >= Release.FORMAT_0_3) {
+      into.add(new Mutation.SetVersionstampedValue(Keyspace.opened(), 0, Keyspace.PRESENT));
+    }
+  }
+
+  /** The versionstamp at which the last load ended, or zero if that is not known. */
+  public RangeRead<Long> opened() {
+    return new RangeRead<>(
+        Range.startingWith(Keyspace.opened()),
+        1,
+        rows -> rows.isEmpty() ? 0 : versionstamps.get(ByteBuffer.wrap(rows.getFirst().value())));
   }
 
   /** How many batches one of the loader's streams has committed. */

@@ -49,6 +49,7 @@ import java.util.HexFormat;
  *                 n               how many of those have lapsed
  *                 p               (a backup is running)                    BackupChangeLog
  *                 q               vs of the last quota's change            Quotas
+ *                 u               vs of the mark below
  *                 v               the format that the servers use          StoredFormat
  * W     hash, or none             (never there: a conflict key)
  * z     feed      l vs ordinal w  a change to watches: type, path, ACL     ChangeFeeds
@@ -62,9 +63,10 @@ import java.util.HexFormat;
  * x     slice     a session       last heartbeat, timeout, received        ExpiryIndex
  * y               a               published ages of versionstamps          ExpiryIndex
  *                 c slice         vs of the last claim on it
- *                 p server        its last tick: vs, load, address
+ *                 p server        its last tick: vs, load, wall clock, address
  *       slice     a               published ages of its long sessions
  * g               a               the loader at work, the zxid loaded      ImportLock
+ *                 b               vs of the end of the last load
  * G     stream    a               how many batches it has loaded
  * b               a               the backup that is running               BackupChangeLog
  *       lease     a               vs of its last sign of life
@@ -105,6 +107,7 @@ final class Keyspace {
 
   static final char BACKING_UP = 'p';
   static final char QUOTAS_CHANGED = 'q';
+  static final char MARKED = 'u';
   static final char FORMAT = 'v';
 
   static final char NODES_USED = 'a';
@@ -233,6 +236,10 @@ final class Keyspace {
 
   static Key agesOfSlice(int slice) {
     return key('y', Integer.toString(slice), AGES);
+  }
+
+  static Key opened() {
+    return key('g', "", 'b');
   }
 
   static Key importLock() {

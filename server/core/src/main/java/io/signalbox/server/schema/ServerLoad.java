@@ -14,13 +14,16 @@ public record ServerLoad(
     int sessions, int loops, int lagMillis, int latencyMillis, boolean starved) {
   static final int BYTES = 4 * Integer.BYTES + 1;
 
-  void encode(ByteBuffer into) {
+  /** The flag for {@link #starved}. The tick has the other bits of that byte, which comes last. */
+  private static final int STARVED = 1;
+
+  void encode(ByteBuffer into, int otherFlags) {
     into.putInt(sessions).putInt(loops).putInt(lagMillis).putInt(latencyMillis);
-    into.put((byte) (starved ? 1 : 0));
+    into.put((byte) (otherFlags | (starved ? STARVED : 0)));
   }
 
   static ServerLoad decode(ByteBuffer from) {
     return new ServerLoad(
-        from.getInt(), from.getInt(), from.getInt(), from.getInt(), from.get() == 1);
+        from.getInt(), from.getInt(), from.getInt(), from.getInt(), (from.get() & STARVED) != 0);
   }
 }

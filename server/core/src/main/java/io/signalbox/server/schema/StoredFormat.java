@@ -7,6 +7,7 @@ import io.signalbox.contract.Row;
 import io.signalbox.runtime.FormatMismatch;
 import io.signalbox.runtime.Release;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 
@@ -23,6 +24,7 @@ public final class StoredFormat {
   private static final int UNMARKED_FORMAT = 1;
 
   private static final Key MARK = Keyspace.registrations(Keyspace.FORMAT);
+  private static final Key MARKED = Keyspace.registrations(Keyspace.MARKED);
   private static final Range TICKS = Range.startingWith(Keyspace.membership(Keyspace.TICK));
 
   private StoredFormat() {}
@@ -67,9 +69,41 @@ public final class StoredFormat {
     return Release.CURRENT.oldestFormat();
   }
 
+  /**
+   * Compares the markers that a server has seen at two moments. A mark never goes, and is set anew
+   * only to raise it. Anything else shows that the tree was cleared, which FoundationDB allows
+   * under running servers. Their sessions were never fenced, and their zxids are not the new
+   * tree's.
+   *
+   * @throws FormatMismatch if they are of different trees
+   */
+  public static void requireSameTree(List<Row> earlier, List<Row> later) {
+    byte[] mark = valueOf(MARK, earlier);
+    byte[] laterMark = valueOf(MARK, later);
+    int rise = Arrays.compareUnsigned(laterMark, mark);
+    if (rise < 0
+        || (rise == 0 && !Arrays.equals(valueOf(MARKED, earlier), valueOf(MARKED, later)))) {
+      throw new FormatMismatch(
+          "the tree has been cleared or replaced under this server: start it again once the store"
+              + " has the tree that it is to serve");
+    }
+  }
+
+  private static byte[] valueOf(Key key, List<Row> markers) {
+    for (Row marker : markers) {
+      if (marker.key().equals(key)) {
+        return marker.value();
+      }
+    }
+    return new byte[0];
+  }
+
   /** Sets the mark, unless somebody else has set it since the {@link #check}. */
   public static void mark(int format, TransactionBuilder into) {
     into.dependOn(MARK);
     into.add(new Mutation.Set(MARK, ByteBuffer.allocate(Integer.BYTES).putInt(format).array()));
+    if (format >= Release.FORMAT_0_3) {
+      into.add(new Mutation.SetVersionstampedValue(MARKED, 0, Keyspace.PRESENT));
+    }
   }
 }

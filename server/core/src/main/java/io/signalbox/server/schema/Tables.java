@@ -31,7 +31,7 @@ public record Tables(
         new ExpiryIndex(versionstamps),
         candidates,
         quotas,
-        new ImportLock(),
+        new ImportLock(versionstamps),
         new BackupChangeLog(versionstamps));
   }
 }

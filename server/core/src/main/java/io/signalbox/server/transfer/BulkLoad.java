@@ -20,6 +20,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -45,6 +46,8 @@ public final class BulkLoad {
   private static final int BATCH_BYTES = 512 * 1024;
 
   private static final int SESSION_BYTES = 128;
+
+  private record Ending(ImportLock.State importLock, OptionalInt format) {}
 
   private record Turn(ImportLock.State importLock, long batches) {}
 
@@ -237,12 +240,13 @@ public final class BulkLoad {
 
   private void releaseLock(Runnable done) {
     access.transact(
-        view -> view.get(tables.importLock().state()),
-        importLock -> {
+        view -> new Ending(view.get(tables.importLock().state()), StoredFormat.check(view)),
+        ending -> {
+          ImportLock.State importLock = ending.importLock;
           TransactionBuilder builder = new TransactionBuilder();
           if (importLock.isLocked() || importLock.loadedZxid() != expected.zxid()) {
             requireOwn(importLock, builder);
-            tables.importLock().open(expected.zxid(), builder);
+            tables.importLock().open(expected.zxid(), ending.format.orElse(0), builder);
           }
           return builder;
         },

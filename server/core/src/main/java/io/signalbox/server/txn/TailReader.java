@@ -96,6 +96,7 @@ public final class TailReader implements Tail.Listener {
   private final Backlog revocations = new Backlog(ChangeFeeds.log(ChangeFeeds.REVOCATIONS));
   private final List<Backlog> tailed = new ArrayList<>(List.of(registrations));
   private @Nullable Tail tail;
+  private List<Row> checkedMarkers = List.of();
   private long watermark;
   private long wanted;
   private boolean hasBegun;
@@ -203,6 +204,8 @@ public final class TailReader implements Tail.Listener {
     Invariant.check(version >= watermark, "a watermark never falls");
     // No decision or reply gets ahead of the watermark, so none rests on an unknown format.
     int format = StoredFormat.check(registrations.markers);
+    StoredFormat.requireSameTree(checkedMarkers, registrations.markers);
+    checkedMarkers = registrations.markers;
     ChangeFeeds.Page ownNews = tables.feeds().decode(own.takeThrough(version));
     ChangeFeeds.Page sharedNews = tables.feeds().decode(shared.takeThrough(version));
     ChangeFeeds.Page revoked = tables.feeds().decode(revocations.takeThrough(version));

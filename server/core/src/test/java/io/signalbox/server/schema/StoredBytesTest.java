@@ -26,6 +26,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.apache.zookeeper.data.ACL;
@@ -261,6 +262,15 @@ class StoredBytesTest {
   private void showServers() {
     ExpiryIndex expiry = tables.expiry();
     show("The format's mark", into -> StoredFormat.mark(2, into));
+    show("The mark from 0.3 on", into -> StoredFormat.mark(3, into));
+    show(
+        "A tick with a wall clock",
+        into ->
+            expiry.tick(
+                new Member(SESSION, new Address("host", 2182)),
+                new ServerLoad(3000, 3, 26, 65, true),
+                OptionalLong.of(0x01a0_0000_0000L),
+                into));
     show(
         "A tick",
         into ->
@@ -281,6 +291,7 @@ class StoredBytesTest {
 
   private void showTransfers() {
     show("A held import lock", into -> tables.importLock().emptyAndLock(SESSION, OLD_ZXID, into));
+    show("The end of a load", into -> tables.importLock().open(OLD_ZXID, 3, into));
     show("A loader's progress", into -> tables.importLock().writeBatches(7, 41, into));
     show("A backup", into -> tables.changeLog().start(SESSION, into));
     show(
