@@ -258,3 +258,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [An export of a backup repeated the lost cluster's zxids](bug-export-of-a-backup-repeats-zxids.md)
 - [No backup worked after a restore with the highest --above](bug-no-backup-after-the-highest-restore.md)
 - [The guide's way back to ZooKeeper locked out clients that had only read](bug-way-back-to-zookeeper-locks-out-readers.md)
+- [An import of a running ZooKeeper was served](bug-import-of-a-running-zookeeper-is-served.md)

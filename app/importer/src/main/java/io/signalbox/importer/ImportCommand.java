@@ -8,6 +8,7 @@ import io.signalbox.cli.transfer.Report;
 import io.signalbox.cli.transfer.Target;
 import io.signalbox.cli.transfer.Zxid;
 import io.signalbox.runtime.Address;
+import io.signalbox.server.transfer.BulkLoad;
 import io.signalbox.server.transfer.Inventory;
 import io.signalbox.server.transfer.Item;
 import java.io.IOException;
@@ -111,11 +112,18 @@ public final class ImportCommand implements Runnable {
         Report.warn("one member's log may lack the ensemble's last writes: check with --last-zxid");
       }
       Inventory inventory = Inventory.of(data.zxid(), items.iterator());
-      target.load(inventory, items.iterator(), 0, report);
+      BulkLoad load = target.newLoad(inventory, report);
+      target.await(() -> load.fill(items.iterator(), 0));
       if (data.hasMovedOn()) {
-        Report.warn(
-            "ZooKeeper is still running, and what it has written since is not in the store");
+        String loss =
+            "ZooKeeper is still running, and what it has written since is not in the store";
+        if (!mayBeIncomplete) {
+          throw new CommandFailure(
+              loss + ", which is not served. Stop it, use --follow, or rehearse with --incomplete");
+        }
+        Report.warn(loss);
       }
+      target.await(load::open);
       return inventory;
     }
   }

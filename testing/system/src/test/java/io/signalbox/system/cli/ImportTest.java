@@ -169,6 +169,18 @@ class ImportTest {
     importData("--last-zxid", last).orThrow();
   }
 
+  @Test
+  void anImportThatZooKeeperHasOvertakenIsNotServed() throws Exception {
+    Churn churn = new Churn(oldServer());
+
+    checkRefused(importData(), "ZooKeeper is still running");
+
+    assertThat(Trees.answers(cluster)).isFalse();
+    zooKeeper.close();
+    churn.awaitEnd();
+    importData().orThrow();
+  }
+
   private static void checkRefused(Launcher.Result result, String reason) {
     assertThat(result.status()).isEqualTo(1);
     assertThat(result.output()).contains(reason).doesNotContain("\tat ");
