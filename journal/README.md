@@ -259,3 +259,5 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [No backup worked after a restore with the highest --above](bug-no-backup-after-the-highest-restore.md)
 - [The guide's way back to ZooKeeper locked out clients that had only read](bug-way-back-to-zookeeper-locks-out-readers.md)
 - [An import of a running ZooKeeper was served](bug-import-of-a-running-zookeeper-is-served.md)
+- [A leader that no server could reach kept the lead](bug-a-leader-that-no-server-reached-kept-the-lead.md)
+- [A leader that lost large packets kept the lead](bug-a-leader-that-lost-large-packets-kept-the-lead.md)

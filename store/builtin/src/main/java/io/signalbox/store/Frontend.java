@@ -43,6 +43,7 @@ final class Frontend {
 
   private Optional<Published> published = Optional.empty();
   private long nextWarningNanos;
+  private volatile int workingClients;
 
   /** The node's control loop, which takes calls from any loop. */
   interface Control {
@@ -68,6 +69,11 @@ final class Frontend {
     return loop;
   }
 
+  /** How many clients' links worked at the last news. Any loop may ask. */
+  int workingClients() {
+    return workingClients;
+  }
+
   Link.Receiver accept(Link link) {
     return new Incoming(link);
   }
@@ -79,6 +85,7 @@ final class Frontend {
           boolean isNewLayout = published.filter(it -> it.layout == layout).isEmpty();
           published = Optional.of(new Published(components, layout, news.encode()));
           clients.forEach(client -> tell(client, isNewLayout));
+          workingClients = (int) clients.stream().filter(ClientLink::isWorking).count();
           early.forEach(Incoming::welcome);
           early.clear();
         });

@@ -48,6 +48,7 @@ final class Gossip {
 
   private final Map<Integer, long[]> worstMicros = new HashMap<>();
   private final Map<Integer, Message.Capacity> capacities = new HashMap<>();
+  private final ClientCounts clientCounts = new ClientCounts();
   private final LagDetector lagDetector = new LagDetector(MAX_LAG_TICKS);
   private long ticks;
 
@@ -76,6 +77,10 @@ final class Gossip {
 
   Optional<Message.Capacity> capacityOf(int node) {
     return Optional.ofNullable(capacities.get(node));
+  }
+
+  ClientCounts clientCounts() {
+    return clientCounts;
   }
 
   void forget(Object link) {
@@ -156,7 +161,8 @@ final class Gossip {
         lagDetector.requiredRound(),
         applicants,
         seeds,
-        Capacities.of(capacities.values(), reports.keySet()));
+        Capacities.of(capacities.values(), reports.keySet()),
+        clientCounts.outOfReach());
   }
 
   /** Of two with one id it takes the one at the layout's address, or else the first to be heard. */

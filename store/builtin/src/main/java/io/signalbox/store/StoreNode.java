@@ -235,6 +235,8 @@ public final class StoreNode {
       if (view.layout().voters().contains(identity.node())) {
         Message ping = new Message.Ping(loop.nowNanos() & ~1L);
         view.layout().voters().forEach(node -> gossipMailbox.send(node, ping));
+        int clients = frontends.stream().mapToInt(Frontend::workingClients).sum();
+        gossip.clientCounts().tick(view, identity.node(), clients, gossipMailbox);
       }
     }
   }
@@ -441,6 +443,7 @@ public final class StoreNode {
               case Report report -> onReport(link, report);
               case Message.Introduction it -> onIntroduction(it);
               case Message.Capacity it -> gossip.hear(node, it);
+              case Message.Clients it -> gossip.clientCounts().hear(node, it.count());
               case Message.Ping it -> gossipMailbox.send(node, new Message.Pong(it.sentNanos()));
               case Message.Pong(long token) when Probes.isProbe(token) ->
                   mailboxes.forEach(mailbox -> mailbox.onPong(token));

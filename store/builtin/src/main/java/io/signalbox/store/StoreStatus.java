@@ -57,7 +57,9 @@ public final class StoreStatus {
       }
     }
     Capacities capacities = Capacities.of(heard, members.keySet());
-    this.view = layout.map(it -> new GossipView(it, members, 0, List.of(), List.of(), capacities));
+    this.view =
+        layout.map(
+            it -> new GossipView(it, members, 0, List.of(), List.of(), capacities, List.of()));
   }
 
   /** The layout and its members' reports, unless no node that answers belongs to a store. */

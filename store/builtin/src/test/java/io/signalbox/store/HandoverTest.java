@@ -2,13 +2,18 @@ package io.signalbox.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Outcome;
+import io.signalbox.contract.Transaction;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** A node that has been asked to stop. */
+/** A leader that has been asked to stop, or that its clients cannot use. */
 class HandoverTest {
   /** Well under the silence that it takes to start an election. */
   private static final Duration MAX_COMMIT = Duration.ofMillis(150);
@@ -47,6 +52,51 @@ class HandoverTest {
     story.cluster.node(leader).prepareToStop(stopped -> handedOver.complete(stopped.handedOver()));
     story.letPass(1000);
     assertThat(handedOver).isCompletedWithValue(false);
+  }
+
+  enum Obstacle {
+    CUT,
+    LARGE_CALLS_LOST
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aLeaderThatItsPeersHearButItsClientsCannotUseHandsOver(Obstacle obstacle) {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    story.letPass(2000);
+    int leader = story.leader();
+    String host = SimulatedCluster.host(leader);
+    switch (obstacle) {
+      case CUT -> story.cluster.network.cut("client-1", host);
+      case LARGE_CALLS_LOST -> story.cluster.network.loseLargePackets("client-1", host);
+    }
+    var large = Transaction.blind(List.of(new Mutation.Set(Story.key(-1), new byte[2000])));
+
+    long beganNanos = story.cluster.nowNanos();
+    while (story.cluster.nowNanos() - beganNanos < Duration.ofSeconds(3).toNanos()) {
+      story.commit(large);
+      story.letPass(100);
+    }
+
+    assertThat(story.commit(large)).isInstanceOf(Outcome.Committed.class);
+  }
+
+  @Test
+  void twoClientsThatEachMissAnotherNodeMoveTheLeadOnlyOnce() {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    story.write(1);
+    story.client = story.cluster.connect();
+    story.write(1);
+    int first = story.leader();
+    story.cluster.network.cut("client-1", SimulatedCluster.host(first));
+    story.cluster.network.cut("client-2", SimulatedCluster.host((first + 1) % 3));
+    story.letPass(4000);
+    int term = story.view().leadersLog().term();
+
+    story.letPass(20_000);
+
+    assertThat(story.leader()).isEqualTo((first + 2) % 3);
+    assertThat(story.view().leadersLog().term()).isEqualTo(term);
   }
 
   private static void writePromptly(Story story) {

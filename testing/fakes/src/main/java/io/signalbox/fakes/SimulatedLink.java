@@ -149,6 +149,7 @@ final class SimulatedLink implements Link {
         return;
       }
       if (network.isCut(local, peer())
+          || (packet.kind() == Kind.FRAME && network.loses(local, peer(), packet.bytes().length))
           || (packet.kind() == Kind.OPEN && network.isCut(peer(), local))) {
         return;
       }

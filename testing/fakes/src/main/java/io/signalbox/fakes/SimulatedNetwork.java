@@ -28,6 +28,8 @@ public final class SimulatedNetwork {
   /** TCP notices a heal only when it next retransmits. */
   private static final Duration MAX_RETRANSMIT_DELAY = Duration.ofMillis(200);
 
+  private static final int PACKET_BYTES = 1400;
+
   private static final int FIRST_EPHEMERAL_PORT = 32_768;
 
   private final Simulation simulation;
@@ -35,6 +37,7 @@ public final class SimulatedNetwork {
   private final Set<SimulatedLink> links = new LinkedHashSet<>();
   private final Set<Process> watched = new HashSet<>();
   private final Set<Route> cuts = new HashSet<>();
+  private final Set<Route> narrow = new HashSet<>();
   private final Set<String> isolated = new HashSet<>();
   private final Map<String, SlowSender> slowSenders = new HashMap<>();
   private long minDelayNanos = Duration.ofNanos(50_000).toNanos();
@@ -59,6 +62,11 @@ public final class SimulatedNetwork {
   /** Delays or loses what a host sends to others from now on. Healing does not end this. */
   public void setSlowSender(String host, SlowSender fault) {
     slowSenders.put(host, fault);
+  }
+
+  /** For good, a frame that fills a packet stops its link in one direction, as a wrong MTU does. */
+  public void loseLargePackets(String from, String to) {
+    narrow.add(new Route(from, to));
   }
 
   /** Stops all traffic between two hosts. */
@@ -127,6 +135,10 @@ public final class SimulatedNetwork {
   }
 
   /** Who takes the next link to this address, or null if nobody listens there. */
+  boolean loses(Address from, Address to, int frameBytes) {
+    return frameBytes > PACKET_BYTES && narrow.contains(new Route(from.host(), to.host()));
+  }
+
   Acceptance acceptAt(Address address) {
     Port port = ports.get(address);
     return port == null ? null : port.next();

@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Gives the leadership away when another voter would lead better. The leader is the one node that
  * every commit waits for, so it goes if its links or its disk are slow, if it lags, if it cannot
- * hear some replica set, or if it is about to stop or be removed. Each change aborts the
- * transactions under way, so it never goes for any lesser reason.
+ * hear some replica set, if clients cannot reach it, or if it is about to stop or be removed. Each
+ * change aborts the transactions under way, so it never goes for any lesser reason.
  */
 final class LeadershipTransfer {
   private static final Logger LOG = LoggerFactory.getLogger(LeadershipTransfer.class);
@@ -64,7 +64,14 @@ final class LeadershipTransfer {
             node == context.self()
                 || (followers.containsKey(node) && followers.get(node).isHeard());
     Optional<String> flaw = flaw(view, layout, context.self(), heard);
-    if (flaw.isPresent()) {
+    if (view.outOfReach().contains(context.self())) {
+      // Even a slow leader is better than one that orders nothing.
+      attempt(
+          layout.voters().stream()
+              .filter(node -> view.isKeepingUp(node) && view.order(node).isJoined())
+              .filter(node -> !view.outOfReach().contains(node)),
+          "clients cannot reach this one");
+    } else if (flaw.isPresent()) {
       // Those that are to go on voting come first, or the next would only have to hand over again.
       List<Integer> staying = Planner.voters(layout, view::isSilent);
       attempt(
@@ -74,12 +81,18 @@ final class LeadershipTransfer {
                   node ->
                       flaw(view, layout, node, view.report(node).orElseThrow().hears()::contains)
                           .isEmpty())
+              .filter(node -> !view.outOfReach().contains(node) || mustGo(view, layout))
               // Of two disks that slow down together, one is found to be slow a moment later.
               .sorted(
                   Comparator.comparing((Integer node) -> !staying.contains(node))
                       .thenComparingLong(node -> view.order(node).syncMicros())),
           flaw.get());
     }
+  }
+
+  /** Whether any successor will do. One that is out of reach then hands over in its turn. */
+  private boolean mustGo(GossipView view, Layout layout) {
+    return !view.isKeepingUp(context.self()) || !layout.voters().contains(context.self());
   }
 
   private void attempt(Stream<Integer> candidates, String reason) {

@@ -24,6 +24,7 @@ import java.util.function.ToLongFunction;
  * @param applicants nodes that ask to be admitted
  * @param seeds those that this node will have at its next start
  * @param capacities of the nodes in {@code reports}
+ * @param outOfReach the voters that far fewer clients can use than can use another
  */
 public record GossipView(
     Layout layout,
@@ -31,21 +32,22 @@ public record GossipView(
     long requiredRound,
     List<Member> applicants,
     List<Address> seeds,
-    Capacities capacities) {
+    Capacities capacities,
+    List<Integer> outOfReach) {
   /** A disk or a link is slow if it takes this many times as long as others, plus a margin. */
   private static final int SLOW_FACTOR = 3;
 
   private static final int SLOW_DISK_MARGIN_MICROS = 3_000;
   private static final int SLOW_LINK_MARGIN_MICROS = 10_000;
 
-  /** A view in which no node has told its capacity. */
+  /** A view in which no node has told its capacity, or counted its clients. */
   public GossipView(
       Layout layout,
       Map<Integer, Report> reports,
       long requiredRound,
       List<Member> applicants,
       List<Address> seeds) {
-    this(layout, reports, requiredRound, applicants, seeds, Capacities.UNKNOWN);
+    this(layout, reports, requiredRound, applicants, seeds, Capacities.UNKNOWN, List.of());
   }
 
   public Optional<Report> report(int node) {
