@@ -261,3 +261,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [An import of a running ZooKeeper was served](bug-import-of-a-running-zookeeper-is-served.md)
 - [A leader that no server could reach kept the lead](bug-a-leader-that-no-server-reached-kept-the-lead.md)
 - [A leader that lost large packets kept the lead](bug-a-leader-that-lost-large-packets-kept-the-lead.md)
+- [Abandoned watches filled the store](bug-abandoned-watches-filled-the-store.md)

@@ -114,6 +114,41 @@ class MemoryBudgetTest {
     assertThat(honest.outcomes(longWatches(120))).containsOnly(NO_NODE);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"hangs up", "moves and hangs up"})
+  void watchesCountForAsLongAsTheStoreHasThem(String how) {
+    for (int greedy = 0; greedy < 10; greedy++) {
+      Client client = rig.connect(0);
+      client.outcomes(longWatches(300));
+      client.cut();
+      if (how.startsWith("moves")) {
+        client.connect(1);
+        client.cut();
+      }
+      rig.runFor(ofMillis(700));
+    }
+    assertThat(rig.keys(key -> key.startsWith("D/xxx"))).hasSizeLessThan(256);
+
+    rig.runFor(ofSeconds(20));
+    assertThat(honest.outcomes(longWatches(120))).containsOnly(NO_NODE);
+  }
+
+  @Test
+  void aSessionThatComesBackPaysOnceAndOneThatHasMovedCeasesToPay() {
+    Client mover = rig.connect(0);
+    assertThat(mover.outcomes(longWatches(120))).containsOnly(NO_NODE);
+    for (int round = 0; round < 3; round++) {
+      mover.cut();
+      assertThat(mover.connect(0)).isTrue();
+      mover.must(exists("/", false));
+    }
+
+    assertThat(mover.connect(1)).isTrue();
+    rig.runFor(ofSeconds(30));
+
+    assertThat(honest.outcomes(longWatches(120))).containsOnly(NO_NODE);
+  }
+
   @Test
   void watchesThatWereGatheredElsewhereCannotBeBroughtToAFullServer() {
     Client mover = rig.connect(1);

@@ -1,5 +1,7 @@
 package io.signalbox.server.limits;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -7,8 +9,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The memory for the watches of all a server's sessions. Its loops share it through one counter,
- * since a single cache of a large tree may need more than a loop's part. Every watch in the store
- * belongs to some server's session, or to one that is about to expire, so the servers' budgets
+ * since a single cache of a large tree may need more than a loop's part. A share outlasts its
+ * connection for as long as its subscriptions may lie in the store, so the servers' budgets
  * together bound the store's watches too.
  */
 public final class WatchBudget {
@@ -24,37 +26,75 @@ public final class WatchBudget {
   private static final int EXCESS_FACTOR = 7;
 
   /** A dozen watches, which a session may have even in a full store, so that locks pass on. */
-  private static final int MAX_BYTES_IN_A_FULL_STORE = 6 * 1024;
+  private static final int MAX_SMALL_BYTES = 6 * 1024;
+
+  /** In place of a share's charge, once it has been released or taken over. */
+  private static final long SUPERSEDED = -1;
 
   private final long capacityBytes;
   private final StoreAlarm alarm;
   private final AtomicLong usedBytes = new AtomicLong();
+
+  /** The part of that which closed sessions have. Up to half the capacity of it counts as free. */
+  private final AtomicLong closedBytes = new AtomicLong();
+
+  private final Map<Long, Share> bySession = new ConcurrentHashMap<>();
   private final Counter refused;
 
   WatchBudget(long capacityBytes, StoreAlarm alarm, MeterRegistry meters) {
     this.capacityBytes = capacityBytes;
     this.alarm = alarm;
     this.refused = meters.counter("signalbox.watches.refused");
-    Gauge.builder("signalbox.watches.memory.used", () -> (double) usedBytes.get() / capacityBytes)
+    Gauge.builder("signalbox.watches.memory.used", () -> (double) countedBytes() / capacityBytes)
         .description("The fraction of this server's memory for watches that is in use")
         .register(meters);
   }
 
-  /** One session's part, which belongs to its loop. */
-  public Share newShare() {
-    return new Share();
+  /**
+   * The part of one connection's session, which belongs to its loop. It takes over the charge of
+   * any earlier connection to this server, so that a session that comes back does not pay twice.
+   */
+  public Share newShare(long session, long epoch) {
+    Share share = new Share(session, epoch);
+    Share latest =
+        bySession.merge(
+            session,
+            share,
+            (known, _) -> {
+              if (known.epoch > epoch) {
+                return known;
+              }
+              share.inheritedBytes = Math.max(0, known.charged.getAndSet(SUPERSEDED));
+              share.charged.set(share.inheritedBytes);
+              return share;
+            });
+    if (latest != share) {
+      share.charged.set(SUPERSEDED);
+    }
+    return share;
   }
 
   /** In all its methods a session's watches are told by their number and their paths' length. */
   public final class Share {
-    private long bytes;
+    private final long session;
+    private final long epoch;
+    private final AtomicLong charged = new AtomicLong();
 
-    private Share() {}
+    /** It is charged at least this until it has read all of the session's subscriptions. */
+    private long inheritedBytes;
+
+    private long bytes;
+    private long bytesAtClose;
+
+    private Share(long session, long epoch) {
+      this.session = session;
+      this.epoch = epoch;
+    }
 
     /** Whether the session may go on to have so many, which includes new ones. */
     public boolean mayGrowTo(long watches, long pathChars) {
       long wanted = weigh(watches, pathChars);
-      boolean fits = isFair(wanted) && (wanted <= MAX_BYTES_IN_A_FULL_STORE || !alarm.isRaised());
+      boolean fits = isFair(wanted) && (wanted <= MAX_SMALL_BYTES || !alarm.isRaised());
       refused.increment(fits ? 0 : 1);
       return fits;
     }
@@ -65,22 +105,59 @@ public final class WatchBudget {
      */
     public boolean mayRestore(long watches, long pathChars) {
       long wanted = weigh(watches, pathChars);
-      boolean fits = isFair(wanted) || usedBytes.get() - bytes + wanted < capacityBytes * 3 / 4;
+      boolean fits =
+          wanted <= inheritedBytes || isFair(wanted) || usedWith(wanted) < capacityBytes * 3 / 4;
       refused.increment(fits ? 0 : 1);
       return fits;
     }
 
     public void set(long watches, long pathChars) {
-      long now = weigh(watches, pathChars);
-      if (now != bytes) {
-        usedBytes.addAndGet(now - bytes);
-        bytes = now;
+      bytes = weigh(watches, pathChars);
+      charge(Math.max(bytes, inheritedBytes));
+    }
+
+    /** It has been told of all the subscriptions of earlier connections. */
+    public void noteRestored() {
+      inheritedBytes = 0;
+      charge(bytes);
+    }
+
+    /** Whether it has no more than any session may have anyway, or has been taken over. */
+    public boolean isSmall() {
+      return charged.get() <= MAX_SMALL_BYTES;
+    }
+
+    /** Its watches are about to be removed, so others need not wait for their room. */
+    public void noteClosed() {
+      bytesAtClose = Math.max(0, charged.get());
+      closedBytes.addAndGet(bytesAtClose);
+    }
+
+    /** For good. */
+    public void release() {
+      closedBytes.addAndGet(-bytesAtClose);
+      usedBytes.addAndGet(-Math.max(0, charged.getAndSet(SUPERSEDED)));
+      bySession.remove(session, this);
+    }
+
+    private void charge(long now) {
+      long before = charged.getAndUpdate(it -> it == SUPERSEDED ? it : now);
+      if (before != SUPERSEDED && before != now) {
+        usedBytes.addAndGet(now - before);
       }
     }
 
-    private boolean isFair(long wanted) {
-      return FairShare.admits(wanted, usedBytes.get() - bytes + wanted, capacityBytes);
+    private long usedWith(long wanted) {
+      return countedBytes() - Math.max(0, charged.get()) + wanted;
     }
+
+    private boolean isFair(long wanted) {
+      return FairShare.admits(wanted, usedWith(wanted), capacityBytes);
+    }
+  }
+
+  private long countedBytes() {
+    return usedBytes.get() - Math.min(closedBytes.get(), capacityBytes / 2);
   }
 
   private static long weigh(long watches, long pathChars) {

@@ -1,5 +1,7 @@
 package io.signalbox.server.session;
 
+import io.signalbox.server.watch.AbandonedWatches;
+import io.signalbox.server.limits.WatchBudget;
 import io.signalbox.protocol.Call;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.Frames;
@@ -56,6 +58,8 @@ final class Session implements FeedReader.Listener {
   private final long id;
   private final long lastZxidSeen;
   private final FeedReader feedReader;
+  private final WatchBudget.Share share;
+  private final AbandonedWatches abandoned;
   private final SessionWatches watches;
   private final CatchUp catchUp;
   private final SetWatchesHandler setWatchesHandler;
@@ -80,8 +84,9 @@ final class Session implements FeedReader.Listener {
       WriteGate writeGate) {
     boolean isResumed = handshake.sessionId() != 0;
     this.feedReader = feedReader;
-    this.watches =
-        new SessionWatches(feedReader, this, connection.registry().watchBudget().newShare());
+    this.share = connection.registry().watchBudget().newShare(lease.session(), lease.epoch());
+    this.abandoned = new AbandonedWatches(context, lease.session(), lease.epoch(), share);
+    this.watches = new SessionWatches(feedReader, this, share);
     this.context = context;
     this.connection = connection;
     connection.showWatches(watches, this::delaysEventsThrough);
@@ -137,6 +142,7 @@ final class Session implements FeedReader.Listener {
    * before.
    */
   private void resume(List<Watch> subscriptions, long trimmedZxid, long version) {
+    share.noteRestored();
     catchUp.add(subscriptions, lastZxidSeen, version, trimmedZxid);
     steps.end(backgroundStep, version, () -> {});
   }
@@ -383,6 +389,7 @@ final class Session implements FeedReader.Listener {
   }
 
   private void closed(Call call, long version) {
+    abandoned.noteClosed();
     context
         .tail()
         .whenReached(
@@ -451,6 +458,7 @@ final class Session implements FeedReader.Listener {
   private void stopListening() {
     setWatchesHandler.close();
     watches.close();
+    abandoned.begin();
     feedReader.withdraw(fence());
   }
 }

@@ -103,7 +103,6 @@ public final class SessionWatches implements HeldWatches {
     heldCount = 0;
     unlistedCount = 0;
     presumedCount = 0;
-    share.set(0, 0);
   }
 
   /**

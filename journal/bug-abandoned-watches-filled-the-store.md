@@ -1,0 +1,17 @@
+# Abandoned watches filled the store
+
+2027-01-05 · current
+
+**How it showed.** A client with no permissions set its share of watches, hung up, and opened another session. After 19 s a store with three times the server's memory for watches was full, and nobody could take a lock.
+
+**Cause.** A session's share of the watch budget was given back when its connection closed, but its subscriptions stay in the store for its timeout, and until they are removed.
+
+**Fix.** The share stays charged until the store has forgotten the session, or the session has lived elsewhere for a whole timeout (`AbandonedWatches`). A move alone is not enough, since a client can hang up before the
+next server has counted anything. A session that comes back to the same server takes its old charge over. A share of a dozen watches, which a session may have even in a full store, is given back at once.
+So, in effect, are those of closed sessions, until they add up to half the budget.
+
+**Cost.** A server goes on counting the watches of a session that has left it for that session's timeout and up to 17 s more, and reads its state every 5 s meanwhile.
+
+**What is left.** A server that restarts forgets its charges. The bound is still the servers' memory for watches, so a store with less than that can be filled, as the guide says.
+
+**Tests.** `MemoryBudgetTest.watchesCountForAsLongAsTheStoreHasThem` and `aSessionThatComesBackPaysOnceAndOneThatHasMovedCeasesToPay`.

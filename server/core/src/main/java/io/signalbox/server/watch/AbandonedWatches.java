@@ -1,0 +1,99 @@
+package io.signalbox.server.watch;
+
+import org.jspecify.annotations.Nullable;
+import io.signalbox.runtime.Loop;
+import io.signalbox.server.limits.WatchBudget;
+import io.signalbox.server.schema.ExpiryIndex;
+import io.signalbox.server.schema.SessionState;
+import io.signalbox.server.txn.ReadRunner;
+import io.signalbox.server.txn.StoreContext;
+import java.time.Duration;
+
+/**
+ * Keeps the watches of a connection that has ended charged to this server, until the store has
+ * dropped them or another server must have taken them on. Otherwise a client could fill the store
+ * with one session's share after another.
+ *
+ * <p>A move alone proves nothing, since the client may have hung up before the other server had
+ * counted them. But a session that then lives for its whole timeout has been served there.
+ */
+public final class AbandonedWatches {
+  /** The pause doubles from the one to the other. A lost rack leaves thousands of these. */
+  private static final Duration MIN_PAUSE = Duration.ofMillis(250);
+
+  private static final Duration MAX_PAUSE = Duration.ofSeconds(5);
+
+  private final StoreContext context;
+  private final long session;
+  private final WatchBudget.Share share;
+  private final long ownEpoch;
+  private long lastEpoch;
+  private long lastEpochNanos;
+  private boolean hasBegun;
+  private Loop.@Nullable Timer nextLook;
+
+  public AbandonedWatches(StoreContext context, long session, long epoch, WatchBudget.Share share) {
+    this.context = context;
+    this.session = session;
+    this.share = share;
+    this.ownEpoch = epoch;
+    this.lastEpoch = epoch;
+  }
+
+  /** The connection has stopped listening. Only the first call counts. */
+  public void begin() {
+    if (!hasBegun) {
+      hasBegun = true;
+      lookAfter(MAX_PAUSE);
+    }
+  }
+
+  /** The session has been closed, so its watches are gone or soon will be. */
+  public void noteClosed() {
+    begin();
+    if (nextLook != null) {
+      nextLook.cancel();
+      share.noteClosed();
+      lookAfter(MIN_PAUSE);
+    }
+  }
+
+  private void lookAfter(Duration pause) {
+    if (share.isSmall()) {
+      share.release();
+    } else {
+      nextLook = context.loop().schedule(pause, () -> look(pause));
+    }
+  }
+
+  private void look(Duration pause) {
+    nextLook = null;
+    var state = context.tables().sessions().state(session);
+    context
+        .readRunner()
+        .readAtLowPriority(
+            ReadRunner.FRESH,
+            () -> true,
+            view -> view.get(state),
+            found -> {
+              Duration longer = pause.multipliedBy(2);
+              if (found.equals(SessionState.NONE) || hasSettledElsewhere(found)) {
+                share.release();
+              } else {
+                lookAfter(longer.compareTo(MAX_PAUSE) < 0 ? longer : MAX_PAUSE);
+              }
+            });
+  }
+
+  private boolean hasSettledElsewhere(SessionState state) {
+    long nowNanos = context.loop().nowNanos();
+    if (state.epoch() != lastEpoch) {
+      lastEpoch = state.epoch();
+      lastEpochNanos = nowNanos;
+    }
+    long lifetimeNanos = ExpiryIndex.lifetimeNanos(state.timeoutMillis());
+    return state.live()
+        && lastEpoch != ownEpoch
+        && nowNanos - lastEpochNanos > lifetimeNanos + MAX_PAUSE.toNanos();
+  }
+}
