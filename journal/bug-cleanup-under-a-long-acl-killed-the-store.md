@@ -18,8 +18,7 @@ a fifth above the first (`Headroom`). It is then tried with each change logged o
 a client's request gets `QUOTAEXCEEDED`, and a cleanup waits for trimming. Ticks, heartbeats and trimming are never deferrable.
 
 **Cost.** References need the format of 0.3. Until that is confirmed only the second mark protects a store, and only under a leader of 0.3. A write that fires a watch under a long ACL
-makes one more read, and a server waits for one read when it meets a new one. The leader does not know the other nodes' marks, so it takes its own if that is lower: a node with a larger
-heap than the leader's counts as past the second mark as soon as it is full.
+makes one more read, and a server waits for one read when it meets a new one.
 
 **Tests.** `AmplificationTest`, from `aParentsLongAclIsStoredOnceHoweverItsChildrenGo` on; the servers' `FullStoreTest.farPastItsMark...`; the store's
 `FullStoreTest.whatIsDeferrableStopsAtASecondMarkThatARestartDoesNotRaise`.

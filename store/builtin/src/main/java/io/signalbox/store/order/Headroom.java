@@ -1,5 +1,7 @@
 package io.signalbox.store.order;
 
+import io.signalbox.store.protocol.Message;
+import io.signalbox.store.protocol.GossipView;
 import io.signalbox.store.protocol.Report;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,26 +16,32 @@ final class Headroom {
 
   private final long ownMarkBytes;
 
-  /** Of the nodes that are full. A smaller heap's mark shows in where it was first seen to be. */
-  private final Map<Integer, Long> markBytes = new HashMap<>();
+  /** Of the nodes that are full: what each held when it was first seen to be. */
+  private final Map<Integer, Long> fullAtBytes = new HashMap<>();
 
   Headroom(long ownMarkBytes) {
     this.ownMarkBytes = ownMarkBytes;
   }
 
-  /** Takes the nodes' latest reports, and tells whether any is past its second mark. */
-  boolean isUsedUp(Map<Integer, Report> reports) {
+  /** Whether any node is past its second mark. */
+  boolean isUsedUp(GossipView view) {
     boolean isUsedUp = false;
-    for (Map.Entry<Integer, Report> each : reports.entrySet()) {
+    for (Map.Entry<Integer, Report> each : view.reports().entrySet()) {
       Report.Data data = each.getValue().data();
       if (data.heapIsFull()) {
-        long mark =
-            markBytes.computeIfAbsent(each.getKey(), _ -> Math.min(ownMarkBytes, data.heapBytes()));
+        long mark = markOf(each.getKey(), data, view);
         isUsedUp |= data.heapBytes() - mark > mark / DIVISOR;
       } else {
-        markBytes.remove(each.getKey());
+        fullAtBytes.remove(each.getKey());
       }
     }
     return isUsedUp;
+  }
+
+  /** Until a node has told its capacity, which needs the format of 0.3, the mark is a low guess. */
+  private long markOf(int node, Report.Data data, GossipView view) {
+    long fullAt = fullAtBytes.computeIfAbsent(node, _ -> data.heapBytes());
+    Message.Capacity told = view.capacities().byNode().get(node);
+    return told == null ? Math.min(ownMarkBytes, fullAt) : told.dataBytes();
   }
 }
