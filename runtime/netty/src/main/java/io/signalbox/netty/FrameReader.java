@@ -1,5 +1,7 @@
 package io.signalbox.netty;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -9,9 +11,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Cuts a stream of bytes into frames. It holds at most twice the bytes that have arrived, whatever
  * length the peer declares, and nothing between frames.
+ *
+ * <p>Only the start of an unfinished frame is in the heap. Thousands of clients that each send most
+ * of a long one, and are hung up on, would otherwise make garbage faster than it is collected.
  */
 final class FrameReader {
+  /** The most that is in the heap, and the size of each piece of the rest. */
+  private static final int PIECE_BYTES = 64 * 1024;
+
   private final int maxFrameBytes;
+  private final List<ByteBuf> pieces = new ArrayList<>(0);
   private int length;
   private int lengthBytesRead;
   private byte @Nullable [] body;
@@ -32,11 +41,16 @@ final class FrameReader {
     }
     int arrived = Math.min(length - bodyBytesRead, input.readableBytes());
     int needed = bodyBytesRead + arrived;
+    if (needed < length && needed > PIECE_BYTES) {
+      setAside(input, arrived);
+      return null;
+    }
     if (body == null) {
       body = new byte[needed];
     } else if (body.length < needed) {
-      body = Arrays.copyOf(body, (int) Math.min(length, 2L * needed));
+      body = Arrays.copyOf(body, needed == length ? length : Math.min(PIECE_BYTES, Math.min(length, 2 * needed)));
     }
+    takeBack(body);
     input.readBytes(body, bodyBytesRead, arrived);
     bodyBytesRead = needed;
     if (bodyBytesRead < length) {
@@ -50,18 +64,42 @@ final class FrameReader {
     return frame;
   }
 
+  private void setAside(ByteBuf input, int bytes) {
+    for (int left = bytes; left > 0; ) {
+      if (pieces.isEmpty() || !pieces.getLast().isWritable()) {
+        pieces.add(input.alloc().directBuffer(PIECE_BYTES, PIECE_BYTES));
+      }
+      int taken = Math.min(left, pieces.getLast().writableBytes());
+      pieces.getLast().writeBytes(input, taken);
+      left -= taken;
+    }
+    bodyBytesRead += bytes;
+  }
+
+  /** The pieces are the last of what has been read. */
+  private void takeBack(byte[] whole) {
+    int end = bodyBytesRead;
+    while (!pieces.isEmpty()) {
+      ByteBuf piece = pieces.removeLast();
+      end -= piece.readableBytes();
+      piece.readBytes(whole, end, piece.readableBytes()).release();
+    }
+  }
+
   /** What it holds of a frame that has not ended. */
   int heldBytes() {
-    return body == null ? 0 : body.length;
+    return (body == null ? 0 : body.length) + PIECE_BYTES * pieces.size();
   }
 
   /** What has yet to arrive of a frame that has not ended. */
   int missingBytes() {
-    return body == null ? 0 : length - bodyBytesRead;
+    return body == null && pieces.isEmpty() ? 0 : length - bodyBytesRead;
   }
 
   /** Frees what it holds. It must be given nothing more. */
   void discard() {
+    pieces.forEach(ByteBuf::release);
+    pieces.clear();
     body = null;
   }
 
