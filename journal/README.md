@@ -262,3 +262,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A leader that no server could reach kept the lead](bug-a-leader-that-no-server-reached-kept-the-lead.md)
 - [A leader that lost large packets kept the lead](bug-a-leader-that-lost-large-packets-kept-the-lead.md)
 - [Abandoned watches filled the store](bug-abandoned-watches-filled-the-store.md)
+- [All greedy clients together filled a server's heap](bug-greedy-clients-together-filled-the-heap.md)

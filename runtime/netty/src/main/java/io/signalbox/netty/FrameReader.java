@@ -1,10 +1,10 @@
 package io.signalbox.netty;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +48,10 @@ final class FrameReader {
     if (body == null) {
       body = new byte[needed];
     } else if (body.length < needed) {
-      body = Arrays.copyOf(body, needed == length ? length : Math.min(PIECE_BYTES, Math.min(length, 2 * needed)));
+      body =
+          Arrays.copyOf(
+              body,
+              needed == length ? length : Math.min(PIECE_BYTES, Math.min(length, 2 * needed)));
     }
     takeBack(body);
     input.readBytes(body, bodyBytesRead, arrived);

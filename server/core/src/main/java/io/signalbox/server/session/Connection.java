@@ -341,7 +341,7 @@ final class Connection implements Link.Receiver {
 
   /** Queues an event, if the client may read its node, and tells whether it may. */
   boolean tell(Change change) {
-    boolean isVisible = change.isVisibleTo(login().credentials());
+    boolean isVisible = registry.isVisible(change, login().credentials());
     if (isVisible) {
       outbox.add(event(change));
     }

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.signalbox.protocol.Request;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
+import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.config.ClientLimits;
 import io.signalbox.server.limits.BufferBudget;
 import io.signalbox.server.limits.ClientWork;
@@ -14,8 +15,12 @@ import io.signalbox.server.report.ClientStats;
 import io.signalbox.server.report.HotPaths;
 import io.signalbox.server.report.Latencies;
 import io.signalbox.server.report.SessionQuery;
+import io.signalbox.server.schema.Acls;
+import io.signalbox.server.schema.Change;
+import io.signalbox.server.schema.LongAcls;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -55,6 +60,8 @@ public final class ConnectionRegistry {
   /** Each of {@link Liveness}'s probes keeps a loop and its network busy for some milliseconds. */
   private static final int MAX_PROBES = 4;
 
+  private record Verdict(byte[] acl, Credentials watcher, boolean isVisible) {}
+
   private final Loop loop;
   private final Set<Connection> connections = new LinkedHashSet<>();
 
@@ -71,6 +78,7 @@ public final class ConnectionRegistry {
   private final HotPaths readPaths = new HotPaths();
   private final HotPaths writtenPaths = new HotPaths();
   private int probes;
+  private Verdict lastVerdict = new Verdict(Acls.OPEN, Credentials.NONE, true);
   private long waitingBytes;
   private long nextComplaintNanos;
   private long receivedByClosed;
@@ -159,6 +167,17 @@ public final class ConnectionRegistry {
 
   WatchBudget watchBudget() {
     return watchBudget;
+  }
+
+  /** A run of changes often shares one long ACL, and to judge by that takes a millisecond. */
+  boolean isVisible(Change change, Credentials watcher) {
+    if (change.acl().length <= LongAcls.MAX_INLINE_BYTES) {
+      return change.isVisibleTo(watcher);
+    }
+    if (!Arrays.equals(change.acl(), lastVerdict.acl) || !watcher.equals(lastVerdict.watcher)) {
+      lastVerdict = new Verdict(change.acl(), watcher, change.isVisibleTo(watcher));
+    }
+    return lastVerdict.isVisible;
   }
 
   /** Whether an inbox of this weight may take another call. */

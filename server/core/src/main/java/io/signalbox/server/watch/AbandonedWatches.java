@@ -1,6 +1,5 @@
 package io.signalbox.server.watch;
 
-import org.jspecify.annotations.Nullable;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.limits.WatchBudget;
 import io.signalbox.server.schema.ExpiryIndex;
@@ -8,6 +7,7 @@ import io.signalbox.server.schema.SessionState;
 import io.signalbox.server.txn.ReadRunner;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the watches of a connection that has ended charged to this server, until the store has

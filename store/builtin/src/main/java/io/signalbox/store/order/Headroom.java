@@ -1,7 +1,7 @@
 package io.signalbox.store.order;
 
-import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.GossipView;
+import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.Report;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,5 +1,8 @@
 package io.signalbox.bench.greedy;
 
+import org.apache.zookeeper.proto.DeleteRequest;
+import org.apache.zookeeper.proto.SetWatches;
+import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.signalbox.protocol.ErrorCode;
@@ -51,6 +54,14 @@ final class Greed {
     LONG_WATCHES,
     /** They add 155,000 persistent watches, on paths of a kilobyte. */
     PERSISTENT_WATCHES,
+    /** Each request lists one watch 208,000 times. */
+    WATCH_LISTS,
+    /** They open session after session, and in each have two multis of a megabyte refused. */
+    REFUSED_MULTIS,
+    /** Each request has an ACL with an x509 name of a million digits. */
+    LONG_NAMES,
+    /** They ask {@code srvr} and {@code cons}, on thousands of connections. */
+    WORDS,
     /** They create nodes of a megabyte until the store is full. */
     FILL;
 
@@ -92,6 +103,10 @@ final class Greed {
           watch(21_200, 8000, path -> new Op(OpCode.EXISTS, new ExistsRequest(path, true)));
       case PERSISTENT_WATCHES ->
           watch(155_000, 1000, path -> new Op(OpCode.ADD_WATCH, new AddWatchRequest(path, 0)));
+      case WATCH_LISTS -> watchLists();
+      case REFUSED_MULTIS -> refusedMultis();
+      case LONG_NAMES -> longNames();
+      case WORDS -> words();
       case FILL -> fill();
     }
   }
@@ -142,6 +157,47 @@ final class Greed {
             throw lost;
           }
         });
+  }
+
+  private void watchLists() {
+    var list = new SetWatches(0, Collections.nCopies(208_000, "/"), List.of(), List.of());
+    byte[] frame = RawSession.frame(new Op(OpCode.SET_WATCHES, list));
+    mob.add(
+        200,
+        client -> {
+          client.openSession();
+          client.send(frame);
+          linger(client);
+        });
+  }
+
+  private void refusedMultis() {
+    Op step = new Op(OpCode.DELETE, new DeleteRequest("", -1));
+    byte[] frame = RawSession.frame(Op.multi(OpCode.MULTI, 58_000, _ -> step));
+    mob.add(
+        12,
+        client -> {
+          client.openSession();
+          client.call(frame);
+          client.call(frame);
+          mob.refusals.add(2);
+        });
+  }
+
+  private void longNames() {
+    var acl = List.of(new ACL(0x1f, new Id("x509", "1.2." + "9".repeat(MEGABYTE) + "=x")));
+    repeat(new Op(OpCode.CREATE, new CreateRequest(pantry.path("named"), new byte[0], acl, 0)));
+  }
+
+  private void words() {
+    for (String word : List.of("srvr", "cons")) {
+      mob.add(
+          2000,
+          client -> {
+            client.ask(word);
+            mob.answers.increment();
+          });
+    }
   }
 
   private void repeat(Op request) {

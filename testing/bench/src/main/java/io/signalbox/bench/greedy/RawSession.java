@@ -1,5 +1,7 @@
 package io.signalbox.bench.greedy;
 
+import java.nio.charset.StandardCharsets;
+import java.io.OutputStream;
 import io.signalbox.runtime.Address;
 import io.signalbox.wireclient.Frame;
 import io.signalbox.wireclient.Op;
@@ -54,6 +56,12 @@ final class RawSession implements AutoCloseable {
 
   void send(byte[] bytes) throws IOException {
     socket.getOutputStream().write(bytes);
+  }
+
+  /** Sends a four-letter word in place of a handshake, and reads to the end of the answer. */
+  void ask(String word) throws IOException {
+    send(word.getBytes(StandardCharsets.US_ASCII));
+    in.transferTo(OutputStream.nullOutputStream());
   }
 
   void ping() throws IOException {
