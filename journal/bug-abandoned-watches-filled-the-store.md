@@ -10,7 +10,10 @@
 next server has counted anything. A session that comes back to the same server takes its old charge over. A share of a dozen watches, which a session may have even in a full store, is given back at once.
 So, in effect, are those of closed sessions, until they add up to half the budget.
 
-**Cost.** A server goes on counting the watches of a session that has left it for that session's timeout and up to 17 s more, and reads its state every 5 s meanwhile.
+**A first attempt** stopped there, and the store still filled, after 53 s. A watch on a path of 250 characters counted for 900 bytes and took some 2,300 in the store, and the next watches came while
+the store still held the cleared ones. So paths now count for more from 128 characters on, where it was 256, and a charge outlasts the removal by 6 s.
+
+**Cost.** A server holds a third as many watches on paths of 250 characters, and as many as before up to 128. A server goes on counting the watches of a session that has left it for that session's timeout and up to 17 s more, and reads its state every 5 s meanwhile.
 
 **What is left.** A server that restarts forgets its charges. The bound is still the servers' memory for watches, so a store with less than that can be filled, as the guide says.
 

@@ -94,11 +94,11 @@ class LargeAclTest {
   void anX509NameThatNobodyCouldProveIsRefusedUnread() {
     owner.must(create("/a", PERSISTENT));
 
-    assertThat(owner.outcomes(setAcl("/a", named(60_000)), setAcl("/a", named(4000))))
+    assertThat(owner.outcomes(setAcl("/a", named(5000)), setAcl("/a", named(4000))))
         .containsExactly(ErrorCode.INVALID_ACL, ErrorCode.OK);
   }
 
-  private static ACL named(int digits) {
-    return new ACL(AclTest.ALL, new Id("x509", "1.2." + "9".repeat(digits) + "=x"));
+  private static ACL named(int chars) {
+    return new ACL(AclTest.ALL, new Id("x509", "1.2.999=" + "x".repeat(chars)));
   }
 }

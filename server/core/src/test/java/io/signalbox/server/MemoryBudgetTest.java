@@ -180,12 +180,12 @@ class MemoryBudgetTest {
     return rig.now().minus(start);
   }
 
-  /** Each of these is under 1 MB on the wire, and over 5 MB in the heap. */
+  /** Each of these is about 1 MB on the wire, and over 5 MB in the heap. */
   @ParameterizedTest
   @ValueSource(strings = {"watches", "steps", "reads", "entries"})
   void aRequestCountsForWhatItBecomes(String elements) {
     List<Client> greedy = Stream.generate(() -> rig.connect(0)).limit(8).toList();
-    List<String> paths = IntStream.range(0, 55_000).mapToObj(i -> "/" + i).toList();
+    List<String> paths = IntStream.range(0, 55_000).mapToObj(i -> "no path " + i).toList();
     ACL entry = new ACL(0, new Id("", ""));
     Op request =
         switch (elements) {

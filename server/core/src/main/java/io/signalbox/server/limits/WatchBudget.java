@@ -21,7 +21,7 @@ public final class WatchBudget {
    * Paths that are longer than this on average count several times more. A store keeps several
    * copies of each, and a watch needs no permission, so it must not be a cheap way to fill one.
    */
-  private static final int USUAL_PATH_CHARS = 256;
+  private static final int USUAL_PATH_CHARS = 128;
 
   private static final int EXCESS_FACTOR = 7;
 

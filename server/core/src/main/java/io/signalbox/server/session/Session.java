@@ -1,7 +1,5 @@
 package io.signalbox.server.session;
 
-import io.signalbox.server.watch.AbandonedWatches;
-import io.signalbox.server.limits.WatchBudget;
 import io.signalbox.protocol.Call;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.Frames;
@@ -10,6 +8,7 @@ import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
 import io.signalbox.runtime.Invariant;
 import io.signalbox.server.expiry.SessionTermination;
+import io.signalbox.server.limits.WatchBudget;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.ChangeFeeds;
 import io.signalbox.server.schema.ReadView;
@@ -17,6 +16,7 @@ import io.signalbox.server.schema.SessionState;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.txn.ReadRunner;
 import io.signalbox.server.txn.StoreContext;
+import io.signalbox.server.watch.AbandonedWatches;
 import io.signalbox.server.watch.CatchUp;
 import io.signalbox.server.watch.EventKeeper;
 import io.signalbox.server.watch.Examination;

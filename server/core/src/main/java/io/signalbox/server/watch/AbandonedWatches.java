@@ -1,5 +1,6 @@
 package io.signalbox.server.watch;
 
+import io.signalbox.contract.Limits;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.limits.WatchBudget;
 import io.signalbox.server.schema.ExpiryIndex;
@@ -77,7 +78,10 @@ public final class AbandonedWatches {
             view -> view.get(state),
             found -> {
               Duration longer = pause.multipliedBy(2);
-              if (found.equals(SessionState.NONE) || hasSettledElsewhere(found)) {
+              if (found.equals(SessionState.NONE)) {
+                // What has been cleared takes room for as long as a version lasts.
+                context.loop().schedule(Limits.VERSION_LIFETIME.plusSeconds(1), share::release);
+              } else if (hasSettledElsewhere(found)) {
                 share.release();
               } else {
                 lookAfter(longer.compareTo(MAX_PAUSE) < 0 ? longer : MAX_PAUSE);

@@ -1,8 +1,5 @@
 package io.signalbox.bench.greedy;
 
-import org.apache.zookeeper.proto.DeleteRequest;
-import org.apache.zookeeper.proto.SetWatches;
-import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.signalbox.protocol.ErrorCode;
@@ -13,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -24,10 +22,12 @@ import org.apache.zookeeper.proto.AddWatchRequest;
 import org.apache.zookeeper.proto.AuthPacket;
 import org.apache.zookeeper.proto.CheckVersionRequest;
 import org.apache.zookeeper.proto.CreateRequest;
+import org.apache.zookeeper.proto.DeleteRequest;
 import org.apache.zookeeper.proto.ExistsRequest;
 import org.apache.zookeeper.proto.GetChildrenRequest;
 import org.apache.zookeeper.proto.GetDataRequest;
 import org.apache.zookeeper.proto.SetDataRequest;
+import org.apache.zookeeper.proto.SetWatches;
 
 /** The kinds of greedy client. Nearly all, in these numbers, once stopped a server or a store. */
 final class Greed {

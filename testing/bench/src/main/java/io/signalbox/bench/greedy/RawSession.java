@@ -1,7 +1,5 @@
 package io.signalbox.bench.greedy;
 
-import java.nio.charset.StandardCharsets;
-import java.io.OutputStream;
 import io.signalbox.runtime.Address;
 import io.signalbox.wireclient.Frame;
 import io.signalbox.wireclient.Op;
@@ -10,11 +8,13 @@ import io.signalbox.wireclient.RecordWriter;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.function.IntFunction;
 
