@@ -263,3 +263,5 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A leader that lost large packets kept the lead](bug-a-leader-that-lost-large-packets-kept-the-lead.md)
 - [Abandoned watches filled the store](bug-abandoned-watches-filled-the-store.md)
 - [All greedy clients together filled a server's heap](bug-greedy-clients-together-filled-the-heap.md)
+- [A client's data could pass for a record of the log](bug-client-data-could-pass-for-a-record.md)
+- [A node that returns unwiped can keep writes that force-rejoin gave up](bug-node-keeps-writes-that-force-gave-up.md)

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,26 @@ class FileDiskTest {
 
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(own.resolve("log"))))
         .isEqualTo("rw-------");
+  }
+
+  /** So whichever sectors of a block a loss of power leaves old or new, they have those bytes. */
+  @Test
+  void aSyncWritesTheSyncedBytesOfItsFirstBlockAgainJustAsTheyWere() throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    try (FileDisk disk = FileDisk.open(directory);
+        Disk.File file = disk.create("log")) {
+      byte[] synced = {};
+      for (int i = 0; i < 20; i++) {
+        byte[] more = new byte[random.nextInt(1, 3000)];
+        random.nextBytes(more);
+        file.append(ByteBuffer.wrap(more));
+        file.sync();
+
+        byte[] now = Files.readAllBytes(directory.resolve("log"));
+        assertThat(Arrays.copyOf(now, synced.length)).isEqualTo(synced);
+        synced = Arrays.copyOf(now, (int) file.size());
+      }
+    }
   }
 
   /** As happens to the finished files of a checkpoint's copy that is given up. */

@@ -34,6 +34,7 @@ class CatchingUpTest {
     story.write(3000);
     story.letPass(500);
     cluster.losePower(dead);
+    story.letPass(2000);
     cluster.start(behind);
     story.letPass(2000);
     delaySections(cluster, survivor);
@@ -79,6 +80,9 @@ class CatchingUpTest {
     story.letPass(1000);
     cluster.cut(behind);
     story.letPass(millis);
+    for (int node = 0; node < 3; node++) {
+      cluster.network.reset(SimulatedCluster.host(node), SimulatedCluster.host(behind));
+    }
     cluster.network.healAll();
     story.awaitCaughtUp();
 

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the store refuses to do by itself, and what it tells the operator. */
 class OperatorTest {
@@ -89,6 +90,35 @@ class OperatorTest {
     assertThatThrownBy(() -> story.letPass(1000))
         .isInstanceOf(DiskException.class)
         .hasMessageContaining("wipe");
+  }
+
+  /**
+   * The command says to wipe that node. Its order log is the same as its peers', so it cannot tell.
+   */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aNodeThatComesBackWithSectionsThatWereGivenUpByForceAnswersAsItsPeersDo() {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    story.write(1);
+    story.letPass(500);
+    story.cluster.crash();
+    for (int node = 0; node < 2; node++) {
+      SimulatedDisk disk = story.cluster.disks[node];
+      disk.list().stream().filter(name -> name.startsWith("sections")).forEach(disk::delete);
+      story.cluster.start(node);
+    }
+    story.letPass(2000);
+    story.forceRejoin();
+    story.letPass(3000);
+    byte[] peers = story.valueAt(story.tryFreshVersion().orElseThrow(), Story.key(0));
+
+    story.cluster.start(2);
+    story.awaitCaughtUp();
+    long version = story.tryFreshVersion().orElseThrow();
+    story.client = story.cluster.connect();
+    story.cluster.network.cut("client-2", SimulatedCluster.host(0));
+    story.cluster.network.cut("client-2", SimulatedCluster.host(1));
+    assertThat(story.valueAt(version, Story.key(0))).isEqualTo(peers);
   }
 
   @ParameterizedTest

@@ -1,6 +1,7 @@
 package io.signalbox.store.disk;
 
 import io.signalbox.runtime.Disk;
+import io.signalbox.runtime.Release;
 import java.nio.ByteBuffer;
 import java.util.OptionalInt;
 import java.util.function.BiConsumer;
@@ -16,6 +17,9 @@ import java.util.function.BiConsumer;
  * <p>The <i>synced offset</i> says how much of the file was durable when the record was written. A
  * power failure can keep a later sector and lose an earlier one, so a good record after a bad one
  * proves nothing by itself. One that was written after the bad one had been synced proves damage.
+ *
+ * <p>A file that is used again still holds what clients wrote, which may be made to look like
+ * records. So since format 0.3 the checksums of a log of such data also cover a secret.
  */
 final class Segment {
   static final int HEADER_BYTES = 4 * Integer.BYTES;
@@ -27,14 +31,28 @@ final class Segment {
   final Disk.File file;
   private final long number;
 
-  Segment(String name, long number, Disk.File file) {
+  /** Zero for none. The record of the format is always without it. */
+  private final long secret;
+
+  Segment(String name, long number, long secret, Disk.File file) {
+    this.secret = secret;
     this.name = name;
     this.number = number;
     this.file = file;
   }
 
+  /** A file that exists, which has the secret if its format says so. */
+  static Segment of(String name, long number, long secret, Disk.File file) {
+    Segment plain = new Segment(name, number, 0, file);
+    ByteBuffer format = plain.read(0);
+    BlockFile.checkFormat(name, format);
+    return format.getInt(0) < Release.FORMAT_0_3 ? plain : new Segment(name, number, secret, file);
+  }
+
   void writeFormat() {
-    append(ByteBuffer.allocate(Integer.BYTES).putInt(0, BlockFile.FORMAT), 0);
+    int format = secret == 0 ? BlockFile.FORMAT : Release.FORMAT_0_3;
+    new Segment(name, number, 0, file)
+        .append(ByteBuffer.allocate(Integer.BYTES).putInt(0, format), 0);
   }
 
   void appendEnd(long syncedOffset) {
@@ -62,7 +80,6 @@ final class Segment {
       // A killed process may have left some of it to the operating system.
       file.sync();
     }
-    BlockFile.checkFormat(name, read(0));
     int offset = START;
     try {
       for (ByteBuffer body = read(offset); body.hasRemaining(); body = read(offset)) {
@@ -90,7 +107,7 @@ final class Segment {
     ByteBuffer header =
         ByteBuffer.allocate(HEADER_BYTES)
             .putInt(body.remaining())
-            .putInt(BlockFile.checksum(body, 0))
+            .putInt(bodyChecksum(body))
             .putInt((int) syncedOffset);
     file.append(header.putInt(headerChecksum(header, 0, file.size())).flip(), body);
   }
@@ -112,7 +129,7 @@ final class Segment {
       throw new CorruptionException(name, "half a record at byte " + offset);
     }
     ByteBuffer body = file.read(offset + HEADER_BYTES, length);
-    if (header.getInt() != BlockFile.checksum(body, 0)) {
+    if (header.getInt() != bodyChecksum(body)) {
       throw new CorruptionException(name, "a bad checksum at byte " + offset);
     }
     return body;
@@ -138,8 +155,7 @@ final class Segment {
     return length >= 0
         && length <= bytes.limit() - at - HEADER_BYTES
         && isHeader(bytes, at, offset)
-        && bytes.getInt(at + Integer.BYTES)
-            == BlockFile.checksum(bytes.slice(at + HEADER_BYTES, length), 0);
+        && bytes.getInt(at + Integer.BYTES) == bodyChecksum(bytes.slice(at + HEADER_BYTES, length));
   }
 
   private boolean isHeader(ByteBuffer bytes, int at, long offset) {
@@ -148,6 +164,10 @@ final class Segment {
 
   private int headerChecksum(ByteBuffer bytes, int at, long offset) {
     ByteBuffer fields = bytes.slice(at, HEADER_BYTES - Integer.BYTES);
-    return BlockFile.checksum(fields, number << Integer.SIZE ^ offset);
+    return BlockFile.checksum(fields, number << Integer.SIZE ^ offset) ^ (int) secret;
+  }
+
+  private int bodyChecksum(ByteBuffer body) {
+    return BlockFile.checksum(body, 0) ^ (int) (secret >>> Integer.SIZE);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.fakes.Simulation;
+import io.signalbox.runtime.Disk;
 import io.signalbox.runtime.DiskException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -16,6 +17,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -83,6 +85,39 @@ class WriteAheadLogTest {
                 .isEqualTo(Optional.of(body).filter(_ -> location.segment() > rig.deletedThrough)));
   }
 
+  /** The client knows the format, and has guessed where its bytes will lie and in which segment. */
+  @Example
+  void whatAClientLeftInAFileThatIsUsedAgainCannotPassForARecord() {
+    Rig rig = new Rig(1);
+    rig.secret = 0x1234_5678_9abc_def0L;
+    rig.reopen();
+    rig.appendAndSync();
+    rig.process.kill();
+    String name = rig.disk.list().getFirst();
+    Disk.File file = rig.disk.open(name);
+    long end = file.size();
+    Segment forged = new Segment(name, 1, 0, file);
+    forged.append(ByteBuffer.wrap(new byte[] {1}), end);
+    forged.append(ByteBuffer.wrap(new byte[] {2}), end + 1);
+
+    rig.reopen();
+    assertThat(rig.records).hasSize(1);
+  }
+
+  @Property(tries = 20, seed = "1")
+  void segmentsFromBeforeTheSecretAreStillRead(@ForAll long seed) {
+    Rig rig = new Rig(seed);
+    for (long secret : new long[] {0, seed | 1, seed | 1}) {
+      rig.secret = secret;
+      rig.reopen();
+      for (int step = 0; step < 50; step++) {
+        rig.step();
+      }
+      rig.process.kill();
+      rig.disk.losePower();
+    }
+  }
+
   /** A log whose helping loops stall at random, and all that has been appended to it. */
   private static final class Rig {
     final Simulation simulation;
@@ -95,6 +130,7 @@ class WriteAheadLogTest {
     long recovered;
     long synced;
     long deletedThrough;
+    long secret;
 
     Rig(long seed) {
       simulation = new Simulation(seed);
@@ -110,6 +146,8 @@ class WriteAheadLogTest {
       loops = Stream.generate(process::newLoop).limit(4).toList();
       var all = new WriteAheadLog.Loops(loops.get(0), loops.get(1), loops.get(2), loops.get(3));
       log = new WriteAheadLog("test", disk, all, 300, () -> synced = recovered + log.syncedCount());
+      log.setSecret(secret);
+      log.useSecret();
       Map<WriteAheadLog.Location, ByteBuffer> found = new LinkedHashMap<>();
       log.recover(
           found::put,
