@@ -11,6 +11,7 @@ import static java.time.Duration.ofSeconds;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.config.ServerTuning;
 import io.signalbox.wireclient.Op;
 import java.util.List;
@@ -20,12 +21,19 @@ import org.junit.jupiter.api.Test;
 
 /** A loop hears of all its sessions through its feed, and through nothing else. */
 class FeedTest {
-  private final Rig rig = new Rig(3);
-  private final Client writer = rig.connect(0);
-  private final Client watcher = new Client(rig, 40_000);
+  private Rig rig;
+  private Client writer;
+  private Client watcher;
 
   @BeforeEach
   void watch() {
+    watch(ServerSettings.DEFAULTS);
+  }
+
+  private void watch(ServerSettings settings) {
+    rig = new Rig(1, 3, settings);
+    writer = rig.connect(0);
+    watcher = new Client(rig, 40_000);
     writer.must(create("/a", PERSISTENT), create("/b", PERSISTENT));
     assertThat(watcher.connect(1)).isTrue();
     watcher.must(get("/a", true));
@@ -63,6 +71,8 @@ class FeedTest {
   /** Each attempt to read it all would find more, for as long as the writers went on. */
   @Test
   void aLoopThatHasMissedMoreThanCanBeReadAtOneVersionServesAgain() {
+    // The reading takes two versions' lifetimes, after which the usual trimming may come first.
+    watch(Rig.tuned(ServerTuning.DEFAULTS.readBudgetBytes(), ofSeconds(20)));
     for (int i = 0; i <= ServerTuning.DEFAULTS.fanOutLimit(); i++) {
       rig.connect(0).must(addWatch("/b", false));
     }
