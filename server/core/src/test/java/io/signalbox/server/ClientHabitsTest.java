@@ -76,10 +76,13 @@ class ClientHabitsTest {
   }
 
   @Test
-  void aRefusalThatNeedsNoStoreRepeatsTheClientsLastZxid() {
+  void aRefusalThatNeedsNoStoreHasAZxidThatFollowsTheEventsBeforeIt() {
     Client client = rig.connect(0);
-    long seenZxid = client.call(exists("/", false)).zxid();
+    client.call(exists("/a", true));
+    rig.connect(1).must(create("/a", PERSISTENT));
+    rig.await(() -> !client.events().isEmpty());
+    long eventZxid = client.frames.getLast().zxid();
 
-    assertThat(client.call(new Op(OpCode.GET_DATA)).zxid()).isEqualTo(seenZxid);
+    assertThat(client.call(new Op(OpCode.GET_DATA)).zxid()).isGreaterThanOrEqualTo(eventZxid);
   }
 }

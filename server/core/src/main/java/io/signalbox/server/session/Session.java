@@ -271,9 +271,7 @@ final class Session implements FeedReader.Listener {
   private void holdWrite() {
     if (!writeGate.hold()) {
       beginBackgroundStep();
-      steps.answer(steps.cursor(), Reply.refusal(ErrorCode.CONNECTION_LOSS));
-      connection.closeAfterQueued();
-      context.loop().execute(steps::finish);
+      refuseAndHangUp(ErrorCode.CONNECTION_LOSS);
     }
   }
 
@@ -424,7 +422,11 @@ final class Session implements FeedReader.Listener {
 
   /** Answers a call that needs nothing of the store. */
   private void refuse(ErrorCode error) {
-    connection.answer(knownZxid(), Reply.refusal(error));
+    if (nextRequest() instanceof Request.SetWatches) {
+      connection.answer(knownZxid(), Reply.refusal(error));
+    } else {
+      steps.answer(steps.cursor(), Reply.refusal(error));
+    }
     context.loop().execute(steps::finish);
   }
 
@@ -434,7 +436,7 @@ final class Session implements FeedReader.Listener {
   }
 
   /**
-   * For a reply that has no zxid of its own. Zero will not do: the Node.js client keeps it, and
+   * For the reply to a piece of a watch list. Zero will not do: the Node.js client keeps it, and
    * would claim at its next reconnect to have seen nothing.
    */
   private long knownZxid() {

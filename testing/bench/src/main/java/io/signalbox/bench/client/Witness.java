@@ -74,7 +74,14 @@ final class Witness {
     childWatches.clear();
   }
 
-  void onZxid(long zxid) {
+  /** The reply to a piece of its list may repeat the last reply's zxid, which claims nothing. */
+  void onListed(long zxid) {
+    if (zxid != replyZxid) {
+      onZxid(zxid);
+    }
+  }
+
+  private void onZxid(long zxid) {
     if (zxid > 0) {
       if (zxid < Math.max(replyZxid, eventZxid)) {
         wrong(

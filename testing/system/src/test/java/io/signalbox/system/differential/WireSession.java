@@ -30,7 +30,10 @@ final class WireSession implements Session {
   private final Set<String> childWatches = new TreeSet<>();
   private final Set<String> persistentWatches = new TreeSet<>();
   private final Set<String> recursiveWatches = new TreeSet<>();
-  private final ConnectResponse session;
+
+  /** The last answer to a handshake, from which every stock client takes its password. */
+  private ConnectResponse session;
+
   private RawClient client;
   private long lastZxid;
   private int lastXid;
@@ -87,12 +90,10 @@ final class WireSession implements Session {
   @Override
   public void reconnect(InetSocketAddress server) throws IOException {
     client = RawClient.connect(server);
-    long resumedId =
-        client
-            .handshake(RawClient.resume(session, lastZxid))
-            .map(ConnectResponse::getSessionId)
-            .orElse(0L);
-    require(resumedId == id(), "the session was not resumed");
+    var answer = client.handshake(RawClient.resume(session, lastZxid));
+    require(
+        answer.filter(it -> it.getSessionId() == id()).isPresent(), "the session was not resumed");
+    session = answer.orElseThrow();
     if (persistentWatches.size() + recursiveWatches.size() > 0) {
       var watches =
           new SetWatches2(
