@@ -10,6 +10,7 @@
 A piece that had room for another path is the last. The checker's excuses are gone, and the imitation of Go now cuts its list where Go does.
 
 A first attempt gave up waiting after half a timeout by the clock. Seed 56 stalled the link for that long, and events came for a removed watch. Now only a client that goes on sending is given up on.
+Two more seeds had one that sent a few requests and no ping. So its watches are presumed held only if enough waits to hide a list on a slow link, and never if it has not had a reply.
 
 **The cost.** A Go or Node.js client that holds no watch, but has spent one whose node has changed since its last reply, waits up to T/3 for its first reply, and T/2 if it never pings.
 

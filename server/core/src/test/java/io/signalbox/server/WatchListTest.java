@@ -74,7 +74,7 @@ class WatchListTest {
     Op list = missAProtectedChange();
     watcher.pinging = pings;
     for (int second = 0; second < 7; second++) {
-      watcher.send(exists("/", false));
+      Stream.of(times(50, _ -> exists("/", false))).forEach(watcher::send);
       rig.runFor(ofSeconds(1));
     }
     watcher.must(AS_ANN, list);
@@ -112,6 +112,26 @@ class WatchListTest {
     writer.must(set("/a", "w"));
     rig.runFor(ofSeconds(1));
 
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  @Test
+  void aClientThatTalksNowAndThenWithoutPingOrListHoldsNoWatch() {
+    watcher.likeGo = true;
+    watcher.pinging = false;
+    watcher.must(get("/a", true));
+    writer.must(set("/a", "v"));
+    rig.runFor(ofSeconds(1));
+    watcher.cut();
+
+    watcher.connect(2);
+    int first = watcher.send(get("/b", false));
+    for (int second = 0; second < 7; second++) {
+      rig.runFor(ofSeconds(1));
+      watcher.send(get("/b", false));
+    }
+
+    assertThat(watcher.hasReply(first)).isTrue();
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
   }
 

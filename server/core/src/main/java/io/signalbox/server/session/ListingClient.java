@@ -8,6 +8,9 @@ import java.util.List;
 
 /** Shows a {@link SetWatchesHandler} what a connection has sent that has not had its turn. */
 record ListingClient(Connection connection) implements SetWatchesHandler.Client {
+  /** Less than this crosses any link in a moment. */
+  private static final int LONG_QUEUE_BYTES = 2048;
+
   @Override
   public boolean hasPinged() {
     return connection.hasPinged();
@@ -35,6 +38,15 @@ record ListingClient(Connection connection) implements SetWatchesHandler.Client 
       }
     }
     return pieces;
+  }
+
+  @Override
+  public boolean hasLongQueue() {
+    long bytes = connection.backlog().heldBytes();
+    for (var calls = connection.callsAfter(0); calls.hasNext(); ) {
+      bytes += calls.next().sizeBytes();
+    }
+    return bytes >= LONG_QUEUE_BYTES;
   }
 
   @Override

@@ -50,6 +50,9 @@ public final class SetWatchesHandler {
      */
     List<Call> lookAhead();
 
+    /** Whether so much waits that a list could still be behind it, on a slow link. */
+    boolean hasLongQueue();
+
     /** Lets the session take its next step. */
     void wake();
   }
@@ -60,6 +63,9 @@ public final class SetWatchesHandler {
   private final SessionWatches watches;
   private final CatchUp catchUp;
   private final long timeoutNanos;
+
+  /** A client that has never had a reply holds no watch. */
+  private final boolean hasHadReply;
 
   private boolean mayListLate;
   private boolean hasListed;
@@ -83,6 +89,7 @@ public final class SetWatchesHandler {
     this.catchUp = catchUp;
     this.mayListLate = !handshake.hasReadOnlyByte();
     this.timeoutNanos = timeoutNanos;
+    this.hasHadReply = handshake.lastZxidSeen() > 0;
   }
 
   public void close() {
@@ -125,11 +132,15 @@ public final class SetWatchesHandler {
       return ((next != null || client.processedNanos() >= timeoutNanos) && presume())
           || hasForeseen;
     }
-    if (client.hasPinged() || (next != null && (hasListed || !mayListLate))) {
+    if (client.hasPinged() || (next != null && (hasListed || !mayListLate || !hasHadReply))) {
       watches.endList(false);
       return true;
     }
-    return mayListLate && !hasListed && isPingOverdue() && presume();
+    if (isOpen() && mayListLate && !hasListed && isPingOverdue()) {
+      watches.endList(client.hasLongQueue());
+      return true;
+    }
+    return false;
   }
 
   /**
