@@ -136,6 +136,17 @@ class WatchListTest {
   }
 
   @Test
+  void aPingRightAfterTheHandshakeDoesNotShowThatNoListFollows() {
+    Op list = missAProtectedChange();
+    int read = watcher.send(exists("/", false));
+    watcher.ping();
+    rig.runFor(ofMillis(100));
+    watcher.must(AS_ANN, list);
+
+    assertThat(watcher.transcript()).containsSequence("DATA_CHANGED /a", "reply " + read);
+  }
+
+  @Test
   void aListThatWaitsLongBehindOtherRequestsDoesNotFireItsWatchAgain() {
     watcher.likeGo = true;
     watcher.must(get("/a", true));

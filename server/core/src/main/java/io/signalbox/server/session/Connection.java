@@ -21,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +78,7 @@ final class Connection implements Link.Receiver {
   private LongPredicate delaysEventsThrough = _ -> false;
   private long waitingBytes;
   private boolean processScheduled;
-  private boolean hasPinged;
+  private OptionalLong pingedNanos = OptionalLong.empty();
   private boolean retiring;
   private long receivedFrames;
   private HeldWatches watches = HeldWatches.NONE;
@@ -125,7 +126,7 @@ final class Connection implements Link.Receiver {
     if (Call.isPing(frame)) {
       outbox.owePong(heardNanos());
       liveness.notePing();
-      hasPinged = true;
+      pingedNanos = OptionalLong.of(heardNanos());
     } else if (retiring) {
       // It is dropped, but still renews the lease that the answers ahead of it need.
     } else if (backlog.isEmpty() && hasRoom()) {
@@ -270,8 +271,9 @@ final class Connection implements Link.Receiver {
     return requireNonNull(lease, "it has no session yet");
   }
 
-  boolean hasPinged() {
-    return hasPinged;
+  /** When its last ping came. */
+  OptionalLong pingedNanos() {
+    return pingedNanos;
   }
 
   boolean hasCalls() {

@@ -5,6 +5,7 @@ import io.signalbox.protocol.Request;
 import io.signalbox.server.watch.SetWatchesHandler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Shows a {@link SetWatchesHandler} what a connection has sent that has not had its turn. */
 record ListingClient(Connection connection) implements SetWatchesHandler.Client {
@@ -12,8 +13,8 @@ record ListingClient(Connection connection) implements SetWatchesHandler.Client 
   private static final int LONG_QUEUE_BYTES = 2048;
 
   @Override
-  public boolean hasPinged() {
-    return connection.hasPinged();
+  public OptionalLong pingedNanos() {
+    return connection.pingedNanos();
   }
 
   @Override

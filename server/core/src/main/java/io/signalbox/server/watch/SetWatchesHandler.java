@@ -10,6 +10,7 @@ import io.signalbox.server.schema.Watch;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,8 @@ public final class SetWatchesHandler {
 
   /** What the handler needs to know of its connection. */
   public interface Client {
-    boolean hasPinged();
+    /** When its last ping came. */
+    OptionalLong pingedNanos();
 
     /** For how long it has been heard from. */
     long processedNanos();
@@ -63,6 +65,7 @@ public final class SetWatchesHandler {
   private final SessionWatches watches;
   private final CatchUp catchUp;
   private final long timeoutNanos;
+  private final long welcomedNanos;
 
   /** A client that has never had a reply holds no watch. */
   private final boolean hasHadReply;
@@ -89,6 +92,7 @@ public final class SetWatchesHandler {
     this.catchUp = catchUp;
     this.mayListLate = !handshake.hasReadOnlyByte();
     this.timeoutNanos = timeoutNanos;
+    this.welcomedNanos = loop.nowNanos();
     this.hasHadReply = handshake.lastZxidSeen() > 0;
   }
 
@@ -132,7 +136,7 @@ public final class SetWatchesHandler {
       return ((next != null || client.processedNanos() >= timeoutNanos) && presume())
           || hasForeseen;
     }
-    if (client.hasPinged() || (next != null && (hasListed || !mayListLate || !hasHadReply))) {
+    if (hasPinged() || (next != null && (hasListed || !mayListLate || !hasHadReply))) {
       watches.endList(false);
       return true;
     }
@@ -159,6 +163,13 @@ public final class SetWatchesHandler {
               });
     }
     return isPingOverdue;
+  }
+
+  /** A ping that fell due during a slow handshake may overtake a late list, as a request may. */
+  private boolean hasPinged() {
+    OptionalLong pinged = client.pingedNanos();
+    return pinged.isPresent()
+        && (hasListed || !mayListLate || pinged.getAsLong() - welcomedNanos >= timeoutNanos / 6);
   }
 
   private boolean lookAhead() {
