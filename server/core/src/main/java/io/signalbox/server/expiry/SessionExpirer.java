@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -79,13 +80,20 @@ final class SessionExpirer {
     queue.startDue();
   }
 
-  /** Claims some of the slices that the membership table shows to be free after so many ticks. */
-  void consult(Membership membership, long version, int ticks) {
+  /**
+   * Claims some of the slices that the membership table shows to be free after so many ticks.
+   *
+   * @param isOwnShare tells which would be this server's if they were dealt out evenly
+   */
+  void consult(Membership membership, long version, int ticks, IntPredicate isOwnShare) {
     if (!hasStarted) {
       hasStarted = true;
       slices.forEach(slice -> slice.take(membership.claims()[slice.number], version));
     }
     publisher.onTick(membership, version, membership.claims()[0] <= slices.getFirst().ownClaim);
+    // On a slow store all servers' ticks come in the same bursts, and a claim is heard of late. In
+    // an even race one would win most slices, and two would end the same sessions.
+    long headStartNanos = context.transactionRunner().commitTime().nanos();
     List<Slice> free = new ArrayList<>();
     for (Slice slice : slices) {
       long claim = membership.claims()[slice.number];
@@ -98,9 +106,10 @@ final class SessionExpirer {
       }
       if (claim == slice.ownClaim
           && queue.isBusyWith(slice.number)
-          && ageNanos >= CLAIM.toNanos() / 2) {
+          && ageNanos >= CLAIM.toNanos() / 2 - headStartNanos) {
         slice.claim(version);
-      } else if (ageNanos >= CLAIM.toNanos()) {
+      } else if (ageNanos
+          >= CLAIM.toNanos() - (isOwnShare.test(slice.number) ? headStartNanos : 0)) {
         free.add(slice);
       }
     }
