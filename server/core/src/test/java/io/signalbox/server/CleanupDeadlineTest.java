@@ -24,7 +24,8 @@ class CleanupDeadlineTest {
   private static final Duration TIMEOUT = ofSeconds(10);
   private static final Duration PROMISED = TIMEOUT.plusSeconds(5);
 
-  private Rig rig = new Rig(1);
+  private int servers = 1;
+  private Rig rig = new Rig(servers);
 
   /** A commit takes up to two syncs. 1,500 sessions are more than one server's share of a rack. */
   @ParameterizedTest
@@ -32,6 +33,57 @@ class CleanupDeadlineTest {
   void aLostRackGoesInTime(int sessions, int each, int syncMillis) {
     List<Client> rack = owners("/rack", sessions, each);
     rig.store.setSyncTime(ofMillis(syncMillis));
+
+    runUntilPromised(die(rack));
+
+    assertThat(children("/rack")).isZero();
+  }
+
+  /** Its end has been decided with the rack's by then, and waits to be due. */
+  @Test
+  void aSessionThatSpeaksAtTheLastMomentOutlivesItsRack() {
+    List<Client> rack = owners("/rack", 200, 1);
+    Client late = rack.getLast();
+    rig.store.setSyncTime(ofMillis(250));
+    Duration died = die(rack);
+
+    rig.runFor(died.plus(TIMEOUT).plusMillis(500).minus(rig.now()));
+    assertThat(children("/rack")).isEqualTo(200);
+    assertThat(late.connect(0)).isTrue();
+    runUntilPromised(died);
+
+    assertThat(children("/rack")).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "2", "3"})
+  void onSlowDisksServersDoNotEndTheSameSessions(long seed) {
+    servers = 3;
+    rig = new Rig(seed, servers);
+    List<Client> rack = owners("/rack", 600, 1);
+    rig.store.setSyncTime(ofMillis(600));
+    IntStream.range(0, servers)
+        .forEach(i -> rig.server(i).handles().getLast().setExtraDelay(ofMillis(20 * i)));
+    rig.runFor(ofSeconds(3));
+    double before = rig.count("commit.attempts");
+
+    for (Client client : rack) {
+      client.ping();
+      rig.runFor(ofMillis(15));
+      client.cut();
+    }
+    rig.runFor(PROMISED.plusSeconds(1));
+
+    assertThat(children("/rack")).isZero();
+    assertThat(rig.count("commit.attempts") - before).isLessThan(630);
+  }
+
+  /** Each step takes two reads in a row, and only so many steps read at once. */
+  @Test
+  void aRackIsReadBeforeItIsDue() {
+    List<Client> rack = owners("/rack", 800, 1);
+    rig.store.setSyncTime(ofMillis(400));
+    rig.server(0).handles().getLast().setExtraDelay(ofMillis(75));
 
     runUntilPromised(die(rack));
 
@@ -121,7 +173,7 @@ class CleanupDeadlineTest {
   private List<Client> connect(int count) {
     List<Client> clients =
         IntStream.range(0, count).mapToObj(_ -> new Client(rig, 10_000)).toList();
-    clients.forEach(client -> client.beginToConnect(0));
+    IntStream.range(0, count).forEach(i -> clients.get(i).beginToConnect(i % servers));
     clients.forEach(client -> rig.await(client::wasAnswered));
     return clients;
   }

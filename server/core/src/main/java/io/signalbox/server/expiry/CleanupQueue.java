@@ -9,6 +9,7 @@ import io.signalbox.server.txn.CommitTime;
 import io.signalbox.server.txn.Lane;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -42,6 +43,9 @@ final class CleanupQueue {
   /** Sessions of one slice that are looked into in one trip, at one path each. */
   private static final int SORTED_AT_ONCE = 256;
 
+  /** A session that is due this soon is past its timeout, and so hardly ever comes back. */
+  private static final long EARLY_NANOS = ExpiryIndex.SLACK.toNanos();
+
   private enum Kind {
     /** Of the 3.5 s that are left, a late heartbeat may have had two. 24 hide the round trips. */
     OWNER(Lane.TERMINATION, 24, Duration.ofSeconds(1)),
@@ -72,6 +76,9 @@ final class CleanupQueue {
   private final List<Slice> slices =
       IntStream.range(0, ExpiryIndex.SLICES).mapToObj(_ -> new Slice()).toList();
 
+  /** Terminations that were decided before they were due. The budget for reads bounds them. */
+  private List<Runnable> awaitingTick = new ArrayList<>();
+
   CleanupQueue(StoreContext context, StoreClock clock) {
     this.context = context;
     this.clock = clock;
@@ -95,7 +102,15 @@ final class CleanupQueue {
     return slices.get(slice).isBusy();
   }
 
-  void startDue() {
+  /** The clock has moved. */
+  void onTick() {
+    List<Runnable> decided = awaitingTick;
+    awaitingTick = new ArrayList<>();
+    decided.forEach(Runnable::run);
+    startDue();
+  }
+
+  private void startDue() {
     for (Kind kind : Kind.values()) {
       line(kind).startDue();
     }
@@ -131,8 +146,7 @@ final class CleanupQueue {
         Slice slice = slices.get(turn);
         turn = (turn + 1) % slices.size();
         Entry first = slice.waiting(kind).peek();
-        long overdueNanos = first == null ? -1 : -nanosLeft(first.heartbeat);
-        if (overdueNanos >= 0 && underWay < room(overdueNanos)) {
+        if (first != null && mayStart(first.heartbeat)) {
           passed = 0;
           waiting--;
           slice.start(kind, slice.waiting(kind).remove());
@@ -140,6 +154,16 @@ final class CleanupQueue {
           passed++;
         }
       }
+    }
+
+    /** Reading a rack's nodes takes seconds, which a slow store's commits do not leave. */
+    private boolean mayStart(Heartbeat heartbeat) {
+      long leftNanos = nanosLeft(heartbeat);
+      int room = room(Math.max(0, -leftNanos));
+      // A session with no timeout has ended, and another server is at work on it.
+      boolean mayBeEarly =
+          kind == Kind.OWNER && room > kind.fewest && heartbeat.timeoutMillis() > 0;
+      return underWay < room && leftNanos <= (mayBeEarly ? EARLY_NANOS : 0);
     }
 
     private int room(long overdueNanos) {
@@ -254,11 +278,11 @@ final class CleanupQueue {
     }
 
     private void expire(long session, Kind kind, Place place) {
+      long earlyNanos = kind == Kind.OWNER ? EARLY_NANOS : 0;
       SessionTermination.expire(
           context,
-          session,
+          new Silence(session, clock, earlyNanos, task -> awaitingTick.add(task)),
           version,
-          clock::nanosSince,
           kind == Kind.EMPTY,
           place::leave,
           gone -> {

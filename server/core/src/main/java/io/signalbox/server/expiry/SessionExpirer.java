@@ -77,7 +77,7 @@ final class SessionExpirer {
 
   /** The clock has moved. */
   void expireDue() {
-    queue.startDue();
+    queue.onTick();
   }
 
   /**
@@ -93,7 +93,8 @@ final class SessionExpirer {
     publisher.onTick(membership, version, membership.claims()[0] <= slices.getFirst().ownClaim);
     // On a slow store all servers' ticks come in the same bursts, and a claim is heard of late. In
     // an even race one would win most slices, and two would end the same sessions.
-    long headStartNanos = context.transactionRunner().commitTime().nanos();
+    long headStartNanos =
+        Math.min(context.transactionRunner().commitTime().nanos(), CLAIM.toNanos());
     List<Slice> free = new ArrayList<>();
     for (Slice slice : slices) {
       long claim = membership.claims()[slice.number];
@@ -109,7 +110,7 @@ final class SessionExpirer {
           && ageNanos >= CLAIM.toNanos() / 2 - headStartNanos) {
         slice.claim(version);
       } else if (ageNanos
-          >= CLAIM.toNanos() - (isOwnShare.test(slice.number) ? headStartNanos : 0)) {
+          >= CLAIM.toNanos() + (isOwnShare.test(slice.number) ? -headStartNanos : headStartNanos)) {
         free.add(slice);
       }
     }

@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.signalbox.contract.Store;
 import io.signalbox.runtime.Invariant;
 import io.signalbox.server.audit.AuditEvent;
-import io.signalbox.server.schema.ExpiryIndex;
-import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.RangeRead;
 import io.signalbox.server.schema.ReadView;
@@ -25,7 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,12 +48,17 @@ public final class SessionTermination implements UnitOfWork {
   private static final int LOOK_GROWTH = 4;
 
   /** Decides whether a live session ends, and makes the transaction depend on why. */
-  private interface Cause {
+  interface Cause {
     boolean ends(SessionState state, TreeTransaction txn);
 
     /** Whether to clear up after a session that is found to have ended already. */
     default boolean goesOn() {
       return true;
+    }
+
+    /** Runs the task once the last decision to end the session may take effect. */
+    default void whenDue(Runnable task) {
+      task.run();
     }
 
     default boolean isExpiry() {
@@ -160,22 +162,13 @@ public final class SessionTermination implements UnitOfWork {
    */
   static void expire(
       StoreContext context,
-      long session,
+      Silence silence,
       long minVersion,
-      LongUnaryOperator ageNanos,
       boolean seemsEmpty,
       Runnable provedLarge,
       Consumer<OptionalLong> expired) {
-    Cause silence =
-        (state, txn) -> {
-          ExpiryIndex expiry = txn.tables().expiry();
-          expiry.dependOnHeartbeat(session, txn.builder());
-          List<Heartbeat> last = txn.view().get(expiry.heartbeat(session));
-          return !last.isEmpty()
-              && ageNanos.applyAsLong(last.getFirst().versionstamp())
-                  >= ExpiryIndex.lifetimeNanos(state.timeoutMillis());
-        };
-    var termination = new SessionTermination(context, session, minVersion, silence, expired);
+    var termination =
+        new SessionTermination(context, silence.session(), minVersion, silence, expired);
     termination.provedLarge = provedLarge;
     if (seemsEmpty) {
       termination.urgency = Urgency.NO_NODES;
@@ -285,6 +278,15 @@ public final class SessionTermination implements UnitOfWork {
       auditEvents.add(EphemeralDeleter.delete(taken, session, txn));
     }
     return taken.size() == paths.size() && paths.size() < lookItems;
+  }
+
+  @Override
+  public void whenDue(Runnable send) {
+    if (endsSession()) {
+      cause.whenDue(send);
+    } else {
+      send.run();
+    }
   }
 
   @Override

@@ -291,6 +291,8 @@ public final class TransactionRunner {
         finish(group::reportUnchanged);
       } else if (group.transaction() == null) {
         split(group);
+      } else if (key == null && group.works().size() == 1) {
+        group.works().getFirst().whenDue(() -> send(group, null));
       } else {
         send(group, null);
         lookAhead(group);
