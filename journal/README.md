@@ -265,3 +265,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [All greedy clients together filled a server's heap](bug-greedy-clients-together-filled-the-heap.md)
 - [A client's data could pass for a record of the log](bug-client-data-could-pass-for-a-record.md)
 - [A node that returns unwiped can keep writes that force-rejoin gave up](bug-node-keeps-writes-that-force-gave-up.md)
+- [The benchmark's client tried the same dead servers again](bug-benchmark-client-redrew-dead-servers.md)
