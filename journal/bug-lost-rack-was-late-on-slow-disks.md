@@ -9,8 +9,25 @@
 **The fix.** Terminations have [a lane](bug-handshakes-waited-behind-writes.md). `CleanupQueue` divides the sessions that wait by the commits that still fit before their deadline, so it starts 24 on a quick store
 and all of them on a slow one. `EphemeralDeleter` has as many steps under way as make 50 a second. The `ReadBudget` still bounds the memory, at about 2,000 such sessions for each server and commit.
 
-**The cost.** On a store that is slow or behind, other clients feel a lost rack more, and for a shorter time.
+That was not enough on real processes, for two reasons. Just to *read* a rack's nodes took a cold cluster two seconds. So in a crowd a termination is now read and decided up to 1.5 s before its session is due, and
+sent when it is (`Silence`). And all servers' ticks come in the same bursts, so the race for the slices was even: one server won most of them, or two ended the same sessions. Each now has a head start
+of one commit on its own share (`SessionExpirer`).
 
-**What did not do.** A higher floor for the limiter was enough at 250 ms, but not at 500.
+These are the last times at which a read showed an ephemeral, in three runs each. Three store nodes, three servers and the clients shared ten cores, and 3,000 sessions watched the rack.
 
-**The test.** `CleanupDeadlineTest.aLostRackGoesInTime`.
+| Added to each sync | A commit took | Before | With the lanes | Now |
+|---|---|---|---|---|
+| 120 ms | 0.5 s | T + 7.1 to 9.7 s | 3.8 to 4.9 | 2.8 to 3.2 |
+| 250 ms | 0.9 to 1.0 s | 10.4 to 14.7 | 4.2 to 5.4 | 3.1 to 4.4 |
+| 500 ms | 1.6 to 1.8 s | 18.4 to 22.7 | 6.4 to 7.0 | **5.2 to 5.9** |
+
+At 500 ms a commit takes longer than the second for which the deadline is promised. Between 9 and 64 of the 60,000 ephemerals were late. That fits the few terminations that met a conflict: a session is
+due at T + 1.5 s, the clock moves in steps of one sync, and two commits in a row take 3.4 s.
+
+The history checker could not have seen any of this, since it took every gap of 500 ms between writes for an outage. A gap of up to a second now counts against a cleanup, unless it meets a fault other than slow disks.
+
+**The cost.** On a store that is slow or behind, other clients feel a lost rack more, and for a shorter time. On a slow store a dead server's slices wait up to half a second longer.
+
+**What did not do.** A higher floor for the limiter was enough at 250 ms, but not at 500. Four times the budget for reads gained little, since the processors were the limit.
+
+**The tests.** `CleanupDeadlineTest`: `aLostRackGoesInTime`, `aRackIsReadBeforeItIsDue` and `onSlowDisksServersDoNotEndTheSameSessions`.

@@ -93,6 +93,24 @@ class SessionPromisesTest {
   }
 
   @Test
+  void commitsOfUnderASecondExcuseNoLateCleanupUnlessSomethingIsDown() {
+    assertCaught(
+        PROMPT_CLEANUP,
+        (script, lie) -> {
+          ownEphemeral(script);
+          Peer busy = script.open();
+          if (!lie) {
+            script.beginFault(0);
+          }
+          for (long zxid = 100; zxid < 120; zxid++) {
+            script.pass(Duration.ofMillis(800));
+            busy.create("/busy-" + zxid, null, zxid);
+          }
+          script.open().list("/d", 999, "e");
+        });
+  }
+
+  @Test
   void aPartialOutageExcusesItsOwnTimeAndNoMore() {
     assertCaught(
         PROMPT_CLEANUP,

@@ -98,13 +98,15 @@ final class ModelBackend implements Backend {
   private void slowSyncs(Episodes episodes) {
     Duration sync = world.dice().millis(300, 420);
     store.setSyncTime(sync);
-    episodes.begin(
-        "slow syncs",
-        "of " + sync.toMillis() + " ms",
-        0,
-        world.dice().millis(10_000, 25_000),
-        sync.multipliedBy(2),
-        () -> store.setSyncTime(Duration.ZERO));
+    String what =
+        episodes.begin(
+            "slow syncs",
+            "of " + sync.toMillis() + " ms",
+            0,
+            world.dice().millis(10_000, 25_000),
+            sync.multipliedBy(2),
+            () -> store.setSyncTime(Duration.ZERO));
+    episodes.noteSlowDisks(what);
   }
 
   private void cut(Episodes episodes) {

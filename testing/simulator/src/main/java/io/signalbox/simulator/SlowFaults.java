@@ -51,13 +51,18 @@ record SlowFaults(
     List<StoreMachine> victims = shuffled.subList(0, world.dice().from(1, shuffled.size()));
     List<SimulatedDisk> disks = victims.stream().map(victim -> victim.disk).toList();
     disks.forEach(disk -> disk.setSyncTime(world.simulation(), delay));
-    begin(
-        "slow disks",
-        victims.stream().map(victim -> victim.name).toList() + " by " + delay.toMillis() + " ms",
-        () -> disks.forEach(disk -> disk.setSyncTime(world.simulation(), Duration.ZERO)));
+    String what =
+        begin(
+            "slow disks",
+            victims.stream().map(victim -> victim.name).toList()
+                + " by "
+                + delay.toMillis()
+                + " ms",
+            () -> disks.forEach(disk -> disk.setSyncTime(world.simulation(), Duration.ZERO)));
+    episodes.noteSlowDisks(what);
   }
 
-  private void begin(String kind, String victim, Runnable undo) {
-    episodes.begin(kind, victim, 0, world.dice().millis(1000, 20_000), AFTERMATH, undo);
+  private String begin(String kind, String victim, Runnable undo) {
+    return episodes.begin(kind, victim, 0, world.dice().millis(1000, 20_000), AFTERMATH, undo);
   }
 }

@@ -8,6 +8,9 @@ final class Timeline {
   /** If no client has a write acknowledged for this long, the store may have been unable to. */
   private static final long STALL_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** A cleanup is promised for commits of up to this long, so slow disks excuse no shorter gap. */
+  private static final long SLOW_COMMIT_NANOS = Duration.ofSeconds(1).toNanos();
+
   /** What a session may age at either end of an outage, before servers can know of it. */
   private static final long OUTAGE_EDGE_NANOS = Duration.ofMillis(750).toNanos();
 
@@ -17,6 +20,9 @@ final class Timeline {
   private final long[] leastZxidFrom;
   private final Longs acknowledgedNanos = new Longs();
   private final long[] stalledNanosBefore;
+
+  /** The same, less the gaps that were only slow commits. */
+  private final long[] outNanosBefore;
 
   Timeline(Transcript transcript) {
     faults = transcript.faults;
@@ -33,10 +39,23 @@ final class Timeline {
       }
     }
     stalledNanosBefore = new long[acknowledgedNanos.size()];
+    outNanosBefore = new long[acknowledgedNanos.size()];
+    List<Transcript.Fault> harms =
+        faults.stream().filter(it -> !transcript.slowDisks.contains(it.began.what())).toList();
     for (int i = 1; i < stalledNanosBefore.length; i++) {
       long gapNanos = acknowledgedNanos.get(i) - acknowledgedNanos.get(i - 1);
       stalledNanosBefore[i] = stalledNanosBefore[i - 1] + (gapNanos > STALL_NANOS ? gapNanos : 0);
+      boolean isOut = mayBeOutage(acknowledgedNanos.get(i - 1), acknowledgedNanos.get(i), harms);
+      outNanosBefore[i] = outNanosBefore[i - 1] + (isOut ? gapNanos : 0);
     }
+  }
+
+  private static boolean mayBeOutage(long fromNanos, long toNanos, List<Transcript.Fault> harms) {
+    long gapNanos = toNanos - fromNanos;
+    return gapNanos > SLOW_COMMIT_NANOS
+        || (gapNanos > STALL_NANOS
+            && harms.stream()
+                .anyMatch(it -> it.began.nanos() < toNanos && fromNanos < it.endNanos));
   }
 
   /** A zxid no lower than that of anything committed by this time. */
@@ -58,7 +77,11 @@ final class Timeline {
 
   /** The time between two moments in which the store could surely commit. */
   long workingNanos(long fromNanos, long toNanos) {
-    return workingNanosBefore(toNanos) - workingNanosBefore(fromNanos);
+    return nanosBetween(fromNanos, toNanos, stalledNanosBefore);
+  }
+
+  private long nanosBetween(long fromNanos, long toNanos, long[] gapNanosBefore) {
+    return nanosBefore(toNanos, gapNanosBefore) - nanosBefore(fromNanos, gapNanosBefore);
   }
 
   /**
@@ -70,11 +93,13 @@ final class Timeline {
     long resumedNanos = fromNanos;
     for (Transcript.Fault outage : outages) {
       if (outage.began.nanos() < toNanos && outage.endNanos > resumedNanos) {
-        nanos += workingNanos(resumedNanos, Math.max(resumedNanos, outage.began.nanos()));
+        nanos +=
+            nanosBetween(
+                resumedNanos, Math.max(resumedNanos, outage.began.nanos()), outNanosBefore);
         resumedNanos = Math.min(outage.endNanos, toNanos);
       }
     }
-    return nanos + workingNanos(resumedNanos, toNanos);
+    return nanos + nanosBetween(resumedNanos, toNanos, outNanosBefore);
   }
 
   /** The latest that a heartbeat can have reached the store, if it left a server in this span. */
@@ -107,12 +132,11 @@ final class Timeline {
     return faults.stream().anyMatch(fault -> nanos < fault.endNanos);
   }
 
-  private long workingNanosBefore(long nanos) {
+  private long nanosBefore(long nanos, long[] gapNanosBefore) {
     int last = acknowledgedNanos.countUpTo(nanos) - 1;
     long lastNanos = acknowledgedNanos.get(last);
     boolean stalled =
-        last + 1 == acknowledgedNanos.size()
-            || stalledNanosBefore[last + 1] > stalledNanosBefore[last];
-    return (stalled ? lastNanos : nanos) - stalledNanosBefore[last];
+        last + 1 == acknowledgedNanos.size() || gapNanosBefore[last + 1] > gapNanosBefore[last];
+    return (stalled ? lastNanos : nanos) - gapNanosBefore[last];
   }
 }
