@@ -11,7 +11,7 @@ and all of them on a slow one. `EphemeralDeleter` has as many steps under way as
 
 That was not enough on real processes, for two reasons. Just to *read* a rack's nodes took a cold cluster two seconds. So in a crowd a termination is now read and decided up to 1.5 s before its session is due, and
 sent when it is (`Silence`). And all servers' ticks come in the same bursts, so the race for the slices was even: one server won most of them, or two ended the same sessions. Each now has a head start
-of one commit on its own share (`SessionExpirer`).
+of one commit, or at least one tick, on its own share (`SessionExpirer`).
 
 These are the last times at which a read showed an ephemeral, in three runs each. Three store nodes, three servers and the clients shared ten cores, and 3,000 sessions watched the rack.
 
@@ -26,7 +26,7 @@ due at T + 1.5 s, the clock moves in steps of one sync, and two commits in a row
 
 The history checker could not have seen any of this, since it took every gap of 500 ms between writes for an outage. A gap of up to a second now counts against a cleanup, unless it meets a fault other than slow disks.
 
-**The cost.** On a store that is slow or behind, other clients feel a lost rack more, and for a shorter time. On a slow store a dead server's slices wait up to half a second longer.
+**The cost.** On a store that is slow or behind, other clients feel a lost rack more, and for a shorter time. A dead server's slices wait a tenth of a second longer, and on a slow store up to half a second.
 
 **What did not do.** A higher floor for the limiter was enough at 250 ms, but not at 500. Four times the budget for reads gained little, since the processors were the limit.
 

@@ -34,8 +34,11 @@ import java.util.stream.IntStream;
  * expiry.
  */
 final class SessionExpirer {
-  /** How long a claim lasts, and so how long a slice waits when its expirer has died. */
+  /** How long a claim lasts, and so about how long a slice waits when its expirer has died. */
   private static final Duration CLAIM = Duration.ofSeconds(1);
+
+  /** One tick, which is how far apart two servers may find the same slice free. */
+  private static final Duration MIN_HEAD_START = Duration.ofMillis(100);
 
   /** Whoever is due this soon after a scan is remembered. It outlasts a missed claim. */
   private static final Duration LOOK_AHEAD = Duration.ofMillis(2500);
@@ -94,7 +97,10 @@ final class SessionExpirer {
     // On a slow store all servers' ticks come in the same bursts, and a claim is heard of late. In
     // an even race one would win most slices, and two would end the same sessions.
     long headStartNanos =
-        Math.min(context.transactionRunner().commitTime().nanos(), CLAIM.toNanos());
+        Math.clamp(
+            context.transactionRunner().commitTime().nanos(),
+            MIN_HEAD_START.toNanos(),
+            CLAIM.toNanos());
     List<Slice> free = new ArrayList<>();
     for (Slice slice : slices) {
       long claim = membership.claims()[slice.number];
