@@ -6,6 +6,7 @@
 
 **Cause.** Its patience ran out while it heard nobody, so it gave up in the very tick in which it first asked.
 
-**Fix.** The count begins again whenever a holder of the section comes back, and stands at zero while the node's own disk keeps it from asking. A peer that is heard and never answers still leads to a copy.
+**Fix.** The count begins again whenever a holder of the section comes back, and stands at zero while the node's own disk keeps it from asking.
+That was not enough for a link that passes reports and loses large packets. So a node copies only once some holder has denied the section, or none has answered for five minutes.
 
-**Test.** `CatchingUpTest.aReplicaThatIsCutOffWhileItFetchesCopiesNothing`.
+**Test.** `CatchingUpTest.aReplicaThatIsCutOffWhileItFetchesCopiesNothing` and `aReplicaWhosePeersAreHeardButDoNotAnswerKeepsItsData`.

@@ -9,6 +9,7 @@ import io.signalbox.contract.Transaction;
 import io.signalbox.store.protocol.StoreTuning;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,6 +85,26 @@ class CatchingUpTest {
       cluster.network.reset(SimulatedCluster.host(node), SimulatedCluster.host(behind));
     }
     cluster.network.healAll();
+    story.awaitCaughtUp();
+
+    assertThat(cluster.disks[behind].list()).noneMatch(name -> name.startsWith("partition-"));
+    story.assertNothingLost();
+  }
+
+  /** As when a link passes their reports, and loses their large packets. */
+  @Test
+  void aReplicaWhosePeersAreHeardButDoNotAnswerKeepsItsData() {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    SimulatedCluster cluster = story.cluster;
+    int behind = (story.leader() + 1) % 3;
+    cluster.losePower(behind);
+    story.write(100);
+    story.letPass(500);
+    for (int peer : List.of((behind + 1) % 3, (behind + 2) % 3)) {
+      cluster.loops(peer).get("store-reads").stall(Duration.ofSeconds(30));
+    }
+    cluster.start(behind);
+    story.letPass(30_000);
     story.awaitCaughtUp();
 
     assertThat(cluster.disks[behind].list()).noneMatch(name -> name.startsWith("partition-"));

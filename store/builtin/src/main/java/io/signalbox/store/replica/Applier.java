@@ -35,6 +35,9 @@ final class Applier {
 
   private static final int STUCK_TICKS = 60;
 
+  /** And if no holder answers at all. A link that loses their answers would lose a copy too. */
+  private static final int UNANSWERED_TICKS = 6000;
+
   private final NodeContext context;
   private final EntryList log;
   private final LocalPartitions localPartitions;
@@ -357,7 +360,9 @@ final class Applier {
 
   private void unblock(ApplyStep.Part part, GossipView view) {
     boolean isNowhere = fetcher.isNowhere(part);
-    if (!(isNowhere && askedTicks >= DENIED_TICKS) && askedTicks < STUCK_TICKS) {
+    int patience =
+        isNowhere ? DENIED_TICKS : fetcher.isDenied(part) ? STUCK_TICKS : UNANSWERED_TICKS;
+    if (askedTicks < patience) {
       return;
     }
     long round = part.step().round();

@@ -73,6 +73,11 @@ final class SectionFetcher {
         && peers(part).allMatch(denied::contains);
   }
 
+  /** Whether some holder has said that it does not have the section. */
+  boolean isDenied(ApplyStep.Part part) {
+    return first.equals(Optional.of(part.id)) && !denied.isEmpty();
+  }
+
   /** Starts a search soon, if anything is lacking. */
   void advance() {
     if (state == State.IDLE && lookahead.lacking().findFirst().isPresent()) {
