@@ -13,7 +13,7 @@ A ping shows that, and for the C client, which sends none while it waits, so doe
 We did not simply hang up at the first write, because an application that resumes with a saved password would then see a connection loss, which it does not with ZooKeeper. Nor can a zxid of zero excuse a handshake: a client that has had no reply yet sends the same.
 
 **Cost.** After a suspect handshake the first write waits for up to T/3. A client that keeps sending meanwhile gets `CONNECTIONLOSS` after a second, and reconnects. That can meet a client which missed a handshake's answer, or uses an old saved password.
-A hand-written client that neither takes new passwords nor pings is hung up on in that case. The comparison with ZooKeeper had one, and it now takes them.
+A hand-written client that neither takes new passwords nor pings is hung up on in that case. The comparison with ZooKeeper and `BadRequestTest` had such clients, which now take them.
 Passwords have 96 secret bits, where they had 128. They change only from format 0.3 on, and never for a session that can go back to ZooKeeper. Those are judged by the zxid alone, which is as safe, but suspects every client that had no reply on its last connection.
 
 **Tests.** `AbsenceTest`, from `aHeldWriteDoesNotHappenAfterTheNewConnectionHasOnlyRead` on. The simulator's `ImpatientClient` now sends a write behind every handshake.

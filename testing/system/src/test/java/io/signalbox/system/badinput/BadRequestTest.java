@@ -378,10 +378,12 @@ class BadRequestTest extends BesideABystander {
         if (!answers.getLast().equals("OK") && !isOpen(client)) {
           client.close();
           client = RawClient.connect(server);
-          assertThat(client.handshake(RawClient.resume(session, 0)))
+          var resumed = client.handshake(RawClient.resume(session, 0));
+          assertThat(resumed)
               .as("the session after " + request.name)
               .map(ConnectResponse::getSessionId)
               .contains(session.getSessionId());
+          session = resumed.orElseThrow();
         }
       }
       client.closeSession();
