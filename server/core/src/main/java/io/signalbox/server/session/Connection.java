@@ -468,6 +468,7 @@ final class Connection implements Link.Receiver {
 
   void close() {
     if (state != State.CLOSED) {
+      boolean owesLastReply = retiring || state == State.CLOSING;
       state = State.CLOSED;
       liveness.close();
       backlog.clear();
@@ -475,7 +476,7 @@ final class Connection implements Link.Receiver {
       registry.noteWaiting(-waitingBytes);
       inbox.forEach(waiting -> audit().abandoned(waiting.call));
       account.close();
-      if (link.unsentBytes() <= 2 * Link.MAX_UNSENT_BYTES || retiring) {
+      if (link.unsentBytes() <= 2 * Link.MAX_UNSENT_BYTES || owesLastReply) {
         link.close();
       } else {
         // A closed link would keep these bytes, and no budget would count them.
