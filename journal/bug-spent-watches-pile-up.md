@@ -10,4 +10,7 @@
 
 **The cost.** One commit at such a reconnect, ahead of the first request.
 
+**What is left.** Go and Node.js send no list if they hold no watch, and only their first ping shows that. To guess sooner could drop a watch whose list is late, and lose its event.
+So a client that never lists and never stays for T/3 sheds nothing. `spentWatchesGoEvenIfGoNeverStaysUntilItsFirstPing` is expected to fail.
+
 **The test.** `EventRetentionTest.spentWatchesGoHoweverShortTheConnections`.

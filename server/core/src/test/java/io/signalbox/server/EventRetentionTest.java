@@ -183,6 +183,12 @@ class EventRetentionTest {
   }
 
   @Test
+  @ExpectedToFail("Only its list or its first ping shows which watches such a client holds")
+  void spentWatchesGoEvenIfGoNeverStaysUntilItsFirstPing() {
+    spentWatchesGoHoweverShortTheConnections(true, 2);
+  }
+
+  @Test
   void savedEventsGoOnceAReplyHasLongFollowedThem() {
     watcher.must(get("/a", true), set("/a", "v"));
     rig.runFor(ofSeconds(300));
