@@ -133,6 +133,28 @@ class MemoryBudgetTest {
     assertThat(honest.outcomes(longWatches(120))).containsOnly(NO_NODE);
   }
 
+  /** The sessions would leave 24 MB of watches, and each has no more than anybody may. */
+  @Test
+  void aFloodOfAbandonedSessionsCannotFillTheStoreWithAFewWatchesEach() {
+    String padding = "/" + "x".repeat(440);
+    for (int round = 0; round < 40; round++) {
+      List<Client> flood = Stream.generate(() -> new Client(rig, 40_000)).limit(100).toList();
+      flood.forEach(client -> client.beginToConnect(0));
+      rig.await(() -> flood.stream().allMatch(Client::wasAnswered));
+      flood.forEach(client -> client.send(exists(padding + client.session, true)));
+      rig.runFor(ofMillis(100));
+      flood.forEach(Client::cut);
+    }
+
+    assertThat(rig.keys(key -> key.startsWith("D/xxx"))).hasSizeBetween(2000, 3000);
+    assertThat(honest.outcomes(longWatches(10))).containsOnly(NO_NODE);
+    honest.cut();
+    assertThat(honest.connect(0)).isTrue();
+    assertThat(honest.outcomes(longWatches(10))).containsOnly(NO_NODE);
+    rig.runFor(ofSeconds(50));
+    assertThat(rig.connect(0).outcomes(exists("/absent", true))).containsExactly(NO_NODE);
+  }
+
   @Test
   void aSessionThatComesBackPaysOnceAndOneThatHasMovedCeasesToPay() {
     Client mover = rig.connect(0);

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -12,6 +13,10 @@ import java.util.concurrent.atomic.AtomicLong;
  * since a single cache of a large tree may need more than a loop's part. A share outlasts its
  * connection for as long as its subscriptions may lie in the store, so the servers' budgets
  * together bound the store's watches too.
+ *
+ * <p>The few watches that any session may have are counted apart once they are abandoned, or a
+ * flood of sessions would leave no room for those that are being served. While they take half the
+ * capacity, connections that come meanwhile can keep their sessions' watches, but add none.
  */
 public final class WatchBudget {
   /** What a watch takes in a server's tables, besides its path. */
@@ -39,7 +44,12 @@ public final class WatchBudget {
   private final AtomicLong closedBytes = new AtomicLong();
 
   private final Map<Long, Share> bySession = new ConcurrentHashMap<>();
+  private final Map<Long, Remnant> remnants = new ConcurrentHashMap<>();
+  private final AtomicLong remnantBytes = new AtomicLong();
   private final Counter refused;
+
+  /** A small share that a session's connection of this epoch has left in the store. */
+  private record Remnant(long epoch, long bytes) {}
 
   WatchBudget(long capacityBytes, StoreAlarm alarm, MeterRegistry meters) {
     this.capacityBytes = capacityBytes;
@@ -79,6 +89,7 @@ public final class WatchBudget {
     private final long session;
     private final long epoch;
     private final AtomicLong charged = new AtomicLong();
+    private final boolean cameInFlood = isFlooded();
 
     /** It is charged at least this until it has read all of the session's subscriptions. */
     private long inheritedBytes;
@@ -94,7 +105,10 @@ public final class WatchBudget {
     /** Whether the session may go on to have so many, which includes new ones. */
     public boolean mayGrowTo(long watches, long pathChars) {
       long wanted = weigh(watches, pathChars);
-      boolean fits = isFair(wanted) && (wanted <= MAX_SMALL_BYTES || !alarm.isRaised());
+      boolean fits =
+          isFair(wanted)
+              && (wanted <= MAX_SMALL_BYTES || !alarm.isRaised())
+              && !(cameInFlood && isFlooded());
       refused.increment(fits ? 0 : 1);
       return fits;
     }
@@ -133,6 +147,19 @@ public final class WatchBudget {
       closedBytes.addAndGet(bytesAtClose);
     }
 
+    /** Releases a small share, and counts it apart until the task that it returns is run. */
+    public Optional<Runnable> abandon() {
+      Remnant remnant = new Remnant(epoch, charged.get());
+      release();
+      if (remnant.bytes <= 0) {
+        return Optional.empty();
+      }
+      Remnant earlier = remnants.put(session, remnant);
+      remnantBytes.addAndGet(remnant.bytes - (earlier == null ? 0 : earlier.bytes));
+      return Optional.of(
+          () -> remnantBytes.addAndGet(remnants.remove(session, remnant) ? -remnant.bytes : 0));
+    }
+
     /** For good. */
     public void release() {
       closedBytes.addAndGet(-bytesAtClose);
@@ -154,6 +181,10 @@ public final class WatchBudget {
     private boolean isFair(long wanted) {
       return FairShare.admits(wanted, usedWith(wanted), capacityBytes);
     }
+  }
+
+  private boolean isFlooded() {
+    return remnantBytes.get() > capacityBytes / 2;
   }
 
   private long countedBytes() {

@@ -85,7 +85,8 @@ final class Session implements FeedReader.Listener {
     boolean isResumed = handshake.sessionId() != 0;
     this.feedReader = feedReader;
     this.share = connection.registry().watchBudget().newShare(lease.session(), lease.epoch());
-    this.abandoned = new AbandonedWatches(context, lease.session(), lease.epoch(), share);
+    Duration timeout = Duration.ofNanos(lease.timeoutNanos());
+    this.abandoned = new AbandonedWatches(context, lease.session(), lease.epoch(), timeout, share);
     this.watches = new SessionWatches(feedReader, this, share);
     this.context = context;
     this.connection = connection;

@@ -28,12 +28,16 @@ public final class AbandonedWatches {
   private final long session;
   private final WatchBudget.Share share;
   private final long ownEpoch;
+  private final Duration timeout;
   private long lastEpoch;
   private long lastEpochNanos;
   private boolean hasBegun;
   private Loop.@Nullable Timer nextLook;
+  private Runnable forgetRemnant = () -> {};
 
-  public AbandonedWatches(StoreContext context, long session, long epoch, WatchBudget.Share share) {
+  public AbandonedWatches(
+      StoreContext context, long session, long epoch, Duration timeout, WatchBudget.Share share) {
+    this.timeout = timeout;
     this.context = context;
     this.session = session;
     this.share = share;
@@ -43,15 +47,31 @@ public final class AbandonedWatches {
 
   /** The connection has stopped listening. Only the first call counts. */
   public void begin() {
-    if (!hasBegun) {
-      hasBegun = true;
+    if (hasBegun) {
+      return;
+    }
+    hasBegun = true;
+    if (share.isSmall()) {
+      share.abandon().ifPresent(this::forgetAfterExpiry);
+    } else {
       lookAfter(MAX_PAUSE);
     }
+  }
+
+  /** So small a share is not worth a read. */
+  private void forgetAfterExpiry(Runnable forget) {
+    Loop.Timer timer = context.loop().schedule(timeout.plus(Limits.VERSION_LIFETIME), forget);
+    forgetRemnant =
+        () -> {
+          timer.cancel();
+          forget.run();
+        };
   }
 
   /** The session has been closed, so its watches are gone or soon will be. */
   public void noteClosed() {
     begin();
+    forgetRemnant.run();
     if (nextLook != null) {
       nextLook.cancel();
       share.noteClosed();
