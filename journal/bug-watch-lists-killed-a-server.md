@@ -11,4 +11,7 @@ twice is dropped when the call is decoded.
 
 **Cost.** A multi of very many tiny steps counts for up to three times as much, so a server that is short of memory hangs up on its sender sooner.
 
-**Test.** `MemoryBudgetTest.aRequestCountsForWhatItBecomes`.
+**Attempts to break it.** The server lived, but `bench greedy --kinds watch-lists` failed. To decode the lists made it lag, and as they exceeded no budget, it shed honest sessions for that.
+Huge requests that crowd a loop's inboxes now count as backpressure, during which nobody is shed.
+
+**Tests.** `MemoryBudgetTest.aRequestCountsForWhatItBecomes` and `SheddingTest.nobodyIsShedForALagThatLongWatchListsCause`.

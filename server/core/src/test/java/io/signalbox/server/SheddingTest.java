@@ -16,6 +16,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -190,6 +191,19 @@ class SheddingTest {
     List<Client> greedy = greedyClients();
     connect(0, 600, true);
     readGreedily(greedy, 20);
+
+    assertThat(moves()).isZero();
+  }
+
+  @Test
+  void nobodyIsShedForALagThatLongWatchListsCause() {
+    IntStream.range(0, SERVERS).forEach(server -> connect(server, 300, true));
+    List<String> paths = Collections.nCopies(10_000, "/" + "p".repeat(95));
+    List<Client> greedy = greedyClients();
+    starve(0, ofSeconds(20));
+
+    greedy.forEach(each -> each.send(each.setWatches(List.of(), paths, List.of())));
+    run(ofSeconds(20));
 
     assertThat(moves()).isZero();
   }

@@ -6,6 +6,7 @@ import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.config.ClientLimits;
+import io.signalbox.server.limits.Backpressure;
 import io.signalbox.server.limits.BufferBudget;
 import io.signalbox.server.limits.ClientWork;
 import io.signalbox.server.limits.FairShare;
@@ -57,12 +58,15 @@ public final class ConnectionRegistry {
    */
   private static final int MIN_INBOX_BYTES = 8 * 1024;
 
+  private static final int MIN_HUGE_CALL_BYTES = 1 << 20;
+
   /** Each of {@link Liveness}'s probes keeps a loop and its network busy for some milliseconds. */
   private static final int MAX_PROBES = 4;
 
   private record Verdict(byte[] acl, Credentials watcher, boolean isVisible) {}
 
   private final Loop loop;
+  private final Backpressure backpressure;
   private final Set<Connection> connections = new LinkedHashSet<>();
 
   /** Those that have not sent their handshake, oldest first. */
@@ -101,6 +105,7 @@ public final class ConnectionRegistry {
             context.meters());
     this.work = new ClientWork(context, buffers, server);
     this.watchBudget = server.watches();
+    this.backpressure = server.backpressure();
     this.tooLong = context.meters().counter("signalbox.requests.oversized");
     this.nextComplaintNanos = loop.nowNanos();
   }
@@ -189,6 +194,10 @@ public final class ConnectionRegistry {
   /** Calls have begun to wait, or with a negative weight have ceased to. */
   void noteWaiting(long weightBytes) {
     waitingBytes += weightBytes;
+    if (weightBytes > MIN_HUGE_CALL_BYTES && waitingBytes > INBOX_POOL_BYTES / 2) {
+      // Their decoding makes the loop lag, even if no budget is exceeded.
+      backpressure.note();
+    }
   }
 
   /** A client cannot tell why its connection has closed, so the operator must be able to. */
