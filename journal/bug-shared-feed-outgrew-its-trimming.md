@@ -11,4 +11,8 @@ Each clears its own stretch of the feed together with the histories, so no histo
 
 **What is left.** One loop still reads every entry once more in order to trim it, but every server's tail has had to read them all at the writers' pace too.
 
-**Test.** `HighFanOutWatchTest.theSharedFeedIsTrimmedInStepsThatOverlap`.
+**Attempts to break it.** It held. The test that first showed the bug in virtual time still fails, but it took every set for a logged change. On slow disks its watchers could not arm their watches
+as fast as those were spent, and only 30,000 of the 84,000 sets that it measured reached the feed, which shrank meanwhile. `SharedFeedGrowthTest` keeps its disks, its timeouts and its limit, under a load
+of which all is logged, and fails on the old trimming.
+
+**Tests.** `SharedFeedGrowthTest` and `HighFanOutWatchTest.theSharedFeedIsTrimmedInStepsThatOverlap`.

@@ -71,15 +71,17 @@ class LargeAclTest {
   /** They are trimmed on the loop that keeps time, which also expires sessions. */
   @Test
   void oldChangesAreReadAFewAtATimeToBeTrimmed() {
-    owner.must(create("/a", PERSISTENT), setAcl("/a", LARGE), addWatch("/a", false));
+    // The ACL sends them to the shared feed but is stored once, so the path is what makes them large.
+    String path = "/" + "p".repeat(8190);
+    owner.must(create(path, PERSISTENT), setAcl(path, LARGE), addWatch(path, false));
     owner.cut();
     Client writer = rig.connect(0);
-    Op sets = multi(Collections.nCopies(100, set("/a", "")).toArray(Op[]::new));
-    IntStream.range(0, 10).forEach(_ -> writer.must(sets));
+    Op sets = multi(Collections.nCopies(100, set(path, "")).toArray(Op[]::new));
+    IntStream.range(0, 30).forEach(_ -> writer.must(sets));
     writer.must(Client.close());
 
     long mostBytes = 0;
-    while (rig.count("feeds.trimmed") < 1000) {
+    while (rig.count("feeds.trimmed") < 3000) {
       long before = rig.store.scannedBytes();
       double trimmed = rig.count("feeds.trimmed");
       assertThat(rig.simulation.runUntil(() -> rig.count("feeds.trimmed") > trimmed, ofMinutes(2)))
