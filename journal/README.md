@@ -266,3 +266,6 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A client's data could pass for a record of the log](bug-client-data-could-pass-for-a-record.md)
 - [A node that returns unwiped can keep writes that force-rejoin gave up](bug-node-keeps-writes-that-force-gave-up.md)
 - [The benchmark's client tried the same dead servers again](bug-benchmark-client-redrew-dead-servers.md)
+- [A store past its second mark kept locks alive](bug-an-overfull-store-kept-locks.md)
+- [Deletes of long paths got past the second mark](bug-deletes-of-long-paths-passed-the-second-mark.md)
+- [A flood of sessions with a few watches each filled the store](bug-a-flood-of-small-sessions-filled-the-store.md)

@@ -20,5 +20,7 @@ a client's request gets `QUOTAEXCEEDED`, and a cleanup waits for trimming. Ticks
 **Cost.** References need the format of 0.3. Until that is confirmed only the second mark protects a store, and only under a leader of 0.3. A write that fires a watch under a long ACL
 makes one more read, and a server waits for one read when it meets a new one.
 
+**Attempts to break it.** Two succeeded: [the second mark kept locks alive](bug-an-overfull-store-kept-locks.md), and [long paths got past it](bug-deletes-of-long-paths-passed-the-second-mark.md).
+
 **Tests.** `AmplificationTest`, from `aParentsLongAclIsStoredOnceHoweverItsChildrenGo` on; the servers' `FullStoreTest.farPastItsMark...`; the store's
 `FullStoreTest.whatIsDeferrableStopsAtASecondMarkThatARestartDoesNotRaise`.

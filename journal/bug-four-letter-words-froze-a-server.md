@@ -11,4 +11,6 @@ meanwhile. Every asker's socket still needs a copy, so a text of over 1 kB goes 
 
 **Cost.** With 15,000 connections, a word that follows another waits for up to 0.3 s. During a flood of `cons`, an operator's `cons` may be turned away too.
 
+**Attempts to break it.** It held. Beside `bench greedy --kinds words`, which was given 53,000 answers, an honest request waited 0.3 s at most. An asker that does not read keeps its copy for only 2 s.
+
 **Tests.** `ServerAdminTest.aCrowdOfAskersSharesAFewCensuses`, `SharedAnswerTest`.

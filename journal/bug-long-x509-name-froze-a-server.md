@@ -10,4 +10,6 @@
 fifteen kinds of awkward name all took under 0.5 ms. Parsing stops once an ACL's ids pass 64 kB, and duplicates are found by sorting, because a client can make
 entries' hashes collide. Imported ACLs are not parsed, and load as before.
 
+**Attempts to break it.** It held, under `bench greedy --kinds long-names` too. The slowest of five more kinds of name took 0.1 µs a character.
+
 **Test.** `LargeAclTest.anX509NameThatNobodyCouldProveIsRefusedUnread`.

@@ -11,4 +11,6 @@ shows the name that it adds. A digest's user name is left out, also in the conso
 
 **What is left.** A line still takes some 20 times the bytes of the shortest request, so enough separate requests rotate the log, as they must.
 
+**Attempts to break it,** by reading only. A multi whose client hangs up still gets a line for each step, as it may have happened. That is no more than separate requests get.
+
 **Tests.** `AuditTest.aRefusedMultiTakesAFewShortLinesWhoeverSendsIt` and `aSecretWithoutAUserNameIsNotShown`.

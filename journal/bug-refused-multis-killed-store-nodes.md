@@ -12,4 +12,6 @@ A large multi of deletes frees more than its receipt takes, and so always passes
 
 **Cost.** The compressed form needs the format of 0.3. A pipeline of refused writes and large reads takes more commits.
 
+**Attempts to break it.** It held. Beside `bench greedy --kinds refused-multis` an honest request waited 0.9 s at most.
+
 **Tests.** `AmplificationTest.whatChangesNothingLeavesASmallReceipt` and `aRefusedMultiIsAnsweredFromItsReceiptIfTheOutcomeIsLost`.

@@ -15,6 +15,7 @@ import io.signalbox.server.txn.ReadBudget;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
 import io.signalbox.server.txn.Urgency;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Deletes the ephemerals of a session that has ended, several bounded steps at a time. It can get
  * no new ones, and each delete checks its node's owner, so the steps need not wait for each other.
+ *
+ * <p>A node for whose events the store has no room is passed over, so that it holds up no other. At
+ * the end one such node is tried again and again, and once it has gone the caller starts afresh.
  */
 final class EphemeralDeleter {
   /** Enough that the loop has a step to decide while others are at the store. */
@@ -38,6 +42,8 @@ final class EphemeralDeleter {
    * deleting the same nodes, and smaller steps are then the only way past it.
    */
   static final int MAX_ATTEMPTS_WHOLE = 3;
+
+  private static final Duration PAUSE_FOR_ROOM = Duration.ofSeconds(1);
 
   private final StoreContext context;
   private final long session;
@@ -56,13 +62,15 @@ final class EphemeralDeleter {
   private boolean listedAll;
   private int steps;
   private boolean hasConflicted;
+  private Urgency urgency = Urgency.MANY_NODES;
+  private @Nullable String passedOver;
 
   /**
    * @param version shows the session ended
    * @param stepped how many nodes the termination's own step had room for
    * @param hasConflicted whether the termination has, so that the steps ignore watches from the
    *     start
-   * @param finished gets a version that shows none of its ephemerals
+   * @param finished gets a version that shows none of its ephemerals, but for any passed over
    */
   EphemeralDeleter(
       StoreContext context,
@@ -111,7 +119,12 @@ final class EphemeralDeleter {
   }
 
   void advance() {
-    if (listedAll && steps == 0) {
+    if (listedAll && steps == 0 && passedOver != null) {
+      Step again = new Step(List.of(passedOver), false);
+      passedOver = null;
+      urgency = Urgency.NO_NODES;
+      context.loop().schedule(PAUSE_FOR_ROOM, () -> begin(again));
+    } else if (listedAll && steps == 0) {
       finished.accept(version);
     } else if (!listedAll && !listing && steps < maxSteps()) {
       listing = true;
@@ -132,7 +145,7 @@ final class EphemeralDeleter {
   }
 
   private void submit(long maxBytes, UnitOfWork work) {
-    var need = new ReadBudget.Need(Urgency.MANY_NODES, listed, maxBytes);
+    var need = new ReadBudget.Need(urgency, listed, maxBytes);
     context.transactionRunner().submitWithin(need, work);
   }
 
@@ -199,6 +212,8 @@ final class EphemeralDeleter {
     private List<String> paths;
     private boolean holdsUpListing;
     private int attempts;
+    private boolean lacksRoom;
+    private @Nullable String deferred;
     private @Nullable AuditEvent deleted;
 
     Step(List<String> paths, boolean holdsUpListing) {
@@ -231,7 +246,21 @@ final class EphemeralDeleter {
       }
       txn.raceAcls(races);
       txn.nextSlot();
-      deleted = delete(paths, session, txn);
+      deferred = null;
+      List<String> due = new ArrayList<>(paths.size());
+      for (String path : paths) {
+        if (lacksRoom && new DeleteEphemeral(path).isDeferrable(txn, session)) {
+          deferred = path;
+        } else {
+          due.add(path);
+        }
+      }
+      deleted = delete(due, session, txn);
+    }
+
+    @Override
+    public void foundNoRoom() {
+      lacksRoom = true;
     }
 
     @Override
@@ -250,6 +279,7 @@ final class EphemeralDeleter {
     public void done(long committed) {
       version = Math.max(version, committed);
       context.settings().audit().record(requireNonNull(deleted));
+      passedOver = deferred == null ? passedOver : deferred;
       steps--;
       advance();
     }

@@ -47,6 +47,12 @@ public final class SessionTermination implements UnitOfWork {
   /** If that scan does not reach the last ephemeral, the next is this many times longer. */
   private static final int LOOK_GROWTH = 4;
 
+  /**
+   * What a session's end counts as freeing, for its own rows. So a few locks go however full the
+   * store is, however deep they lie and whoever watches them.
+   */
+  private static final int SESSION_BYTES = 2048;
+
   /** Decides whether a live session ends, and makes the transaction depend on why. */
   interface Cause {
     boolean ends(SessionState state, TreeTransaction txn);
@@ -228,6 +234,7 @@ public final class SessionTermination implements UnitOfWork {
     }
     txn.raceAcls(aclRaces);
     txn.nextSlot();
+    txn.builder().free(state.live() ? SESSION_BYTES : 0);
     boolean ownsNothing = removeEphemerals(txn);
     progress = ownsNothing ? Progress.FINISHED : Progress.UNFINISHED;
     List<Watch> watches =
@@ -266,8 +273,8 @@ public final class SessionTermination implements UnitOfWork {
     ReadView view = txn.view();
     List<String> paths = view.get(firstEphemerals(txn));
     if (attempts > EphemeralDeleter.MAX_ATTEMPTS_WHOLE) {
-      // Somebody keeps deleting them first. An EphemeralDeleter can separate the contended ones
-      // from the rest.
+      // Somebody keeps deleting them first, or the store has no room for their events. An
+      // EphemeralDeleter can separate those at fault from the rest.
       return paths.isEmpty();
     }
     List<String> taken = EphemeralDeleter.fitting(paths, context);

@@ -157,6 +157,7 @@ public final class NodeReaper {
     private final Reap reap;
     private final AclRaces aclRaces = new AclRaces();
     private boolean reaps;
+    private boolean lacksRoom;
 
     Visit(Pass pass, Candidate candidate) {
       this.pass = pass;
@@ -212,6 +213,22 @@ public final class NodeReaper {
     @Override
     public void shrink() {
       throw new IllegalStateException("one delete fits in a transaction");
+    }
+
+    @Override
+    public void foundNoRoom() {
+      lacksRoom = true;
+    }
+
+    @Override
+    public boolean shouldRetry() {
+      return !lacksRoom;
+    }
+
+    /** The next pass meets the candidate again. */
+    @Override
+    public void dropped() {
+      pass.visited(0);
     }
 
     @Override

@@ -31,7 +31,7 @@ import java.util.Map;
 /** The tree in the store: nodes, each one's list of children, and each session's ephemerals. */
 public final class Nodes {
   /** What a node takes in a store besides its path, its ACL and its data. */
-  private static final int OVERHEAD_BYTES = 400;
+  private static final int OVERHEAD_BYTES = 200;
 
   /** Data up to this size comes with the Stat. More would slow every look at a big node. */
   public static final int MAX_INLINE_BYTES = 16 * 1024;
@@ -199,19 +199,29 @@ public final class Nodes {
     if (after.outgrows(before)) {
       into.grow();
     }
-    into.free(storedBytes(path, before) - storedBytes(path, after));
+    into.free(freedBytes(path, before, after));
     NodeCounts.note(path, before, after, into);
     quotas.noteChange(path, before, after, into);
   }
 
-  /** About what a node takes in a store, where its path is in two keys or three. */
-  private static long storedBytes(String path, Node node) {
-    return node.exists()
-        ? OVERHEAD_BYTES
-            + 3L * path.length()
-            + node.identity().acl().length
-            + Math.max(0, node.content().length())
-        : 0;
+  /**
+   * It must not be rated high, or deletes could exhaust a store. That keeps a group's name once, so
+   * a node has one copy of its path, its name in the parent's list, and a path in its owner's.
+   */
+  private static long freedBytes(String path, Node before, Node after) {
+    if (!before.exists()) {
+      return 0;
+    }
+    int dataBytes = Math.max(0, before.content().length());
+    if (after.exists()) {
+      return Math.max(0, dataBytes - Math.max(0, after.content().length()));
+    }
+    long copies = before.identity().owner() == 0 ? 1 : 2;
+    return OVERHEAD_BYTES
+        + copies * path.getBytes(UTF_8).length
+        + Paths.name(path).getBytes(UTF_8).length
+        + before.identity().acl().length
+        + dataBytes;
   }
 
   private void update(String path, Node before, Node after, TransactionBuilder into) {

@@ -20,8 +20,10 @@ public final class TransactionBuilder {
   private boolean grows;
   private boolean isOversized;
 
-  /** What it leaves in the store besides nodes, less what it frees. */
+  /** What it leaves in the store besides nodes. */
   private long leftBytes;
+
+  private long freedBytes;
 
   /** Where among the mutations the change to the {@link NodeCounts} is, if there is one. */
   private OptionalInt nodeCountAt = OptionalInt.empty();
@@ -44,14 +46,22 @@ public final class TransactionBuilder {
 
   /**
    * Whatever an essential transaction leaves in the store for a while, such as events, is counted
-   * here. If that is more than it {@linkplain #free frees}, the transaction is deferrable.
+   * here, against what it {@linkplain #free frees}.
    */
   public void leave(long bytes) {
     leftBytes += bytes;
   }
 
-  void free(long bytes) {
-    leftBytes -= bytes;
+  public void free(long bytes) {
+    freedBytes += bytes;
+  }
+
+  /**
+   * Whether a store that is far past full may refuse it. A quarter more than it frees lets a lock
+   * go whatever strangers watch, and keeps a heap whose every node is deleted so at two thirds.
+   */
+  public boolean isDeferrable() {
+    return !grows && leftBytes > freedBytes + freedBytes / 4;
   }
 
   /** Makes it count as too large, though a store might take it. */
@@ -118,6 +128,7 @@ public final class TransactionBuilder {
     grows |= other.grows;
     isOversized |= other.isOversized;
     leftBytes += other.leftBytes;
+    freedBytes += other.freedBytes;
   }
 
   public boolean changeNothing() {
@@ -134,7 +145,6 @@ public final class TransactionBuilder {
   }
 
   public Transaction toTransaction(long readVersion, int slots) {
-    return new Transaction(
-        readVersion, keys, ranges, mutations, slots, !grows, !grows && leftBytes > 0);
+    return new Transaction(readVersion, keys, ranges, mutations, slots, !grows, isDeferrable());
   }
 }

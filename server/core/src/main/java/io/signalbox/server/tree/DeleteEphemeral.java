@@ -13,6 +13,13 @@ public record DeleteEphemeral(String path) {
     new Delete(new Request.Delete(path, Request.ANY_VERSION)).prefetch(txn);
   }
 
+  /** Whether a store that is far past full would refuse this delete alone. It may miss. */
+  public boolean isDeferrable(TreeTransaction txn, long session) {
+    TreeTransaction alone = txn.scratch();
+    alone.nextSlot();
+    return apply(alone, session) && alone.finish(false, false).isDeferrable();
+  }
+
   /** Tells whether it deleted the node. */
   public boolean apply(TreeTransaction txn, long session) {
     Node node = txn.node(path, Aspect.EXISTENCE);

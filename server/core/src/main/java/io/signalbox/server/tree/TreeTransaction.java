@@ -56,7 +56,7 @@ public final class TreeTransaction extends Tree {
   private final Set<String> namedLikeNumbered = new HashSet<>();
   private int slots;
   private boolean isStoreFull;
-  private boolean isFrugal;
+  private boolean logsOnlyForSubscribers;
   private boolean logsForAllWatches;
   private @Nullable AclRaces aclRaces;
 
@@ -84,7 +84,9 @@ public final class TreeTransaction extends Tree {
    * one.
    */
   public TreeTransaction scratch() {
-    return blank.get();
+    TreeTransaction scratch = blank.get();
+    fanOut.passSettingsTo(scratch.fanOut);
+    return scratch;
   }
 
   /** About what a create or a delete adds to a transaction: the path is in some ten keys. */
@@ -164,11 +166,12 @@ public final class TreeTransaction extends Tree {
   }
 
   /**
-   * Makes the transaction leave as little in the store as it can, at the risk of conflicts. It
-   * overrules {@link #logForAllWatches}.
+   * Makes the transaction leave as little in the store as it can.
+   *
+   * @param risksConflicts whether it goes so far as to overrule {@link #logForAllWatches}
    */
-  public void beFrugal() {
-    isFrugal = true;
+  public void beFrugal(boolean risksConflicts) {
+    logsOnlyForSubscribers = risksConflicts;
     fanOut.beFrugal();
   }
 
@@ -259,7 +262,7 @@ public final class TreeTransaction extends Tree {
       }
     }
     fanOut.deliver(
-        !isFrugal && (shareAll || logsForAllWatches),
+        !logsOnlyForSubscribers && (shareAll || logsForAllWatches),
         logsForAllWatches,
         path -> dependOnAcl(path, builder),
         builder);

@@ -226,6 +226,9 @@ public final class TransactionRunner {
     private boolean foundStoreFull;
     private boolean foundStoreOverfull;
 
+    /** From a conflict until a frugal attempt that no new watch could abort has been refused. */
+    private boolean shunsConflicts;
+
     /** Halved when groups keep failing, since all that waits meanwhile would make them riskier. */
     private int maxWorks = Integer.MAX_VALUE;
 
@@ -273,7 +276,7 @@ public final class TransactionRunner {
         group.refuseGrowth();
       }
       if (foundStoreOverfull) {
-        group.beFrugal();
+        group.beFrugal(!shunsConflicts);
       }
       group.decide(() -> onDecided(group), () -> onReadFailed(group));
       return group;
@@ -348,7 +351,9 @@ public final class TransactionRunner {
 
     /** A deferrable group is tried frugally, and then in parts, to find the work at fault. */
     private void onFull(GroupCommit group) {
-      if (foundStoreOverfull) {
+      if (foundStoreOverfull && shunsConflicts) {
+        shunsConflicts = false;
+      } else if (foundStoreOverfull) {
         maxWorks = Math.max(1, group.works().size() / 2);
         if (group.works().size() == 1) {
           group.works().getFirst().foundNoRoom();
@@ -371,6 +376,7 @@ public final class TransactionRunner {
       conflicts = 0;
       foundStoreFull = false;
       foundStoreOverfull = false;
+      shunsConflicts = false;
       maxWorks = (int) Math.min(Integer.MAX_VALUE, 2L * maxWorks);
       GroupCommit next = ahead;
       Outcome outcome = earlyOutcome;
@@ -395,7 +401,7 @@ public final class TransactionRunner {
     private void onConflict() {
       int size = requireNonNull(current).works().size();
       current.works().forEach(UnitOfWork::conflicted);
-      foundStoreOverfull = false;
+      shunsConflicts = true;
       ungroup();
       // Unrelated units of work are split up, so that only the one at fault is delayed again.
       while (key == null && waiting.size() > 1) {
