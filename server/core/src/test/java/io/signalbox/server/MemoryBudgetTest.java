@@ -151,7 +151,7 @@ class MemoryBudgetTest {
     honest.cut();
     assertThat(honest.connect(0)).isTrue();
     assertThat(honest.outcomes(longWatches(10))).containsOnly(NO_NODE);
-    rig.runFor(ofSeconds(50));
+    rig.runFor(ofSeconds(65));
     assertThat(rig.connect(0).outcomes(exists("/absent", true))).containsExactly(NO_NODE);
   }
 

@@ -24,6 +24,9 @@ public final class AbandonedWatches {
 
   private static final Duration MAX_PAUSE = Duration.ofSeconds(5);
 
+  /** For the expiry of a flood of sessions to catch up, and for their cleared rows to go. */
+  private static final Duration TIME_TO_REMOVE = Duration.ofSeconds(20);
+
   private final StoreContext context;
   private final long session;
   private final WatchBudget.Share share;
@@ -60,7 +63,7 @@ public final class AbandonedWatches {
 
   /** So small a share is not worth a read. */
   private void forgetAfterExpiry(Runnable forget) {
-    Loop.Timer timer = context.loop().schedule(timeout.plus(Limits.VERSION_LIFETIME), forget);
+    Loop.Timer timer = context.loop().schedule(timeout.plus(TIME_TO_REMOVE), forget);
     forgetRemnant =
         () -> {
           timer.cancel();
