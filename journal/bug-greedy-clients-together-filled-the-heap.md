@@ -14,8 +14,13 @@
 | after | 0 | 1.1 s | 8.5 s |
 
 **Still open.** The stage failed both times. Each is one run, in which the bench, two servers and a store shared four cores of a machine whose load was 100 before and up to 190 after. So the waits say little,
-and it has not been shown that the stage passes on a quiet machine. Large replies are still copied in the heap. No test is marked as expected to fail, since none that judges real time would fail every time.
+and it has not been shown that the stage passes on a quiet machine. Large replies are still copied in the heap.
+
+**Attempts to break it.** Two more runs on four crowded cores failed too, with longest waits of 7 and 15 s. In the first, one collection left the heap 95% full, and each loop waited 1.2 s for memory.
+Another cause is that a loop decodes every request that has arrived before it serves any. With `watch-lists` alone the longest wait was 1.7 s in one run and 4.5 s in another, in which no loop waited for memory.
+Huge frames should take turns at being decoded. That was not tried, since a watch list that waits undecoded must not be overtaken by the ping that ends a list.
 
 **Cost.** A server can now use up to a quarter of its heap's size more outside the heap.
 
-**Test.** `FrameReaderTest.anUnfinishedFrameIsCountedButKeptOutOfTheHeap`.
+**Tests.** `FrameReaderTest.anUnfinishedFrameIsCountedButKeptOutOfTheHeap`. `BoundedWorkTest.aSmallRequestWaitsForTheDecodingOfOnlyAFewHugeOnes` is expected to fail.
+It shows only that one cause. The wait itself depends on the collector and on the machine, so no test of it would fail every time.

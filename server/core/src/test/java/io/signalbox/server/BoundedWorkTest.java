@@ -18,13 +18,16 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.protocol.Call;
 import io.signalbox.server.config.ClientLimits;
 import io.signalbox.server.config.MemoryShares;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.wireclient.Op;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.zookeeper.data.ACL;
@@ -32,6 +35,7 @@ import org.apache.zookeeper.data.Id;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No request, and no flood of requests, may take all of a loop or of its links. */
 class BoundedWorkTest {
@@ -41,6 +45,28 @@ class BoundedWorkTest {
 
   private final Rig rig = new Rig(1, 1, SMALL);
   private final Client owner = rig.connect(0);
+
+  /**
+   * Virtual time charges nothing for work, so the bytes that the simulation's one thread allocates
+   * stand for it. To decode one of these lists takes some 12 MB.
+   */
+  @Test
+  @ExpectedToFail("A loop decodes every request that has arrived, however large, before it serves")
+  void aSmallRequestWaitsForTheDecodingOfOnlyAFewHugeOnes() {
+    List<Client> greedy = clients(30);
+    Op list = owner.setWatches(Collections.nCopies(200_000, "/"), List.of(), List.of());
+    rig.server(0).process().pause();
+    greedy.forEach(client -> client.send(list));
+    int xid = owner.send(exists("/", false));
+    rig.runFor(ofMillis(100));
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    rig.server(0).process().resume();
+    owner.reply(xid);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(100 << 20);
+  }
 
   @Test
   void aDozenHugeMultiReadsNeverReachTheStoreAtOnce() {

@@ -71,7 +71,8 @@ class LargeAclTest {
   /** They are trimmed on the loop that keeps time, which also expires sessions. */
   @Test
   void oldChangesAreReadAFewAtATimeToBeTrimmed() {
-    // The ACL sends them to the shared feed but is stored once, so the path is what makes them large.
+    // The ACL sends them to the shared feed but is stored once, so the path is what makes them
+    // large.
     String path = "/" + "p".repeat(8190);
     owner.must(create(path, PERSISTENT), setAcl(path, LARGE), addWatch(path, false));
     owner.cut();
