@@ -173,6 +173,7 @@ The new store is among [the shaping decisions](#the-decisions-that-shaped-the-sy
 ## The third round's checks
 
 - [The promises that we check](promises.md), as they were worded when the round began
+- [Checking the third round's fixes against the promises](third-round-checks.md), on real processes
 
 ## The bugs of version 0.2
 

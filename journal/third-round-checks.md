@@ -1,0 +1,160 @@
+# Checking the third round's fixes against the promises
+
+2027-01-05 · current
+
+Somebody who wrote none of the code checked [the 62 saved promises](promises.md) while the fixes were landing. Every node was its own process.
+
+**We found no lost write, no stale read and no node that stopped by itself.** Ten promises were broken: P3, P5, P7, P25 and P44 by one regression, and P11, P12, P28, P53 and P56.
+Live sessions also expired in one run, which leaves P10, P35 and P43 in doubt. Fixes that came after `a0ed50c8` are not covered here.
+
+The machine had 32 cores and was never quiet: its load is given with each run. A cluster and its clients had four of those cores, or eight for the rack, the herd and the storm,
+and other work ran on them too. So a deadline that was missed by a little may be the machine's doing. No limit or seed was changed to make a run pass.
+
+## The clients
+
+`bin/signalbox chaos` has excuses, so most runs used scripts with a client and checks of their own, which are not in this repository. That client has the Java client's timings
+and carries its watches over. Some give a handshake only T/20. None gives its session up, so every expiry is a server's. These ran beside the faults:
+
+- Pipelining writers whose data must always equal the node's version, so that a lost, doubled or late write shows. Some hang up in the middle of a batch.
+- One-shot, persistent and recursive watchers, contenders for a lock, sessions that close, and a stranger beside an ACL that keeps changing.
+- Holders that only ping, and two clients a second that die, a third of them during a reconnect. Only an outage of the store that the script caused excuses a late cleanup.
+- A reader on each server, beside a poll of its `/ready`.
+
+| Script | What it does |
+|---|---|
+| slow | Unequal syncs of 70 to 500 ms under 3,000 writes a second from 5,000 sessions, while servers are killed, drained and frozen. |
+| dying | Such disks and no load. Clients die after a ping, after a handshake, or after one that they gave up on. |
+| rack | 3,000 sessions of 20 ephemerals and 3,000 watchers, with syncs of 70, 150 and 300 ms. As they fall due, 10,000 containers fall empty and a server is killed. |
+| restarts | The leader is killed, frozen and cut off. A cut server, a rolling restart, a second node's stop and crash, and all store nodes down for 20 s. |
+| disks | An old disk while the only other new copy is frozen, an empty disk, flipped bits, another node's disk, and a copy of a paused node. |
+| layout | Growth from one node, an unlisted node, a kill during a move, removals, and shedding to a new server. |
+| upgrade | From `8548b163` forward, back and forward under load, with a kill, and confirmations too early and in time. |
+| abandoned | Up to three held handshakes, with an old write behind them or after their answer. |
+| whole | An empty disk and the death of all servers under overload, with `status` polled. |
+| backup | Backups through a kill, a lost store, damaged files, and a restore that is killed and run again. |
+| migrate | `import --follow` from one ZooKeeper 3.9.6 and `export` back, with live sessions. 1,500 random requests are played to both. |
+| full | Hard quotas, and a store that fills and then loses its leader and a server. |
+| security | Certificates, passwords, renewal, the console, forged audit lines, and a search of all output for secrets. |
+| crowds | `bench herd --aba --watch both --move 0.3` and `bench storm` at full size, while nodes are killed. |
+| greedy | `bench greedy --only-together --seconds 30 --children 200000 --fill-mb 200`, with heaps of 2 GB. |
+| network | Really dropped packets between network namespaces: the leader's zone cut off, stuck connections, and a server apart from the others. |
+
+The two seeds failed at `8548b163`, and were run as they were then:
+
+    chaos --all-faults --zones 3 --backups --fleet='--rate 3000 --sessions 3000 --nodes 100000' --seconds 480 --seed 881201
+    chaos --stores 5 --copies 5 --all-faults --zones 3 --backups --fleet='--rate 3000 --sessions 2000 --nodes 50000' --seconds 240 --seed 881202
+
+## Every run
+
+| Commit | Run | Load | Result |
+|---|---|---|---|
+| `e74a90a4` | seed 881202 | 100 to 215 | **Failed.** The history held. The fleet took the zxid that a reply to `setWatches` now repeats for one that fell. P3 sets those replies aside, and the benchmark has been mended. |
+| `e74a90a4` | seed 881201 | 135 to 220 | **Failed** in the same way. Also `status` did not exit with 0 for 60 s after an empty disk, although that node said that it served. We did not find why. |
+| `e74a90a4` | security, twice | 200 | The script did not start. Then all held, except for a check of P2 that was wrong about two nodes' creation. |
+| `e74a90a4` | migrate, full | 130 to 170 | Held. |
+| `44e9cd02` | slow | 140 | **P11:** one lock of 254 at T + 5.5 s. |
+| `44e9cd02` | rack, on four cores | 100 to 140 | **P11, P12:** T + 19 s. This was before the rack's last fixes, and the script's own count of the subtree was heavy. |
+| `44e9cd02` | restarts | 100 to 140 | **P28:** no write for 0.79 s after the kill, and 0.54 s after the freeze. |
+| `44e9cd02` | disks, upgrade, layout, backup | 95 to 135 | Held. |
+| `ae44940f` | dying | 100 to 145 | **P11:** up to T + 6.2 s. |
+| `ae44940f` | rack with only the slow disks, on four cores | 100 to 140 | **P11, P12:** T + 9.6 s, also before those fixes. |
+| `b154c79c` | the same on eight | 130 | Held: T + 4.4 s. |
+| `1997aa5c` | rack | 140 to 170 | **P12:** T + 7.0 s. |
+| `1997aa5c` | greedy | 140 | The script gave a wrong option, and nothing was tested. |
+| `1997aa5c` | whole, crowds, network | 130 to 170 | Held. `status` exited with 0 all 14 times. |
+| `a0ed50c8` | rack without the containers | 135 | **P12:** T + 5.2 s. |
+| `a0ed50c8` | rack without the kill | 100 | Held: T + 3.8 s. |
+| `a0ed50c8` | greedy | 90 to 170 | **P56:** an honest request waited 15 s. Nobody expired. |
+| `a0ed50c8` | rack | 80 to 170 | **P11, P12:** T + 5.9 s. |
+| `a0ed50c8` | slow | 180 to 380 | **P11:** one lock of 230 at T + 7.1 s. **16 of 240 live sessions expired.** |
+| `a0ed50c8` | restarts | 180 to 390 | **P28:** 0.64 s after the kill. |
+| `a0ed50c8` | network | 180 to 390 | **P53:** `status` exited with 1 while writes went on. |
+| `a0ed50c8` | dying | 420 | **P11:** up to T + 6.2 s. |
+| `a0ed50c8` | crowds, abandoned, disks, layout, backup | 80 to 430 | Held. |
+| `a0ed50c8` | seed 881201 | 80 to 430 | Held, through 22 faults. 5,610 of the fleet's clients gave their sessions up by themselves. |
+| `a0ed50c8` | seed 881202 | 180 to 430 | Held, but the starved machine got through only 6 faults. |
+| `a0ed50c8` | `chaos --upgrade-to --seed 881203`, from `8548b163` | 290 to 430 | **Failed** *ordered* 3,222 times, *resumable* 5,571 times, and *event-first*, *durable* and *fresh* 28 times together. See below. |
+| `a0ed50c8` | greedy, upgrade, slow | 290 to 430 | Cut off by hand with no verdict, because the machine was short of memory. |
+
+## What was broken
+
+- **P3, P5, P7, P25 and P44.** The imitation of Go in version 0.2's `chaos` lists its watches in short pieces, each once the last is answered, and lets requests overtake them. A server now takes a short piece
+  for the last. So that client gets replies before its events, and events out of order or with a wrong zxid, also once the upgrade is confirmed. The examples of *durable* and *fresh* were drawn from such zxids.
+  We traced two cases. The stock Go client cuts only full pieces, and this version's imitation now does the same, so this version's `chaos` does not show it. But [the rehearsal of an upgrade](../docs/upgrading.md#rehearsing) fails.
+- **P7.** A persistent watch gets events again after a reconnect, back to its client's last reply. That showed in nearly every run. The scripts' clients lost no event, and none of their one-shot watches fired twice.
+- **P11.** With syncs of 300 to 500 ms, a client that dies just after it has resumed keeps its lock for up to T + 6.2 s. After a ping it is at most T + 4.7 s.
+  By reading, the handshake is dated up to 1.5 s after its arrival, and a cleanup on such disks has less than that to spare.
+- **P12.** On slow disks the rack is late if a server dies as it falls due. The other servers' shares go at once, and the rest slowly.
+- **P28.** Commits resumed 0.64 and 0.79 s after the leader was killed. This was not traced.
+- **P53.** When only the node that was cut off answered it in time, `status` said that the store does not serve. No 200 or 0 lasted while nothing was answered.
+- **P56.** Beside all kinds of greedy client at once, honest requests waited for up to 15 s.
+
+The 16 sessions had timeouts of 6 s, and one of 10 s. The one that we traced was shed by its server, and its next handshake left only after T, because the recording process was starved too.
+So that one is no breach. We cannot say about the others. The same script lost none at a load of 140.
+
+## Each promise
+
+| Promise | Verdict | Limits of the check |
+|---|---|---|
+| P1 | held | |
+| P2 | held | |
+| P3 | **broken** | Only for a watch list in short pieces. |
+| P4 | held | |
+| P5 | **broken** | As P3. |
+| P6 | held | |
+| P7 | **broken** | As P3, and repeats to persistent watches. |
+| P8 | held | |
+| P9 | held | |
+| P10 | **in doubt** | Held in every run but one, on a starved machine. |
+| P11 | **broken** | Only on slow disks. |
+| P12 | **broken** | Only on slow disks. Held there on the later commits when no server died. |
+| P13 | held | With frozen servers. Not aimed at the edge of T. |
+| P14 | held | |
+| P15 | held | |
+| P16 | held | |
+| P17 | held | |
+| P18 | held | |
+| P19 | held | Only the Java client, and 1,500 requests compared with ZooKeeper. No other stock client or recipe. |
+| P20 | held | |
+| P21 | held | Not the founder whose configuration goes back too. |
+| P22 | held | |
+| P23 | held | |
+| P24 | held | |
+| P25 | **broken** | As P3. |
+| P26 | held | One TTL node and 10,000 containers, besides those of `chaos`. |
+| P27 | held | |
+| P28 | **broken** | It served every time, but not always within half a second. |
+| P29 | held | One loss of two nodes in each of two runs. |
+| P30 | held | Kills only. No power was lost. |
+| P31 | held | |
+| P32 | held | |
+| P33 | held | Flipped bits and a foreign disk. Not a full, failing or lone one. |
+| P34 | held | Not during a resize, where README.md says that it fails. |
+| P35 | **in doubt** | As P10. |
+| P36 | held | The script allows 7 s for "about 6", and the first run took 6.5. |
+| P37 | held | |
+| P38 | held | |
+| P39 | held | |
+| P40 | held | |
+| P41 | held | |
+| P42 | held | |
+| P43 | **in doubt** | Shedding to a new server cost no session and spared lock holders. But see P10. |
+| P44 | **broken** | As P3. The script's own upgrade held. |
+| P45 | held | |
+| P46 | held | |
+| P47 | held | |
+| P48 | held | From a ZooKeeper that stands alone. |
+| P49 | held | A killed restore, and a cut-over that was asked for while ZooKeeper ran. |
+| P50 | held | |
+| P51 | held | |
+| P52 | held | |
+| P53 | **broken** | Once, and on the safe side. |
+| P54 | not checked | There was no FoundationDB on the machine. |
+| P55 | held | |
+| P56 | **broken** | |
+| P57 | held | |
+| P58 | held | Not Kerberos or SASL. |
+| P59 | held | |
+| P60 | held | |
+| P61 | held | Not through a crash or a full disk. |
+| P62 | held | |
