@@ -15,3 +15,6 @@ miss a write that came in that time, was not logged by the leader, and was ackno
 **Cost.** A busy ensemble that is stopped all at once is now refused, and must be started again. The cut-over under load in `FollowingImportTest` and `FullSizeCutOverTest` therefore takes the new step.
 
 **Tests.** `FollowingImportTest.norWhenTheLogLacksWritesThatTheLeaderHasCommitted` and `LastWriteTest`.
+
+**Attempts to break it.** Reading found only the gap that is named above. It is still open (`LastWriteTest.aWriteThatTheFollowersAcknowledgeAsTheyAllStopIsNotMissed`).
+Refusing every cut-over that skips the new step would close it, and would refuse every script that was written for 0.2.

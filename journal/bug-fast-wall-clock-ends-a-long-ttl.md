@@ -12,3 +12,6 @@ A server that runs alone is still trusted, and so is the `mtime` of the server t
 **Cost.** Eight bytes in a tick, from the format of 0.3 on. Of two servers, the slower clock counts.
 
 **Test.** `ReapingTest.oneServersFastClockDoesNotEndItEarly`.
+
+**Attempts to break it.** A slow clock on the server that took the set still ends the node early (`ReapingTest.norDoesTheSlowClockOfTheServerThatTookIt`, expected to fail).
+That server could take the `mtime` of such a node from the agreed clock, which has not been tried.

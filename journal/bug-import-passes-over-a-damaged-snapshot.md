@@ -11,3 +11,6 @@ A missing last log leaves the very files of a server that had stopped earlier, s
 The same holds for the last log of an epoch after the newest snapshot, which nothing checks: a zxid does not tell how far the epoch before it went.
 
 **Tests.** `ReplayTest`: `anUnreadableSnapshotThatTheLeaderSent...`, `aLogThatBeginsWithALateEpoch...` and `aDamagedSnapshotThatTheLogMakesUpFor...`. `ImportTest.aMissingLastLogIsFound...`.
+
+**Attempts to break it.** The missing end of an earlier epoch is still open (`ReplayTest.aMissingLastLogOfAnEarlierEpochIsFound`).
+From 3.6 on ZooKeeper logs a digest of its tree with each transaction, which could show it. That has not been tried, and a false mismatch would refuse a sound import.

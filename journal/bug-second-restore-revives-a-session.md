@@ -11,3 +11,6 @@ A restored tree was moved on by backup and restore before a client came back. Th
 **Cost.** The new item is written only once the format of 0.3 is in use, and 0.2 cannot read a backup that has one. ZooKeeper has no place for the zxid, so an export warns of such sessions.
 
 **Test.** `MigrationTest.aClientThatHasSeenWhatARestoreLostIsRefusedHoweverOftenTheTreeIsMovedOn`.
+
+**Attempts to break it.** A handshake that only counts as a heartbeat keeps the limit, by reading. The export is still open (`ExportedSessionsTest.oneWhoseClientMayHaveSeenWhatARestoreLostIsNot`).
+Leaving out every such session would also end those of an import that is taken straight back. A fix needs the load to record whether it may have lost writes.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The orders in which an ensemble can stop, and which of them show its last write. */
 class LastWriteTest {
@@ -34,6 +35,17 @@ class LastWriteTest {
     loseLeader(false);
 
     assertThat(lastWrite.doubtAbout(zxid)).isEmpty();
+  }
+
+  /** It looks just like the last test. A write came after the last look, and skipped this log. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aWriteThatTheFollowersAcknowledgeAsTheyAllStopIsNotMissed() {
+    leadFor(200, 0);
+    long logged = zxid++;
+    loseLeader(false);
+
+    assertThat(lastWrite.doubtAbout(logged)).isPresent();
   }
 
   @Test

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Following a log that ZooKeeper's own code writes, and every way in which it can go astray. */
 class ReplayTest {
@@ -147,6 +148,18 @@ class ReplayTest {
     Files.delete(folder.resolve("log.1"));
     log.rollLog();
     append(log, 0x5_0000_0001L, 10);
+
+    checkIsRefused("gap");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aMissingLastLogOfAnEarlierEpochIsFound() throws Exception {
+    log.rollLog();
+    append(log, 3, 10);
+    log.rollLog();
+    append(log, 0x1_0000_0001L, 10);
+    Files.delete(folder.resolve("log.3"));
 
     checkIsRefused("gap");
   }

@@ -21,6 +21,7 @@ import io.signalbox.server.config.ServerSettings;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Containers and TTL nodes, with three servers that all reap. */
 class ReapingTest {
@@ -157,6 +158,18 @@ class ReapingTest {
     rig.runFor(ofSeconds(2));
 
     assertThat(isThere("/t")).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void norDoesTheSlowClockOfTheServerThatTookIt() {
+    rig.startServer();
+    Client atSlow = rig.connect(rig.startServer(ServerSettings.DEFAULTS, Duration.ofDays(-1)));
+    atSlow.must(withTtl("/t", ofMinutes(4)));
+
+    rig.runFor(ofMinutes(4).minusMillis(100));
+
+    assertThat(isThere("/t")).isTrue();
   }
 
   @Test
