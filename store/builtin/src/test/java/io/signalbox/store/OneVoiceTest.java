@@ -14,6 +14,9 @@ import io.signalbox.runtime.DiskException;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
+import io.signalbox.runtime.Release;
+import io.signalbox.store.disk.BlockFile;
+import io.signalbox.store.layout.Layout;
 import io.signalbox.store.layout.Member;
 import io.signalbox.storechecker.Client;
 import java.util.HashMap;
@@ -85,11 +88,7 @@ class OneVoiceTest {
   void norDoesItOnceEveryOtherProcessHasRestarted() {
     begin(false);
     // So its number is higher than any that the others would count up to, if they forgot it.
-    for (int restart = 0; restart < 3; restart++) {
-      processes.get(host(original)).kill();
-      start(address(original));
-      story.awaitCaughtUp();
-    }
+    restartOriginal(3);
     replaceAndWriteWithoutOneVoter(Second.COPY_UNDER_THE_SAME_NAME);
     for (String host : List.of(ahead, behind, "copy")) {
       processes.get(host).kill();
@@ -103,6 +102,40 @@ class OneVoiceTest {
     wakeBesideTheVoterThatLags();
 
     assertThatTheyNeitherReadNorWrite();
+  }
+
+  /** Nobody knew the number of either, and each restart draws the original another. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void norDoesOneThatSleptThroughTheUpgrade(int restarts) {
+    foundInTheFormatOf02();
+    begin(false);
+    restartOriginal(restarts);
+    processes.get(host(original)).pause();
+    startSecond(Second.COPY_UNDER_THE_SAME_NAME);
+    story.letPass(5000);
+    redirected.add("upgrader");
+    new StoreOperator(story.client.loop(), networkOf("upgrader"), "test", cluster.seeds)
+        .raiseFormat(Release.FORMAT_0_3, _ -> {});
+    story.letPass(3000);
+    assertThat(story.view().layout().format()).isEqualTo(Release.FORMAT_0_3);
+    writeWithoutOneVoter();
+    wakeBesideTheVoterThatLags();
+
+    assertThatTheyNeitherReadNorWrite();
+  }
+
+  @Test
+  void theUpgradeDisturbsNoNodeThatHasOneProcess() {
+    foundInTheFormatOf02();
+    begin(true);
+    int term = story.view().leadersLog().term();
+    story.raiseFormat(Release.FORMAT_0_3);
+    story.write(50);
+
+    assertThat(story.view().layout().format()).isEqualTo(Release.FORMAT_0_3);
+    assertThat(story.view().leadersLog().term()).isEqualTo(term);
+    story.assertNothingLost();
   }
 
   /** Nobody can tell the original, and only the client hears both. */
@@ -189,6 +222,20 @@ class OneVoiceTest {
     assertThat(status[0].health()).isEqualTo(StoreStatus.Health.REDUNDANT);
   }
 
+  private void foundInTheFormatOf02() {
+    Layout now = story.view().layout();
+    var first = new Layout(1, 2, now.copies(), 3, now.members(), now.voters(), now.placements());
+    cluster.crash();
+    for (int node = 0; node < 3; node++) {
+      cluster.wipe(node);
+      var identity = new Identity.Stored("test", 1, node, address(node), first, first);
+      BlockFile.write(cluster.disks[node], "identity", List.of(Identity.RECORDS.encode(identity)));
+    }
+    cluster.restart();
+    story.awaitCaughtUp();
+    story.client = cluster.connect();
+  }
+
   /** Starts the nodes again, on a network in which a name can lead elsewhere. */
   private void begin(boolean originalLeads) {
     story.write(5);
@@ -199,6 +246,14 @@ class OneVoiceTest {
     original = (story.leader() + (originalLeads ? 0 : 1)) % 3;
     ahead = host((original + 2) % 3);
     behind = host((original + 1) % 3);
+  }
+
+  private void restartOriginal(int times) {
+    for (int restart = 0; restart < times; restart++) {
+      processes.get(host(original)).kill();
+      start(address(original));
+      story.awaitCaughtUp();
+    }
   }
 
   private void replaceAndWriteWithoutOneVoter(Second second) {

@@ -1,5 +1,6 @@
 package io.signalbox.store.order;
 
+import io.signalbox.runtime.Release;
 import io.signalbox.store.layout.Layout;
 import io.signalbox.store.protocol.Incarnation;
 import io.signalbox.store.protocol.Message;
@@ -27,6 +28,9 @@ import java.util.TreeMap;
  *   <li>One that hears of a higher number than its own stops promising, and rejoins under a higher
  *       one still. It cannot just stop: the other may have died before it ever joined.
  * </ul>
+ *
+ * <p>Until the store's format has stamps, a process joins without anybody learning its number. So
+ * that number has a count of zero, and loses to that of any process which joins later.
  */
 final class Incarnations implements PeerSender {
   /** A number is a count, and then these random bits, so that no two processes choose the same. */
@@ -59,8 +63,15 @@ final class Incarnations implements PeerSender {
     takeNextNumber();
   }
 
-  /** The store's format has stamps. */
-  void beginStamping() {
+  /**
+   * The store's format has stamps. A process that has run without them keeps its place only if it
+   * has followed the log into that format. Otherwise another may have done so in its stead.
+   */
+  void beginStamping(boolean isJoined) {
+    boolean hasFollowed = isJoined && log.layout().format() >= Release.FORMAT_0_3;
+    if (!isStamping && own != Incarnation.UNNUMBERED && !hasFollowed) {
+      learn(new Incarnation(context.self(), own + 1));
+    }
     isStamping = true;
   }
 
@@ -163,8 +174,9 @@ final class Incarnations implements PeerSender {
   }
 
   private void takeNextNumber() {
-    long count = (highestOf(context.self()) >>> RANDOM_BITS) + 1;
-    own = count << RANDOM_BITS | context.random().nextLong(1L << RANDOM_BITS);
+    long last = highestOf(context.self());
+    long count = isStamping || last != Incarnation.UNNUMBERED ? (last >>> RANDOM_BITS) + 1 : 0;
+    own = Math.max(1, count << RANDOM_BITS | context.random().nextLong(1L << RANDOM_BITS));
     learn(new Incarnation(context.self(), own));
   }
 }
