@@ -12,3 +12,5 @@ If a lost layout and a real one have the same epoch, a node takes the one in its
 **Test.** `OperatorTest.aStoreTakesWritesAfterAForceHasGivenUpALayout`.
 
 **Cost.** None.
+
+**Attempts to break it.** It held in [the same random runs](bug-force-rejoin-did-not-end-some-waits.md), which added and removed nodes before the force.

@@ -18,3 +18,6 @@ which holds for that one process. A setting or a flag could not confirm a start,
 
 **Cost.** A lone store with the default settings, or from 0.2, now grows only by backup and restore. One that may grow needs a command at each start until it has,
 and so does a store of 0.2 that has several members and one voter. The images of a store that had grown under 0.2 have no such file, so they are as unsafe as they were.
+
+**Attempts to break it.** It held with real processes, and the same run lost a write once the file was taken out of the image. A store with the default settings goes on serving, and through a restart, while
+its applicants wait, and they now name the way out. A prompt confirmation [did too much](bug-the-only-voter-served-from-an-old-disk.md).

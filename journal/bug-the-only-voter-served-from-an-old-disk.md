@@ -14,3 +14,7 @@ a learner's log is often the longer. The node waits, and promises nothing, so no
 **Tests.** `GrowingFromOneNodeTest.theOnlyVoterWaitsIfItsLearnerKnowsOfWritesThatItsDiskLacks` and `OperatorTest.votersWhoseDisksAreAllOldWaitIfALearnerKnowsBetter`.
 
 **Cost.** None. The reports had the committed position already.
+
+**Attempts to break it.** Any force also ended this wait, before anybody could have seen it: one that was meant for a lost voter, or the confirmation that a founder needs at each start,
+if a script gave it at once. The learner with the true log then stopped. Now only a force that comes during this wait gives the writes up, a forced founder first listens for 1.25 s,
+and if it hears all its seeds the force only confirms (`OperatorTest.aForceForALostVoterDoesNotGiveUpWhatALearnerKnows`, `GrowingFromOneNodeTest.aPromptConfirmationGivesUpNoWrites`).

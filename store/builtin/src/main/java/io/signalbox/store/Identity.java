@@ -88,7 +88,7 @@ final class Identity {
    */
   Identity(StoreSettings settings, Disk disk, boolean hasFixedPort) {
     this.settings = settings;
-    this.ticksToListen = hasFixedPort && settings.seeds().size() == 1 ? LISTENING_TICKS : 0;
+    this.ticksToListen = hasFixedPort ? LISTENING_TICKS : 0;
     this.ticksToListenIfMoved = hasFixedPort ? LISTENING_TICKS : 0;
     this.disk = disk;
     this.isConfirmed = settings.growth() == StoreSettings.Growth.CONFIRMED_BY_CALLER;
@@ -124,7 +124,7 @@ final class Identity {
   /** The operator says that the nodes which it hears are all that it need wait for. */
   void force() {
     isConfirmed = true;
-    forcedTicks = obstacle.equals(UNCONFIRMED) ? 0 : FORCED_TICKS;
+    forcedTicks = FORCED_TICKS;
   }
 
   /** Whether it has just been told to do without some nodes, which then holds for its log too. */
@@ -278,6 +278,10 @@ final class Identity {
                 .formatted(settings.cluster(), clusterId(), peer.clusterId()));
       }
     }
+    // With nobody missing, a force is only the confirmation that an only voter needs at each start.
+    if (isOnlyVoter() && otherSeeds(peers).stream().allMatch(Optional::isPresent)) {
+      forcedTicks = 0;
+    }
     if (isOnlyVoter() && !isStillOnlyVoter(peers)) {
       obstacle = "waiting to hear from the other store.nodes whether the store has grown";
       return false;
@@ -327,8 +331,9 @@ final class Identity {
         .isPresent();
   }
 
+  /** One that has other seeds waits for those instead, unless it is forced not to. */
   private boolean hasListened() {
-    return ticksToListen == 0;
+    return ticksToListen == 0 || (settings.seeds().size() > 1 && forcedTicks == 0);
   }
 
   private boolean isAlone() {
@@ -389,7 +394,7 @@ final class Identity {
   private static String conditionOfAdmission(Layout layout) {
     return layout.voters().size() > 1
         ? ""
-        : ", for which store.nodes on %s must name it, and the store must have begun with store.may-grow"
+        : ", for which store.nodes on %s must name it, and the store must have begun with store.may-grow: one that did not grows by backup and restore"
             .formatted(layout.member(layout.voters().getFirst()).orElseThrow().address());
   }
 

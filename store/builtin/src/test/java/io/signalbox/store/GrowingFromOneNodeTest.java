@@ -189,6 +189,33 @@ class GrowingFromOneNodeTest {
     story.assertNothingLost();
   }
 
+  /** A script that starts the founder confirms it at once, before its learner has been heard. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPromptConfirmationGivesUpNoWrites(boolean isEmpty) {
+    foundAnew(StoreSettings.Growth.CONFIRMED_BY_OPERATOR);
+    story.forceRejoin();
+    story.awaitCaughtUp();
+    cluster.add();
+    story.letPass(3000);
+    SimulatedDisk old = cluster.disks[0].copy();
+    story.write(5);
+    story.letPass(100);
+
+    cluster.losePower(0);
+    cluster.cut(0);
+    cluster.disks[0] = isEmpty ? new SimulatedDisk(cluster.simulation.random()) : old;
+    cluster.start(0);
+    story.forceRejoin();
+    story.letPass(200);
+    cluster.network.healAll();
+    story.letPass(5000);
+
+    story.client = cluster.connect();
+    assertThat(story.tryFreshVersion()).isEmpty();
+    assertThat(story.status().describe(0)).startsWith("rejoining");
+  }
+
   private void foundAnew(StoreSettings.Growth growth) {
     cluster.losePower(0);
     cluster.wipe(0);

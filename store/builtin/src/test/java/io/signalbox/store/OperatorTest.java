@@ -304,6 +304,30 @@ class OperatorTest {
     assertThat(story.status().render()).contains("disk is an old copy");
   }
 
+  @Test
+  void aForceForALostVoterDoesNotGiveUpWhatALearnerKnows() {
+    Story story = new Story(4, Story.NO_CHECKPOINTS);
+    SimulatedCluster cluster = story.cluster;
+    SimulatedDisk[] old = {cluster.disks[0].copy(), cluster.disks[1].copy()};
+    story.write(20);
+    story.letPass(100);
+    IntStream.range(0, 3).forEach(cluster::losePower);
+    System.arraycopy(old, 0, cluster.disks, 0, 2);
+    IntStream.range(0, 2).forEach(cluster::start);
+    story.letPass(5000);
+    assertThat(story.status().describe(0)).contains("waiting to hear from node 3");
+
+    story.forceRejoin();
+    story.letPass(5000);
+    assertThat(story.status().describe(0)).contains("disk is an old copy");
+
+    // Either the learner is elected first, or it stops for having writes that were given up.
+    cluster.process(3).onThrow(_ -> cluster.process(3).kill());
+    story.forceRejoin();
+    story.letPass(5000);
+    assertThat(story.status().leader()).isPresent();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void oneForceEndsTheWaitOfAnEmptyDiskBesideALostNode(boolean survivorRestarts) {

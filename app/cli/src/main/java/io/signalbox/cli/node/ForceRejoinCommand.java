@@ -21,7 +21,8 @@ public final class ForceRejoinCommand implements Runnable {
       a lock may get two owners. Then restart every server, and wipe the missing node before it
       comes back.
       The only voter of a store that may grow waits for this command at every start. That is safe
-      if the store has never had a node that store.nodes on that machine does not name.
+      if store.nodes on that machine names every node that the store has ever had, they are all
+      up, and no other machine runs as this node.
       It is safer to start the missing node, even with an empty disk. To go ahead, add \
       --accept-data-loss""";
 

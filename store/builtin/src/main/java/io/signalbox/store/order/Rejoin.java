@@ -70,6 +70,7 @@ final class Rejoin {
   private int leaderlessTicks;
   private boolean lacksCommitted;
   private boolean forced;
+  private boolean givesUpCommitted;
   private boolean joined;
   private boolean abandoned;
 
@@ -107,9 +108,13 @@ final class Rejoin {
             : "most replicas have lost their logs";
   }
 
-  /** Goes on with whichever peers have answered, at the risk of losing acknowledged entries. */
+  /**
+   * Goes on with whichever peers have answered, at the risk of losing acknowledged entries. Those
+   * that a learner has are given up only once the operator can have seen that they are missing.
+   */
   void force() {
     forced = true;
+    givesUpCommitted |= lacksCommitted;
     forcedAtTicks = ticks;
   }
 
@@ -201,6 +206,7 @@ final class Rejoin {
     if (floor.isPresent() && !log.synced().isBefore(floor.get())) {
       joined = true;
       forced = false;
+      givesUpCommitted = false;
       floor = Optional.empty();
       log.saveState(log.term(), true);
     }
@@ -219,7 +225,7 @@ final class Rejoin {
         fenceTerm > 0 && heard.stream().allMatch(it -> it.currentTerm() >= fenceTerm);
     if (hasLeader || isFenced || heard.isEmpty()) {
       Position best = heard.stream().map(it -> it.last()).reduce(Position.START, Position::max);
-      lacksCommitted = !hasLeader && !forced && isKnownToLack(best, heard.isEmpty());
+      lacksCommitted = !hasLeader && !givesUpCommitted && isKnownToLack(best, heard.isEmpty());
       if (!lacksCommitted) {
         // If an only voter led a term twice, its learners could not tell the two logs apart.
         consensus.observe(heard.isEmpty() ? highestTerm() : term);
