@@ -5,7 +5,7 @@
 Somebody who wrote none of the code checked [the 62 saved promises](promises.md) while the fixes were landing. Every node was its own process.
 
 **We found no lost write, no stale read and no node that stopped by itself.** Ten promises were broken: P3, P5, P7, P25 and P44 by one regression, and P11, P12, P28, P53 and P56.
-Live sessions also expired in one run, which leaves P10, P35 and P43 in doubt. Fixes that came after `a0ed50c8` are not covered here.
+Live sessions also expired in one run, which leaves P10, P35 and P43 in doubt. Fixes that came after `a0ed50c8` are hardly covered here.
 
 The machine had 32 cores and was never quiet: its load is given with each run. A cluster and its clients had four of those cores, or eight for the rack, the herd and the storm,
 and other work ran on them too. So a deadline that was missed by a little may be the machine's doing. No limit or seed was changed to make a run pass.
@@ -30,6 +30,7 @@ and carries its watches over. Some give a handshake only T/20. None gives its se
 | layout | Growth from one node, an unlisted node, a kill during a move, removals, and shedding to a new server. |
 | upgrade | From `8548b163` forward, back and forward under load, with a kill, and confirmations too early and in time. |
 | abandoned | Up to three held handshakes, with an old write behind them or after their answer. |
+| pieces | A read overtakes a watch list that comes in two short pieces. |
 | whole | An empty disk and the death of all servers under overload, with `status` polled. |
 | backup | Backups through a kill, a lost store, damaged files, and a restore that is killed and run again. |
 | migrate | `import --follow` from one ZooKeeper 3.9.6 and `export` back, with live sessions. 1,500 random requests are played to both. |
@@ -75,6 +76,8 @@ The two seeds failed at `8548b163`, and were run as they were then:
 | `a0ed50c8` | seed 881202 | 180 to 430 | Held, but the starved machine got through only 6 faults. |
 | `a0ed50c8` | `chaos --upgrade-to --seed 881203`, from `8548b163` | 290 to 430 | **Failed** *ordered* 3,222 times, *resumable* 5,571 times, and *event-first*, *durable* and *fresh* 28 times together. See below. |
 | `a0ed50c8` | greedy, upgrade, slow | 290 to 430 | Cut off by hand with no verdict, because the machine was short of memory. |
+| `ce70514b` | pieces | 140 to 160 | **P3, P5, P7:** the read came before the event, with Java's handshake and with Go's. |
+| `8548b163` | pieces, as a control | 140 to 160 | Failed with Java's handshake, and held with Go's. |
 
 ## What was broken
 
