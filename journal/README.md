@@ -270,3 +270,5 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A store past its second mark kept locks alive](bug-an-overfull-store-kept-locks.md)
 - [Deletes of long paths got past the second mark](bug-deletes-of-long-paths-passed-the-second-mark.md)
 - [A flood of sessions with a few watches each filled the store](bug-a-flood-of-small-sessions-filled-the-store.md)
+- [Listeners that were owed nothing were told that they had expired](bug-live-listeners-were-told-expired.md)
+- [Events that were kept for a slow link filled the store](bug-kept-events-filled-the-store.md)

@@ -14,3 +14,5 @@
 To send the event to all, or to none, cures one half and makes the other worse. A whole fix would make `setACL` wait while a starved cleanup runs, by a marker that every server tails. That was not tried.
 
 **The tests.** `CleanupTest.aCleanupThatHasConflictedStillGoesByTheLatestAcl` and `aStreamOfNewAclsAbortsACleanupOnlyAFewTimesHoweverManyStepsItTakes`.
+
+**Attempts to break it.** One new ACL that aborted two parallel steps of a large cleanup counted as two, so the second could be missed already. Each now counts once (`AclRacesTest`).

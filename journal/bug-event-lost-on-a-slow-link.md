@@ -8,7 +8,7 @@
 
 **The fix.** Nothing that a client sends on a connection proves that, so each round first saves the events of the one-shot watches that have fired (`UnconfirmedEvents`). A reconnect restores them
 as watches that the client may list. An event stays until a reconnect confirms it, or until a later reply is four minutes old, or 1,000 more are saved. That reply's zxid is then noted.
-A client that comes back with less, and lists a watch whose change the node cannot show, is told that its session has expired. It loses its password and not its session, so that its locks outlast its knowing.
+A client that comes back with less, and lists a watch whose change the node cannot show, is served no more. It loses its password, its session expires in its own time, and only then is it told so.
 A watch that was set again saves only creates and deletes, so a herd writes nothing. For persistent watches the log itself is kept for four minutes, or until 16 MB of later events have been sent.
 
 **Not chosen.** To keep the spent subscription would make every writer log for it, and would count against `session.max-watches`. To hang up in order to get a list makes Curator give up leaderships.
@@ -20,3 +20,5 @@ minutes, where they were kept for 3 T and 83 s, and as much may be repeated to i
 every idle one. So after four minutes they are taken as received. `EventRetentionTest.persistentEventsOutlastAnyTimeOnASlowLink` is expected to fail.
 
 **The tests.** `EventRetentionTest`, from `oneShotEventsOutlastAnyTimeOnASlowLink` to `aClientThatHasMissedAReplyForTooLongIsToldThatItHasExpired`.
+
+**Attempts to break it.** [The longer retention fills a store](bug-kept-events-filled-the-store.md) under a load that it used to take, and [a session that was given up was told too soon](bug-live-listeners-were-told-expired.md).

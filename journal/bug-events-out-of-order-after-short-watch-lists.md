@@ -11,3 +11,8 @@
 **The cost.** If a spent watch has a change since the client's last reply, an idle client's later events wait for its first ping, which is up to T/3. Tests that had relied on the silence now send that ping.
 
 **The test.** `WatchListTest.noPauseBetweenShortPiecesEndsTheList`.
+
+**Attempts to break it.** Order held, so the question was whether the wait can be shorter. It takes a watch that the client no longer holds, whose node has changed since the client's last reply.
+A lock's waiter reads again after each event and so does not meet it (`aLockWaiterWaitsForNoPingAfterAReconnect`), nor does a cache that sets its watches again. A client that took an event and has asked nothing since does,
+and so does one that let a watch on a busy node lapse in the last 3 T. No bound on the wait keeps the order: until the next piece comes, a client whose list is complete and one whose link has stalled between
+two pieces have sent the same bytes. Nor does a living client wait without end, since one that neither pings nor asks expires.

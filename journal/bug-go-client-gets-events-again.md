@@ -18,3 +18,5 @@ Two more seeds had one that sent a few requests and no ping. So its watches are 
 that lost it have then sent the same bytes, and the second is owed it before the reply. Both are sent it. `WatchListTest.goWithALongListIsNotSentAgainTheEventOfASpentWatch` is expected to fail.
 
 **The tests.** `WatchListTest.goIsNotSentAgainTheEventOfASpentWatch`. The stock client does it in `ToursTest`.
+
+**Attempts to break it.** Nothing was found by reading. The remainder is inherent only while replies keep their order: Go matches them by xid, so a full piece could be answered ahead of the request. That was not tried.

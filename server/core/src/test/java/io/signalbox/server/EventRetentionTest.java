@@ -9,13 +9,24 @@ import static io.signalbox.server.Client.create;
 import static io.signalbox.server.Client.delete;
 import static io.signalbox.server.Client.exists;
 import static io.signalbox.server.Client.get;
+import static io.signalbox.server.Client.removeWatches;
 import static io.signalbox.server.Client.set;
 import static io.signalbox.server.Client.setAcl;
 import static io.signalbox.server.Client.times;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Outcome;
+import io.signalbox.contract.Transaction;
+import io.signalbox.runtime.Release;
+import io.signalbox.server.schema.ChangeFeeds;
+import io.signalbox.server.schema.Tables;
+import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.wireclient.Op;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -104,6 +115,49 @@ class EventRetentionTest {
             : watcher.setWatches(NONE, List.of("/x"), NONE));
   }
 
+  @Test
+  void aStoreThatHasBeenFullKeepsNoEventsThatAReplyHasFollowed() {
+    watcher.must(addWatch("/a", false));
+    fillTheStoreForAMoment();
+    for (int second = 0; second < 100; second++) {
+      writer.must(set("/a", "v"));
+      watcher.must(get("/a", false));
+      rig.runFor(ofSeconds(1));
+    }
+    assertThat(logOf(watcher)).hasSizeLessThan(45);
+
+    moveWith(watcher.setPersistentWatches(List.of("/a"), NONE));
+    assertThat(watcher.events()).hasSize(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStoreThatHasBeenFullLosesNoEventInSilence(boolean missesAReply) {
+    watcher.must(create("/lock", EPHEMERAL), addWatch("/a", false));
+    fillTheStoreForAMoment();
+    watcher.stopReading();
+    writer.must(set("/a", "v"));
+    if (missesAReply) {
+      watcher.send(get("/b", false));
+    }
+    rig.runFor(ofSeconds(60));
+
+    Op list = watcher.setPersistentWatches(List.of("/a"), NONE);
+    if (missesAReply) {
+      assertExpiresAt(list);
+    } else {
+      moveWith(list);
+      assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+    }
+  }
+
+  private void fillTheStoreForAMoment() {
+    rig.store.setFull(true);
+    rig.runFor(ofSeconds(1));
+    rig.store.setFull(false);
+    rig.runFor(ofSeconds(1));
+  }
+
   /** As on a link that loses all but the answers to pings. Nothing tells it from an idle client. */
   @Test
   @ExpectedToFail(
@@ -165,6 +219,64 @@ class EventRetentionTest {
         .hasSize(90);
   }
 
+  @Test
+  void anIdleSessionIsNotTakenToHaveLostTheEventsOfAWatchThatItRemoved() {
+    watcher.must(addWatch("/a", false), addWatch("/b", false), removeWatches("/b"));
+
+    listenWhileChanging("/b", ofSeconds(10));
+  }
+
+  @Test
+  @ExpectedToFail("Only a request or a ping shows that its list will not name the watch")
+  void aRemovedWatchCostsNoSessionEvenIfNoConnectionLastsUntilAPing() {
+    watcher.must(addWatch("/a", false), addWatch("/b", false), removeWatches("/b"));
+
+    listenWhileChanging("/b", ofSeconds(3));
+  }
+
+  @Test
+  void anIdleSessionIsNotTakenToHaveLostWhatItWasSentBeforeItsListEnded() {
+    watcher.must(addWatch("/a", false), get("/", true), set("/", "v"), exists("/", false));
+
+    listenWhileChanging("/a", ofSeconds(3));
+  }
+
+  /** Such a server compacts no log before it trims the shared feed. */
+  @Test
+  void nobodyIsGivenUpForWhatAServerOfTheLastReleaseHasTrimmed() {
+    Rig mixed = new Rig(0);
+    var mark = new Key("~w\0v".getBytes(ISO_8859_1));
+    byte[] format = ByteBuffer.allocate(Integer.BYTES).putInt(Release.FORMAT_0_3 - 1).array();
+    commit(mixed, Transaction.blind(List.of(new Mutation.Set(mark, format))));
+    Client listener = mixed.connect(mixed.startServer());
+    listener.must(addWatch("/a", false));
+    var trimming = new TransactionBuilder();
+    Tables.of(mixed.store.connect(mixed.clientLoop).versionstamps())
+        .feeds()
+        .markTrimmed(ChangeFeeds.SHARED, listener.lastZxid + 1, trimming);
+    commit(mixed, trimming.toTransaction(listener.lastZxid, 1));
+
+    listener.cut();
+    listener.connect(0);
+    listener.must(listener.setPersistentWatches(List.of("/a"), NONE));
+  }
+
+  private static void commit(Rig rig, Transaction transaction) {
+    Outcome outcome = rig.ask(done -> rig.store.connect(rig.clientLoop).commit(transaction, done));
+    assertThat(outcome).isInstanceOf(Outcome.Committed.class);
+  }
+
+  /** For longer than a log is kept, it gets its events and no reply that moves its zxid. */
+  private void listenWhileChanging(String path, Duration connectionTime) {
+    for (Duration end = rig.now().plusSeconds(420); rig.now().compareTo(end) < 0; ) {
+      writer.must(set(path, "v"));
+      watcher.cut();
+      assertThat(watcher.connect(2)).isTrue();
+      watcher.must(watcher.setPersistentWatches(List.of("/a"), NONE));
+      rig.runFor(connectionTime);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"false, 5", "true, 5", "false, 25"})
   void spentWatchesGoHoweverShortTheConnections(boolean likeGo, int connectionSeconds) {
@@ -221,17 +333,22 @@ class EventRetentionTest {
     assertThat(logOf(watcher)).hasSizeLessThan(45);
   }
 
-  /** Its lock must outlast its knowing, as for any session that expires. */
+  /** It is served no more, and is told only when it is true, a timeout after its last answer. */
   private void assertExpiresAt(Op list) {
     watcher.cut();
     assertThat(watcher.connect(2)).isTrue();
     watcher.send(list);
     rig.await(() -> !watcher.isConnected());
-    assertThat(watcher.connect(0)).isFalse();
+    watcher.beginToConnect(1);
     rig.runFor(ofSeconds(9));
+    assertThat(watcher.wasAnswered()).isFalse();
     writer.must(exists("/lock", true));
+    watcher.cut();
+    watcher.beginToConnect(0);
     rig.runFor(ofSeconds(6));
     assertThat(writer.events()).containsExactly("DELETED /lock");
+    assertThat(watcher.wasAnswered()).isTrue();
+    assertThat(watcher.isConnected()).isFalse();
   }
 
   private void moveWith(Op list) {

@@ -4,8 +4,10 @@ import static io.signalbox.server.AclTest.ANN_ALL;
 import static io.signalbox.server.AclTest.AS_ANN;
 import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.create;
+import static io.signalbox.server.Client.delete;
 import static io.signalbox.server.Client.exists;
 import static io.signalbox.server.Client.get;
+import static io.signalbox.server.Client.list;
 import static io.signalbox.server.Client.set;
 import static io.signalbox.server.Client.setAcl;
 import static io.signalbox.server.Client.times;
@@ -52,6 +54,22 @@ class WatchListTest {
     watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
 
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "DATA_CHANGED /b");
+  }
+
+  /** It reads again after each event, so no watch that it has spent has a change waiting. */
+  @Test
+  void aLockWaiterWaitsForNoPingAfterAReconnect() {
+    watcher.must(get("/a", true));
+    writer.must(delete("/a"));
+    rig.await(() -> !watcher.events().isEmpty());
+    watcher.must(list("/", false), get("/b", true));
+    watcher.cut();
+    writer.must(delete("/b"));
+
+    watcher.connect(2);
+    watcher.must(watcher.setWatches(List.of("/b"), NONE, NONE));
+
+    assertThat(watcher.events()).containsExactly("DELETED /a", "DELETED /b");
   }
 
   /** Node.js sends the requests that have waited, then its login, and then its list. */

@@ -18,8 +18,13 @@ public final class StoreAlarm {
   /** New watches are refused only once the alarm is raised, so this bounds what gets past it. */
   private static final Duration PERIOD = Duration.ofMillis(250);
 
+  /** A load that has filled the store once is likely to go on. */
+  private static final Duration LATELY = Duration.ofHours(1);
+
   private final StoreContext context;
   private volatile boolean isRaised;
+  private volatile boolean wasRaisedLately;
+  private long raisedNanos;
 
   public StoreAlarm(StoreContext context) {
     this.context = context;
@@ -32,6 +37,11 @@ public final class StoreAlarm {
   /** Any thread may ask. */
   public boolean isRaised() {
     return isRaised;
+  }
+
+  /** Any thread may ask. */
+  public boolean wasRaisedLately() {
+    return wasRaisedLately;
   }
 
   private void probe() {
@@ -56,5 +66,8 @@ public final class StoreAlarm {
       LOG.info("The store has room again");
     }
     isRaised = isFull;
+    long nowNanos = context.loop().nowNanos();
+    raisedNanos = isFull ? nowNanos : raisedNanos;
+    wasRaisedLately = isFull || (wasRaisedLately && nowNanos - raisedNanos < LATELY.toNanos());
   }
 }

@@ -125,6 +125,11 @@ public final class WatchBudget {
       return fits;
     }
 
+    /** Whether the store has lately been full. */
+    public boolean isStoreShortOfRoom() {
+      return alarm.wasRaisedLately();
+    }
+
     public void set(long watches, long pathChars) {
       bytes = weigh(watches, pathChars);
       charge(Math.max(bytes, inheritedBytes));

@@ -24,6 +24,9 @@ public final class Admission {
   /** No client gives up on a handshake, and is served elsewhere, in less time than this. */
   private static final Duration PROMPT = Duration.ofMillis(250);
 
+  /** How often a handshake for a session that has been given up looks whether it has expired. */
+  private static final Duration EXPIRY_POLL = Duration.ofMillis(500);
+
   private final StoreContext context;
   private final ConnectionRegistry registry;
   private final LoadShedder shedder;
@@ -175,6 +178,19 @@ public final class Admission {
           @Override
           public void lockedOut() {
             connection.close();
+          }
+
+          @Override
+          public void awaitsExpiry() {
+            context
+                .loop()
+                .schedule(
+                    EXPIRY_POLL,
+                    () -> {
+                      if (connection.isOpen()) {
+                        attach(connection, handshake, arrival, freshVersion);
+                      }
+                    });
           }
 
           @Override

@@ -215,6 +215,8 @@ final class Session implements FeedReader.Listener {
       steps.finish();
     } else if (setWatchesHandler.decide(nextRequest())) {
       steps.finish();
+    } else if (!watches.hasUndeliveredThrough(steps.cursor()) && subscriptionGc.takeReplay()) {
+      noteReplayed();
     } else if (!(subscriptionGc.isDue(call == null) && collectSubscriptions())
         && call != null
         && !awaitsList(call.request())) {
@@ -333,13 +335,22 @@ final class Session implements FeedReader.Listener {
         });
   }
 
+  private void noteReplayed() {
+    beginBackgroundStep();
+    eventKeeper.save(
+        EventKeeper.Update.sent(steps.cursor()),
+        steps.cursor(),
+        version -> steps.end(backgroundStep, version, () -> {}));
+  }
+
   private boolean collectSubscriptions() {
     if (setWatchesHandler.isOpen()) {
       return false;
     }
     // An idle session's cursor stands still, though the feeds have had nothing for it.
     long quietThrough = watches.hasUndelivered() ? 0 : context.tail().watermark();
-    var garbage = subscriptionGc.begin(Math.max(steps.cursor(), quietThrough));
+    boolean isShortOfRoom = share.isStoreShortOfRoom() && eventKeeper.canSave();
+    var garbage = subscriptionGc.begin(Math.max(steps.cursor(), quietThrough), isShortOfRoom);
     if (garbage.isEmpty()) {
       lease.noteReceived(garbage.received());
       return false;

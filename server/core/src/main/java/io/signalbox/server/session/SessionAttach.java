@@ -59,6 +59,9 @@ final class SessionAttach implements UnitOfWork {
 
     /** Not now: the store is being loaded, or the handshake may be an abandoned one. */
     void lockedOut();
+
+    /** The session has been given up, but it would not be true yet to say that it has expired. */
+    void awaitsExpiry();
   }
 
   private final StoreContext context;
@@ -73,6 +76,7 @@ final class SessionAttach implements UnitOfWork {
 
   private boolean hasConflicted;
   private boolean locked;
+  private boolean isGivenUp;
 
   /** Null unless the last run gave the session to the connection. */
   private @Nullable Grant grant;
@@ -125,6 +129,7 @@ final class SessionAttach implements UnitOfWork {
                 claim.lastZxidSeen);
     locked =
         !importLock.admitsClients(migration.awaitImport()) || (resumes && mayBeAbandoned(state));
+    isGivenUp = state.live() && !state.canBeResumed();
     grant = null;
     // A client that has hung up may be on another server by now, and must not be taken from it.
     boolean granted =
@@ -248,6 +253,8 @@ final class SessionAttach implements UnitOfWork {
       listener.attached(grant, version);
     } else if (locked) {
       listener.lockedOut();
+    } else if (isGivenUp) {
+      listener.awaitsExpiry();
     } else {
       listener.refused();
     }

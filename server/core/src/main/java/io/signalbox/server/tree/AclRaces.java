@@ -1,7 +1,9 @@
 package io.signalbox.server.tree;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Lets a cleanup or a reaping depend on the ACLs by which its events go, unless that starves it.
@@ -14,25 +16,24 @@ public final class AclRaces {
   /** Each costs a commit's time, of which a cleanup has only a few. */
   private static final int MAX_LOST = 2;
 
-  /** The steps of one cleanup count together, so that a long one is not delayed at every step. */
-  private static final class Count {
-    private int lost;
-  }
+  private record NewAcl(String path, int aversion) {}
 
-  private final Count count;
+  /** The steps of one cleanup count together, so that a long one is not delayed at every step. */
+  private final Set<NewAcl> lostTo;
+
   private final Map<String, Integer> aversions = new HashMap<>();
   private long lostAtVersion;
 
   public AclRaces() {
-    this(new Count());
+    this(new HashSet<>(0));
   }
 
-  private AclRaces(Count count) {
-    this.count = count;
+  private AclRaces(Set<NewAcl> lostTo) {
+    this.lostTo = lostTo;
   }
 
   public AclRaces forNextStep() {
-    return new AclRaces(count);
+    return new AclRaces(lostTo);
   }
 
   /** The attempt at this read version changes a node that has had so many ACLs. */
@@ -40,11 +41,11 @@ public final class AclRaces {
     Integer before = aversions.put(path, aversion);
     if (before != null && before != aversion && lostAtVersion != version) {
       lostAtVersion = version;
-      count.lost++;
+      lostTo.add(new NewAcl(path, aversion));
     }
   }
 
   boolean mayRiskAnother() {
-    return count.lost < MAX_LOST;
+    return lostTo.size() < MAX_LOST;
   }
 }

@@ -22,6 +22,11 @@ public final class EventKeeper {
    * @param forgetThrough the zxid of a reply that was sent long ago, or zero
    */
   public record Update(List<Change> events, long sentThrough, long forgetThrough) {
+    /** Records only how far persistent watches have been sent their events. */
+    public static Update sent(long throughZxid) {
+      return new Update(List.of(), throughZxid, 0);
+    }
+
     boolean isEmpty() {
       return events.isEmpty() && sentThrough == 0 && forgetThrough == 0;
     }
@@ -37,9 +42,14 @@ public final class EventKeeper {
     this.wanted = wanted;
   }
 
+  /** Whether the format in use has a place for what it keeps. */
+  public boolean canSave() {
+    return context.tail().format() >= Release.FORMAT_0_3;
+  }
+
   /** Takes as many transactions as it needs. If that is none, it ends inside this call. */
   public void save(Update update, long version, LongConsumer done) {
-    if (update.isEmpty() || context.tail().format() < Release.FORMAT_0_3) {
+    if (update.isEmpty() || !canSave()) {
       done.accept(version);
     } else {
       save(update, 0, version, done);
@@ -75,13 +85,13 @@ public final class EventKeeper {
   /**
    * The protocol has one way to tell a client that its watches cannot be trusted, which is that its
    * session has expired. To end it at once would take its locks before it knew. So its password is
-   * taken away: its next handshake is refused, and the session expires in its own time.
+   * taken away: the session expires in its own time, and no handshake is answered until then.
    */
   public void giveUpSession(long version, Runnable done) {
     long session = connection.session();
     LOG.warn(
         "Session 0x{} is so far behind that events for its watches are no longer kept."
-            + " It is told that it has expired",
+            + " It is served no more, and will expire",
         Long.toHexString(session));
     context
         .transactionRunner()

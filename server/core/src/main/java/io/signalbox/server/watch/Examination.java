@@ -2,6 +2,7 @@ package io.signalbox.server.watch;
 
 import io.signalbox.protocol.EventType;
 import io.signalbox.protocol.Request.SetWatches;
+import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.Acls;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.ChangeFeeds;
@@ -134,8 +135,10 @@ public final class Examination {
     long had = Math.max(sinceZxid, receivedZxid);
     boolean trustsLogs = isLong && trimmed <= sinceZxid && sharedTrimmed <= had;
     // A zero is no position. A client that has set a watch has had a reply.
+    // Beside servers of 0.2 the shared feed may be trimmed past a session that is owed nothing.
     boolean isTooFarBehind =
         sinceZxid > 0
+            && context.tail().format() >= Release.FORMAT_0_3
             && (view.get(tables.unconfirmed().marks(session)).mustHaveSeen() > sinceZxid
                 || sharedTrimmed > Math.max(had, trimmed));
     List<@Nullable Change> evident = new ArrayList<>();

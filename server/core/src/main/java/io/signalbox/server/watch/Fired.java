@@ -1,10 +1,9 @@
 package io.signalbox.server.watch;
 
 import io.signalbox.server.schema.Change;
+import io.signalbox.server.schema.Watch;
 
-/**
- * What {@link SubscriptionGc} must know of one connection's events, besides those that it saves.
- */
+/** What {@link SubscriptionGc} must know of one connection's events and spent watches. */
 final class Fired {
   /** An event's frame, but for its path. */
   private static final int EVENT_BYTES = 32;
@@ -13,6 +12,23 @@ final class Fired {
   private long lastPersistentZxid;
   private long persistentBytes;
   private boolean hasReplayed;
+  private int leftOver;
+  private boolean hasPersistentLeftOver;
+
+  /** The client has turned out not to hold this watch of an earlier connection. */
+  void noteLeftOver(Watch watch) {
+    leftOver++;
+    hasPersistentLeftOver |= watch.isPersistent();
+  }
+
+  int leftOver() {
+    return leftOver;
+  }
+
+  /** While its subscription stays, its changes could be taken for events that were never sent. */
+  boolean hasPersistentLeftOver() {
+    return hasPersistentLeftOver;
+  }
 
   /** An earlier connection has saved this event. */
   void noteRestored(Change event) {

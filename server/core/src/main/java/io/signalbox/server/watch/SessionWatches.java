@@ -53,7 +53,6 @@ public final class SessionWatches implements HeldWatches {
   private long pathChars;
   private int unlistedCount;
   private int presumedCount;
-  private int leftOver;
   private int heldCount;
   private long undeliveredBytes;
   private long answeredZxid;
@@ -370,21 +369,17 @@ public final class SessionWatches implements HeldWatches {
 
   /** Stops waiting for the client's list, and takes the rest for held or for not held. */
   void endList(boolean presumeHeld) {
-    for (LocalSubscription local : byWatch.values()) {
+    for (var entry : byWatch.entrySet()) {
+      LocalSubscription local = entry.getValue();
       if (local.state == State.UNLISTED && presumeHeld) {
         setState(local, State.PRESUMED);
       } else if (!presumeHeld && (local.state == State.UNLISTED || local.state == State.PRESUMED)) {
         setState(local, State.IDLE);
         local.usedLately = false;
         local.withheld = false;
-        leftOver++;
+        fired.noteLeftOver(entry.getKey());
       }
     }
-  }
-
-  /** How many watches of earlier connections the client has turned out not to hold. */
-  int leftOver() {
-    return leftOver;
   }
 
   /** Whether changes may be logged for the session without its hearing of them. */

@@ -1,0 +1,19 @@
+# Listeners that were owed nothing were told that they had expired
+
+2027-01-05 · current
+
+**How it showed.** A client with a persistent watch made no requests, and its connections were short. After six minutes it was told "expired", though it had had every event, and though its session lived a timeout more.
+
+**The causes.** All came with [giving up a session that has lost an event](bug-events-lost-after-minutes-of-reconnecting.md).
+- The subscription of a persistent watch that it had removed was never dropped, and its changes counted as never sent.
+- What a connection had sent was recorded only in a round of garbage collection, which waits for the end of the list, and so for a ping.
+- A server of 0.2 trims the shared feed without compacting any log first, which looked like a loss.
+- A session without a password refused handshakes at once, as it does a wrong password.
+
+**The fix.** A persistent watch that is left over makes the first round due at once. A replay is recorded by itself. Nobody is given up before the upgrade is confirmed.
+A handshake for a session that has been given up waits until the store shows it expired, so "expired" is again never said early.
+
+**What is left.** A listener that removed a busy persistent watch, and whose connections then all end before their first ping for five minutes, is still given up. It has never shown that it does not hold that watch.
+`aRemovedWatchCostsNoSessionEvenIfNoConnectionLastsUntilAPing` is expected to fail.
+
+**The tests.** `EventRetentionTest`, from `anIdleSessionIsNotTakenToHaveLostTheEventsOfAWatchThatItRemoved` to `nobodyIsGivenUpForWhatAServerOfTheLastReleaseHasTrimmed`, and `aClientThatHasMissedAReplyForTooLongIsToldThatItHasExpired`.
