@@ -1,6 +1,7 @@
 package io.signalbox.server;
 
 import static io.signalbox.protocol.ErrorCode.BAD_ARGUMENTS;
+import static io.signalbox.protocol.ErrorCode.NO_NODE;
 import static io.signalbox.protocol.ErrorCode.OK;
 import static io.signalbox.server.Client.EPHEMERAL;
 import static io.signalbox.server.Client.PERSISTENT;
@@ -53,14 +54,58 @@ class StarvationTest {
   @MethodSource("writesOfTheLock")
   void aNodeThatKeepsComingAndGoingStarvesNoDistantWriter(Op write) {
     Rig rig = new Rig(2);
-    Client client = rig.connect(1);
-    // A server never sheds a session that has a sequential ephemeral.
-    client.must(create("/d", PERSISTENT), create("/d/member-", EPHEMERAL | SEQUENTIAL));
-    rig.server(1).handles().forEach(handle -> handle.setExtraDelay(ofMillis(30)));
+    Client client = connectFromAfar(rig);
     List<Hammer> rival =
         List.of(new Hammer(rig, 0, n -> n % 2 == 0 ? create("/lock", EPHEMERAL) : delete("/lock")));
 
     assertThat(answer(rig, client, write, rival, ofSeconds(3)).error()).isNotEqualTo(BAD_ARGUMENTS);
+  }
+
+  @ParameterizedTest
+  @MethodSource("writesOfTheLock")
+  void aNodeThatKeepsBeingReplacedStarvesNoDistantWriter(Op write) {
+    Rig rig = new Rig(2);
+    Client client = connectFromAfar(rig);
+    client.must(create("/lock", PERSISTENT));
+    Op replace = multi(delete("/lock"), create("/lock", PERSISTENT));
+    List<Hammer> rival = List.of(new Hammer(rig, 0, _ -> replace));
+
+    assertThat(answer(rig, client, write, rival, ofSeconds(3)).error()).isNotEqualTo(BAD_ARGUMENTS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSubtreeThatKeepsComingAndGoingStarvesNoDistantWriter(boolean creates) {
+    Rig rig = new Rig(2);
+    Client client = connectFromAfar(rig);
+    Op plant = multi(times(3, i -> create("/a".repeat(i + 1), PERSISTENT)));
+    Op fell = multi(times(3, i -> delete("/a".repeat(3 - i))));
+    List<Hammer> rival = List.of(new Hammer(rig, 0, n -> n % 2 == 0 ? plant : fell));
+    Op write = creates ? create("/a/a/a/lock-", SEQUENTIAL) : set("/a/a/a", "v");
+
+    assertThat(answer(rig, client, write, rival, ofSeconds(3)).error()).isIn(OK, NO_NODE);
+  }
+
+  /** A mark lasts for as long as its node is busy, so one that is needless costs for good. */
+  @Test
+  void watchersThatArriveDoNotSendADirectorysCreatesToOneOwner() {
+    Rig rig = new Rig(2);
+    rig.connect(0).must(create("/workers", PERSISTENT));
+    List<Hammer> workers =
+        IntStream.range(0, 8)
+            .mapToObj(
+                i -> new Hammer(rig, i % 2, n -> create("/workers/" + i + "-" + n, EPHEMERAL)))
+            .toList();
+    List<Client> watchers = Stream.generate(() -> rig.connect(1)).limit(100).toList();
+
+    for (Client watcher : watchers) {
+      watcher.send(Client.list("/workers", true));
+      Hammer.run(rig, workers, ofMillis(1));
+    }
+    Hammer.settle(rig, workers);
+
+    assertThat(rig.count("contention.reroutes")).isZero();
+    assertThat(rig.count("commit.conflicts")).isPositive();
   }
 
   @ParameterizedTest
@@ -105,6 +150,33 @@ class StarvationTest {
     client.must(exists("/0", false));
   }
 
+  @Test
+  void aWideMultiIsNotRefusedForAnOutageOfWhatItReads() {
+    Rig rig = new Rig(1);
+    Client client = new Client(rig, 40_000);
+    client.connect(0);
+    client.must(times(200, i -> create("/" + i, PERSISTENT)));
+    ModelStore.Handle bulk = rig.server(0).handles().get(2);
+    bulk.setCut(true);
+    int xid = client.send(multi(times(200, i -> delete("/" + i))));
+    rig.runFor(ofSeconds(25));
+    bulk.setCut(false);
+
+    assertThat(client.reply(xid).error()).isEqualTo(OK);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60, OK", "900, BAD_ARGUMENTS"})
+  void aWideMultiThatOutlastsEveryVersionIsRefused(int tripMillis, String outcome) {
+    Rig rig = new Rig(1);
+    Client client = new Client(rig, 40_000);
+    client.connect(0);
+    rig.server(0).handles().get(2).setExtraDelay(ofMillis(tripMillis));
+    Op wide = multi(times(10_000, i -> create("/" + i, PERSISTENT)));
+
+    assertThat(answer(rig, client, wide, List.of(), ofSeconds(40)).error()).hasToString(outcome);
+  }
+
   @ParameterizedTest
   @CsvSource({"60, OK", "900, BAD_ARGUMENTS"})
   void aCountThatOutlastsItsVersionIsHurriedOrElseRefused(int tripMillis, String outcome) {
@@ -117,6 +189,14 @@ class StarvationTest {
     Op count = new Op(OpCode.GET_ALL_CHILDREN_NUMBER, new GetAllChildrenNumberRequest("/"));
 
     assertThat(answer(rig, client, count, List.of(), ofSeconds(30)).error()).hasToString(outcome);
+  }
+
+  private static Client connectFromAfar(Rig rig) {
+    Client client = rig.connect(1);
+    // A server never sheds a session that has a sequential ephemeral.
+    client.must(create("/d", PERSISTENT), create("/d/member-", EPHEMERAL | SEQUENTIAL));
+    rig.server(1).handles().forEach(handle -> handle.setExtraDelay(ofMillis(30)));
+    return client;
   }
 
   private static Frame answer(

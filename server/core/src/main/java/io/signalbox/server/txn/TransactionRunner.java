@@ -325,6 +325,9 @@ public final class TransactionRunner {
 
     private void onReadFailed(GroupCommit group) {
       if (group == current) {
+        if (group.hasOutlastedVersion()) {
+          group.works().forEach(UnitOfWork::outlastedVersion);
+        }
         retry();
       } else if (group == ahead) {
         putBack(ahead);

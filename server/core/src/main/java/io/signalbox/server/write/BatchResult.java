@@ -21,6 +21,14 @@ public sealed interface BatchResult {
   /** The batch belongs at another routing key, by marks that the version shows. */
   record Redirected(long version, Route route) implements BatchResult {}
 
-  /** The loop gave up, or fell silent. The batch may have taken effect, or may yet. */
-  record Abandoned() implements BatchResult {}
+  /**
+   * The loop gave up, or fell silent. The batch may have taken effect, or may yet.
+   *
+   * @param wasTried false if only an outage is known to have stood in its way, or other batches
+   */
+  record Abandoned(boolean wasTried) implements BatchResult {
+    Abandoned() {
+      this(false);
+    }
+  }
 }

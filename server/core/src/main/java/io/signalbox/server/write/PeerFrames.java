@@ -197,7 +197,7 @@ public final class PeerFrames {
                 new BatchResult.Executed(version, frame.getLong(), replies(frame), route);
             case SETTLED -> new BatchResult.Settled(version, route);
             case REDIRECTED -> new BatchResult.Redirected(version, route);
-            case ABANDONED -> new BatchResult.Abandoned();
+            case ABANDONED -> new BatchResult.Abandoned(true);
             default -> null;
           };
       return Optional.ofNullable(result).map(known -> new Answered(ticket, known));

@@ -37,13 +37,17 @@ public final class Router {
   private static final int MIN_TICKS_TO_BLAME_OWNER = 4;
 
   /**
-   * A wide multi that has failed this often, over so many ticks of a working store, is refused. It
+   * A wide multi that has been tried in vain for so many ticks of a working store is refused. It
    * loses to what no mark can route, such as cleanups and the store's false conflicts, or it cannot
    * be read while a version lasts.
    */
-  private static final int MIN_FAILURES_TO_REFUSE = 3;
-
   private static final int MIN_TICKS_TO_REFUSE = 200;
+
+  /** No execution counts for more, since it may have spent its time in a queue. */
+  private static final int MAX_TICKS_OF_A_FAILURE = MIN_TICKS_TO_REFUSE / 2;
+
+  /** Less for one that has found where to go next, as any wide multi may have to a few times. */
+  private static final int MAX_TICKS_OF_A_REDIRECT = MIN_TICKS_TO_REFUSE / 5;
 
   private final StoreContext context;
   private final OwnerPool owners;
@@ -207,11 +211,11 @@ public final class Router {
     private Route route = Route.ANYWHERE;
     private @Nullable BatchExecutor owner;
     private @Nullable BatchExecutor avoided;
-    private final long submittedAtTick = ticks;
     private long sentAtTick;
     private int timesOutrunHere;
     private int redirects;
     private int failures;
+    private long fruitlessTicks;
     private boolean isHeavy;
 
     PendingWrite(WriteBatch batch, Predecessor progress, WriteListener listener) {
@@ -227,6 +231,7 @@ public final class Router {
 
     void sendTo(Route destination) {
       route = isHopeless() ? Route.ANYWHERE : destination;
+      sentAtTick = ticks;
       if (isHopeless()) {
         // The refusal has a receipt, so it cannot commit as well as an earlier attempt.
         BatchExecution refusal = executionHere();
@@ -234,7 +239,6 @@ public final class Router {
         refusal.submit();
       } else if (route instanceof Route.Owned owned) {
         owner = ownerOf(owned, timesOutrunHere > 0, avoided);
-        sentAtTick = ticks;
         if (owner != thisServer) {
           forwarded.increment();
         }
@@ -250,10 +254,18 @@ public final class Router {
     }
 
     private boolean isHopeless() {
-      return failures >= MIN_FAILURES_TO_REFUSE
-          && ticks - submittedAtTick >= MIN_TICKS_TO_REFUSE
-          && batch.calls().size() == 1
-          && isHeavy;
+      if (fruitlessTicks < MIN_TICKS_TO_REFUSE) {
+        return false;
+      }
+      // A heavy pipeline may have been cut down to a call that is light.
+      return whole.calls().size() == 1
+          ? isHeavy
+          : BatchExecution.couldBeHeavyAlone(batch, NodeAccess.of(batch.calls()));
+    }
+
+    private void noteFailure(int maxTicks) {
+      failures++;
+      fruitlessTicks += Math.min(ticks - sentAtTick, maxTicks);
     }
 
     BatchExecution executionHere() {
@@ -302,13 +314,13 @@ public final class Router {
         case BatchResult.Redirected(long version, Route found) -> {
           remember(found);
           redirected.increment();
-          failures++;
+          noteFailure(MAX_TICKS_OF_A_REDIRECT);
           batch = Batching.afterSetbacks(batch, ++redirects).from(version);
           sendAgain(found, true);
         }
-        case BatchResult.Abandoned _ -> {
+        case BatchResult.Abandoned(boolean wasTried) -> {
           abandoned.increment();
-          failures++;
+          noteFailure(wasTried ? MAX_TICKS_OF_A_FAILURE : 0);
           batch = isHeavy ? Batching.afterSetbacks(batch, failures) : batch;
           onAbandoned();
         }

@@ -38,8 +38,14 @@ record RoutingDecision(
 
   static final long NEVER_ABORTED = Long.MAX_VALUE;
 
-  /** To lose a race for a name once is usual, and the next attempt has its answer. */
-  static final int CONFLICTS_TO_MARK_PARENT = 2;
+  /**
+   * To lose a race for a name once is usual, and new watchers can abort two attempts. The third no
+   * longer depends on them.
+   */
+  static final int CONFLICTS_TO_MARK_PARENT = 3;
+
+  /** Ancestors above the parents that one decision may read, since no allowance covers them. */
+  private static final int MAX_STEPS_UP = 128;
 
   /**
    * What has befallen one execution of a batch so far.
@@ -67,10 +73,11 @@ record RoutingDecision(
         continue;
       }
       ContentionMark mark = node.liveMark(clusterView);
-      boolean newAcl = history.abortedAcls.isOutdated(access.path(), node);
-      boolean disturbed =
-          newAcl || (node.exists() && access.wasDisturbed(node, history.abortedVersion));
-      metRival |= disturbed && node.identity().czxid() <= history.abortedVersion;
+      // A node that is new may be gone again before it can be marked.
+      boolean canMark = hasStayed(node, history.abortedVersion);
+      boolean newAcl = canMark && history.abortedAcls.isOutdated(access.path(), node);
+      boolean disturbed = newAcl || (canMark && access.wasDisturbed(node, history.abortedVersion));
+      metRival |= disturbed;
       if (disturbed || (mark != null && access.honours(mark))) {
         boolean isSecond = !needed.isEmpty() && !needed.containsKey(access.path());
         if (isSecond && Batching.endsBeforeSecondOwner(batch, access.call())) {
@@ -92,26 +99,30 @@ record RoutingDecision(
     return of(batch.calls().size(), needed, clusterView, txn);
   }
 
-  /** Only its parent shows that a node has come and gone. */
+  /** Only the nearest ancestor that has stayed shows that a node has come and gone. */
   private static void needParentsOfFleeting(
       List<NodeAccess> accesses,
       long sinceVersion,
       Map<String, ContentionMark> needed,
       TreeTransaction txn) {
+    int steps = 0;
     for (NodeAccess access : accesses) {
-      Node node = txn.stored(access.path());
-      String parentPath = access.path();
-      if (access.role() != NodeAccess.Role.ADDS_CHILD || !node.exists()) {
-        if (node.exists() && node.identity().czxid() <= sinceVersion) {
-          continue;
-        }
-        parentPath = Paths.parent(access.path());
+      String path = access.path();
+      if (!hasStayed(txn.stored(path), sinceVersion)) {
+        do {
+          path = Paths.parent(path);
+        } while (!hasStayed(txn.stored(path), sinceVersion) && ++steps < MAX_STEPS_UP);
+      } else if (access.role() != NodeAccess.Role.ADDS_CHILD) {
+        continue;
       }
-      Node parent = txn.stored(parentPath);
-      if (parent.exists() && parent.pzxid() > sinceVersion) {
-        need(parentPath, true, needed);
+      if (hasStayed(txn.stored(path), sinceVersion) && txn.stored(path).pzxid() > sinceVersion) {
+        need(path, true, needed);
       }
     }
+  }
+
+  private static boolean hasStayed(Node node, long sinceVersion) {
+    return node.exists() && node.identity().czxid() <= sinceVersion;
   }
 
   private static void needAll(

@@ -41,7 +41,7 @@ class PeerFramesTest {
                 result(new BatchResult.Executed(2, 3, List.of(Reply.EMPTY), Route.ofKey("/a"))),
                 result(new BatchResult.Settled(2, Route.ofKey("/a"))),
                 result(new BatchResult.Redirected(2, Route.ofKey("/a"))),
-                result(new BatchResult.Abandoned())))
+                result(new BatchResult.Abandoned(true))))
         .containsExactly(
             "000000000000000100000000000000000201000000022f610000000000000003000000000000000000000000",
             "000000000000000101000000000000000201000000022f61",
