@@ -14,3 +14,5 @@ Only timers changed: who may vote for whom did not.
 **Cost.** A disk that hangs less than 2 s before an election delays it by up to 2.5 s. A candidate whose sync takes longer than that may lose its term to a quicker one.
 
 **Tests.** `ElectionTest.aVoterWhoseDiskHangsHoldsUpNoElection` and `aLeaderThatPausesBesideAHungDiskIsReplaced`.
+
+**Attempts to break it.** It held with two hung disks of five and a paused leader, with a hung leader beside a hung follower, and with a leader that stops beside a hung follower.

@@ -22,7 +22,7 @@ Apart from all that, a disk at a new address first listens for its original, and
 About 30 bytes more in each append, acknowledgement and answer to a poll, with three voters. A node that has moved starts 1.25 s later.
 
 **Found on the way.** One more random draw at a node's start made `ElectionTest` fail. On the old code it failed for 18 seeds of 44: with links of 125 to 135 ms, two candidates split the vote
-four times running. The one with the higher id now starts its wait again, once, when it hears of the other. None of the 44 fails since.
+four times running. [That has an entry of its own](bug-votes-split-again-and-again.md).
 
 **Attempts to break it.** Some 700 random runs had twins during changes of voters, clean stops and copies of sealed disks. None gave a wrong answer.
 But an original that was replaced in the format of 0.2, and slept through the upgrade, won half of the time: both had drawn the same count, and it kept its place without a rejoin.

@@ -95,7 +95,6 @@ final class Election {
 
     long ballot;
     boolean isCandidate;
-    boolean hasYielded;
     long ticks;
 
     Campaign(int term, boolean invited, long ballot) {
@@ -184,15 +183,6 @@ final class Election {
   }
 
   void onAskVote(int node, OrderMessage.AskVote ask) {
-    // Of two that stand in one term, one starts its wait again, so that they do not keep in step.
-    if (campaign.orElse(null) instanceof Campaign it
-        && it.isCandidate
-        && it.term == ask.term()
-        && !it.hasYielded
-        && node < context.self()) {
-      it.hasYielded = true;
-      silentTicks = 0;
-    }
     if (ask.term() == consensus.term()
         && ask.token() == token
         && consensus.isFreeToVoteFor(node)
