@@ -10,3 +10,5 @@
 `Subscriber` and `Connection`. The sum of a server's latencies overflowed a `long` after nine busy months, and is now a `double`.
 
 **Tests.** `LongLeadershipTest` and `LatenciesTest.theMeanSurvivesCenturiesOfWaiting`.
+
+**Attempts to break it.** Four more counters, of how long a rejoin or a replica has been stuck, could wrap, and are longs now.

@@ -66,8 +66,8 @@ final class Rejoin {
   /** Zero, or a term later than any in which this node can have acknowledged before it started. */
   private int fenceTerm;
 
-  private int fenceTicks;
-  private int leaderlessTicks;
+  private long fenceTicks;
+  private long leaderlessTicks;
   private boolean lacksCommitted;
   private boolean forced;
   private boolean givesUpCommitted;

@@ -59,10 +59,10 @@ final class Applier {
   private Position applied = Position.START;
   private long appliedWeight;
   private int batchesUnderWay;
-  private int stuckTicks;
+  private long stuckTicks;
 
   /** Those of them in which the peers that are now heard have had the chance to answer. */
-  private int askedTicks;
+  private long askedTicks;
 
   private boolean startedWithPeers;
   private Optional<CorruptionException> damage = Optional.empty();
