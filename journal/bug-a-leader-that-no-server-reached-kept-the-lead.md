@@ -13,3 +13,6 @@ The lead only ever moves to a node that more clients reach, so servers that each
 **The cost.** A new message between voters, sent only in the format 0.3. Writes still stop for about two seconds. If under a third of the links fail, the lead stays, and those servers send their clients elsewhere.
 
 **The tests.** `HandoverTest.aLeaderThatItsPeersHearButItsClientsCannotUseHandsOver` and `twoClientsThatEachMissAnotherNodeMoveTheLeadOnlyOnce`.
+
+**Attempts to break it.** If the first other voter's disk hung, the leader chose it again and again, and nothing ever committed. It now chooses the quickest disk. And `status` still promised to survive a failure while servers could not reach a follower,
+and said that the store served after that failure, though no fresh read could succeed. Such a voter now says so to the operator, and is not counted. `HandoverTest` has a case for each.

@@ -1,10 +1,13 @@
 package io.signalbox.store;
 
+import static java.util.Objects.requireNonNull;
+
 import io.signalbox.runtime.Release;
 import io.signalbox.store.protocol.GossipView;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.NodeContext;
 import io.signalbox.store.protocol.PeerSender;
+import io.signalbox.store.protocol.Report;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +36,7 @@ final class ClientCounts {
   /** Tells the other voters this one's count. One that lacks a third of the highest is behind. */
   void tick(GossipView view, int self, int clients, PeerSender sender) {
     List<Integer> voters = view.layout().voters();
-    if (view.layout().format() >= Release.FORMAT_0_3) {
+    if (voters.contains(self) && view.layout().format() >= Release.FORMAT_0_3) {
       voters.forEach(node -> sender.send(node, new Message.Clients(clients)));
     }
     hear(self, clients);
@@ -43,6 +46,16 @@ final class ClientCounts {
       boolean isBehind = count.clients < most && 3 * count.clients <= 2 * most;
       count.ticksBehind = isBehind ? count.ticksBehind + 1 : 0;
     }
+  }
+
+  /** This node's report as an operator gets it, who may well reach it though servers do not. */
+  Report forOperator(Report report) {
+    int self = report.self().id();
+    if (!report.obstacle().isEmpty() || !outOfReach().contains(self)) {
+      return report;
+    }
+    boolean hasNone = requireNonNull(counts.get(self)).clients == 0;
+    return report.withObstacle(hasNone ? Report.OUT_OF_REACH : Report.PARTLY_OUT_OF_REACH);
   }
 
   List<Integer> outOfReach() {

@@ -79,6 +79,10 @@ final class Gossip {
     return Optional.ofNullable(capacities.get(node));
   }
 
+  Report forOperator(Report own) {
+    return clientCounts.forOperator(own);
+  }
+
   ClientCounts clientCounts() {
     return clientCounts;
   }

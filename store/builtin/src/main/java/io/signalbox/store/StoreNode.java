@@ -235,9 +235,9 @@ public final class StoreNode {
       if (view.layout().voters().contains(identity.node())) {
         Message ping = new Message.Ping(loop.nowNanos() & ~1L);
         view.layout().voters().forEach(node -> gossipMailbox.send(node, ping));
-        int clients = frontends.stream().mapToInt(Frontend::workingClients).sum();
-        gossip.clientCounts().tick(view, identity.node(), clients, gossipMailbox);
       }
+      int clients = frontends.stream().mapToInt(Frontend::workingClients).sum();
+      gossip.clientCounts().tick(view, identity.node(), clients, gossipMailbox);
     }
   }
 
@@ -471,7 +471,7 @@ public final class StoreNode {
                   parts.ifPresentOrElse(NodeComponents::force, identity::force);
             }
             gossip.capacityOf(identity.node()).ifPresent(done);
-            done.accept(new Message.Status(report(), identity.layout()));
+            done.accept(new Message.Status(gossip.forOperator(report()), identity.layout()));
           });
     }
 

@@ -95,16 +95,19 @@ public final class StoreStatus {
 
   /** How many more nodes may fail, whichever they are. Negative if it does not serve now. */
   public int survivableFailures() {
-    if (leader().isEmpty() || view.orElseThrow().leadersLog().isFull()) {
+    if (leader().filter(it -> !says(it, Report.OUT_OF_REACH)).isEmpty()
+        || view.orElseThrow().leadersLog().isFull()) {
       return -1;
     }
     Layout layout = layout();
     List<Integer> voting = layout.voters().stream().filter(this::votes).toList();
     // A leader can do without the links between its followers, but they need those to replace it.
-    int spare =
-        Math.min(
-            spare(layout.voters(), this::votes),
-            Math.max(0, mostLinked(voting) - Layout.majority(layout.voters())));
+    int spare = Math.max(0, mostLinked(voting) - Layout.majority(layout.voters()));
+    // A server needs a majority of the voters for a fresh read, and each may lack another one.
+    IntPredicate someReach = node -> votes(node) && !says(node, Report.OUT_OF_REACH);
+    IntPredicate allReach = someReach.and(node -> !says(node, Report.PARTLY_OUT_OF_REACH));
+    spare = Math.min(spare, spare(layout.voters(), someReach));
+    spare = Math.min(spare, Math.max(0, spare(layout.voters(), allReach)));
     for (int partition = 0; partition < layout.partitions(); partition++) {
       int number = partition;
       List<Integer> replicas = layout.replicas(partition);
@@ -264,6 +267,12 @@ public final class StoreStatus {
 
   private boolean hears(int node, int other) {
     return view.flatMap(it -> it.report(node)).filter(it -> it.hears().contains(other)).isPresent();
+  }
+
+  private boolean says(int node, String obstacle) {
+    return view.flatMap(it -> it.report(node))
+        .filter(it -> it.obstacle().equals(obstacle))
+        .isPresent();
   }
 
   private boolean runs(int node) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Transaction;
+import io.signalbox.store.StoreStatus.Health;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader that has been asked to stop, or that its clients cannot use. */
 class HandoverTest {
@@ -97,6 +99,43 @@ class HandoverTest {
 
     assertThat(story.leader()).isEqualTo((first + 2) % 3);
     assertThat(story.view().leadersLog().term()).isEqualTo(term);
+    assertThat(story.status().health()).isEqualTo(Health.FRAGILE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aLeaderThatIsOutOfReachDoesNotHandOverToADiskThatHangs(int offset) {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    story.write(1);
+    int leader = story.leader();
+    story.cluster.loops((leader + offset) % 3).get("store-sync-order").stall(Duration.ofDays(1));
+    story.cluster.network.cut("client-1", SimulatedCluster.host(leader));
+    story.letPass(3000);
+
+    story.write(1);
+  }
+
+  @Test
+  void theStatusCountsOnNoVoterThatClientsCannotUse() {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    story.write(1);
+    int leader = story.leader();
+    int hidden = (leader + 1) % 3;
+    story.cluster.network.cut("client-1", SimulatedCluster.host(hidden));
+    story.letPass(3000);
+    assertThat(story.status().health()).isEqualTo(Health.FRAGILE);
+    assertThat(story.status().allHaveCaughtUp()).isFalse();
+    assertThat(story.status().describe(hidden)).isEqualTo("no server reaches it");
+
+    story.cluster.losePower(leader);
+    story.letPass(3000);
+    assertThat(story.tryFreshVersion()).isEmpty();
+    assertThat(story.status().health()).isEqualTo(Health.UNAVAILABLE);
+
+    story.cluster.network.healAll();
+    story.cluster.start(leader);
+    story.awaitCaughtUp();
+    assertThat(story.status().health()).isEqualTo(Health.REDUNDANT);
   }
 
   private static void writePromptly(Story story) {

@@ -65,11 +65,12 @@ final class LeadershipTransfer {
                 || (followers.containsKey(node) && followers.get(node).isHeard());
     Optional<String> flaw = flaw(view, layout, context.self(), heard);
     if (view.outOfReach().contains(context.self())) {
-      // Even a slow leader is better than one that orders nothing.
+      // Even a slow leader is better than one that orders nothing, but not one that hangs.
       attempt(
           layout.voters().stream()
               .filter(node -> view.isKeepingUp(node) && view.order(node).isJoined())
-              .filter(node -> !view.outOfReach().contains(node)),
+              .filter(node -> !view.outOfReach().contains(node))
+              .sorted(Comparator.comparingLong(node -> view.order(node).syncMicros())),
           "clients cannot reach this one");
     } else if (flaw.isPresent()) {
       // Those that are to go on voting come first, or the next would only have to hand over again.

@@ -34,6 +34,26 @@ public record Report(
   /** The obstacle of a node that has been asked to stop. */
   public static final String STOPPING = "stopping";
 
+  /** Those of a voter that its peers can use and clients cannot. Only operators are told them. */
+  public static final String OUT_OF_REACH = "no server reaches it";
+
+  public static final String PARTLY_OUT_OF_REACH = "some servers do not reach it";
+
+  public Report withObstacle(String other) {
+    return new Report(
+        clusterId,
+        self,
+        release,
+        founding,
+        joining,
+        layoutEpoch,
+        other,
+        hears,
+        roundTripMicros,
+        order,
+        data);
+  }
+
   /**
    * Its copy of the order log.
    *
