@@ -73,6 +73,26 @@ class FeedTest {
   void aLoopThatHasMissedMoreThanCanBeReadAtOneVersionServesAgain() {
     // The reading takes two versions' lifetimes, after which the usual trimming may come first.
     watch(Rig.tuned(ServerTuning.DEFAULTS.readBudgetBytes(), ofSeconds(20)));
+    assertServesAfterALongBacklog();
+
+    assertThat(watcher.isConnected()).isTrue();
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  @Test
+  void aLoopWhoseBacklogMayBeTrimmedWhileItReadsServesAgainAndLosesNothing() {
+    assertServesAfterALongBacklog();
+
+    if (!watcher.isConnected()) {
+      assertThat(watcher.connect(1)).isTrue();
+      List<String> awaited = watcher.events().isEmpty() ? List.of("/a") : List.of();
+      watcher.must(watcher.setWatches(awaited, List.of(), List.of()));
+    }
+    watcher.must(get("/b", false));
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  private void assertServesAfterALongBacklog() {
     for (int i = 0; i <= ServerTuning.DEFAULTS.fanOutLimit(); i++) {
       rig.connect(0).must(addWatch("/b", false));
     }
@@ -88,8 +108,6 @@ class FeedTest {
     int read = newcomer.send(get("/b", false));
     rig.runFor(ofSeconds(2));
     assertThat(newcomer.hasReply(read)).isTrue();
-    assertThat(watcher.isConnected()).isTrue();
-    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
   }
 
   @Test
