@@ -12,3 +12,6 @@
 **The cost.** An operator who has no rights on a tenant's subtree must now be a super user to limit it. A limit covers all that lies below its node, so that node's ADMIN still reaches further than its other rights do.
 
 **The test.** `QuotaTest.onlyAnAdministratorOfASubtreeCanPutAHardLimitOnIt`.
+
+**Attempts to break it.** One is still open. Everybody administers an open node, such as the parents that Curator creates, and a limit on it stops a protected subtree below. To exempt such subtrees would let any tenant escape its quota by closing a child,
+and to refuse limits on open nodes would not help, since a stranger can first close the node for itself. `QuotaTest.aHardLimitOnAnOpenNodeDoesNotStopAProtectedSubtreeBelowIt` is expected to fail.

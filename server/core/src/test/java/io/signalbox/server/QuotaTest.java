@@ -28,6 +28,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Quotas are exact where writes do not race, cause no conflict, and mend their own counts. */
 class QuotaTest {
@@ -294,6 +295,16 @@ class QuotaTest {
         .containsExactly(NO_AUTH, NO_AUTH, OK, NO_AUTH);
     client.must(create("/q/a", PERSISTENT), set(LIMITS, "countHardLimit=2"));
     assertThat(client.call(create("/q/b", PERSISTENT)).error()).isEqualTo(QUOTA_EXCEEDED);
+  }
+
+  @Test
+  @ExpectedToFail("whoever administers an open node can limit all that lies below it")
+  void aHardLimitOnAnOpenNodeDoesNotStopAProtectedSubtreeBelowIt() {
+    client.must(AclTest.AS_ANN, create("/q/locks", PERSISTENT), setAcl("/q/locks", AclTest.ANN_ALL));
+
+    other.call(create(LIMITS, "countHardLimit=0".getBytes(UTF_8), PERSISTENT));
+
+    client.must(create("/q/locks/a", PERSISTENT));
   }
 
   private void plant(int directories, int nodesInEach) {
