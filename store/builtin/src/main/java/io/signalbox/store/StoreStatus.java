@@ -105,7 +105,7 @@ public final class StoreStatus {
     int spare = Math.max(0, mostLinked(voting) - Layout.majority(layout.voters()));
     // A server needs a majority of the voters for a fresh read, and each may lack another one.
     IntPredicate someReach = node -> votes(node) && !says(node, Report.OUT_OF_REACH);
-    IntPredicate allReach = someReach.and(node -> !says(node, Report.PARTLY_OUT_OF_REACH));
+    IntPredicate allReach = node -> votes(node) && !isOutOfReach(node);
     spare = Math.min(spare, spare(layout.voters(), someReach));
     spare = Math.min(spare, Math.max(0, spare(layout.voters(), allReach)));
     for (int partition = 0; partition < layout.partitions(); partition++) {
@@ -147,7 +147,12 @@ public final class StoreStatus {
     return votes(node)
         && view.orElseThrow().data(node).obstacle().isEmpty()
         && periodsBehind(view.orElseThrow().data(node).durableRound()) <= 1
-        && view.orElseThrow().report(node).orElseThrow().obstacle().isEmpty();
+        && (says(node, "") || isOutOfReach(node));
+  }
+
+  /** Whether servers can use every voter, as far as the voters can tell. */
+  public boolean allAreInReach() {
+    return view.isPresent() && layout().voters().stream().noneMatch(this::isOutOfReach);
   }
 
   public boolean allHaveCaughtUp() {
@@ -267,6 +272,10 @@ public final class StoreStatus {
 
   private boolean hears(int node, int other) {
     return view.flatMap(it -> it.report(node)).filter(it -> it.hears().contains(other)).isPresent();
+  }
+
+  private boolean isOutOfReach(int node) {
+    return says(node, Report.OUT_OF_REACH) || says(node, Report.PARTLY_OUT_OF_REACH);
   }
 
   private boolean says(int node, String obstacle) {

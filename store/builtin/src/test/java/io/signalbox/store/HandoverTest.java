@@ -124,7 +124,7 @@ class HandoverTest {
     story.cluster.network.cut("client-1", SimulatedCluster.host(hidden));
     story.letPass(3000);
     assertThat(story.status().health()).isEqualTo(Health.FRAGILE);
-    assertThat(story.status().allHaveCaughtUp()).isFalse();
+    assertThat(story.status().allAreInReach()).isFalse();
     assertThat(story.status().describe(hidden)).isEqualTo("no server reaches it");
 
     story.cluster.losePower(leader);
@@ -134,7 +134,7 @@ class HandoverTest {
 
     story.cluster.network.healAll();
     story.cluster.start(leader);
-    story.awaitCaughtUp();
+    story.letPass(3000);
     assertThat(story.status().health()).isEqualTo(Health.REDUNDANT);
   }
 

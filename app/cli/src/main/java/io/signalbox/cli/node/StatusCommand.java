@@ -27,7 +27,7 @@ public final class StatusCommand implements Callable<Integer> {
     return switch (summary.health()) {
       case UNAVAILABLE -> 1;
       case UNKNOWN, EXTERNAL -> 4;
-      case REDUNDANT, FRAGILE -> status.allHaveCaughtUp() ? 0 : 3;
+      case REDUNDANT, FRAGILE -> status.allHaveCaughtUp() && status.allAreInReach() ? 0 : 3;
     };
   }
 }
