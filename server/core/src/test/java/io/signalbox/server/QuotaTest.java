@@ -300,7 +300,8 @@ class QuotaTest {
   @Test
   @ExpectedToFail("whoever administers an open node can limit all that lies below it")
   void aHardLimitOnAnOpenNodeDoesNotStopAProtectedSubtreeBelowIt() {
-    client.must(AclTest.AS_ANN, create("/q/locks", PERSISTENT), setAcl("/q/locks", AclTest.ANN_ALL));
+    client.must(
+        AclTest.AS_ANN, create("/q/locks", PERSISTENT), setAcl("/q/locks", AclTest.ANN_ALL));
 
     other.call(create(LIMITS, "countHardLimit=0".getBytes(UTF_8), PERSISTENT));
 

@@ -13,8 +13,8 @@ import picocli.CommandLine.Mixin;
     name = "status",
     description = {
       "Shows the store's nodes, what is moving, and which failures it can survive.",
-      "Exits with 0 if every node has caught up, 3 if it serves without some or two voters do"
-          + " not reach each other, 1 if it does not serve, and 4 if too few nodes could be asked to tell."
+      "Exits with 0 if every node has caught up, 3 if it serves without some or a voter is out"
+          + " of another's or the servers' reach, 1 if it does not serve, and 4 if too few nodes could be asked to tell."
     })
 public final class StatusCommand implements Callable<Integer> {
   @Mixin private ClusterOptions cluster;
