@@ -19,4 +19,4 @@ that lost it have then sent the same bytes, and the second is owed it before the
 
 **The tests.** `WatchListTest.goIsNotSentAgainTheEventOfASpentWatch`. The stock client does it in `ToursTest`.
 
-**Attempts to break it.** Nothing was found by reading. The remainder is inherent only while replies keep their order: Go matches them by xid, so a full piece could be answered ahead of the request. That was not tried.
+**Attempts to break it.** [A client that imitates Go with short pieces now gets events late](bug-short-pieces-behind-a-request.md). The remainder is inherent only while replies keep their order: Go matches them by xid, so a full piece could be answered ahead of the request. That was not tried.

@@ -204,6 +204,27 @@ class WatchListTest {
   }
 
   /**
+   * The server sees the same as from a stock Go client that has had the event and spent the watch,
+   * which {@link #goIsNotSentAgainTheEventOfASpentWatch} must not be sent again.
+   */
+  @Test
+  @ExpectedToFail("After Go's handshake, a piece that had room for more is taken for the last")
+  void aRequestThatOvertakesShortPiecesStillFollowsTheirEvents() {
+    watcher.likeGo = true;
+    watcher.must(get("/a", true), get("/b", true));
+    watcher.cut();
+    writer.must(set("/a", "v"));
+
+    watcher.connect(2);
+    Op secondPiece = watcher.setWatches(List.of("/a"), NONE, NONE);
+    int read = watcher.send(get("/a", false));
+    watcher.must(watcher.setWatches(List.of("/b"), NONE, NONE));
+    watcher.must(secondPiece);
+
+    assertThat(watcher.transcript()).containsSequence("DATA_CHANGED /a", "reply " + read);
+  }
+
+  /**
    * Go sends its next piece only when the first is answered, which is after the read. If the event
    * had been lost on its way, the server would have seen just the same, and would owe it.
    */
