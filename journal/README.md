@@ -273,3 +273,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [Listeners that were owed nothing were told that they had expired](bug-live-listeners-were-told-expired.md)
 - [Events that were kept for a slow link filled the store](bug-kept-events-filled-the-store.md)
 - [A request that overtakes short pieces of a watch list precedes their events](bug-short-pieces-behind-a-request.md)
+- [Backdating a heartbeat expired a live session](bug-backdating-expired-a-live-session.md)

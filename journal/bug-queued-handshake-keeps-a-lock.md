@@ -6,11 +6,14 @@
 
 **Cause.** An attach is a heartbeat, and counted from its commit however long it had waited.
 
-**Fix.** Its lease now counts from 1.5 s after its arrival at the latest, leaving out a wait for the store to come back. The heartbeat is written with that date, or [backdated](bug-late-heartbeat-keeps-a-lock.md) later if its commit is what was slow.
-The date must not undercut a heartbeat on which the previous connection was still answering, so the attach depends on that key. A busy previous connection could abort it for ever, so after one conflict it goes undated.
+**Fix.** Its lease now counts from its arrival, or up to 1.5 s later if its answer needs that, leaving out a wait for the store to come back. The heartbeat [carries that date](bug-late-heartbeat-keeps-a-lock.md).
+The date must not undercut a heartbeat on which the previous connection was still answering, so the attach depends on that key. A busy previous connection could abort it for ever, so after two conflicts it goes undated.
 
 A resuming handshake whose client has hung up now counts as a heartbeat too, if it is under 1.5 s old, and moves nothing. A client with twenty addresses gives each only T/20.
 
-**Cost.** A handshake that has waited for T/3 + 3 s is closed unanswered, since its answer would promise more than its date allows. One that races its session's last heartbeat takes a second commit.
+**Cost.** A handshake that has waited for T/3 + 3 s is closed unanswered, since its answer would promise more than its date allows. One that races its session's last heartbeat takes a second commit, or a third if that connection is still busy.
+
+**Attempts to break it.** With syncs of 500 ms, a client that died just after its handshake kept its lock until T + 6.2 s. The handshake took its 1.5 s whether it needed them or not, and lost its date at its first conflict, which its own last ping caused.
+`HeartbeatDateTest.aClientThatDiesAfterItsHandshakeOnSlowDisksLosesItsLockInTime` shows both mended.
 
 **Tests.** In `AbsenceTest`: `aDeadClientsHandshakeThatIsHeldUpCountsFromItsArrival`, `aHandshakeThatIsHeldUpDoesNotShortenTheLeaseOfTheConnectionBeforeIt` and `aClientThatGivesUpOnEveryHandshakeKeepsItsSession`.

@@ -20,7 +20,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What a server finds waiting after it has been away is neither a sign of life nor a request to
@@ -110,7 +109,6 @@ class AbsenceTest {
   }
 
   @Test
-  @ExpectedToFail("Only the server that sent a heartbeat knows that it was late")
   void evenIfThatServerThenDies() {
     ModelStore.Hold heartbeat = rig.store.holdNext(Rig.heartbeatOf(owner));
     owner.pinging = false;

@@ -12,6 +12,7 @@ import io.signalbox.server.txn.ReadRunner;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Saves what a server's {@link StoreClock} knows, for servers that start later. Each publication
@@ -79,7 +80,7 @@ public final class ClockPublisher {
    */
   public void onScan(int slice, List<Heartbeat> heartbeats, long version) {
     List<Long> versionstamps =
-        heartbeats.stream().filter(this::isLong).map(Heartbeat::versionstamp).toList();
+        heartbeats.stream().filter(this::isLong).flatMap(this::versionstampsOf).toList();
     heartbeats.forEach(
         each -> clock.extendHorizon(ExpiryIndex.lifetimeNanos(each.timeoutMillis())));
     if (versionstamps.isEmpty()) {
@@ -110,6 +111,17 @@ public final class ClockPublisher {
                 context.loop().schedule(WATCH_INTERVAL, () -> watch(untilNanos));
               });
     }
+  }
+
+  /** Those that decide when it is due, which its date does only if it was late. */
+  private Stream<Long> versionstampsOf(Heartbeat heartbeat) {
+    long own = heartbeat.versionstamp();
+    return Stream.concat(
+        Stream.of(own),
+        heartbeat.date().stream()
+            .filter(date -> date.ageNanos(clock::nanosSince) > clock.nanosSince(own))
+            .flatMap(date -> Stream.of(date.tickVersion(), date.leastVersionstamp()))
+            .filter(versionstamp -> versionstamp > 0));
   }
 
   private boolean isLong(Heartbeat heartbeat) {

@@ -121,8 +121,7 @@ final class CleanupQueue {
   }
 
   private long nanosLeft(Heartbeat heartbeat) {
-    return ExpiryIndex.lifetimeNanos(heartbeat.timeoutMillis())
-        - clock.nanosSince(heartbeat.versionstamp());
+    return heartbeat.nanosLeft(clock::nanosSince);
   }
 
   private static Queue<Entry> soonestFirst() {

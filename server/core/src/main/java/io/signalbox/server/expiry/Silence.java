@@ -1,5 +1,7 @@
 package io.signalbox.server.expiry;
 
+import static java.util.Objects.requireNonNull;
+
 import io.signalbox.server.clock.StoreClock;
 import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
@@ -7,6 +9,7 @@ import io.signalbox.server.schema.SessionState;
 import io.signalbox.server.tree.TreeTransaction;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ends a session whose last heartbeat has outlived its timeout.
@@ -19,8 +22,7 @@ final class Silence implements SessionTermination.Cause {
   private final StoreClock clock;
   private final long earlyNanos;
   private final Consumer<Runnable> afterTick;
-  private long heartbeatVersionstamp;
-  private long lifetimeNanos;
+  private @Nullable Heartbeat heartbeat;
 
   /**
    * @param earlyNanos how long before the session is due its end may be decided
@@ -45,8 +47,7 @@ final class Silence implements SessionTermination.Cause {
     if (last.isEmpty()) {
       return false;
     }
-    heartbeatVersionstamp = last.getFirst().versionstamp();
-    lifetimeNanos = ExpiryIndex.lifetimeNanos(state.timeoutMillis());
+    heartbeat = last.getFirst().in(state);
     return nanosLeft() <= earlyNanos;
   }
 
@@ -60,6 +61,6 @@ final class Silence implements SessionTermination.Cause {
   }
 
   private long nanosLeft() {
-    return lifetimeNanos - clock.nanosSince(heartbeatVersionstamp);
+    return requireNonNull(heartbeat).nanosLeft(clock::nanosSince);
   }
 }

@@ -17,7 +17,9 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.LongUnaryOperator;
 
 /**
  * The table of every session's last heartbeat, which is scanned to find the sessions that are due
@@ -33,6 +35,12 @@ public final class ExpiryIndex {
    * stands for all the requests of that long, and a busy session need not write one for each.
    */
   public static final Duration SLACK = Duration.ofMillis(1500);
+
+  /**
+   * Whatever its date, a heartbeat lasts this long from its commit. It may have replaced that of a
+   * handshake whose client is still going round the servers.
+   */
+  private static final Duration LEAST_LIFE = Duration.ofSeconds(3);
 
   /** In place of a timeout, marks a session that has ended and has nothing left but watches. */
   private static final int ONLY_WATCHES = -1;
@@ -56,7 +64,28 @@ public final class ExpiryIndex {
    *
    * @param received the client is known to have every event through this zxid
    */
-  public record Heartbeat(long session, long versionstamp, int timeoutMillis, long received) {
+  public record Heartbeat(
+      long session,
+      long versionstamp,
+      int timeoutMillis,
+      long received,
+      Optional<HeartbeatDate> date) {
+    /** The same, as it counts for a session in this state. */
+    public Heartbeat in(SessionState state) {
+      var own = date.filter(it -> it.epoch() == state.epoch());
+      return new Heartbeat(session, versionstamp, state.timeoutMillis(), received, own);
+    }
+
+    /** How long until it is due at most, given how old versions are at least. */
+    public long nanosLeft(LongUnaryOperator nanosSince) {
+      long committedNanos = nanosSince.applyAsLong(versionstamp);
+      long sentNanos = date.map(it -> it.ageNanos(nanosSince)).orElse(committedNanos);
+      long lifetimeNanos = lifetimeNanos(timeoutMillis);
+      return Math.min(
+          lifetimeNanos - committedNanos,
+          Math.max(lifetimeNanos - sentNanos, LEAST_LIFE.toNanos() - committedNanos));
+    }
+
     public boolean hasOnlyWatches() {
       return timeoutMillis == ONLY_WATCHES;
     }
@@ -93,18 +122,31 @@ public final class ExpiryIndex {
 
   public void writeHeartbeat(
       long session, int timeoutMillis, long received, TransactionBuilder into) {
-    write(new Heartbeat(session, Versionstamps.pending(0), timeoutMillis, received), into);
+    writeHeartbeat(session, timeoutMillis, received, Optional.empty(), into);
   }
 
-  /** Makes a heartbeat count from an earlier versionstamp than that of its commit. */
-  public void backdate(Heartbeat late, long versionstamp, TransactionBuilder into) {
-    write(new Heartbeat(late.session, versionstamp, late.timeoutMillis, late.received), into);
+  /** The date needs the format of 0.3. Without one, a heartbeat counts from its commit. */
+  public void writeHeartbeat(
+      long session,
+      int timeoutMillis,
+      long received,
+      Optional<HeartbeatDate> date,
+      TransactionBuilder into) {
+    byte[] dateBytes = date.map(HeartbeatDate::encode).orElseGet(() -> new byte[0]);
+    ByteBuffer value = ByteBuffer.allocate(Integer.BYTES + Long.BYTES + dateBytes.length);
+    value.putInt(timeoutMillis).putLong(received).put(dateBytes);
+    into.add(new Mutation.SetVersionstampedValue(heartbeatKey(session), 0, value.array()));
   }
 
-  private void write(Heartbeat row, TransactionBuilder into) {
-    ByteBuffer value = ByteBuffer.allocate(Integer.BYTES + Long.BYTES);
-    value.putInt(row.timeoutMillis).putLong(row.received);
-    into.add(versionstamps.set(heartbeatKey(row.session), row.versionstamp, value.array()));
+  /** Lets {@link #abortBatchesBefore} abort this batch of the heartbeats of one loop. */
+  public void dependOnBatch(long server, int feed, long batch, TransactionBuilder into) {
+    into.dependOn(batchKey(server, feed, batch));
+  }
+
+  public void abortBatchesBefore(long server, int feed, long batch, TransactionBuilder into) {
+    into.add(
+        new Mutation.ClearRange(
+            new Range(batchKey(server, feed, 0), batchKey(server, feed, batch))));
   }
 
   /** Keeps an ended session in the index, so that an expirer comes back for its watches. */
@@ -256,10 +298,13 @@ public final class ExpiryIndex {
   }
 
   private Heartbeat decodeHeartbeat(Row row) {
-
     ByteBuffer value = ByteBuffer.wrap(row.value());
     return new Heartbeat(
-        Keyspace.lastId(row.key()), versionstamps.get(value), value.getInt(), value.getLong());
+        Keyspace.lastId(row.key()),
+        versionstamps.get(value),
+        value.getInt(),
+        value.getLong(),
+        value.hasRemaining() ? Optional.of(HeartbeatDate.decode(value)) : Optional.empty());
   }
 
   static Key heartbeatKey(long session) {
@@ -268,6 +313,10 @@ public final class ExpiryIndex {
 
   private static Key evictionKey(long server) {
     return Keyspace.turn("server " + Long.toHexString(server));
+  }
+
+  private static Key batchKey(long server, int feed, long batch) {
+    return Keyspace.withId(Keyspace.withId(evictionKey(server), feed), batch);
   }
 
   private static Key tickKey(Member member) {

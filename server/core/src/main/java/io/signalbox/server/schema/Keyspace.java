@@ -60,7 +60,7 @@ import java.util.HexFormat;
  * A     hash      a               a long ACL that the shared feed names    LongAcls
  *                 b               vs of the last change that names it
  * T     name                      (never there: only conflicted on)
- * x     slice     a session       last heartbeat, timeout, received        ExpiryIndex
+ * x     slice     a session       last heartbeat, timeout, received, date  ExpiryIndex
  * y               a               published ages of versionstamps          ExpiryIndex
  *                 c slice         vs of the last claim on it
  *                 p server        its last tick: vs, load, wall clock, address

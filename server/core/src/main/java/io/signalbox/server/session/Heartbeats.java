@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.signalbox.contract.Outcome;
 import io.signalbox.runtime.Loop;
+import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
@@ -19,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  * arrives first and closes the connection. An expiry that comes after the heartbeat conflicts with
  * it.
  *
+ * <p>A heartbeat carries its date, so that one which is held up keeps no dead client's locks. A
+ * connection has one under way at a time. But a batch of unknown outcome could land after the next,
+ * and put back an older date. So the next batches abort it, until one of them has committed.
+ *
  * <p>Each attempt needs a frame that {@link PauseDetector} finds fresh. Without one the lease waits
  * for the client to speak again.
  */
@@ -26,7 +31,7 @@ final class Heartbeats {
   /** How long a batch gathers, unless a reply is waiting for it. */
   private static final Duration GATHER = Duration.ofMillis(2);
 
-  /** Keeps a batch under 100 kB. */
+  /** Keeps a batch under 150 kB. */
   private static final int MAX_BATCH = 2000;
 
   private final StoreContext context;
@@ -34,6 +39,13 @@ final class Heartbeats {
   private List<Lease> gathering = new ArrayList<>();
   private Loop.@Nullable Timer timer;
   private boolean isHurrying;
+  private long batches;
+
+  /** No batch from this number on has had an unknown outcome. */
+  private long unknownBefore;
+
+  /** No batch before this number can still land. */
+  private long abortedBefore;
 
   Heartbeats(StoreContext context, PauseDetector pauseDetector) {
     this.pauseDetector = pauseDetector;
@@ -77,14 +89,20 @@ final class Heartbeats {
   private void commit(List<Lease> batch) {
     TransactionBuilder heartbeats = new TransactionBuilder();
     pauseDetector.guard(heartbeats);
-    for (Lease lease : batch) {
-      context
-          .tables()
-          .expiry()
-          .writeHeartbeat(lease.session(), lease.timeoutMillis(), lease.received(), heartbeats);
+    ExpiryIndex expiry = context.tables().expiry();
+    long number = batches++;
+    long abortsBefore = unknownBefore;
+    expiry.dependOnBatch(pauseDetector.server(), context.tail().feed(), number, heartbeats);
+    if (abortsBefore > abortedBefore) {
+      expiry.abortBatchesBefore(
+          pauseDetector.server(), context.tail().feed(), abortsBefore, heartbeats);
     }
     long sentNanos = context.loop().nowNanos();
-    batch.forEach(lease -> lease.backdating().noteSent(sentNanos));
+    for (Lease lease : batch) {
+      var date = pauseDetector.date(sentNanos, lease.epoch(), 0);
+      expiry.writeHeartbeat(
+          lease.session(), lease.timeoutMillis(), lease.received(), date, heartbeats);
+    }
     context
         .store()
         .commit(
@@ -92,7 +110,7 @@ final class Heartbeats {
                 Math.max(pauseDetector.version(), context.tail().watermark()), 1),
             outcome -> {
               if (outcome instanceof Outcome.Committed committed) {
-                batch.forEach(lease -> lease.backdating().noteCommitted(committed.version()));
+                abortedBefore = Math.max(abortedBefore, abortsBefore);
                 context
                     .tail()
                     .whenReached(
@@ -101,7 +119,7 @@ final class Heartbeats {
                             batch.forEach(lease -> lease.renewed(sentNanos, committed.version())));
               } else {
                 if (outcome instanceof Outcome.Unknown) {
-                  batch.forEach(lease -> lease.backdating().noteUnknown());
+                  unknownBefore = Math.max(unknownBefore, number + 1);
                 }
                 retryLater(batch);
               }

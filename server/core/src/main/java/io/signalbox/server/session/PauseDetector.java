@@ -1,6 +1,8 @@
 package io.signalbox.server.session;
 
+import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.ClusterView;
+import io.signalbox.server.schema.HeartbeatDate;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
@@ -8,16 +10,17 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Detects that one loop has been paused or cut off from the store, and so tells whether a frame
  * still shows that its client is alive.
  *
- * <p>A heartbeat counts from its commit. If a server committed one for a frame that had waited for
- * it, a dead client would keep its locks for that much longer. So a frame is stale if it may have
- * been sent over two seconds ago, unless sessions have not aged since: nobody loses a connection
- * because the whole store, or every server, was away.
+ * <p>A heartbeat counts from when it was sent. If a server committed one for a frame that had
+ * waited for it, a dead client would keep its locks for that much longer. So a frame is stale if it
+ * may have been sent over two seconds ago, unless sessions have not aged since: nobody loses a
+ * connection because the whole store, or every server, was away.
  */
 final class PauseDetector {
   /**
@@ -43,6 +46,12 @@ final class PauseDetector {
 
   /** A handshake counts as a heartbeat from no later than this after its arrival. */
   static final Duration MAX_HANDSHAKE_DELAY = Duration.ofMillis(1500);
+
+  /** A date is this much too late, so that a heartbeat which is on time counts from its commit. */
+  private static final Duration TOLERANCE = Duration.ofMillis(250);
+
+  /** A handshake's date leaves it this long to be answered, or a commit's time and a half. */
+  private static final Duration LEAST_ANSWER_TIME = Duration.ofSeconds(2);
 
   enum Verdict {
     FRESH,
@@ -110,6 +119,10 @@ final class PauseDetector {
     context.tables().expiry().dependOnMembership(server, heartbeat);
   }
 
+  long server() {
+    return server;
+  }
+
   /** Judges a frame of a connection that was admitted at the given time. */
   Verdict ofFrame(long admittedNanos, long arrivedNanos) {
     if (arrivedNanos - last.nanos > MIN_LAPSE.toNanos()) {
@@ -129,25 +142,42 @@ final class PauseDetector {
     return ofSignFrom(arrivedNanos);
   }
 
-  RecentTicks recentTicks() {
-    return recentTicks;
+  /** That time as the store can keep it, if it can. */
+  Optional<HeartbeatDate> date(long nanos, long epoch, long leastVersionstamp) {
+    if (context.tail().format() < Release.FORMAT_0_3) {
+      return Optional.empty();
+    }
+    return recentTicks
+        .lastSentBy(nanos)
+        .map(
+            tick -> {
+              long afterMillis = TOLERANCE.plusNanos(nanos - tick.sentNanos()).toMillis();
+              int kept = Math.clamp(afterMillis, 0, Integer.MAX_VALUE);
+              return new HeartbeatDate(epoch, tick.version(), kept, leastVersionstamp);
+            });
   }
 
   /**
-   * The time from which a handshake counts as a heartbeat, which is now unless it has waited long.
-   * A wait for the store to come back is left out, since no tick was sent then that succeeded.
+   * The time from which a handshake counts as a heartbeat. That is its arrival, or a little later
+   * if its lease would else be over before it is answered. A wait for the store to come back is
+   * left out, since no tick was sent then that succeeded.
    */
-  long dateOfHandshake(long arrivedNanos) {
+  long timeOfHandshake(long arrivedNanos, int timeoutMillis) {
     long nowNanos = context.loop().nowNanos();
-    long latestNanos =
-        recentTicks.firstSentFrom(arrivedNanos).map(ClusterView.Tick::sentNanos).orElse(nowNanos)
-            + MAX_HANDSHAKE_DELAY.toNanos();
-    return latestNanos - nowNanos < 0 ? latestNanos : nowNanos;
+    Optional<ClusterView.Tick> next = recentTicks.firstSentFrom(arrivedNanos);
+    long commitNanos = context.transactionRunner().commitTime().nanos();
+    boolean mayBeUnderWay = nowNanos - arrivedNanos < MAX_HANDSHAKE_DELAY.toNanos();
+    long fromNanos =
+        next.map(ClusterView.Tick::sentNanos).orElse(mayBeUnderWay ? arrivedNanos : nowNanos);
+    long answerNanos = nowNanos + Math.max(LEAST_ANSWER_TIME.toNanos(), commitNanos * 3 / 2);
+    long neededNanos = answerNanos - Lease.lengthNanos(timeoutMillis) - fromNanos;
+    long mostNanos = Math.min(nowNanos - fromNanos, MAX_HANDSHAKE_DELAY.toNanos());
+    return fromNanos + Math.clamp(neededNanos, 0, mostNanos);
   }
 
   /**
    * A handshake that has only waited its turn is fresh, or a storm of them would never clear. It
-   * has {@linkplain #dateOfHandshake a date} instead.
+   * has {@linkplain #timeOfHandshake a date} instead.
    */
   Verdict ofHandshake(long arrivedNanos) {
     if (isAwayAt(context.loop().nowNanos())) {

@@ -19,7 +19,15 @@ final class RecentTicks {
     }
   }
 
-  /** Its version did not exist yet at that time. */
+  Optional<Tick> lastSentBy(long nanos) {
+    for (Tick tick : ticks.reversed()) {
+      if (tick.sentNanos() - nanos <= 0) {
+        return Optional.of(tick);
+      }
+    }
+    return Optional.empty();
+  }
+
   Optional<Tick> firstSentFrom(long nanos) {
     Tick first = null;
     for (Tick tick : ticks.reversed()) {

@@ -5,6 +5,7 @@ import io.signalbox.server.auth.ZooKeeperPasswords;
 import io.signalbox.server.config.MigrationSettings;
 import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
+import io.signalbox.server.schema.HeartbeatDate;
 import io.signalbox.server.schema.ImportLock;
 import io.signalbox.server.schema.Passwords;
 import io.signalbox.server.schema.SessionState;
@@ -14,6 +15,7 @@ import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * session, but is <i>suspect</i>: see {@link WriteGate}.
  */
 final class SessionAttach implements UnitOfWork {
+  /** The first may meet the last heartbeat of the connection that its client has just left. */
+  private static final int MAX_DATED_ATTEMPTS = 2;
+
   /** When a handshake came, and a version from before its client can have given up on it. */
   record Arrival(long nanos, long version) {}
 
@@ -44,12 +49,7 @@ final class SessionAttach implements UnitOfWork {
 
   /** An attach is a heartbeat, and this one was sent no sooner than {@code heartbeatNanos}. */
   record Grant(
-      byte[] password,
-      long epoch,
-      long heartbeatNanos,
-      long received,
-      boolean isSuspect,
-      Backdating backdating) {}
+      byte[] password, long epoch, long heartbeatNanos, long received, boolean isSuspect) {}
 
   interface Listener {
     void attached(Grant grant, long version);
@@ -74,7 +74,7 @@ final class SessionAttach implements UnitOfWork {
   /** Those of its own attempts, any of which may have committed. */
   private final Set<Long> ownEpochs = new HashSet<>(2);
 
-  private boolean hasConflicted;
+  private int conflicts;
   private boolean locked;
   private boolean isGivenUp;
 
@@ -148,42 +148,31 @@ final class SessionAttach implements UnitOfWork {
         lastVersionstamp = last.versionstamp();
       }
       long dateNanos = context.loop().nowNanos();
-      if (resumes && !hasConflicted) {
+      Optional<HeartbeatDate> date = Optional.empty();
+      if (resumes && conflicts < MAX_DATED_ATTEMPTS && lastVersionstamp > 0) {
         // An earlier date must not cut short the lease of a connection that is still being served.
         // That one could keep aborting this, so a later attempt does without.
         tables.expiry().dependOnHeartbeat(claim.session, txn.builder());
-        dateNanos = pauseDetector.dateOfHandshake(claim.arrival.nanos);
+        dateNanos = pauseDetector.timeOfHandshake(claim.arrival.nanos, claim.timeoutMillis);
+        date = pauseDetector.date(dateNanos, epoch, lastVersionstamp);
       }
-      var backdating =
-          new Backdating(
-              context, pauseDetector.recentTicks(), claim, epoch, dateNanos, lastVersionstamp);
       byte[] secret = resumes ? Passwords.current(state.password()) : claim.password;
       secret = migration.exportableSessions() ? ZooKeeperPasswords.of(claim.session) : secret;
       byte[] passwords = Passwords.of(secret, claim.password);
       var attached = new SessionState(true, epoch, claim.timeoutMillis, claim.feed, passwords);
-      grant = new Grant(password(secret, epoch), epoch, dateNanos, received, isSuspect, backdating);
+      grant = new Grant(password(secret, epoch), epoch, dateNanos, received, isSuspect);
       pauseDetector.guard(txn.builder());
       tables.importLock().dependOn(txn.builder());
       tables.sessions().dependOnEntry(claim.session, txn.builder());
       tables.sessions().write(claim.session, attached, txn.builder());
-      writeHeartbeat(grant, txn);
+      tables
+          .expiry()
+          .writeHeartbeat(claim.session, claim.timeoutMillis, received, date, txn.builder());
       if (resumes) {
         tables.feeds().fence(claim.session, state, txn.builder());
       }
     } else if (resumes && !locked) {
       countAsHeartbeat(state, txn);
-    }
-  }
-
-  /** One that is late already gets its date at once, which then outlasts this server. */
-  private void writeHeartbeat(Grant granted, TreeTransaction txn) {
-    ExpiryIndex expiry = txn.tables().expiry();
-    long versionstamp = granted.backdating.versionstamp();
-    if (versionstamp < txn.view().version() && !hasConflicted && !claim.isNew) {
-      var row = new Heartbeat(claim.session, versionstamp, claim.timeoutMillis, granted.received);
-      expiry.backdate(row, versionstamp, txn.builder());
-    } else {
-      expiry.writeHeartbeat(claim.session, claim.timeoutMillis, granted.received, txn.builder());
     }
   }
 
@@ -231,21 +220,11 @@ final class SessionAttach implements UnitOfWork {
 
   @Override
   public void conflicted() {
-    hasConflicted = true;
-  }
-
-  @Override
-  public void dropped() {
-    if (grant != null && !hasConflicted) {
-      grant.backdating.noteUnknown();
-    }
+    conflicts++;
   }
 
   @Override
   public void done(long version) {
-    if (grant != null && !hasConflicted) {
-      grant.backdating.noteCommitted(version);
-    }
     if (!wanted.getAsBoolean()) {
       return;
     }

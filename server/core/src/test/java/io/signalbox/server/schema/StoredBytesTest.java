@@ -26,6 +26,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -172,6 +173,12 @@ class StoredBytesTest {
     show("A live session", into -> tables.sessions().write(SESSION, state, into));
     show("An ended session", into -> tables.sessions().write(SESSION, state.ended(), into));
     show("A heartbeat", into -> tables.expiry().writeHeartbeat(SESSION, 30_000, OLD_ZXID, into));
+    for (long least : List.of(0L, OLD_ZXID + 1)) {
+      var date = Optional.of(new HeartbeatDate(OLD_ZXID + 2, OLD_ZXID + 3, 350, least));
+      show(
+          least == 0 ? "A dated heartbeat, from 0.3 on" : "That of a handshake, from 0.3 on",
+          into -> tables.expiry().writeHeartbeat(SESSION, 30_000, OLD_ZXID, date, into));
+    }
     show(
         "A session with only watches left", into -> tables.expiry().noteOnlyWatches(SESSION, into));
     Node node =

@@ -1,0 +1,43 @@
+package io.signalbox.server.schema;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.nio.ByteBuffer;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * When a heartbeat was sent, which may be long before it commits. It is new in the format 0.3.
+ *
+ * <p>Heartbeats are written blind, so a late one can replace a newer one. Its date therefore counts
+ * only while its connection still has the session.
+ *
+ * @param epoch that of its connection
+ * @param tickVersion that of one of its server's ticks, which was sent {@code afterMillis} earlier
+ *     or less
+ * @param leastVersionstamp that of an earlier connection's heartbeat, on which a lease may rest, or
+ *     zero
+ */
+public record HeartbeatDate(long epoch, long tickVersion, int afterMillis, long leastVersionstamp) {
+  /** How old it is at least, given how old versions are at least. */
+  public long ageNanos(LongUnaryOperator nanosSince) {
+    long nanos = nanosSince.applyAsLong(tickVersion) - MILLISECONDS.toNanos(afterMillis);
+    return leastVersionstamp == 0
+        ? nanos
+        : Math.min(nanos, nanosSince.applyAsLong(leastVersionstamp));
+  }
+
+  byte[] encode() {
+    int longs = leastVersionstamp == 0 ? 2 : 3;
+    ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES + longs * Long.BYTES);
+    bytes.putLong(epoch).putLong(tickVersion).putInt(afterMillis);
+    return (bytes.hasRemaining() ? bytes.putLong(leastVersionstamp) : bytes).array();
+  }
+
+  static HeartbeatDate decode(ByteBuffer bytes) {
+    return new HeartbeatDate(
+        bytes.getLong(),
+        bytes.getLong(),
+        bytes.getInt(),
+        bytes.hasRemaining() ? bytes.getLong() : 0);
+  }
+}
