@@ -23,5 +23,10 @@ Any client whose lease has lapsed while it waits for answers is now hung up on: 
 **Cost.** 40 MB about every T/3 for each C client whose calls wait that long, and at most four such at once on a loop. On a link of under about 250 Mbit/s the batch ends in a connection loss, and the session lives on.
 A client that waits in silence for longer than any stock one is now disconnected, so `BacklogTest.aLatePingAtASwampedLoopIsNoticed` sends its ping after 7 s, and no longer after 10.
 
+**Attempts to break it.** Ten batches on one loop held. The padding went on after the last reply, and now ends with it. Strangers can fill a loop's four probes, which costs a C client its batch but not its session.
+
+**Still open.** Buffers that hold a whole probe make a paused client look alive for another T/3, so `BacklogTest.soDoesOneBehindBuffersThatHoldAWholeProbe` is expected to fail. To the server that is the same run as one whose client reads,
+and we found nothing else that this client shows while it waits.
+
 **Tests.** In `BacklogTest`: `aCClientWhichNeverPingsDuringABatchGetsAllOfIt`, `aCClientThatIsPausedDuringABatchLosesItsLockInTime`, `aClientThatGivesNoSignOfLifeDuringABatchIsHungUpOnInTimeToMove` and
 `aClientThatPingsOnlyWhenItHearsNothingGetsItsWholeBatch`.

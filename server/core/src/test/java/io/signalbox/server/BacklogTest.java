@@ -17,9 +17,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** However much a client has waiting, its session lives while it does, and no longer. */
 class BacklogTest {
@@ -137,6 +139,53 @@ class BacklogTest {
 
     rig.await(() -> observer.events().contains("DELETED /lock"));
     assertThat(rig.now().minus(paused)).isLessThan(TIMEOUT.plusSeconds(5));
+  }
+
+  @Test
+  @ExpectedToFail("Padding that a proxy or a tuned host's sockets hold looks as if it was read")
+  void soDoesOneBehindBuffersThatHoldAWholeProbe() {
+    Client client = silentClient(30_000, FIRST_XID_OF_C);
+    observer.must(exists("/lock", true));
+    sendLongBatch(client);
+    Duration paused = rig.now();
+    // It is the buffers that take the first probe.
+    rig.runFor(ofSeconds(11));
+    client.stopReading();
+
+    rig.await(() -> observer.events().contains("DELETED /lock"));
+    assertThat(rig.now().minus(paused)).isLessThan(ofSeconds(35));
+  }
+
+  @Test
+  void moreCClientsThanALoopProbesAtOnceAllGetTheirBatches() {
+    owner.must(create("/own", Client.PERSISTENT));
+    List<Client> clients = Stream.generate(() -> new Client(rig, 10_000)).limit(10).toList();
+    for (Client client : clients) {
+      client.xids = FIRST_XID_OF_C;
+      client.pinging = false;
+      client.connect(0);
+    }
+    clients.forEach(this::sendLongBatch);
+    rig.runFor(ofSeconds(6));
+
+    assertThat(clients).allMatch(Client::isConnected);
+  }
+
+  @Test
+  void paddingOnASlowLinkEndsWithTheLastReply() {
+    Client client = silentClient(10_000, FIRST_XID_OF_C);
+    rig.network.setDelay(ofMillis(20), ofMillis(20));
+    rig.store.setOutage(true);
+    int xid = client.send(set("/own", "slow"));
+    rig.runFor(ofMillis(2500));
+    assertThat(client.hasReply(xid)).isFalse();
+    assertThat(rig.now().minus(client.lastHeard)).as("padding comes").isLessThan(ofMillis(50));
+    rig.store.setOutage(false);
+    client.reply(xid);
+    Duration answered = rig.now();
+    rig.runFor(ofSeconds(2));
+
+    assertThat(client.lastHeard.minus(answered)).isLessThan(ofMillis(200));
   }
 
   /** Such a client would leave 2T/3 after the last reply, when its session is due. */
