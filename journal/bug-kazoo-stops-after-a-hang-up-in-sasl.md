@@ -12,3 +12,5 @@ it has not answered. The waiting token is a call in its connection's inbox, so i
 A server that dies or stops in the milliseconds between a handshake's answer and the end of the login still stops kazoo, as a ZooKeeper does.
 
 **Tests.** `SaslTest.aLoginThatFindsNoRoomWaitsForIt` and `aStoppingServerAnswersNoHandshakeOnlyToHangUpOnTheLogin`.
+
+**Attempts to break it.** By reading: the timer of a waiting login kept a closed connection's calls in memory for a whole timeout. It is now cancelled.

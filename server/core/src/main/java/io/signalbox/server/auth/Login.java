@@ -167,6 +167,9 @@ public final class Login {
     void begin(Duration patience) {
       if (isWanted.getAsBoolean()) {
         judge.answer(token, outcome -> loop.execute(() -> take(outcome, patience)));
+      } else if (giveUp != null) {
+        // It would keep a closed connection's calls, which no budget counts any more.
+        giveUp.cancel();
       }
     }
 
