@@ -11,3 +11,5 @@
 **Cost.** The reply to a close waits for the feed, as every other reply does.
 
 **Test.** `ClientHabitsTest.aClosingSessionHearsOfItsOwnEphemeralsDeletionBeforeTheReply`.
+
+**Attempts to break it.** A second reading found no way to.

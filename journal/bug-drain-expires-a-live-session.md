@@ -10,3 +10,5 @@ waited 2T/3 more, which is just when its session was due.
 **Fix.** A retiring connection still takes no new call, but every frame counts as a sign of life, and pings are answered. So it answers all that it has taken, and then closes. There is no cost.
 
 **Test.** `DrainTest.aClientIsStillHeardWhileALongPipelineIsAnsweredToItsEnd`.
+
+**Attempts to break it.** A second reading found no way to.

@@ -12,3 +12,5 @@ so its next handshake and its next list claimed that it had seen nothing.
 one, which would tell the client that it has had the events of the list's later pieces. There is no cost, but the benchmark's check of order had to learn that this reply may repeat a zxid.
 
 **Tests.** `ClientHabitsTest.aClientThatKeepsTheZxidOfEveryReplyGetsNoFalseEventAtItsSecondReconnect` and `aRefusalThatNeedsNoStoreHasAZxidThatFollowsTheEventsBeforeIt`.
+
+**Attempts to break it.** A second reading found no way to.

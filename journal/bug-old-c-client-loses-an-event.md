@@ -10,3 +10,5 @@
 still get zxids. There is no cost: this client shows them to no application.
 
 **Test.** `ClientHabitsTest.anOldCClientThatIsCutOffBetweenTwoEventsOfOneZxidGetsTheSecond`.
+
+**Attempts to break it.** A second reading found no way to.

@@ -16,4 +16,8 @@ We did not simply hang up at the first write, because an application that resume
 A hand-written client that neither takes new passwords nor pings is hung up on in that case. The comparison with ZooKeeper and `BadRequestTest` had such clients, which now take them.
 Passwords have 96 secret bits, where they had 128. They change only from format 0.3 on, and never for a session that can go back to ZooKeeper. Those are judged by the zxid alone, which is as safe, but suspects every client that had no reply on its last connection.
 
+**Attempts to break it.** It held. But the wait was wider than needed. A client that gives up on a handshake repeats its password and zxid in the next, so the first handshake to show no zxid has no such successor. A flag in the session's state (format 0.3) now lets
+that one write at once, which is the application that saved its first password. A handshake that repeats an earlier one is byte for byte an abandoned one, and no request behind it proves otherwise, so it must still wait for a ping.
+Nor can we exempt a session whose later connections served nothing, since a read leaves no trace in the store.
+
 **Tests.** `AbsenceTest`, from `aHeldWriteDoesNotHappenAfterTheNewConnectionHasOnlyRead` on. The simulator's `ImpatientClient` now sends a write behind every handshake.

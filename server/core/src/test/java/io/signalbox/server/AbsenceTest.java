@@ -371,11 +371,40 @@ class AbsenceTest {
     Client heir = sameSession(0);
     heir.pinging = !isCLibrary;
     heir.xids = isCLibrary ? 1_800_000_000 : 0;
+    sameSession(0).connect(1);
     owner.connect(1);
     owner.connect(2);
 
     assertThat(heir.connect(0)).isTrue();
     heir.must(set("/route", "new"), get("/lock", false));
+  }
+
+  /** An abandoned handshake has the zxid of the one that replaced it, and none had this one's. */
+  @Test
+  void theFirstProcessToTakeOverWithASavedPasswordNeedsNoPingToWrite() {
+    Client heir = sameSession(0);
+    owner.connect(1);
+    owner.connect(2);
+
+    assertThat(heir.connect(0)).isTrue();
+    heir.must(set("/route", "new"));
+  }
+
+  @Test
+  void butItsOwnAbandonedHandshakeIsSuspectThoughTheWriteComesAfterTheAnswer() {
+    Client heir = sameSession(0);
+    owner.connect(1);
+    Client abandoned = sameSession(0);
+    abandoned.password = heir.password;
+    heir.connect(2);
+    heir.must(set("/route", "new"));
+    heir.connect(1);
+
+    abandoned.connect(0);
+    abandoned.send(set("/route", "old"));
+    rig.runFor(ofSeconds(3));
+
+    assertThat(observer.call(get("/route", false)).text()).isEqualTo("new");
   }
 
   /** Its password never changes, so only a zxid can show that its next handshake is new. */

@@ -8,10 +8,21 @@ package io.signalbox.server.schema;
  *     earlier ones
  * @param feed that of the loop which holds that connection
  * @param password one or two, as {@link Passwords} keeps them
+ * @param alwaysShowedZxid whether it is known that no handshake without a zxid has resumed it
  */
-public record SessionState(boolean live, long epoch, int timeoutMillis, int feed, byte[] password) {
+public record SessionState(
+    boolean live,
+    long epoch,
+    int timeoutMillis,
+    int feed,
+    byte[] password,
+    boolean alwaysShowedZxid) {
   /** The state of a session that never was, or of which nothing is left. */
   public static final SessionState NONE = new SessionState(false, 0, 0, 0, new byte[0]);
+
+  public SessionState(boolean live, long epoch, int timeoutMillis, int feed, byte[] password) {
+    this(live, epoch, timeoutMillis, feed, password, false);
+  }
 
   /** Whether the connection that was given this epoch may still act for the session. */
   public boolean admits(long connectionEpoch) {

@@ -26,6 +26,9 @@ public final class Sessions {
   /** Of the state's flags. Servers of 0.2 also set the next one, which means nothing now. */
   private static final int LIVE = 1;
 
+  /** New in the format 0.3. */
+  private static final int ALWAYS_SHOWED_ZXID = 4;
+
   private final Versionstamps versionstamps;
 
   Sessions(Versionstamps versionstamps) {
@@ -64,7 +67,8 @@ public final class Sessions {
   public void write(long session, SessionState state, TransactionBuilder into) {
     into.change(new ItemId.Session(session));
     ByteBuffer value = ByteBuffer.allocate(15 + state.password().length);
-    value.put((byte) (state.live() ? LIVE : 0));
+    value.put(
+        (byte) ((state.live() ? LIVE : 0) | (state.alwaysShowedZxid() ? ALWAYS_SHOWED_ZXID : 0)));
     value.putLong(state.epoch()).putInt(state.timeoutMillis());
     value.putShort((short) state.feed()).put(state.password());
     into.add(new Mutation.Set(Keyspace.session(session, STATE), value.array()));
@@ -165,7 +169,12 @@ public final class Sessions {
     byte flags = value.get();
     var state =
         new SessionState(
-            (flags & LIVE) != 0, value.getLong(), value.getInt(), value.getShort(), password);
+            (flags & LIVE) != 0,
+            value.getLong(),
+            value.getInt(),
+            value.getShort(),
+            password,
+            (flags & ALWAYS_SHOWED_ZXID) != 0);
     value.get(password);
     return state;
   }

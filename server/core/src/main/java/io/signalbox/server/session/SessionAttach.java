@@ -49,7 +49,7 @@ final class SessionAttach implements UnitOfWork {
 
   /** An attach is a heartbeat, and this one was sent no sooner than {@code heartbeatNanos}. */
   record Grant(
-      byte[] password, long epoch, long heartbeatNanos, long received, boolean isSuspect) {}
+      byte[] password, long epoch, long heartbeatNanos, long received, WriteGate.Doubt doubt) {}
 
   interface Listener {
     void attached(Grant grant, long version);
@@ -137,8 +137,7 @@ final class SessionAttach implements UnitOfWork {
             && wanted.getAsBoolean()
             && (resumes || (claim.isNew && state == SessionState.NONE));
     if (granted) {
-      boolean isSuspect =
-          resumes && knowsNothingOf(state.epoch()) && !Passwords.isNewest(state, claim.password);
+      WriteGate.Doubt doubt = resumes ? doubt(state) : WriteGate.Doubt.NONE;
       long epoch = Math.max(state.epoch() + 1, txn.view().version());
       ownEpochs.add(epoch);
       long received = claim.isNew ? freshVersion : claim.lastZxidSeen;
@@ -159,8 +158,14 @@ final class SessionAttach implements UnitOfWork {
       byte[] secret = resumes ? Passwords.current(state.password()) : claim.password;
       secret = migration.exportableSessions() ? ZooKeeperPasswords.of(claim.session) : secret;
       byte[] passwords = Passwords.of(secret, claim.password);
-      var attached = new SessionState(true, epoch, claim.timeoutMillis, claim.feed, passwords);
-      grant = new Grant(password(secret, epoch), epoch, dateNanos, received, isSuspect);
+      boolean alwaysShowedZxid =
+          resumes
+              ? state.alwaysShowedZxid() && claim.lastZxidSeen > 0
+              : context.tail().format() >= Release.FORMAT_0_3;
+      var attached =
+          new SessionState(
+              true, epoch, claim.timeoutMillis, claim.feed, passwords, alwaysShowedZxid);
+      grant = new Grant(password(secret, epoch), epoch, dateNanos, received, doubt);
       pauseDetector.guard(txn.builder());
       tables.importLock().dependOn(txn.builder());
       tables.sessions().dependOnEntry(claim.session, txn.builder());
@@ -198,6 +203,19 @@ final class SessionAttach implements UnitOfWork {
             && !ownEpochs.contains(state.epoch());
     return overtaken
         || pauseDetector.ofHandshake(claim.arrival.nanos) != PauseDetector.Verdict.FRESH;
+  }
+
+  /**
+   * A client that gives up on a handshake shows the same zxid in its next. So the first to show
+   * none cannot have been replaced by its own client. It is a new process, with a saved password.
+   */
+  private WriteGate.Doubt doubt(SessionState state) {
+    if (!knowsNothingOf(state.epoch()) || Passwords.isNewest(state, claim.password)) {
+      return WriteGate.Doubt.NONE;
+    }
+    return claim.lastZxidSeen <= 0 && state.alwaysShowedZxid()
+        ? WriteGate.Doubt.NEWCOMER
+        : WriteGate.Doubt.SUSPECT;
   }
 
   /** Whether the client had had no reply from the connection, if any, that got this epoch. */

@@ -16,15 +16,23 @@ final class WriteGate {
   /** A client that is still sending requests after this long is too busy ever to ping. */
   private static final Duration BUSY_AFTER = Duration.ofSeconds(1);
 
+  enum Doubt {
+    NONE,
+    /** It is suspect only if calls came behind it, which might be those of a process that left. */
+    NEWCOMER,
+    SUSPECT
+  }
+
   private final Loop loop;
   private final Liveness liveness;
   private final boolean isSuspect;
   private OptionalLong heldSinceNanos = OptionalLong.empty();
 
-  WriteGate(Loop loop, Liveness liveness, boolean isSuspect) {
+  /** The handshake has not been answered yet. */
+  WriteGate(Loop loop, Connection connection, Doubt doubt) {
     this.loop = loop;
-    this.liveness = liveness;
-    this.isSuspect = isSuspect;
+    this.liveness = connection.liveness();
+    this.isSuspect = doubt == Doubt.SUSPECT || (doubt == Doubt.NEWCOMER && connection.hasCalls());
   }
 
   boolean isOpen() {
