@@ -265,7 +265,7 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [Abandoned watches filled the store](bug-abandoned-watches-filled-the-store.md)
 - [All greedy clients together filled a server's heap](bug-greedy-clients-together-filled-the-heap.md)
 - [A client's data could pass for a record of the log](bug-client-data-could-pass-for-a-record.md)
-- [A node that returns unwiped can keep writes that force-rejoin gave up](bug-node-keeps-writes-that-force-gave-up.md)
+- [A node that returned unwiped kept writes that force-rejoin gave up](bug-node-keeps-writes-that-force-gave-up.md)
 - [The benchmark's client tried the same dead servers again](bug-benchmark-client-redrew-dead-servers.md)
 - [A store past its second mark kept locks alive](bug-an-overfull-store-kept-locks.md)
 - [Deletes of long paths got past the second mark](bug-deletes-of-long-paths-passed-the-second-mark.md)
@@ -274,3 +274,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [Events that were kept for a slow link filled the store](bug-kept-events-filled-the-store.md)
 - [A request that overtakes short pieces of a watch list precedes their events](bug-short-pieces-behind-a-request.md)
 - [Backdating a heartbeat expired a live session](bug-backdating-expired-a-live-session.md)
+- [A wiped node replayed more than its heap held](bug-a-replay-overfilled-a-small-heap.md)

@@ -12,3 +12,5 @@ For disks without that file, a checkpoint past the log's end stops a lone node t
 **Cost.** While there are writes, one small file is replaced every 50 ms on an only voter, and every second on others. No commit waits for it. So a loss of no more than that last moment is still not seen. To see it would take a third sync in every commit.
 
 **Tests.** `DamagedDiskTest`. The extra sync showed that `OperatorTest`'s stalling disk hit the order log only by the luck of an even count. It now stalls both logs in turn, the order log as often as before.
+
+**Attempts to break it.** Sound stores of one node and of three lost power or were killed some 2,000 times in virtual time, under load and at random syncs of their recovery. None refused to start, waited or lost a write.

@@ -12,3 +12,5 @@ A full store can still replace a node, because a node may be filled as far as th
 **Cost.** A new message, in format 0.3. Until an upgrade is confirmed only the nodes' own limits apply, and a removal that does not fit waits for a new node.
 
 **Tests.** `RoomToMoveTest`. Its first run showed that the heap was counted only when an entry was applied, which many small copies outran.
+
+**Attempts to break it.** [A replay was not held to the limit](bug-a-replay-overfilled-a-small-heap.md).

@@ -10,3 +10,6 @@
 That was not enough for a link that passes reports and loses large packets. So a node copies only once some holder has denied the section, or none has answered for five minutes.
 
 **Test.** `CatchingUpTest.aReplicaThatIsCutOffWhileItFetchesCopiesNothing` and `aReplicaWhosePeersAreHeardButDoNotAnswerKeepsItsData`.
+
+**Attempts to break it.** A denial counted only if it came within a quarter of a second, before the next question. So on a slow link a node whose peers had trimmed its sections now waited five minutes to copy.
+The question now stays the same for as long as the section does: `CatchingUpTest.aReplicaBelievesADenialThatIsSlowToCome`.

@@ -364,7 +364,7 @@ public final class StoreNode {
                 IntStream.range(0, settings.shardLoops())
                     .mapToObj(i -> newLoop.apply("store-shard-" + i))
                     .toList()),
-            orderNode::sendHeld,
+            orderNode::sendToLeader,
             report -> loop.execute(() -> data = report),
             own -> loop.execute(() -> gossip.hear(own.node(), own)));
     logListener.dataNode = dataNode;

@@ -111,6 +111,26 @@ class CatchingUpTest {
     story.assertNothingLost();
   }
 
+  /** Its peers have trimmed the sections that it lacks, though not yet the order log. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 150, 200})
+  void aReplicaBelievesADenialThatIsSlowToCome(int delayMillis) {
+    Story story = new Story(3, StoreTuning.small(1 << 10, 256 << 10, 0));
+    int behind = (story.leader() + 1) % 3;
+    story.cluster.losePower(behind);
+    for (int i = 0; i < 40; i++) {
+      story.commit(Transaction.blind(List.of(new Mutation.Set(Story.key(-1), new byte[90_000]))));
+      story.letPass(50);
+    }
+    story.write(10);
+    story.cluster.network.setDelay(
+        Duration.ofMillis(delayMillis), Duration.ofMillis(delayMillis + 1));
+    story.cluster.start(behind);
+    story.letPass(20_000);
+
+    assertThat(story.cluster.disks[behind].list()).anyMatch(name -> name.startsWith("partition-"));
+  }
+
   /** A piece takes a quarter of a second, one second, or four. */
   @ParameterizedTest
   @ValueSource(ints = {128_000, 32_000, 8000})

@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the store refuses to do by itself, and what it tells the operator. */
 class OperatorTest {
@@ -92,11 +91,8 @@ class OperatorTest {
         .hasMessageContaining("wipe");
   }
 
-  /**
-   * The command says to wipe that node. Its order log is the same as its peers', so it cannot tell.
-   */
+  /** The command says to wipe that node. See also {@link ForcedSkipTest}. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aNodeThatComesBackWithSectionsThatWereGivenUpByForceAnswersAsItsPeersDo() {
     Story story = new Story(3, Story.NO_CHECKPOINTS);
     story.write(1);

@@ -97,6 +97,23 @@ class RoomToMoveTest {
     assertThat(story.view().data(2).heapBytes()).isLessThan(MARK_BYTES / 5);
   }
 
+  /** Its peers have taken no checkpoint yet, so it could have all the data from their logs. */
+  @Test
+  void aNodeStopsReplayingBeforeItsHeapRunsOut() {
+    StoreTuning large = TUNING.withCheckpointBytes(1L << 40).withHighWaterMarks(1L << 40, 0);
+    Story story = new Story(3, large);
+    fill(story, 12);
+    story.write(20);
+    story.cluster.losePower(2);
+    story.cluster.wipe(2);
+    story.cluster.start(2, story.cluster.addresses(), large.withHighWaterMarks(3 * MARK_BYTES, 0));
+    story.letPass(10_000);
+    assertThat(story.view().data(2).heapBytes()).isLessThan(6 * MARK_BYTES);
+
+    restart(story, 2, large);
+    story.assertNothingLost();
+  }
+
   private static String objectionToRemoving(Story story, int node) {
     GossipView view = story.view();
     return view.capacities().objectionToRemoving(view.layout(), node).orElse("none");

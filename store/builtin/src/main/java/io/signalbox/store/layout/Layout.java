@@ -134,6 +134,11 @@ public record Layout(
         placements);
   }
 
+  /** The same in the next epoch. */
+  public Layout again() {
+    return withVoters(voters);
+  }
+
   public Layout withVoters(List<Integer> next) {
     return new Layout(epoch + 1, format, copies, nextId, members, next, placements);
   }

@@ -9,13 +9,15 @@ import java.util.Optional;
  * One entry of the order log. It orders some bundles, or changes the layout, or merely marks time.
  * It never holds a key or a value.
  *
- * @param body its bundles, still encoded, since a log keeps many entries and seldom looks into them
+ * @param body its bundles, still encoded, since a log keeps many entries and seldom looks into
+ *     them. An entry with a layout has no bundles, and may have a {@link Forfeit} in their place.
  * @param hasCounts whether anyone may ask it for the sum of a count, even one that is zero
  * @param layout in force for the entries after this one
  */
 public record Entry(
     Position position, ByteBuffer body, boolean hasCounts, Optional<Layout> layout) {
   private static final RecordCodec<Body> BODIES = new RecordCodec<>(Body.class);
+  private static final RecordCodec<Forfeit> FORFEITS = new RecordCodec<>(Forfeit.class);
 
   /** About what an entry takes in memory, besides its body. */
   private static final int OVERHEAD_BYTES = 160;
@@ -37,6 +39,11 @@ public record Entry(
     return new Entry(position, BODIES.encode(new Body(List.of())), false, Optional.of(layout));
   }
 
+  /** It has a layout too, because nodes change what they hold only at such an entry. */
+  public static Entry of(Position position, Layout layout, Forfeit forfeit) {
+    return new Entry(position, FORFEITS.encode(forfeit), false, Optional.of(layout));
+  }
+
   public long round() {
     return position.round();
   }
@@ -47,7 +54,11 @@ public record Entry(
   }
 
   public List<OrderedBundle> bundles() {
-    return BODIES.decode(body).bundles;
+    return layout.isPresent() ? List.of() : BODIES.decode(body).bundles;
+  }
+
+  public Optional<Forfeit> forfeit() {
+    return layout.filter(_ -> !body.equals(NO_BUNDLES)).map(_ -> FORFEITS.decode(body));
   }
 
   /** What this counts for against any bound on entries. */

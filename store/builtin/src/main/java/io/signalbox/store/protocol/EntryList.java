@@ -4,8 +4,10 @@ import io.signalbox.runtime.Invariant;
 import io.signalbox.store.layout.Layout;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * The entries of the order log after its <i>base</i>, in memory, and the layout at each of them.
@@ -16,6 +18,8 @@ public final class EntryList {
 
   /** By the round after which each is in force. The first is the layout at the base. */
   private final TreeMap<Long, Layout> layouts = new TreeMap<>();
+
+  private final TreeMap<Long, Forfeit> forfeits = new TreeMap<>();
 
   private Position base = Position.START;
   private long baseWeight;
@@ -90,18 +94,37 @@ public final class EntryList {
     return layouts.size() < 2 ? base.round() : layouts.lowerKey(layouts.lastKey());
   }
 
+  /** The round of the last entry by which the node forfeits the partition, or zero. */
+  public long forfeitRound(int node, int partition) {
+    return forfeitRound(forfeit -> forfeit.covers(node, partition));
+  }
+
+  /** The same for any partition. */
+  public long forfeitRound(int node) {
+    return forfeitRound(forfeit -> forfeit.nodes().contains(node));
+  }
+
+  /** Whether each of its nodes forfeits each of its partitions between these rounds. */
+  public boolean hasForfeit(Forfeit forfeit, long afterRound, long throughRound) {
+    return forfeit.nodes().stream()
+        .flatMap(node -> forfeit.partitions().stream().map(it -> forfeitRound(node, it)))
+        .allMatch(round -> round > afterRound && round <= throughRound);
+  }
+
   public void append(Entry entry) {
     Invariant.check(
         entry.round() > last().round() && entry.position().term() >= last().term(),
         "rounds rise along the log, and terms never fall");
     slots.add(new Slot(entry, weightThrough(Long.MAX_VALUE) + entry.weight()));
     entry.layout().ifPresent(layout -> layouts.put(entry.round(), layout));
+    entry.forfeit().ifPresent(forfeit -> forfeits.put(entry.round(), forfeit));
   }
 
   public void truncateAfter(long round) {
     Invariant.check(round >= base.round(), "a trimmed entry is never replaced");
     slots.subList(countThrough(round), slots.size()).clear();
     layouts.tailMap(round, false).clear();
+    forfeits.tailMap(round, false).clear();
   }
 
   /** Makes the position the base. The entries after it stay only if the list has that very one. */
@@ -109,12 +132,23 @@ public final class EntryList {
     if (!contains(position)) {
       slots.clear();
       layouts.clear();
+      forfeits.clear();
     }
     baseWeight = weightThrough(position.round());
     slots.subList(0, countThrough(position.round())).clear();
     layouts.headMap(position.round()).clear();
     layouts.put(position.round(), layout);
+    forfeits.headMap(position.round(), true).clear();
     base = position;
+  }
+
+  private long forfeitRound(Predicate<Forfeit> isWanted) {
+    for (Map.Entry<Long, Forfeit> forfeit : forfeits.descendingMap().entrySet()) {
+      if (isWanted.test(forfeit.getValue())) {
+        return forfeit.getKey();
+      }
+    }
+    return 0;
   }
 
   private long weightThrough(long round) {

@@ -5,13 +5,16 @@ import io.signalbox.runtime.Invariant;
 import io.signalbox.store.disk.CorruptionException;
 import io.signalbox.store.layout.Layout;
 import io.signalbox.store.protocol.EntryList;
+import io.signalbox.store.protocol.Forfeit;
 import io.signalbox.store.protocol.GossipView;
 import io.signalbox.store.protocol.LogUpdate;
 import io.signalbox.store.protocol.NodeContext;
 import io.signalbox.store.protocol.Position;
+import io.signalbox.store.protocol.Rounds;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,12 +41,17 @@ final class Applier {
   /** And if no holder answers at all. A link that loses their answers would lose a copy too. */
   private static final int UNANSWERED_TICKS = 6000;
 
+  /** A node that keeps up is never so many periods behind a peer. */
+  private static final int BEHIND_PERIODS = 2;
+
   private final NodeContext context;
   private final EntryList log;
   private final LocalPartitions localPartitions;
   private final SectionLog sections;
   private final Shards shards;
   private final Subscriptions subscriptions;
+  private final Forfeits forfeits;
+  private final Room room;
   private final Lookahead lookahead;
   private final SectionFetcher fetcher;
   private final Witnesses witnesses = new Witnesses();
@@ -65,6 +73,7 @@ final class Applier {
   private long askedTicks;
 
   private boolean startedWithPeers;
+  private Optional<GossipView> lastView = Optional.empty();
   private Optional<CorruptionException> damage = Optional.empty();
 
   Applier(
@@ -73,15 +82,19 @@ final class Applier {
       LocalPartitions localPartitions,
       SectionLog sections,
       Shards shards,
-      Subscriptions subscriptions) {
+      Subscriptions subscriptions,
+      Forfeits forfeits,
+      Room room) {
     this.context = context;
     this.log = log;
     this.localPartitions = localPartitions;
     this.sections = sections;
     this.shards = shards;
     this.subscriptions = subscriptions;
+    this.forfeits = forfeits;
+    this.room = room;
     this.lookahead = new Lookahead(log, sections, localPartitions, context.tuning());
-    this.fetcher = new SectionFetcher(context, sections, lookahead, this::advance);
+    this.fetcher = new SectionFetcher(context, sections, lookahead, forfeits, this::advance);
   }
 
   boolean isLoading() {
@@ -192,6 +205,7 @@ final class Applier {
   }
 
   void tick(GossipView view) {
+    lastView = Optional.of(view);
     fetcher.tick(view);
     Optional<ApplyStep.Part> blocker = loading ? Optional.empty() : lookahead.blocker(commitRound);
     stuckTicks = blocker.isPresent() ? stuckTicks + 1 : 0;
@@ -206,6 +220,9 @@ final class Applier {
 
   /** Hands on whatever is ready, or else nothing at all if a new subscriber is waiting. */
   void advance() {
+    if (!loading && room.heapIsExhausted()) {
+      lastView.ifPresent(this::stopReplaying);
+    }
     while (!loading) {
       lookahead.extend();
       if (batchesUnderWay == MAX_BATCHES_UNDER_WAY) {
@@ -220,6 +237,22 @@ final class Applier {
     }
     if (!loading) {
       fetcher.advance();
+    }
+  }
+
+  /** A replay takes as much heap as it takes, whereas copies are made only while they fit. */
+  private void stopReplaying(GossipView view) {
+    long round = handedOn().round();
+    long muchLater = Rounds.firstOfPeriod(Rounds.period(round) + BEHIND_PERIODS);
+    int[] behind =
+        localPartitions
+            .in(LocalPartitions.State.LOADED)
+            .filter(it -> localPartitions.takes(it, round) && isAtAPeer(it, muchLater, view))
+            .toArray();
+    if (behind.length > 0) {
+      LOG.warn("Copying {} partitions, since their replay would fill the heap", behind.length);
+      IntStream.of(behind).forEach(this::giveUp);
+      replan();
     }
   }
 
@@ -251,7 +284,17 @@ final class Applier {
           advance();
         });
     if (!steps.isEmpty() && steps.getLast().entry.layout().isPresent()) {
+      steps.getLast().entry.forfeit().ifPresent(it -> onForfeit(it, through.round()));
       goOnAfter(through);
+    }
+  }
+
+  private void onForfeit(Forfeit forfeit, long round) {
+    if (forfeit.nodes().contains(context.self())) {
+      LOG.warn("Dropping partitions in which force-rejoin gave up writes while this node was away");
+      forfeit.partitions().stream()
+          .filter(partition -> localPartitions.takes(partition, round))
+          .forEach(this::giveUp);
     }
   }
 
@@ -385,22 +428,32 @@ final class Applier {
       replaceable.forEach(this::giveUp);
       replan();
     } else if (isNowhere && maySkip) {
-      LOG.warn("Forced to do without the writes of {}", part.id);
-      lookahead.skip(part);
-      stuckTicks = DENIED_TICKS;
-      askedTicks = DENIED_TICKS;
+      skip(part, waiting, view);
     } else if (isNowhere && isAlone()) {
       throw damage.orElseGet(
           () -> new CorruptionException("sections.log.*", "it lacks round " + round));
     }
   }
 
+  private void skip(ApplyStep.Part part, List<Integer> waiting, GossipView view) {
+    if (forfeits.obtain(waiting, part.step().round(), commitRound, view)) {
+      LOG.warn("Forced to do without the writes of {}", part.id);
+      lookahead.skip(part);
+      stuckTicks = DENIED_TICKS;
+      askedTicks = DENIED_TICKS;
+    }
+  }
+
   private boolean isReplaceable(int partition, long round, GossipView view) {
     return localPartitions.state(partition) == LocalPartitions.State.COPYING
         || !view.layout().holds(context.self(), partition)
-        || view.reports().keySet().stream()
-            .anyMatch(
-                node -> node != context.self() && view.data(node).roundOf(partition) >= round);
+        || forfeits.isDoomed(partition, round)
+        || isAtAPeer(partition, round, view);
+  }
+
+  private boolean isAtAPeer(int partition, long round, GossipView view) {
+    return view.reports().keySet().stream()
+        .anyMatch(node -> forfeits.hasCopy(node, partition, round, view));
   }
 
   /** A checkpoint that the node has just caught up with must be of this very log. */

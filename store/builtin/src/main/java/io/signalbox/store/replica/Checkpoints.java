@@ -59,6 +59,7 @@ final class Checkpoints {
   private final Shards shards;
   private final Applier applier;
   private final Room room;
+  private final Forfeits forfeits;
   private final long[] fileBytes;
   private final Timeout copyPatience = PartitionCopy.newPatience();
 
@@ -85,7 +86,8 @@ final class Checkpoints {
       SectionLog sections,
       Shards shards,
       Applier applier,
-      Room room) {
+      Room room,
+      Forfeits forfeits) {
     this.context = context;
     this.files = files;
     this.log = log;
@@ -94,6 +96,7 @@ final class Checkpoints {
     this.shards = shards;
     this.applier = applier;
     this.room = room;
+    this.forfeits = forfeits;
     this.fileBytes = new long[context.firstLayout().partitions()];
     scheduleNext();
   }
@@ -230,7 +233,7 @@ final class Checkpoints {
     GossipView heard = view.orElseThrow();
     long enough = Math.min(applier.handedOn().round(), heard.requiredRound());
     return heard.reports().keySet().stream()
-        .filter(node -> node != context.self() && heard.data(node).roundOf(partition) >= enough)
+        .filter(node -> forfeits.hasCopy(node, partition, enough, heard))
         .toList();
   }
 

@@ -74,6 +74,11 @@ final class Room {
     return heapIsFull;
   }
 
+  /** Whether the heap holds more than any copy would have been allowed to bring. */
+  boolean heapIsExhausted() {
+    return shards.heapBytes() > tuning.maxDataBytes() * MOST_HEAP_IN_A_REPAIR;
+  }
+
   boolean diskIsFull() {
     return diskIsFull;
   }

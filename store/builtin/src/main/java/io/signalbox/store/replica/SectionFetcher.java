@@ -32,6 +32,7 @@ final class SectionFetcher {
   private final NodeContext context;
   private final SectionLog sections;
   private final Lookahead lookahead;
+  private final Forfeits forfeits;
   private final Runnable onFound;
 
   /** The peers that have been asked for the first lacking section, and those that said no. */
@@ -48,7 +49,10 @@ final class SectionFetcher {
   private Optional<GossipView> view = Optional.empty();
   private State state = State.IDLE;
   private int peer;
+
+  /** The same for as long as the first lacking section is, so that a slow denial counts too. */
   private long question;
+
   private int silentTicks;
   private long ticks;
 
@@ -59,10 +63,16 @@ final class SectionFetcher {
     ASKING
   }
 
-  SectionFetcher(NodeContext context, SectionLog sections, Lookahead lookahead, Runnable onFound) {
+  SectionFetcher(
+      NodeContext context,
+      SectionLog sections,
+      Lookahead lookahead,
+      Forfeits forfeits,
+      Runnable onFound) {
     this.context = context;
     this.sections = sections;
     this.lookahead = lookahead;
+    this.forfeits = forfeits;
     this.onFound = onFound;
   }
 
@@ -127,6 +137,7 @@ final class SectionFetcher {
     ApplyStep.Part head = parts.getFirst();
     if (!first.equals(Optional.of(head.id))) {
       first = Optional.of(head.id);
+      question = context.random().nextLong();
       asked.clear();
       denied.clear();
     }
@@ -147,7 +158,6 @@ final class SectionFetcher {
   /** It keeps to the peer that last answered. Once all have been asked, it waits for a tick. */
   private void ask(ApplyStep.Part head, List<ApplyStep.Part> parts) {
     state = State.ASKING;
-    question = context.random().nextLong();
     Optional<Integer> next =
         peers(head)
             .filter(node -> !asked.contains(node) && !mayBeAnswering(node))
@@ -181,7 +191,7 @@ final class SectionFetcher {
 
   private Stream<Integer> peers(ApplyStep.Part part) {
     return part.step().sets.holders(part.id.set()).stream()
-        .filter(node -> node != context.self())
+        .filter(node -> node != context.self() && forfeits.mayAsk(node, part))
         .filter(node -> view.flatMap(it -> it.report(node)).isPresent());
   }
 }

@@ -1,0 +1,13 @@
+# A wiped node replayed more than its heap held
+
+2027-01-05 · current
+
+**How it showed.** A node with an empty disk and a smaller heap took all its data from its peers' logs, since they had not trimmed them yet, and went far past its limit.
+
+**Cause.** Only copies were held to 75% of the heap.
+
+**Fix.** A node that passes that limit while it is more than a period behind a peer gives up the partitions that the peer has, and copies as many as fit. To pause the replay would not do, since the deletes that make the data fit may be further on.
+
+**Cost.** Such a node copies what it had already replayed. Its files stay until the copies replace them.
+
+**Test.** `RoomToMoveTest.aNodeStopsReplayingBeforeItsHeapRunsOut`.

@@ -1,0 +1,114 @@
+package io.signalbox.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.contract.Page;
+import io.signalbox.contract.ReadResult;
+import io.signalbox.fakes.SimulatedDisk;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Writes that were given up by force stay so, even if the node that has them is not wiped. */
+class ForcedSkipTest {
+  /** What else happens as that node comes back. */
+  enum Return {
+    IT_HAS_A_CHECKPOINT,
+    IT_WAS_ONLY_PAUSED,
+    IT_CRASHES_AGAIN_AND_AGAIN,
+    A_PEER_REPLAYS_ITS_LOG,
+    A_PEER_IS_WIPED
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void everyReplicaAnswersAlike(Return how) {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    SimulatedCluster cluster = story.cluster;
+    if (how == Return.IT_HAS_A_CHECKPOINT) {
+      cluster.losePower(2);
+      cluster.start(2, cluster.addresses(), SimulatedCluster.TINY.withCheckpointBytes(1));
+      story.awaitCaughtUp();
+    }
+    story.write(30);
+    story.letPass(1000);
+    if (how == Return.IT_WAS_ONLY_PAUSED) {
+      cluster.process(2).pause();
+    } else {
+      cluster.losePower(2);
+    }
+    loseSectionsAndForce(story, 0, 1);
+    story.write(30);
+
+    if (how == Return.IT_WAS_ONLY_PAUSED) {
+      cluster.process(2).resume();
+    } else {
+      cluster.start(2);
+    }
+    if (how == Return.IT_CRASHES_AGAIN_AND_AGAIN) {
+      for (int millis = 100; millis < 600; millis += 25) {
+        story.letPass(millis);
+        cluster.losePower(2);
+        cluster.start(2);
+      }
+    } else if (how == Return.A_PEER_REPLAYS_ITS_LOG || how == Return.A_PEER_IS_WIPED) {
+      cluster.losePower(1);
+      if (how == Return.A_PEER_IS_WIPED) {
+        cluster.wipe(1);
+      }
+      cluster.start(1);
+    }
+    story.letPass(5000);
+    story.awaitCaughtUp();
+
+    for (int node = 0; node < 3; node++) {
+      List<Boolean> has = answersOf(story, node, 2 + node);
+      assertThat(has.subList(0, 30)).as("node %d", node).containsOnly(false);
+      assertThat(has.subList(30, 60)).as("node %d", node).containsOnly(true);
+    }
+  }
+
+  @Test
+  void aForceThatSkipsNothingCostsTheAbsentNodeNoCopy() {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    story.write(30);
+    story.letPass(500);
+    story.cluster.crash();
+    story.cluster.start(0);
+    story.cluster.start(1);
+    story.letPass(2000);
+    story.forceRejoin();
+    story.letPass(3000);
+    story.cluster.start(2);
+    story.awaitCaughtUp();
+
+    assertThat(story.cluster.disks[2].list()).noneMatch(name -> name.startsWith("partition-"));
+    story.assertNothingLost();
+  }
+
+  private static void loseSectionsAndForce(Story story, int... nodes) {
+    IntStream.of(nodes).forEach(story.cluster::losePower);
+    for (int node : nodes) {
+      SimulatedDisk disk = story.cluster.disks[node];
+      disk.list().stream().filter(name -> name.startsWith("sections")).forEach(disk::delete);
+      story.cluster.start(node);
+    }
+    story.letPass(2000);
+    story.forceRejoin();
+    story.letPass(10_000);
+  }
+
+  /** Whether each key is there, for a new client that reaches only this node. */
+  private static List<Boolean> answersOf(Story story, int node, int client) {
+    story.client = story.cluster.connect();
+    long version = story.tryFreshVersion().orElseThrow();
+    IntStream.range(0, 3)
+        .filter(other -> other != node)
+        .forEach(
+            other -> story.cluster.network.cut("client-" + client, SimulatedCluster.host(other)));
+    return ((ReadResult.Found) story.readAll(version))
+        .pages().stream().map(Page::value).map(value -> value != null).toList();
+  }
+}
