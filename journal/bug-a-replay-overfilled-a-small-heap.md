@@ -6,8 +6,10 @@
 
 **Cause.** Only copies were held to 75% of the heap.
 
-**Fix.** A node that passes that limit while it is more than a period behind a peer gives up the partitions that the peer has, and copies as many as fit. To pause the replay would not do, since the deletes that make the data fit may be further on.
+**Fix.** A node that passes that limit while it is more than a period behind a peer gives up the partitions that it began from nothing, and copies as many as fit. To pause the replay would not do, since the deletes that make the data fit may be further on.
 
-**Cost.** Such a node copies what it had already replayed. Its files stay until the copies replace them.
+**Cost.** Such a node copies what it had already replayed.
 
-**Test.** `RoomToMoveTest.aNodeStopsReplayingBeforeItsHeapRunsOut`.
+**Failed attempt.** Giving up partitions that have checkpoints too left a node that had been living above the limit unable to come back from a restart. So an old disk with too small a heap is still not held to it.
+
+**Tests.** `RoomToMoveTest.aNodeStopsReplayingBeforeItsHeapRunsOut` and `aNodeThatRestartsWithMoreThanItsLimitKeepsWhatItHas`.

@@ -114,6 +114,20 @@ class RoomToMoveTest {
     story.assertNothingLost();
   }
 
+  /** It could not copy all of that back. */
+  @Test
+  void aNodeThatRestartsWithMoreThanItsLimitKeepsWhatItHas() {
+    StoreTuning large = SimulatedCluster.TINY.withCheckpointBytes(64 << 10);
+    Story story = new Story(3, large);
+    fill(story, 0.1);
+    story.cluster.losePower(2);
+    story.letPass(5000);
+    story.write(20);
+
+    restart(story, 2, large.withHighWaterMarks(MARK_BYTES / 50, 0));
+    assertThat(story.view().data(2).obstacle()).isEmpty();
+  }
+
   private static String objectionToRemoving(Story story, int node) {
     GossipView view = story.view();
     return view.capacities().objectionToRemoving(view.layout(), node).orElse("none");

@@ -240,14 +240,17 @@ final class Applier {
     }
   }
 
-  /** A replay takes as much heap as it takes, whereas copies are made only while they fit. */
+  /**
+   * A replay takes as much heap as it takes, whereas copies are made only while they fit. What it
+   * has loaded from a checkpoint stays, since it could not copy all of that back.
+   */
   private void stopReplaying(GossipView view) {
     long round = handedOn().round();
     long muchLater = Rounds.firstOfPeriod(Rounds.period(round) + BEHIND_PERIODS);
     int[] behind =
         localPartitions
             .in(LocalPartitions.State.LOADED)
-            .filter(it -> localPartitions.takes(it, round) && isAtAPeer(it, muchLater, view))
+            .filter(it -> localPartitions.firstRound(it) == 0 && isAtAPeer(it, muchLater, view))
             .toArray();
     if (behind.length > 0) {
       LOG.warn("Copying {} partitions, since their replay would fill the heap", behind.length);
