@@ -12,3 +12,5 @@ With about 100 MB left the node logs no more sections, and so falls behind inste
 **Cost.** The store is full sooner. On a tight disk there are more checkpoints, and a peer that was away has to copy. A node still stops if something else takes the last byte.
 
 **Tests.** `FullStoreTest` in the store.
+
+**Attempts to break it.** One node and three, filled to their marks, lost power eight times over while they took essential writes, and came back each time.

@@ -12,3 +12,5 @@ A denial ends when its peer goes quiet, an answer that merely repeats a late one
 **Cost.** If a witness dies for good during the catching up, the operator must force again. A skip can wait for 10 s.
 
 **Test.** `CatchingUpTest.aForcedReplicaPassesOverNoWriteThatAnAbsentPeerHas`.
+
+**Attempts to break it.** Stores of three to six nodes lost their sections, were forced, and had nodes crash as the missing one came back. In 16 runs all replicas ended up alike, [now that a skip is recorded](bug-node-keeps-writes-that-force-gave-up.md).

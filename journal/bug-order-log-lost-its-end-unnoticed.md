@@ -14,3 +14,4 @@ For disks without that file, a checkpoint past the log's end stops a lone node t
 **Tests.** `DamagedDiskTest`. The extra sync showed that `OperatorTest`'s stalling disk hit the order log only by the luck of an even count. It now stalls both logs in turn, the order log as often as before.
 
 **Attempts to break it.** Sound stores of one node and of three lost power or were killed some 2,000 times in virtual time, under load and at random syncs of their recovery. None refused to start, waited or lost a write.
+Three logs cut alike and then forced served again, and did not wait at the next crash.
