@@ -16,4 +16,7 @@ A resuming handshake whose client has hung up now counts as a heartbeat too, if 
 **Attempts to break it.** With syncs of 500 ms, a client that died just after its handshake kept its lock until T + 6.2 s. The handshake took its 1.5 s whether it needed them or not, and lost its date at its first conflict, which its own last ping caused.
 `HeartbeatDateTest.aClientThatDiesAfterItsHandshakeOnSlowDisksLosesItsLockInTime` shows both mended.
 
+**Still open.** On real processes no lock was late with writes of 1.2 s. With writes of 1.5 s, 5 of 30 were, by up to 1.1 s. We think that those handshakes took several commits, so that an answer needed a later date than the cleanup
+leaves room for. Refusing them would cost live clients their sessions. `HeartbeatDateTest.evenIfACommitTakesOverASecondAndAHalf` is expected to fail.
+
 **Tests.** In `AbsenceTest`: `aDeadClientsHandshakeThatIsHeldUpCountsFromItsArrival`, `aHandshakeThatIsHeldUpDoesNotShortenTheLeaseOfTheConnectionBeforeIt` and `aClientThatGivesUpOnEveryHandshakeKeepsItsSession`.

@@ -137,6 +137,20 @@ class HeartbeatDateTest {
         .isGreaterThan(timeout.multipliedBy(2).dividedBy(3));
   }
 
+  @Test
+  @ExpectedToFail("Its answer needs a later date than a cleanup on such disks leaves room for")
+  void evenIfACommitTakesOverASecondAndAHalf() {
+    Duration timeout = ofSeconds(4);
+    Client owner = lockHolder(timeout);
+    rig.store.setSyncTime(ofMillis(900));
+    rig.runFor(ofSeconds(5));
+    owner.pinging = false;
+    owner.cut();
+    owner.connect(2);
+
+    assertLockLastsItsTimeout(owner, timeout);
+  }
+
   private void assertLockLastsItsTimeout(Client owner, Duration timeout) {
     rig.await(() -> !observer.events().isEmpty());
     assertThat(rig.now().minus(owner.lastSent)).isBetween(timeout, timeout.plusSeconds(5));
