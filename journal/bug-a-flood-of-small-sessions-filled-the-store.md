@@ -7,6 +7,7 @@
 **Cause.** [Abandoned watches stay charged](bug-abandoned-watches-filled-the-store.md), but a share of up to a dozen was given back at once, and even a full store takes those.
 
 **Fix.** Such shares are counted apart, for their session's timeout and 20 s more. While they take half the budget for watches, connections that came during the flood can add none.
+The same flood then took the store to three quarters of its mark at most, and every lock was granted.
 To charge them to the budget itself would have been simpler, but a full budget also turns away sessions that reconnect, and those would expire.
 
 **Cost.** During a flood, an honest client that has just connected gets `QUOTAEXCEEDED` for a new watch. It keeps those that it has, and older connections notice nothing.

@@ -17,7 +17,8 @@
 and it has not been shown that the stage passes on a quiet machine. Large replies are still copied in the heap.
 
 **Attempts to break it.** Two more runs on four crowded cores failed too, with longest waits of 7 and 15 s. In the first, one collection left the heap 95% full, and each loop waited 1.2 s for memory.
-Another cause is that a loop decodes every request that has arrived before it serves any. With `watch-lists` alone the longest wait was 1.7 s in one run and 4.5 s in another, in which no loop waited for memory.
+Another cause is that a loop decodes every request that has arrived before it serves any. With `watch-lists` alone the longest wait was 1.7, 3.0 and 4.5 s in three runs, and in the last no loop waited for memory.
+With `refused-multis`, `long-names` and `words` beside it, each of which passes alone, it was 2.3 and 6.7 s.
 Huge frames should take turns at being decoded. That was not tried, since a watch list that waits undecoded must not be overtaken by the ping that ends a list.
 
 **Cost.** A server can now use up to a quarter of its heap's size more outside the heap.
