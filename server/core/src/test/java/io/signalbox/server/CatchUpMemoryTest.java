@@ -8,7 +8,6 @@ import static io.signalbox.server.Client.set;
 import static io.signalbox.server.Client.setAcl;
 import static io.signalbox.server.Client.times;
 import static java.time.Duration.ofMillis;
-import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.fakes.LatencyModel;
@@ -75,11 +74,12 @@ class CatchUpMemoryTest {
   void aSmallBudgetDoesNotShortenPagesOfShortChanges() {
     rig = new Rig(1, 1, SMALL);
     miss(20, 200, 1, 1);
-    rig.store.setMaxDelay(ofMillis(100));
+    // A fixed delay. With random ones, the unluckiest session's time tells more than its trips.
+    rig.server(0).handles().forEach(handle -> handle.setExtraDelay(ofMillis(100)));
     Duration start = rig.now();
     catchUp(200);
 
-    assertThat(rig.now().minus(start)).isLessThan(ofSeconds(3));
+    assertThat(rig.now().minus(start)).isLessThan(ofMillis(2500));
   }
 
   /** The store knows none of the watches, so each node is read to see what was missed. */
