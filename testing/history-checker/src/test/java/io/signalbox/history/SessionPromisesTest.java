@@ -99,6 +99,7 @@ class SessionPromisesTest {
         (script, lie) -> {
           ownEphemeral(script);
           Peer busy = script.open();
+          script.beginSlowDisks();
           if (!lie) {
             script.beginFault(0);
           }
