@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -83,12 +82,8 @@ final class SessionExpirer {
     queue.onTick();
   }
 
-  /**
-   * Claims some of the slices that the membership table shows to be free after so many ticks.
-   *
-   * @param isOwnShare tells which would be this server's if they were dealt out evenly
-   */
-  void consult(Membership membership, long version, int ticks, IntPredicate isOwnShare) {
+  /** Claims some of the slices that the membership table shows to be free after so many ticks. */
+  void consult(Membership membership, long version, int ticks, Shares shares) {
     if (!hasStarted) {
       hasStarted = true;
       slices.forEach(slice -> slice.take(membership.claims()[slice.number], version));
@@ -111,12 +106,14 @@ final class SessionExpirer {
       if (claim > slice.ownClaim) {
         queue.drop(slice.number);
       }
-      if (claim == slice.ownClaim
+      if (claim > slice.ownClaim && shares.isInherited(slice.number)) {
+        slice.inherit(version);
+      } else if (claim == slice.ownClaim
           && queue.isBusyWith(slice.number)
           && ageNanos >= CLAIM.toNanos() / 2 - headStartNanos) {
         slice.claim(version);
       } else if (ageNanos
-          >= CLAIM.toNanos() + (isOwnShare.test(slice.number) ? -headStartNanos : headStartNanos)) {
+          >= CLAIM.toNanos() + (shares.isOwn(slice.number) ? -headStartNanos : headStartNanos)) {
         free.add(slice);
       }
     }
@@ -158,6 +155,19 @@ final class SessionExpirer {
                   claiming = false;
                 }
               });
+    }
+
+    /** Its sessions may be overdue already, and on a slow store cannot wait for the claim too. */
+    void inherit(long version) {
+      long claimBefore = ownClaim;
+      claim(version);
+      context
+          .readRunner()
+          .read(
+              version,
+              () -> claiming && ownClaim == claimBefore,
+              this::scan,
+              heartbeats -> queue.replace(number, heartbeats, lookAheadNanos, version));
     }
 
     void take(long claim, long version) {

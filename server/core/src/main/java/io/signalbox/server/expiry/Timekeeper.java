@@ -138,15 +138,12 @@ public final class Timekeeper {
     wallClock.onTicks(others);
     transfers.onTick(tickedVersion);
     if (!resigned || alive.isEmpty()) {
-      expirer.consult(membership, tickedVersion, tick.count(), this::isOwnShare);
+      Shares shares = new Shares(self, membership.ticks(), clock);
+      expirer.consult(membership, tickedVersion, tick.count(), shares);
     }
     expirer.expireDue();
     announce(membership, others, tick.sentNanos());
     quotas.onTick(hasLowestId() && !resigned && !transfers.isLocked());
-  }
-
-  private boolean isOwnShare(int slice) {
-    return !alive.isEmpty() && alive.get(slice % alive.size()).equals(self);
   }
 
   private boolean hasLowestId() {
