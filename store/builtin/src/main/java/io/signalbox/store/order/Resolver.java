@@ -2,6 +2,7 @@ package io.signalbox.store.order;
 
 import io.signalbox.store.protocol.OrderedBundle;
 import io.signalbox.store.protocol.Rounds;
+import io.signalbox.store.protocol.StoreTuning;
 import io.signalbox.store.protocol.TransactionHeaders;
 import java.util.List;
 
@@ -14,13 +15,16 @@ import java.util.List;
  * <p>Its table is one array. Each bucket of eight longs holds the latest eight writes whose hashes
  * fall in it, newest first, each as a round and a few more bits of the hash. A write that was
  * pushed out is no newer than the oldest that remains.
+ *
+ * <p>The largest table has buckets of sixteen. A lost rack makes half a million writes at once,
+ * which would overflow buckets of eight under one in thirty of its own transactions.
  */
 final class Resolver {
   private static final int BUCKET_LONGS = 8;
   private static final int TAG_BITS = 18;
   private static final long TAG_MASK = (1L << TAG_BITS) - 1;
 
-  /** A large array begins a page with a header of two longs, so each bucket is one cache line. */
+  /** A large array begins a page with a header of two longs, so each bucket begins a cache line. */
   private static final int FIRST_BUCKET = BUCKET_LONGS - 2;
 
   /** Changes only the tag, so that a group's sweeps lie in the same cache line as its writes. */
@@ -30,6 +34,7 @@ final class Resolver {
   private static final int MAX_PREFETCHED_BUCKETS = 2048;
 
   private final long[] table;
+  private final int bucketLongs;
   private final int bucketMask;
   private final long oldestKnownRound;
   private final RecentCounts counts;
@@ -44,7 +49,8 @@ final class Resolver {
    * @param oldestKnownRound it will be shown every write after this round
    */
   Resolver(int buckets, long oldestKnownRound) {
-    this.table = new long[FIRST_BUCKET + buckets * BUCKET_LONGS];
+    this.bucketLongs = buckets < StoreTuning.MAX_CONFLICT_BUCKETS ? BUCKET_LONGS : 2 * BUCKET_LONGS;
+    this.table = new long[FIRST_BUCKET + buckets * bucketLongs];
     this.bucketMask = buckets - 1;
     this.oldestKnownRound = oldestKnownRound;
     this.counts = new RecentCounts(Math.max(1 << 12, 2 * buckets));
@@ -139,7 +145,7 @@ final class Resolver {
 
   private boolean mayBeWrittenAfter(long hash, long readRound) {
     int bucket = bucketOf(hash);
-    for (int slot = bucket; slot < bucket + BUCKET_LONGS; slot++) {
+    for (int slot = bucket; slot < bucket + bucketLongs; slot++) {
       if (table[slot] >>> TAG_BITS <= readRound) {
         return false;
       }
@@ -154,7 +160,7 @@ final class Resolver {
   private void remember(long hash, long round) {
     int bucket = bucketOf(hash);
     long moved = (round << TAG_BITS) | (hash & TAG_MASK);
-    for (int slot = bucket; slot < bucket + BUCKET_LONGS; slot++) {
+    for (int slot = bucket; slot < bucket + bucketLongs; slot++) {
       long displaced = table[slot];
       table[slot] = moved;
       if (hasTag(displaced, hash)) {
@@ -169,6 +175,6 @@ final class Resolver {
   }
 
   private int bucketOf(long hash) {
-    return FIRST_BUCKET + ((int) (hash >>> TAG_BITS) & bucketMask) * BUCKET_LONGS;
+    return FIRST_BUCKET + ((int) (hash >>> TAG_BITS) & bucketMask) * bucketLongs;
   }
 }

@@ -4,7 +4,7 @@ package io.signalbox.store.protocol;
  * The sizes that a store node works to. Nodes may differ in them.
  *
  * @param partitions how many a store has for good, if this node founds it
- * @param conflictBuckets the size of the resolver's table, in buckets of 64 bytes; a power of two
+ * @param conflictBuckets the size of the resolver's table, in buckets; a power of two
  * @param segmentBytes when a write-ahead log starts a new file. Logs are trimmed by whole files.
  * @param checkpointBytes the least log between checkpoints; more, if the data is larger than this
  * @param keptLogBytes how much log is kept for a peer that is behind, which must then copy instead
@@ -24,7 +24,7 @@ public record StoreTuning(
     long maxDataBytes,
     long minFreeDiskBytes) {
   /** A header holds only enough of each hash to tell this many apart. */
-  private static final int MAX_CONFLICT_BUCKETS = 1 << 18;
+  public static final int MAX_CONFLICT_BUCKETS = 1 << 18;
 
   /** The order log is all in memory, so it gets this much less room than the sections on disk. */
   private static final int LOG_BYTES_PER_ORDER_BYTE = 16;

@@ -15,6 +15,7 @@ import io.signalbox.store.protocol.EncodedTransaction;
 import io.signalbox.store.protocol.KeyHasher;
 import io.signalbox.store.protocol.OrderedBundle;
 import io.signalbox.store.protocol.Rounds;
+import io.signalbox.store.protocol.StoreTuning;
 import io.signalbox.store.protocol.TransactionHeaders;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ResolverTest {
@@ -39,6 +41,22 @@ class ResolverTest {
   @Test
   void aRoomyTableFindsOnlyTrueOnes() {
     assertThat(countFalseConflicts(1 << 12)).isZero();
+  }
+
+  /** All were read before the first commits. Only equal hashes may still collide. */
+  @Test
+  void theCleanupsOfALostRackHardlyEverConflictWithEachOther() {
+    Resolver resolver = new Resolver(StoreTuning.forHeap(1L << 30).conflictBuckets(), 0);
+    int conflicts = 0;
+    for (int session = 0; session < 3000; session++) {
+      List<Key> keys =
+          IntStream.range(160 * session, 160 * (session + 1)).mapToObj(ResolverTest::key).toList();
+      List<Mutation> clears = keys.stream().<Mutation>map(Mutation.Clear::new).toList();
+      var cleanup = new Transaction(Rounds.version(100), keys, List.of(), clears, 1);
+      var verdict = resolver.judge(headerOf(cleanup), 101, new ArrayList<>());
+      conflicts += verdict == OrderedBundle.Verdict.COMMITTED ? 0 : 1;
+    }
+    assertThat(conflicts).isLessThan(15);
   }
 
   @Test
