@@ -275,3 +275,5 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A request that overtakes short pieces of a watch list precedes their events](bug-short-pieces-behind-a-request.md)
 - [Backdating a heartbeat expired a live session](bug-backdating-expired-a-live-session.md)
 - [A wiped node replayed more than its heap held](bug-a-replay-overfilled-a-small-heap.md)
+- [Locks were late when a server died as they fell due](bug-locks-were-late-when-a-server-died.md)
+- [A lost rack's cleanups aborted each other](bug-a-racks-cleanups-aborted-each-other.md)

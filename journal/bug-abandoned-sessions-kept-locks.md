@@ -13,4 +13,7 @@ We did not put that fact in the heartbeat, which is written blindly and would ne
 
 **The cost.** One more small read for each expiry.
 
-**The test.** `CleanupDeadlineTest.aLockDoesNotWaitForAbandonedSessions`.
+**Attempts to break it.** A flood whose sessions each own a node still delays a lock, and that is open. In virtual time, with one server and syncs of 400 ms, a lock went at T + 3.2 s behind 8,000 of them, 4.4 s behind 12,000
+and 6.4 s behind 20,000. A server ends about 4,000 a second, and nothing in the store tells a stranger's sessions from a lost rack's. Taking turns by client would need each heartbeat to name one, which is a new format, and has not been tried.
+
+**The tests.** `CleanupDeadlineTest.aLockDoesNotWaitForAbandonedSessions`, and `evenIfEachOfThemOwnsANode`, which is expected to fail.

@@ -15,19 +15,23 @@ of one commit, or at least one tick, on its own share (`SessionExpirer`).
 
 These are the last times at which a read showed an ephemeral, in three runs each. Three store nodes, three servers and the clients shared ten cores, and 3,000 sessions watched the rack.
 
-| Added to each sync | A commit took | Before | With the lanes | Now |
+| Added to each sync | A commit took | Before | With the lanes | And read early |
 |---|---|---|---|---|
 | 120 ms | 0.5 s | T + 7.1 to 9.7 s | 3.8 to 4.9 | 2.8 to 3.2 |
 | 250 ms | 0.9 to 1.0 s | 10.4 to 14.7 | 4.2 to 5.4 | 3.1 to 4.4 |
 | 500 ms | 1.6 to 1.8 s | 18.4 to 22.7 | 6.4 to 7.0 | **5.2 to 5.9** |
 
-At 500 ms a commit takes longer than the second for which the deadline is promised. Between 9 and 64 of the 60,000 ephemerals were late. That fits the few terminations that met a conflict: a session is
+At 500 ms a commit takes longer than the second for which the deadline is promised. Between 9 and 64 of the 60,000 ephemerals were late. Those terminations had met [a false conflict](bug-a-racks-cleanups-aborted-each-other.md): a session is
 due at T + 1.5 s, the clock moves in steps of one sync, and two commits in a row take 3.4 s.
 
 The history checker could not have seen any of this, since it took every gap of 500 ms between writes for an outage. A gap of up to a second now counts against a cleanup, unless it meets a fault other than slow disks.
 
-**The cost.** On a store that is slow or behind, other clients feel a lost rack more, and for a shorter time. A dead server's slices wait a tenth of a second longer, and on a slow store up to half a second.
+**The cost.** On a store that is slow or behind, other clients feel a lost rack more, and for a shorter time.
 
 **What did not do.** A higher floor for the limiter was enough at 250 ms, but not at 500. Four times the budget for reads gained little, since the processors were the limit.
+
+**Attempts to break it.** No session went early in 179 random runs in which a crowd's ends had been decided, and then met outages, pauses, cuts, kills, failed calls and clients that spoke at the last moment.
+The rack also goes in time beside 10,000 empty containers and 1,500 writers, on unequal disks (`LostRackTest`). With everything on four cores the processors are the limit, even on quick disks: T + 4.3 to 6.9 s, and 4.8 to 6.8 in version 0.2.
+The head start made [locks late when a server died](bug-locks-were-late-when-a-server-died.md).
 
 **The tests.** `CleanupDeadlineTest`: `aLostRackGoesInTime`, `aRackIsReadBeforeItIsDue` and `onSlowDisksServersDoNotEndTheSameSessions`.

@@ -11,6 +11,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.ModelStore;
 import io.signalbox.server.config.ServerTuning;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Locks go in time on slow disks, whatever else is to be cleared up. And the rest goes too. */
 class CleanupDeadlineTest {
@@ -55,6 +57,24 @@ class CleanupDeadlineTest {
     assertThat(children("/rack")).isOne();
   }
 
+  /**
+   * The outage begins when their ends have been decided, and outlasts the time that they had left.
+   */
+  @Test
+  void anOutageExpiresNoneOfARackThatWasAlmostDue() {
+    List<Client> rack = owners("/rack", 200, 1);
+    rig.store.setSyncTime(ofMillis(250));
+    die(rack);
+    rig.runFor(TIMEOUT.plusMillis(500));
+
+    rig.store.setOutage(true);
+    rig.runFor(ofSeconds(2));
+    rig.store.setOutage(false);
+    rig.runFor(ofMillis(600));
+
+    assertThat(children("/rack")).isEqualTo(200);
+  }
+
   @ParameterizedTest
   @CsvSource({"1", "2", "3"})
   void onSlowDisksServersDoNotEndTheSameSessions(long seed) {
@@ -76,6 +96,44 @@ class CleanupDeadlineTest {
 
     assertThat(children("/rack")).isZero();
     assertThat(rig.count("commit.attempts") - before).isLessThan(630);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400, 1500", "500, 1250", "500, 1500"})
+  void aServerThatDiesAsLocksFallDueKeepsNoneOfThem(int syncMillis, int millisAfterTimeout) {
+    servers = 3;
+    rig = new Rig(servers);
+    List<Client> holders = owners("/locks", 48, 1);
+    rig.store.setSyncTime(ofMillis(syncMillis));
+    Duration died = die(holders);
+
+    rig.runFor(TIMEOUT.plusMillis(millisAfterTimeout));
+    rig.server(2).kill();
+    runUntilPromised(died);
+
+    assertThat(children("/locks")).isZero();
+  }
+
+  /** With syncs of 500 ms, a commit of the built-in store takes this long during a lost rack. */
+  @Test
+  @ExpectedToFail("Two commits of 1.7 s do not fit in what is left after the slack")
+  void aCleanupThatMeetsAFalseConflictGoesInTimeOnTheSlowestDisks() {
+    List<Client> holders = owners("/locks", 1, 1);
+    rig.store.setSyncTime(ofMillis(850));
+    Duration died = die(holders);
+    ModelStore.Hold cleanup = rig.store.holdNext(Rig.touching("/locks"));
+    rig.await(cleanup::hasCaught);
+    // The two syncs that a held commit skips.
+    rig.runFor(ofMillis(1700));
+
+    double conflicts = rig.count("commit.conflicts");
+    rig.store.setProbability(ModelStore.Fault.FALSE_CONFLICT, 1);
+    cleanup.release();
+    rig.await(() -> rig.count("commit.conflicts") > conflicts);
+    rig.store.setProbability(ModelStore.Fault.FALSE_CONFLICT, 0);
+    rig.await(() -> children("/locks") == 0);
+
+    assertThat(rig.now().minus(died)).isLessThanOrEqualTo(PROMISED);
   }
 
   /** Each step takes two reads in a row, and only so many steps read at once. */
@@ -123,6 +181,22 @@ class CleanupDeadlineTest {
     assertThat(children("/locks")).isZero();
     rig.runFor(ofSeconds(10));
     assertThat(sessions()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      "Sessions that own nodes go in the order in which they are due, whoever's they are")
+  void evenIfEachOfThemOwnsANode() {
+    List<Client> holders = owners("/locks", 16, 1);
+    List<Client> abandoned = connect(28_000);
+    abandoned.forEach(client -> client.send(create("/" + client.session, EPHEMERAL)));
+    abandoned.forEach(client -> client.reply(1));
+    rig.store.setSyncTime(ofMillis(120));
+    die(abandoned);
+
+    runUntilPromised(die(holders));
+
+    assertThat(children("/locks")).isZero();
   }
 
   /** With this budget the large ones go one at a time. */
