@@ -20,3 +20,6 @@ that lost it have then sent the same bytes, and the second is owed it before the
 **The tests.** `WatchListTest.goIsNotSentAgainTheEventOfASpentWatch`. The stock client does it in `ToursTest`.
 
 **Attempts to break it.** [A client that imitates Go with short pieces now gets events late](bug-short-pieces-behind-a-request.md). The remainder is inherent only while replies keep their order: Go matches them by xid, so a full piece could be answered ahead of the request. That was not tried.
+
+**A bug in the fix.** `ResizingChaosTest` once saw a repeat. A handshake had waited 2.5 s for the store, which counted as time in which the client should have pinged. So its ping seemed overdue half a second
+after the answer, and its watches were presumed held. That time now runs from the answer or the last ping (`WatchListTest.theWaitForAHandshakesAnswerDoesNotMakeAPingOverdue`).

@@ -154,6 +154,29 @@ class WatchListTest {
   }
 
   @Test
+  void theWaitForAHandshakesAnswerDoesNotMakeAPingOverdue() {
+    watcher.likeGo = true;
+    watcher.pinging = false;
+    watcher.must(get("/a", true));
+    writer.must(set("/a", "v"));
+    rig.runFor(ofSeconds(1));
+    watcher.cut();
+    rig.store.setOutage(true);
+    watcher.beginToConnect(2);
+    rig.runFor(ofMillis(3500));
+    rig.store.setOutage(false);
+    rig.await(watcher::wasAnswered);
+
+    int write = watcher.send(set("/b", "v".repeat(5000)));
+    watcher.ping();
+    rig.runFor(ofMillis(3400));
+    watcher.ping();
+    watcher.reply(write);
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  @Test
   void aPingRightAfterTheHandshakeDoesNotShowThatNoListFollows() {
     Op list = missAProtectedChange();
     int read = watcher.send(exists("/", false));

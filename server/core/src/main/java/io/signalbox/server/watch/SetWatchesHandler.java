@@ -153,7 +153,9 @@ public final class SetWatchesHandler {
    * old requests ahead of the list.
    */
   private boolean isPingOverdue() {
-    if (patience == null && client.processedNanos() >= timeoutNanos / 3) {
+    // The client's time to ping runs from its last ping, and not before it has its answer.
+    long sinceNanos = loop.nowNanos() - client.pingedNanos().orElse(welcomedNanos);
+    if (patience == null && Math.min(sinceNanos, client.processedNanos()) >= timeoutNanos / 3) {
       patience =
           loop.schedule(
               Duration.ofNanos(timeoutNanos / 6),
