@@ -11,3 +11,6 @@
 **Cost.** A donor whose peer has died keeps a round of one partition readable for 15 s, where it was 5.
 
 **Test.** `CatchingUpTest.anEmptyNodeCatchesUpOverANarrowLinkWithoutFloodingIt`.
+
+**Attempts to break it.** It came back once a node copied only after a denial. The peers still had their sections, whose answers of 4 MB never got through, so the empty node waited for five minutes.
+A node that began empty and has never been up to date now copies after 3 s, as it did before: `CatchingUpTest.anEmptyNodeWhosePeersDoNotAnswerCopiesInstead`. One with an old disk still waits that long on such a link.

@@ -111,6 +111,24 @@ class CatchingUpTest {
     story.assertNothingLost();
   }
 
+  /** As when a link is too narrow for their answers, which are larger than a copy's pieces. */
+  @Test
+  void anEmptyNodeWhosePeersDoNotAnswerCopiesInstead() {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    int empty = (story.leader() + 1) % 3;
+    story.write(100);
+    story.cluster.losePower(empty);
+    story.cluster.wipe(empty);
+    story.letPass(1000);
+    for (int peer : List.of((empty + 1) % 3, (empty + 2) % 3)) {
+      story.cluster.loops(peer).get("store-reads").stall(Duration.ofSeconds(30));
+    }
+    story.cluster.start(empty);
+    story.letPass(10_000);
+
+    assertThat(story.status().describe(empty)).isEqualTo("serving");
+  }
+
   /** Its peers have trimmed the sections that it lacks, though not yet the order log. */
   @ParameterizedTest
   @ValueSource(ints = {1, 150, 200})

@@ -59,6 +59,10 @@ final class Applier {
   private boolean loading = true;
   private boolean forced;
   private boolean hasCaughtUp;
+
+  /** It started with an empty disk and has never been up to date, so a copy costs it nothing. */
+  private boolean isNew;
+
   private long commitRound;
 
   /** Through this round the order log that the node started with is known to be committed. */
@@ -157,6 +161,7 @@ final class Applier {
     // An only voter has committed all that it has synced, whether or not it has had time to note
     // it.
     recoveredRound = isOnlyVoter() ? log.last().round() : commitRound;
+    isNew = log.last().round() == 0;
     load();
   }
 
@@ -214,6 +219,7 @@ final class Applier {
     witnesses.tick(view);
     blocker.ifPresent(part -> unblock(part, view));
     hasCaughtUp |= !loading && applied.round() >= view.requiredRound();
+    isNew &= view.requiredRound() == 0 || applied.round() < view.requiredRound();
     forced &= handedOn().round() < view.requiredRound() || blocker.isPresent();
     advance();
   }
@@ -407,7 +413,7 @@ final class Applier {
   private void unblock(ApplyStep.Part part, GossipView view) {
     boolean isNowhere = fetcher.isNowhere(part);
     int patience =
-        isNowhere ? DENIED_TICKS : fetcher.isDenied(part) ? STUCK_TICKS : UNANSWERED_TICKS;
+        isNowhere ? DENIED_TICKS : isNew || fetcher.isDenied(part) ? STUCK_TICKS : UNANSWERED_TICKS;
     if (askedTicks < patience) {
       return;
     }
