@@ -79,7 +79,7 @@ class CatchUpMemoryTest {
     Duration start = rig.now();
     catchUp(200);
 
-    assertThat(rig.now().minus(start)).isLessThan(ofMillis(2500));
+    assertThat(rig.now().minus(start)).isLessThan(ofMillis(2000));
   }
 
   /** The store knows none of the watches, so each node is read to see what was missed. */

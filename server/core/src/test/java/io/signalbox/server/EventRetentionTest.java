@@ -349,6 +349,7 @@ class EventRetentionTest {
     assertThat(writer.events()).containsExactly("DELETED /lock");
     assertThat(watcher.wasAnswered()).isTrue();
     assertThat(watcher.isConnected()).isFalse();
+    assertThat(watcher.connect(0)).isFalse();
   }
 
   private void moveWith(Op list) {

@@ -89,7 +89,7 @@ class LargeAclTest {
           .isTrue();
       mostBytes = Math.max(mostBytes, rig.store.scannedBytes() - before);
     }
-    assertThat(mostBytes).isLessThan(16 << 20);
+    assertThat(mostBytes).isLessThan(15 << 20);
   }
 
   /** To parse a million digits took a serving loop a minute. */

@@ -15,7 +15,9 @@ import io.signalbox.server.config.ServerSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.apache.zookeeper.data.ACL;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever rate of changes the cluster accepts, it must trim the shared feed as fast. */
 class SharedFeedGrowthTest {
@@ -26,19 +28,24 @@ class SharedFeedGrowthTest {
 
   private final Rig rig = new Rig(1, 2, withOnlyTimeout());
   private final List<Client> writers = Stream.generate(() -> connect(0)).limit(2).toList();
+  private int nodes;
   private long acknowledged;
 
   /**
    * Every set is logged, since nine persistent watches subscribe to it. None may read it, so the
    * feed waits for no client.
    */
-  @Test
-  void itIsTrimmedAsFastAsItGrowsOnSlowDisks() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, SETS})
+  void itIsTrimmedAsFastAsItGrowsOnSlowDisks(int watchesOfEachWriter) {
+    nodes = watchesOfEachWriter;
+    List<Client> watchers = Stream.generate(() -> connect(1)).limit(9).toList();
     for (Client writer : writers) {
-      writer.must(create(pathOf(writer), PERSISTENT));
-      writer.must(setAcl(pathOf(writer), AclTest.anyone(AclTest.ALL & ~AclTest.READ)));
+      ACL unreadable = AclTest.anyone(AclTest.ALL & ~AclTest.READ);
+      writer.must(times(nodes, i -> create(pathOf(writer, i), PERSISTENT)));
+      watchers.forEach(it -> it.must(times(nodes, i -> addWatch(pathOf(writer, i), false))));
+      writer.must(times(nodes, i -> setAcl(pathOf(writer, i), unreadable)));
     }
-    Stream.generate(() -> connect(1)).limit(9).forEach(it -> it.must(addWatch("/", true)));
     rig.store.setSyncTime(ofMillis(250));
     writeFor(ofSeconds(24));
     long madeBefore = acknowledged;
@@ -55,7 +62,7 @@ class SharedFeedGrowthTest {
     for (Duration end = rig.now().plus(time); rig.now().compareTo(end) < 0; ) {
       List<Integer> xids =
           writers.stream()
-              .map(it -> it.send(multi(times(SETS, _ -> set(pathOf(it), "")))))
+              .map(it -> it.send(multi(times(SETS, i -> set(pathOf(it, i), "")))))
               .toList();
       for (int i = 0; i < writers.size(); i++) {
         writers.get(i).reply(xids.get(i));
@@ -71,8 +78,8 @@ class SharedFeedGrowthTest {
     return client;
   }
 
-  private static String pathOf(Client writer) {
-    return "/" + writer.session;
+  private String pathOf(Client writer, int number) {
+    return "/" + writers.indexOf(writer) + "-" + number % nodes;
   }
 
   private static ServerSettings withOnlyTimeout() {
