@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node whose own files show that it has lost writes says so, and destroys no only copy. */
 class DamagedDiskTest {
@@ -48,6 +49,20 @@ class DamagedDiskTest {
 
     assertStops(story, "order.log.* is corrupt: it ends at round");
     assertThat(contents(disk, "")).isEqualTo(before);
+  }
+
+  @Test
+  @ExpectedToFail("The file that says how far the log had come is written after the commit")
+  void soDoesOneThatHasLostOnlyItsLastMoment() {
+    Story story = idleAfterWriting(1, 100);
+    SimulatedDisk disk = story.cluster.disks[0];
+    String last = inUse(disk, "order").getLast();
+    int bytes = disk.writtenBytes(last);
+    story.write(1);
+    story.cluster.crash();
+    disk.open(last).truncate(bytes);
+
+    assertStops(story, "order.log.* is corrupt: it ends at round");
   }
 
   @ParameterizedTest
