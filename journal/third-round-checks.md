@@ -161,3 +161,30 @@ So that one is no breach. We cannot say about the others. The same script lost n
 | P60 | held | |
 | P61 | held | Not through a crash or a full disk. |
 | P62 | held | |
+
+## The repeat at `afeabfa5`
+
+Somebody else who wrote none of the code ran the scripts again, once each, with no limit or seed changed. CI shared the machine, and its load was 85 to 245, after 17 at the start. Every part finished.
+
+| Part | Result |
+|---|---|
+| rack | Held: T + 4.2 s, with the kill and the containers. |
+| seed 881202 | Held, through 11 faults. |
+| crowds, network, disks, layout, upgrade, backup, migrate, security, abandoned | Held. |
+| greedy | **P10, P55:** 2 of 80 live sessions expired. **P11:** one lock of 383 at T + 5.7 s. **P56:** an honest request waited 12 s. |
+| dying | **P11:** up to T + 7.2 s. |
+| slow | **P11:** one lock of 231 at T + 5.7 s. The check of **P38** failed too, probably by its own fault. No live session expired. |
+| restarts | **P28:** no write for 1.45 s after the leader's kill, and 0.60 s after its freeze. |
+| pieces | **P3, P5, P7:** the read came before the event, which is a known issue. |
+| full | The check of **P1, P4 and P22** failed once, by its own fault. All else held. |
+
+"Held" leaves out the known repeats to persistent watches (**P7**), which showed again. So eight promises were broken: P3, P5, P7, P10, P11, P28, P55 and P56.
+The rehearsal of an upgrade with 0.2's `chaos`, which broke P25 and P44 and is known still to fail, was not run again. Seed 881201 and the script *whole* were not run either, and P54 was not checked.
+
+- **P10 and P55 are new.** The sessions had timeouts of 6 and 10 s. The one that we traced kept pinging the attacked server, which answered one ping 4 s late and then had a thread stall for 5 s. The client waited 2T/3 from that answer,
+  moved, and was told that it had expired. By reading, an answer at the end of a lease leaves the session just those 2T/3, and no time to reconnect. The late lock's owner had sent its last handshake into the same stall.
+- **P11 on slow disks is wider than we knew.** With writes of 1.5 s, locks lasted until T + 7.2 s after a handshake, and T + 5.4 s after a mere ping. With writes of 1.2 s, two lasted until up to T + 5.9 s.
+  To look for a regression we then ran *dying* on this commit beside a build from before the last fixes, at a load of 15 to 45. Both failed, with T + 6.2 and 6.3 s.
+- **P28** has now been missed in all three runs, none of them on a quiet machine. It is still not traced.
+- **The two faults of the scripts** are inferred, since the single replies were not kept. In *full*, write 602 made version 599 just as the store got room again: the script does not allow for a batch whose first writes are refused and whose next is taken.
+  In *slow*, an unanswered write took effect on a server that was being drained. But its client had already reconnected and read half a second after the signal, so the connection had probably been shed before it, which the script does not tell apart.
