@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.protocol.ErrorCode;
+import io.signalbox.server.schema.ExpiryIndex;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What a server finds waiting after it has been away is neither a sign of life nor a request to
@@ -62,6 +64,36 @@ class AbsenceTest {
     owner.must(create("/lock", EPHEMERAL), create("/route", PERSISTENT));
     observer.must(exists("/lock", true));
     rig.runFor(ofSeconds(2));
+  }
+
+  /** A stock client moves after 2T/3 of silence, and sleeps up to a second before it does. */
+  @Test
+  @ExpectedToFail("An answer at the end of a lease leaves the session just those 2T/3")
+  void aServerThatStallsTwiceLeavesItsClientTimeToMove() {
+    Client client = new Client(rig, 6000);
+    client.connect(0);
+    client.pinging = false;
+    rig.runFor(ofSeconds(2));
+    String slice = "x" + Math.floorMod(client.session, ExpiryIndex.SLICES) + "\\x00";
+    ModelStore.Hold heartbeat =
+        rig.store.holdNext(
+            txn ->
+                txn.mutations().stream()
+                    .anyMatch(it -> it.leastKey().toString().startsWith(slice)));
+    client.ping();
+    rig.await(heartbeat::hasCaught);
+    rig.server(0).process().pause();
+    heartbeat.release();
+    rig.runFor(ofMillis(3300));
+    rig.server(0).process().resume();
+    rig.runFor(ofMillis(20));
+    rig.server(0).process().pause();
+
+    rig.simulation.runUntil(
+        () -> rig.now().minus(client.lastHeard).toSeconds() >= 4 + 1, ofSeconds(5));
+    client.cut();
+
+    assertThat(client.connect(1)).isTrue();
   }
 
   @ParameterizedTest
