@@ -17,6 +17,9 @@ Heartbeats are written blind, so an old one could replace a newer one. There are
 
 `PauseDetector` now also dates a frame from the start of any gap of over 0.5 s in which it may have waited.
 
+At first a long session could still lose its date. A new server judged by rough ages that the heartbeat had not been late, and dropped the date's sharp age: T + 6.2 s.
+It now reads the slice's published ages first (`ExpiryClockTest.soDoesOneWhoseLastHeartbeatWasHeldUp`).
+
 **Cost.** 20 bytes more in each heartbeat, and one more conflict key in each batch. Until an upgrade from 0.2 is confirmed the bug remains.
 
 **Still open.** In the first of those ways the heartbeat counts from its commit, so a client that moves and dies while it is held up keeps its lock too long.

@@ -10,6 +10,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.contract.Key;
+import io.signalbox.fakes.ModelStore;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.report.ServerStatus;
 import java.time.Duration;
@@ -195,6 +196,28 @@ class ExpiryClockTest {
 
     assertThat(latenessWhile(rig, ofSeconds(600), replacingTheOldest(rig, ofSeconds(100))))
         .isBetween(Duration.ZERO, ofSeconds(5));
+  }
+
+  @Test
+  void soDoesOneWhoseLastHeartbeatWasHeldUp() {
+    Rig rig = new Rig(1, 1, allowingTimeoutsOf(Duration.ofDays(1)));
+    Duration timeout = ofSeconds(300);
+    Client owner = new Client(rig, (int) timeout.toMillis());
+    owner.connect(0);
+    owner.must(create("/lock", EPHEMERAL));
+    rig.runFor(ofSeconds(10));
+    ModelStore.Hold heartbeat = rig.store.holdNext(Rig.heartbeatOf(owner));
+    owner.send(get("/lock", false));
+    rig.await(heartbeat::hasCaught);
+    owner.cut();
+    rig.runFor(ofMillis(4500));
+    heartbeat.release();
+    rig.runFor(timeout.minusSeconds(30));
+    rig.server(0).kill();
+    rig.startServer();
+    rig.await(() -> rig.count("sessions.expired") > 0);
+
+    assertThat(rig.now().minus(owner.lastSent)).isBetween(timeout, timeout.plusSeconds(5));
   }
 
   @ParameterizedTest

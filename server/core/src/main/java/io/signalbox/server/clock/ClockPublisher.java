@@ -79,12 +79,11 @@ public final class ClockPublisher {
    * Keeps the ages of a slice's long sessions sharp, here and on the servers that scan it later.
    */
   public void onScan(int slice, List<Heartbeat> heartbeats, long version) {
-    List<Long> versionstamps =
-        heartbeats.stream().filter(this::isLong).flatMap(this::versionstampsOf).toList();
+    List<Heartbeat> longOnes = heartbeats.stream().filter(this::isLong).toList();
     heartbeats.forEach(
         each -> clock.extendHorizon(ExpiryIndex.lifetimeNanos(each.timeoutMillis())));
-    if (versionstamps.isEmpty()) {
-      clock.keepSharp(slice, versionstamps, Publication.NONE);
+    if (longOnes.isEmpty()) {
+      clock.keepSharp(slice, List.of());
       return;
     }
     context
@@ -93,7 +92,12 @@ public final class ClockPublisher {
             version,
             () -> true,
             view -> view.get(expiry.published(slice)),
-            last -> publish(slice, clock.keepSharp(slice, versionstamps, last), last, version));
+            last -> {
+              // By rough ages no heartbeat seems late, and the age of its date would be dropped.
+              clock.learn(slice, last);
+              List<Long> versionstamps = longOnes.stream().flatMap(this::versionstampsOf).toList();
+              publish(slice, clock.keepSharp(slice, versionstamps), last, version);
+            });
   }
 
   /** Looks at the store's version again and again, so as to date the next publication closely. */

@@ -124,6 +124,11 @@ public final class StoreClock {
     thin();
   }
 
+  /** Takes in what {@link #keepSharp} last returned for the slice, on any server. */
+  public void learn(int slice, Publication published) {
+    learn(published.ages(), published.versionstamp(), keptFor(slice));
+  }
+
   private void learn(List<Age> published, long versionstamp, Observations into) {
     // They were that old by the time that this server saw the commit, and perhaps no sooner.
     if (observations.reach(versionstamp)) {
@@ -135,21 +140,23 @@ public final class StoreClock {
    * Keeps the ages of a slice's versionstamps sharp for good, in place of those that it kept
    * before.
    *
-   * @param published what this call last returned on any server
    * @return their ages, or as many as fit in one value
    */
-  public List<Age> keepSharp(int slice, List<Long> versionstamps, Publication published) {
+  public List<Age> keepSharp(int slice, List<Long> versionstamps) {
     if (versionstamps.isEmpty()) {
       keptSharp.remove(slice);
       return List.of();
     }
-    Observations kept = keptSharp.computeIfAbsent(slice, _ -> new Observations());
-    learn(published.ages(), published.versionstamp(), kept);
+    Observations kept = keptFor(slice);
     kept.addAll(observations.ages(clockNanos), clockNanos);
     kept.keepFor(versionstamps.stream().mapToLong(Long::longValue));
     List<Age> ages = kept.ages(clockNanos);
     int stride = Math.max(1, Math.ceilDiv(ages.size(), MAX_OBSERVATIONS));
     return IntStream.iterate(0, i -> i < ages.size(), i -> i + stride).mapToObj(ages::get).toList();
+  }
+
+  private Observations keptFor(int slice) {
+    return keptSharp.computeIfAbsent(slice, _ -> new Observations());
   }
 
   private void thin() {
