@@ -278,3 +278,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [Locks were late when a server died as they fell due](bug-locks-were-late-when-a-server-died.md)
 - [A lost rack's cleanups aborted each other](bug-a-racks-cleanups-aborted-each-other.md)
 - [A late answer to a ping leaves a client no time to move](bug-a-late-answer-leaves-no-time-to-move.md)
+- [`local start` took a node that had just stopped for running](bug-local-start-missed-a-node-that-had-just-stopped.md)

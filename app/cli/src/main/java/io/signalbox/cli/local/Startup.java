@@ -56,10 +56,14 @@ final class Startup {
     Predicate<Node> faultless =
         _ -> node.isUnharmed() && stores.stream().allMatch(Node::isUnharmed);
     await(node, faultless.negate().or(this::serves), MAX_CATCH_UP_DELAY);
-    return node.isUnharmed()
-        && (stores.isEmpty()
-            || stores.stream().filter(Node::isUnharmed).count() > stores.size() / 2)
-        && await(node, this::serves, MAX_DELAY_WITH_FAULTS);
+    boolean serves =
+        node.isUnharmed()
+            && (stores.isEmpty()
+                || stores.stream().filter(Node::isUnharmed).count() > stores.size() / 2)
+            && await(node, this::serves, MAX_DELAY_WITH_FAULTS);
+    // It may seem harmed because it has only just stopped by itself, which this then reports.
+    await(node, Node::isRunning, MAX_DELAY_WITH_FAULTS);
+    return serves;
   }
 
   void startListening(Node node) {
