@@ -188,3 +188,5 @@ The rehearsal of an upgrade with 0.2's `chaos`, which broke P25 and P44 and is k
 - **P28** has now been missed in all three runs, none of them on a quiet machine. It is still not traced.
 - **The two faults of the scripts** are inferred, since the single replies were not kept. In *full*, write 602 made version 599 just as the store got room again: the script does not allow for a batch whose first writes are refused and whose next is taken.
   In *slow*, an unanswered write took effect on a server that was being drained. But its client had already reconnected and read half a second after the signal, so the connection had probably been shed before it, which the script does not tell apart.
+
+*restarts* was run once more on that commit, at a load of under 30. Writes paused for 0.91 s after the leader's kill, and for 1.04 s after its freeze. So a crowded machine does not explain **P28**.
