@@ -85,15 +85,7 @@ public final class ChaosCommand implements Callable<Integer> {
     List<String> complaints = new ArrayList<>(complaintsOfRun);
     Checker checker = new Checker();
     BackupsAsReads backups = new BackupsAsReads(history.toAbsolutePath().getParent(), checker);
-    read(
-        history,
-        entry -> {
-          if (entry instanceof Entry.FaultBegan fault
-              && fault.what().startsWith(Fault.SLOW_DISKS.toString())) {
-            checker.noteSlowDisks(fault.what());
-          }
-          backups.accept(entry);
-        });
+    read(history, backups);
     Verdict verdict = checker.verdict();
     System.out.println("\n" + verdict.render() + "\n");
     if (options.withBackups || backups.count() > 0) {

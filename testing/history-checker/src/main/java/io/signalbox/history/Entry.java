@@ -25,6 +25,13 @@ public sealed interface Entry {
    */
   record FaultBegan(long nanos, String what, long maxHoldNanos) implements Entry {
     public static final long UNTIL_IT_ENDS = Long.MAX_VALUE / 2;
+
+    /** In the name of a fault that does nothing else, and so excuses no late cleanup. */
+    public static final String SLOW_DISKS = "slow-disks";
+
+    public boolean onlySlowsDisks() {
+      return what.contains(SLOW_DISKS);
+    }
   }
 
   /** The fault of this name has been undone. */

@@ -75,9 +75,8 @@ final class Script {
     entries.add(new Entry.FaultEnded(++nanos, "fault"));
   }
 
-  /** Begins a fault of which the checker is told that it only slows the disks. */
   void beginSlowDisks() {
-    entries.add(new Entry.FaultBegan(++nanos, "slow disks", 0));
+    entries.add(new Entry.FaultBegan(++nanos, Entry.FaultBegan.SLOW_DISKS, 0));
   }
 
   /** Begins an outage of a part of the store, which the checker is told of. */
@@ -98,7 +97,6 @@ final class Script {
     Checker checker = new Checker();
     entries.forEach(checker);
     outages.forEach(checker::noteOutage);
-    checker.noteSlowDisks("slow disks");
     return checker.verdict();
   }
 

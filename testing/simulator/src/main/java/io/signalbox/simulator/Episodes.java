@@ -17,7 +17,6 @@ final class Episodes {
   private final World world;
   private final Recorder recorder;
   private final List<String> outages = new ArrayList<>();
-  private final List<String> slowDisks = new ArrayList<>();
   private int begun;
   private int open;
 
@@ -63,15 +62,6 @@ final class Episodes {
   /** Notes that sessions must not age during the fault of this name. */
   void noteOutage(String what) {
     outages.add(what);
-  }
-
-  /** Notes that the fault of this name only slows the disks. */
-  void noteSlowDisks(String what) {
-    slowDisks.add(what);
-  }
-
-  List<String> slowDisks() {
-    return slowDisks;
   }
 
   List<String> outages() {

@@ -6,6 +6,7 @@ import io.signalbox.contract.Key;
 import io.signalbox.contract.Limits;
 import io.signalbox.contract.Store;
 import io.signalbox.fakes.ModelStore;
+import io.signalbox.history.Entry;
 import io.signalbox.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -98,15 +99,13 @@ final class ModelBackend implements Backend {
   private void slowSyncs(Episodes episodes) {
     Duration sync = world.dice().millis(300, 420);
     store.setSyncTime(sync);
-    String what =
-        episodes.begin(
-            "slow syncs",
-            "of " + sync.toMillis() + " ms",
-            0,
-            world.dice().millis(10_000, 25_000),
-            sync.multipliedBy(2),
-            () -> store.setSyncTime(Duration.ZERO));
-    episodes.noteSlowDisks(what);
+    episodes.begin(
+        Entry.FaultBegan.SLOW_DISKS + " of the model",
+        "of " + sync.toMillis() + " ms",
+        0,
+        world.dice().millis(10_000, 25_000),
+        sync.multipliedBy(2),
+        () -> store.setSyncTime(Duration.ZERO));
   }
 
   private void cut(Episodes episodes) {

@@ -189,7 +189,6 @@ public final class Run {
     Checker checker = new Checker();
     trace.entries().forEach(checker);
     episodes.outages().forEach(checker::noteOutage);
-    episodes.slowDisks().forEach(checker::noteSlowDisks);
     Verdict verdict = checker.verdict();
     for (Verdict.Violation violation : verdict.violations()) {
       // A run that was cut short has had no chance to recover.

@@ -1,6 +1,7 @@
 package io.signalbox.simulator;
 
 import io.signalbox.fakes.SimulatedDisk;
+import io.signalbox.history.Entry;
 import io.signalbox.runtime.SlowSender;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,7 +33,7 @@ record SlowFaults(
                 slowSender(
                     "packet loss", new SlowSender(Duration.ZERO, world.dice().scaled(1, 10)))));
     if (!storeNodes.isEmpty()) {
-      faults.add(new Fault("slow disks", this::slowDisks));
+      faults.add(new Fault(Entry.FaultBegan.SLOW_DISKS, this::slowDisks));
     }
     return faults;
   }
@@ -51,18 +52,13 @@ record SlowFaults(
     List<StoreMachine> victims = shuffled.subList(0, world.dice().from(1, shuffled.size()));
     List<SimulatedDisk> disks = victims.stream().map(victim -> victim.disk).toList();
     disks.forEach(disk -> disk.setSyncTime(world.simulation(), delay));
-    String what =
-        begin(
-            "slow disks",
-            victims.stream().map(victim -> victim.name).toList()
-                + " by "
-                + delay.toMillis()
-                + " ms",
-            () -> disks.forEach(disk -> disk.setSyncTime(world.simulation(), Duration.ZERO)));
-    episodes.noteSlowDisks(what);
+    begin(
+        Entry.FaultBegan.SLOW_DISKS,
+        victims.stream().map(victim -> victim.name).toList() + " by " + delay.toMillis() + " ms",
+        () -> disks.forEach(disk -> disk.setSyncTime(world.simulation(), Duration.ZERO)));
   }
 
-  private String begin(String kind, String victim, Runnable undo) {
-    return episodes.begin(kind, victim, 0, world.dice().millis(1000, 20_000), AFTERMATH, undo);
+  private void begin(String kind, String victim, Runnable undo) {
+    episodes.begin(kind, victim, 0, world.dice().millis(1000, 20_000), AFTERMATH, undo);
   }
 }

@@ -25,11 +25,6 @@ public final class Checker implements Consumer<Entry> {
     transcript.outages.add(fault);
   }
 
-  /** Declares that the fault of this name only slowed the disks, which excuses no late cleanup. */
-  public void noteSlowDisks(String fault) {
-    transcript.slowDisks.add(fault);
-  }
-
   public Verdict verdict() {
     Timeline timeline = new Timeline(transcript);
     Writes writes = new Writes(transcript, timeline, verdict);

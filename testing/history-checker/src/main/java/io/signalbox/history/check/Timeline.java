@@ -41,7 +41,7 @@ final class Timeline {
     stalledNanosBefore = new long[acknowledgedNanos.size()];
     outNanosBefore = new long[acknowledgedNanos.size()];
     List<Transcript.Fault> harms =
-        faults.stream().filter(it -> !transcript.slowDisks.contains(it.began.what())).toList();
+        faults.stream().filter(it -> !it.began.onlySlowsDisks()).toList();
     for (int i = 1; i < stalledNanosBefore.length; i++) {
       long gapNanos = acknowledgedNanos.get(i) - acknowledgedNanos.get(i - 1);
       stalledNanosBefore[i] = stalledNanosBefore[i - 1] + (gapNanos > STALL_NANOS ? gapNanos : 0);

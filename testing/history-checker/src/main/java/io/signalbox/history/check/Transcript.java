@@ -27,7 +27,6 @@ final class Transcript {
   final List<Connection.Notice> notices = new ArrayList<>();
   final List<Fault> faults = new ArrayList<>();
   final Set<String> outages = new HashSet<>();
-  final Set<String> slowDisks = new HashSet<>();
   long calmNanos = Session.NEVER;
 
   private final Verdict verdict;
