@@ -277,6 +277,6 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A wiped node replayed more than its heap held](bug-a-replay-overfilled-a-small-heap.md)
 - [Locks were late when a server died as they fell due](bug-locks-were-late-when-a-server-died.md)
 - [A lost rack's cleanups aborted each other](bug-a-racks-cleanups-aborted-each-other.md)
-- [A late answer to a ping leaves a client no time to move](bug-a-late-answer-leaves-no-time-to-move.md)
+- [A late answer to a ping left a client no time to move](bug-a-late-answer-leaves-no-time-to-move.md)
 - [`local start` took a node that had just stopped for running](bug-local-start-missed-a-node-that-had-just-stopped.md)
 - [One history got two verdicts](bug-one-history-got-two-verdicts.md)

@@ -1,12 +1,19 @@
-# A late answer to a ping leaves a client no time to move
+# A late answer to a ping left a client no time to move
 
 2027-01-05 · current
 
-**How it shows.** Beside every kind of greedy client, on an overloaded machine, [2 of 80 live sessions expired](third-round-checks.md). The attacked server answered a ping 4 s late, and then stalled for 5 s.
+**How it showed.** Beside every kind of greedy client, on an overloaded machine, [2 of 80 live sessions expired](third-round-checks.md). The attacked server answered a ping 4 s late, and then stalled for 5 s.
 
-**The cause.** A server may send a frame for as long as the session has 2T/3 left. A stock client waits just that long after the last frame, and then sleeps for up to a second. So an answer at the end of a lease keeps
-the client from moving while it still could.
+**Cause.** A server could send a frame for as long as the session had 2T/3 left. A stock client waits just that long after the last frame, and then sleeps for up to a second. So any frame at the end of a lease kept
+the client from moving while it still could. One freeze was enough for kazoo with a busy watch, since it does not ping while events come.
 
-**It is open, and no fix has been tried yet.** The one to try is to hold back a ping's answer in the last second of a lease, until a new heartbeat has renewed it.
+**Fix.** A frame in the last second of a lease waits for the next lease. Three things keep that from hurting a sound client.
 
-**The test.** `AbsenceTest.aServerThatStallsTwiceLeavesItsClientTimeToMove` is expected to fail.
+- A request within a second of a heartbeat gets none of its own, but puts off the next ping. Events would then wait for that ping. So a frame that waits draws a heartbeat for that request, dated at its arrival.
+- On slow disks a short lease has no second to spare. Frames may always go for three commits' time, within the lease. That time is the quickest recent tick's. The average would not do, because the stall itself raises it.
+- Nothing would release the answer to a handshake, or the last reply to a client that does not ping while it waits. Those still go until the lease ends. The reply first waits 100 ms, in which a server that has stalled reads the pings that it missed.
+
+**Cost.** A rare event waits for one more commit, or for up to half a second until an upgrade from 0.2 is confirmed. kazoo and Node.js get a second less of a long batch between their pauses. A pong that is over T/3 + 0.5 s late on a store
+that is usually quick is not sent, and its client moves.
+
+**Tests.** `AbsenceTest.aServerThatStallsTwiceLeavesItsClientTimeToMove`; `TimeToMoveTest`.

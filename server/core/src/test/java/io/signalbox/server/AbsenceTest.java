@@ -21,7 +21,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What a server finds waiting after it has been away is neither a sign of life nor a request to
@@ -68,7 +67,6 @@ class AbsenceTest {
 
   /** A stock client moves after 2T/3 of silence, and sleeps up to a second before it does. */
   @Test
-  @ExpectedToFail("An answer at the end of a lease leaves the session just those 2T/3")
   void aServerThatStallsTwiceLeavesItsClientTimeToMove() {
     Client client = new Client(rig, 6000);
     client.connect(0);

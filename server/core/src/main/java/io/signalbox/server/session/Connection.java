@@ -369,7 +369,7 @@ final class Connection implements Link.Receiver {
       return;
     }
     liveness.noteFlushing();
-    boolean hasEnded = lease().allowsFrameAt(loop.nowNanos()) && outbox.sendCovered(lease());
+    boolean hasEnded = liveness.allowsFrame() && outbox.sendCovered(lease());
     // Events that wait for a silent client's lease are no reason to stay: its next server has them.
     if (hasEnded || (retiring && inbox.isEmpty() && !outbox.hasReply())) {
       close();
@@ -393,7 +393,9 @@ final class Connection implements Link.Receiver {
         && (outbox.owesPong() || liveness.isProbing())
         && lease().allowsFrameAt(loop.nowNanos())
         && !delaysEventsThrough.test(lease().heartbeatVersion())) {
-      outbox.sendCoveredPongs(lease());
+      if (liveness.allowsFrame()) {
+        outbox.sendCoveredPongs(lease());
+      }
       liveness.sendPadding();
     }
   }

@@ -10,6 +10,7 @@ import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,10 @@ final class Heartbeats {
     this.context = context;
   }
 
+  PauseDetector pauseDetector() {
+    return pauseDetector;
+  }
+
   /** Keeps trying until the lease is renewed or no longer wanted. */
   void send(Lease lease) {
     if (gathering.isEmpty()) {
@@ -75,7 +80,7 @@ final class Heartbeats {
     List<Lease> gathered = gathering;
     gathering = new ArrayList<>();
     for (Lease lease : gathered) {
-      if (lease.hasFreshFrame(pauseDetector, context.loop().nowNanos())) {
+      if (lease.mayRenew(pauseDetector, context.loop().nowNanos())) {
         fresh.add(lease);
       } else {
         retryLater(List.of(lease));
@@ -98,8 +103,11 @@ final class Heartbeats {
           pauseDetector.server(), context.tail().feed(), abortsBefore, heartbeats);
     }
     long sentNanos = context.loop().nowNanos();
+    List<LongConsumer> renewals = new ArrayList<>(batch.size());
     for (Lease lease : batch) {
-      var date = pauseDetector.date(sentNanos, lease.epoch(), 0);
+      long dateNanos = lease.dateAt(sentNanos);
+      renewals.add(version -> lease.renewed(dateNanos, version));
+      var date = pauseDetector.date(dateNanos, lease.epoch(), 0);
       expiry.writeHeartbeat(
           lease.session(), lease.timeoutMillis(), lease.received(), date, heartbeats);
     }
@@ -115,8 +123,7 @@ final class Heartbeats {
                     .tail()
                     .whenReached(
                         committed.version(),
-                        () ->
-                            batch.forEach(lease -> lease.renewed(sentNanos, committed.version())));
+                        () -> renewals.forEach(each -> each.accept(committed.version())));
               } else {
                 if (outcome instanceof Outcome.Unknown) {
                   unknownBefore = Math.max(unknownBefore, number + 1);

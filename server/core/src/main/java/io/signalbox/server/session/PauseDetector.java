@@ -142,6 +142,11 @@ final class PauseDetector {
     return ofSignFrom(arrivedNanos);
   }
 
+  /** How long a commit has taken at least, from shortly before that time on. No stall raises it. */
+  long leastCommitNanosSince(long nanos) {
+    return recentTicks.quickestNanosSince(nanos - MAX_DELAY.toNanos());
+  }
+
   /** That time as the store can keep it, if it can. */
   Optional<HeartbeatDate> date(long nanos, long epoch, long leastVersionstamp) {
     if (context.tail().format() < Release.FORMAT_0_3) {
@@ -196,7 +201,7 @@ final class PauseDetector {
   void onTick(ClusterView.Tick tick) {
     noteContact(tick.version());
     tickSentNanos = tick.sentNanos();
-    recentTicks.add(tick);
+    recentTicks.add(tick, last.nanos);
     youngTicks.add(new Contact(last.nanos, tick.version()));
     while (youngTicks.size() > 1 && youngTicks.getFirst().version <= tick.agedThrough()) {
       youngTicks.remove();

@@ -10,19 +10,21 @@ import java.util.Optional;
 final class RecentTicks {
   private static final Duration MEMORY = Duration.ofSeconds(30);
 
-  private final Deque<Tick> ticks = new ArrayDeque<>();
+  private record Seen(Tick tick, long tookNanos) {}
 
-  void add(Tick tick) {
-    ticks.add(tick);
-    while (tick.sentNanos() - ticks.getFirst().sentNanos() > MEMORY.toNanos()) {
+  private final Deque<Seen> ticks = new ArrayDeque<>();
+
+  void add(Tick tick, long nowNanos) {
+    ticks.add(new Seen(tick, nowNanos - tick.sentNanos()));
+    while (tick.sentNanos() - ticks.getFirst().tick.sentNanos() > MEMORY.toNanos()) {
       ticks.remove();
     }
   }
 
   Optional<Tick> lastSentBy(long nanos) {
-    for (Tick tick : ticks.reversed()) {
-      if (tick.sentNanos() - nanos <= 0) {
-        return Optional.of(tick);
+    for (Seen seen : ticks.reversed()) {
+      if (seen.tick.sentNanos() - nanos <= 0) {
+        return Optional.of(seen.tick);
       }
     }
     return Optional.empty();
@@ -30,12 +32,24 @@ final class RecentTicks {
 
   Optional<Tick> firstSentFrom(long nanos) {
     Tick first = null;
-    for (Tick tick : ticks.reversed()) {
-      if (tick.sentNanos() - nanos < 0) {
+    for (Seen seen : ticks.reversed()) {
+      if (seen.tick.sentNanos() - nanos < 0) {
         break;
       }
-      first = tick;
+      first = seen.tick;
     }
     return Optional.ofNullable(first);
+  }
+
+  /** How long the quickest took, of the last one that was sent by then and those after it. */
+  long quickestNanosSince(long nanos) {
+    long quickestNanos = ticks.isEmpty() ? 0 : Long.MAX_VALUE;
+    for (Seen seen : ticks.reversed()) {
+      quickestNanos = Math.min(quickestNanos, seen.tookNanos);
+      if (seen.tick.sentNanos() - nanos <= 0) {
+        break;
+      }
+    }
+    return quickestNanos;
   }
 }
