@@ -8,20 +8,17 @@ Its holder's delete got `QUOTAEXCEEDED`, and neither a close nor an expiry remov
 **Cause.** Each watch's history got the rest of the path, so that the events outweighed the node. The frugal attempt depended on who subscribed, so any new watch aborted it.
 And a step that found no room tried again at once, for ever, with its place, its budget and the nodes behind it.
 
-**Fix.**
+**The first fix** made a watch cost 20 bytes, let a transaction leave a quarter more than it frees, and had a cleanup pass over the nodes that found no room. That left three things which could outweigh a node:
+a copy of its parent's ACL, a second copy of its path, and a history for each watched ancestor. Such deletes still got `QUOTAEXCEEDED`, and a lock under an ACL of over 2 kB stayed.
+To take them anyway would let whoever may create double the store's data. A higher mark or a rate only moves the limit, and to pad each node by the worst case would cost ordinary trees too.
 
-- A frugal history leaves the path to the feed, which makes a watch cost 20 bytes. A transaction may leave a quarter more than it frees, and a session's end 2 kB more.
-- After a conflict, the frugal attempt first logs for every watch that could exist.
-- A cleanup passes over the nodes that find no room, and then tries one of them each second, behind all other cleanups. The reaper leaves such a node to its next pass.
+**The fix** removes all three from the frugal attempt, so that a delete leaves less than it frees, whoever watches it.
 
-**Cost.** If every node of a store that is past its second mark is deleted at once, its data can reach two thirds of the heap.
+- It writes no history. One key says how far the shared feed has such changes, and `CatchUp` and `LogCompaction` read that stretch of the feed as well.
+- A delete and its parent's change share one row, and so one path (`ChangeFeeds.appendFrugally`).
+- A parent *lends* an ACL of over 128 bytes. The event has the hash, and its reader finds the ACL in the node. A `setACL` or a delete that takes it out of there moves it to `LongAcls`, which costs no more than it frees (`EventAcls`).
 
-**Still open.** Past the second mark these still wait for old events to go, or get `QUOTAEXCEEDED`:
+**Cost.** Three new forms, all of the format 0.3. Until that is confirmed, only the first fix applies. Each catch-up reads one more key, and after a store has been that full it reads the shared feed of that time.
+To delete a node that has had children, or to replace its ACL, takes one more trip to the store if that ACL has over 128 bytes. If every node of such a store is deleted at once, its data can reach two thirds of the heap.
 
-- a watched node whose parent's ACL or path has more than a few hundred bytes, since the parent's event needs a copy;
-- one that has watches on some ten ancestors, if its path is short for its depth.
-
-A dead client's first few nodes go all the same, unless that ACL has over 2 kB. To take all such deletes would let whoever may create double the store's data, which is the crash that the mark prevents.
-A higher mark or a rate for small deletes only moves the limit, since an attacker's can be small too. An event that refers to the ACL in the parent itself would end it, but every `setACL` and delete would then have to keep the old one.
-
-**Tests.** `OverfullStoreTest`, whose `aDeadClientsLockGoesUnderTheLongestAcl` is expected to fail.
+**Tests.** `OverfullStoreTest`, above all `aDeadClientsLockGoesUnderTheLongestAcl`, `everyDeleteIsTakenAndLeavesLessThanItFrees` and `aLentAclStillJudgesAWatcherThatWasAway`.

@@ -8,6 +8,6 @@
 
 **Fix.** A delete frees what the store keeps: 200 bytes, the path and the name, and the path again for an ephemeral.
 
-**Cost.** Such deletes are now among [those that are put off](bug-an-overfull-store-kept-locks.md) past the second mark.
+**Cost.** Such deletes were put off past the second mark, until [their two events came to share one path](bug-an-overfull-store-kept-locks.md).
 
 **Test.** `OverfullStoreTest.deletesOfNodesWithLongPathsAddLittle`.

@@ -173,25 +173,4 @@ class FullStoreTest {
     assertThat(watchers)
         .allMatch(it -> it.events().containsAll(List.of("DELETED /b", "DELETED /lock")));
   }
-
-  @Test
-  void farPastItsMarkWhatLeavesMoreThanItFreesIsRefusedOrWaits() {
-    rig.store.setFull(false);
-    client.must(create("/p", PERSISTENT), create("/p/plain", PERSISTENT));
-    other.must(create("/p/owned", EPHEMERAL), setAcl("/p", LargeAclTest.LARGE));
-    client.must(Client.addWatch("/p", false));
-    rig.store.setFull(true);
-    rig.store.setOverfull(true);
-
-    assertThat(client.outcomes(delete("/p/plain"), delete("/b"), exists("/p/plain", false)))
-        .containsExactly(QUOTA_EXCEEDED, OK, OK);
-    other.cut();
-    rig.runFor(ofSeconds(15));
-    assertThat(rig.keys(key -> key.startsWith("A"))).isEmpty();
-
-    rig.store.setOverfull(false);
-    rig.runFor(ofSeconds(1));
-    assertThat(client.outcomes(delete("/p/plain"), exists("/p/owned", false)))
-        .containsExactly(OK, NO_NODE);
-  }
 }

@@ -1,6 +1,8 @@
 package io.signalbox.server;
 
 import static io.signalbox.protocol.ErrorCode.NO_NODE;
+import static io.signalbox.protocol.ErrorCode.OK;
+import static io.signalbox.protocol.ErrorCode.QUOTA_EXCEEDED;
 import static io.signalbox.server.Client.EPHEMERAL;
 import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.addWatch;
@@ -27,11 +29,12 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.zookeeper.data.ACL;
+import org.apache.zookeeper.data.Id;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Past its second mark a store takes only what leaves little more than it frees. Any client that
@@ -43,12 +46,19 @@ class OverfullStoreTest {
   private static final String LOCK =
       PARENT + "/_c_6f1c2e0a-5b1d-4c8e-9a37-0d2f4b6a8c10-lock-0000000001";
 
-  private final Rig rig = new Rig(1);
-  private final Client holder = rig.connect(0);
-  private final Client stranger = rig.connect(0);
+  private Rig rig;
+  private Client holder;
+  private Client stranger;
 
   @BeforeEach
   void takeTheLock() {
+    takeTheLockIn(new Rig(1));
+  }
+
+  private void takeTheLockIn(Rig chosen) {
+    rig = chosen;
+    holder = rig.connect(0);
+    stranger = rig.connect(0);
     ancestors().skip(1).forEach(path -> holder.must(create(path, PERSISTENT)));
     holder.must(create(LOCK, EPHEMERAL));
   }
@@ -111,17 +121,119 @@ class OverfullStoreTest {
   }
 
   @Test
-  @ExpectedToFail("The parent's event needs a copy of its ACL, for which the store has no room")
   void aDeadClientsLockGoesUnderTheLongestAcl() {
     dieUnder(LargeAclTest.LARGE);
 
     assertThatTheLockGoes();
   }
 
-  /** The holder's other nodes come before its lock, and are more than a step takes. */
+  /** Each parent has an ACL of its own, and watchers at every level. Its children go one by one. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, 1, 1",
+    "30, 1, 1",
+    "1, 8000, 1",
+    "1, 1, 4",
+    "1, 1, 15",
+    "1, 1, 2400",
+    "30, 250, 100"
+  })
+  void everyDeleteIsTakenAndLeavesLessThanItFrees(int depth, int chars, int entries) {
+    String path = "";
+    for (int level = 0; level < depth; level++) {
+      path += "/" + "p".repeat(chars);
+      holder.must(create(path, PERSISTENT));
+      stranger.must(addWatch(path, true));
+    }
+    String top = path;
+    for (int i = 0; i < 10; i++) {
+      String parent = top + "/" + i;
+      holder.must(create(parent, PERSISTENT), setAcl(parent, aclOf(entries, i, AclTest.ALL)));
+      holder.must(times(3, child -> create(parent + "/" + child, PERSISTENT)));
+      stranger.must(addWatch(parent, false), list(parent, true));
+    }
+    overfill();
+    long before = heapBytes();
+
+    IntStream.range(0, 30).forEach(i -> holder.must(delete(top + "/" + i / 3 + "/" + i % 3)));
+    long withParents = heapBytes();
+    IntStream.range(0, 10).forEach(i -> holder.must(delete(top + "/" + i)));
+
+    assertThat(List.of(withParents, heapBytes())).allMatch(bytes -> bytes < before + 1000);
+    stranger.must(exists("/", false));
+    assertThat(stranger.events()).filteredOn(it -> !it.startsWith("CREATED")).hasSize(70);
+  }
+
+  @Test
+  void aDeadClientsManyNodesGoUnderTheLongestAcl() {
+    holder.must(create("/costly", PERSISTENT));
+    holder.must(times(2500, i -> create("/costly/" + i, EPHEMERAL)));
+    makeCostly();
+    overfill();
+    holder.cut();
+
+    assertThatTheLockGoes();
+    assertThat(stranger.call(list("/costly", false)).children()).isEmpty();
+    assertThat(stranger.events()).hasSize(2500);
+  }
+
+  /** The parent's event goes by the ACL that it had then, wherever that is by now. */
+  @ParameterizedTest
+  @CsvSource({
+    "stays, true",
+    "stays, false",
+    "replaced, true",
+    "replaced, false",
+    "deleted, true",
+    "deleted, false"
+  })
+  void aLentAclStillJudgesAWatcherThatWasAway(String fate, boolean mayRead) {
+    int closed = AclTest.ALL & ~AclTest.READ;
+    stranger.must(addWatch(PARENT, false), exists("/", false));
+    holder.must(setAcl(PARENT, aclOf(100, 0, mayRead ? AclTest.ALL : closed)));
+    stranger.cut();
+    overfill();
+    holder.must(delete(LOCK));
+    if (fate.equals("replaced")) {
+      rig.store.setFull(false);
+      rig.store.setOverfull(false);
+      holder.must(setAcl(PARENT, aclOf(100, 1, mayRead ? closed : AclTest.ALL)));
+    } else if (fate.equals("deleted")) {
+      holder.must(delete(PARENT));
+    }
+
+    stranger.connect(0);
+    stranger.must(stranger.setPersistentWatches(List.of(PARENT), List.of()), exists("/", false));
+
+    assertThat(stranger.events().contains("CHILDREN_CHANGED " + PARENT)).isEqualTo(mayRead);
+    rig.runFor(ofSeconds(330));
+    assertThat(rig.keys(key -> key.startsWith("A"))).isEmpty();
+  }
+
+  @Test
+  void aOneShotEventThatIsInNoHistoryOutlastsTheFeed() {
+    holder.must(setAcl(PARENT, aclOf(10, 0, AclTest.ALL)));
+    stranger.must(list(PARENT, true));
+    stranger.stopReading();
+    overfill();
+    holder.must(delete(LOCK), delete(PARENT));
+    rig.runFor(ofSeconds(450));
+    stranger.cut();
+
+    stranger.connect(0);
+    stranger.must(stranger.setWatches(List.of(), List.of(), List.of(PARENT)), exists("/", false));
+
+    assertThat(stranger.events()).containsExactly("CHILDREN_CHANGED " + PARENT);
+  }
+
+  /**
+   * In the old format each event has its own copy of an ACL. The holder's other nodes come before
+   * its lock, and are more than a step takes.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void nodesThatMustWaitHoldUpNoOthers(boolean areTheHolders) {
+    takeTheLockIn(Rig.ofOldFormat(1));
     Client owner = areTheHolders ? holder : rig.connect(0);
     owner.must(create("/costly", PERSISTENT));
     owner.must(times(2500, i -> create("/costly/" + i, EPHEMERAL)));
@@ -138,6 +250,7 @@ class OverfullStoreTest {
 
   @Test
   void aContainerThatMustWaitIsNotTriedWithoutPause() {
+    takeTheLockIn(Rig.ofOldFormat(1));
     holder.must(create("/costly", PERSISTENT), Client.withTtl("/costly/brief", ofSeconds(1)));
     makeCostly();
     overfill();
@@ -145,6 +258,28 @@ class OverfullStoreTest {
 
     assertThatWaitingCostsLittle();
     assertThatTheyGoOnceThereIsRoom();
+  }
+
+  @Test
+  void inTheOldFormatWhatLeavesMoreThanItFreesIsRefusedOrWaits() {
+    takeTheLockIn(Rig.ofOldFormat(1));
+    stranger.must(create("/costly", PERSISTENT), create("/costly/plain", PERSISTENT));
+    holder.must(create("/costly/owned", EPHEMERAL), create("/b", PERSISTENT));
+    makeCostly();
+    overfill();
+
+    assertThat(
+            stranger.outcomes(
+                delete("/costly/plain"), delete("/b"), exists("/costly/plain", false)))
+        .containsExactly(QUOTA_EXCEEDED, OK, OK);
+    holder.cut();
+    rig.runFor(PROMISED);
+    assertThat(stranger.events()).isEmpty();
+
+    rig.store.setOverfull(false);
+    rig.runFor(ofSeconds(1));
+    assertThat(stranger.outcomes(delete("/costly/plain"), exists("/costly/owned", false)))
+        .containsExactly(OK, NO_NODE);
   }
 
   /** A store keeps such a path once for the node, and once for each of the delete's two events. */
@@ -168,6 +303,14 @@ class OverfullStoreTest {
     return IntStream.range(0, LOCK.length())
         .filter(end -> LOCK.charAt(end) == '/')
         .mapToObj(end -> LOCK.substring(0, Math.max(1, end)));
+  }
+
+  /** Only the last entry names our clients. */
+  private static ACL[] aclOf(int entries, int variant, int permissions) {
+    ACL[] acl = Arrays.copyOf(LargeAclTest.LARGE, entries + 1);
+    acl[entries - 1] = new ACL(AclTest.ALL, new Id("ip", "192.168.0." + variant));
+    acl[entries] = AclTest.anyone(permissions);
+    return acl;
   }
 
   private void dieUnder(ACL[] acl) {

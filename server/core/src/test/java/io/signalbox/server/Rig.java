@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.signalbox.contract.Key;
+import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Store;
 import io.signalbox.contract.Transaction;
 import io.signalbox.fakes.LatencyModel;
@@ -15,14 +16,18 @@ import io.signalbox.protocol.Call;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
+import io.signalbox.runtime.Release;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.config.ServerTuning;
+import io.signalbox.server.schema.StoredFormat;
+import io.signalbox.server.schema.TransactionBuilder;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -101,6 +106,21 @@ final class Rig {
       startServer();
     }
     runFor(Duration.ofSeconds(1));
+  }
+
+  /** Servers that have been upgraded from 0.2, before the operator has confirmed that. */
+  static Rig ofOldFormat(int serverCount) {
+    Rig rig = new Rig(0);
+    TransactionBuilder mark = new TransactionBuilder();
+    StoredFormat.mark(Release.CURRENT.oldestFormat(), mark);
+    Store handle = rig.store.connect(rig.clientLoop);
+    long version = rig.<OptionalLong>ask(handle::freshVersion).orElseThrow();
+    rig.<Outcome>ask(done -> handle.commit(mark.toTransaction(version, 1), done));
+    for (int i = 0; i < serverCount; i++) {
+      rig.startServer();
+    }
+    rig.runFor(Duration.ofSeconds(1));
+    return rig;
   }
 
   /** The usual settings, but for these two. */

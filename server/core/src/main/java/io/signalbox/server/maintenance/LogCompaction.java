@@ -2,6 +2,7 @@ package io.signalbox.server.maintenance;
 
 import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.Change;
+import io.signalbox.server.schema.ChangeFeeds;
 import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
 import io.signalbox.server.schema.LogPosition;
 import io.signalbox.server.schema.LongAcls;
@@ -129,7 +130,7 @@ final class LogCompaction {
           if (page.size() < left.size()) {
             readHistories(left.subList(page.size(), left.size()), anchor);
           } else {
-            readLog(new LogPosition.EndOf(afterZxid), anchor);
+            readUnindexed(new LogPosition.EndOf(afterZxid), anchor);
           }
         });
   }
@@ -144,6 +145,44 @@ final class LogCompaction {
         .stream()
         .map(change -> tables.feeds().withAcl(change, view))
         .toList();
+  }
+
+  /** Goes through the stretch of the shared feed that the histories lack, which is usually none. */
+  private void readUnindexed(LogPosition after, Watch anchor) {
+    read(
+        view -> unindexed(after, view),
+        page -> {
+          page.forEach(entry -> note(entry.watch(), entry.change()));
+          if (page.size() >= PAGE_ROWS) {
+            readUnindexed(page.getLast().change(), anchor);
+          } else {
+            readLog(new LogPosition.EndOf(afterZxid), anchor);
+          }
+        });
+  }
+
+  private List<ChangeFeeds.Entry> unindexed(LogPosition after, ReadView view) {
+    long end = Math.min(throughZxid, view.get(tables.feeds().unindexedThrough()));
+    if (after.compareTo(new LogPosition.EndOf(end)) >= 0) {
+      return List.of();
+    }
+    return view
+        .get(tables.feeds().between(ChangeFeeds.SHARED, after, end, PAGE_ROWS))
+        .entries()
+        .stream()
+        .map(it -> watches.contains(it.watch()) ? withShortAcl(it, view) : it)
+        .toList();
+  }
+
+  /** A lent ACL may be short enough to be kept. */
+  private ChangeFeeds.Entry withShortAcl(ChangeFeeds.Entry entry, ReadView view) {
+    Change change = entry.change();
+    if (!LongAcls.isReference(change.acl())
+        || LongAcls.lengthOf(change.acl()) > LongAcls.MAX_INLINE_BYTES) {
+      return entry;
+    }
+    byte[] acl = tables.longAcls().find(change, view).orElse(change.acl());
+    return new ChangeFeeds.Entry(entry.watch(), change.withAcl(acl));
   }
 
   private void readLog(LogPosition after, Watch anchor) {

@@ -10,8 +10,11 @@ import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Range;
 import io.signalbox.contract.Row;
 import io.signalbox.contract.Tail;
+import io.signalbox.protocol.EventType;
+import io.signalbox.runtime.Invariant;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -50,8 +53,19 @@ public final class ChangeFeeds {
   private static final List<Watch.Kind> OWN_KINDS =
       List.of(Watch.Kind.DATA, Watch.Kind.CHILDREN, Watch.Kind.PERSISTENT);
 
+  /**
+   * New in the format 0.3. It begins the value of a parent's change that has its child's delete in
+   * the same row, and no type of event has it as its code.
+   */
+  private static final byte WITH_DELETE = 'p';
+
+  private static final int WITH_DELETE_HEADER_BYTES = 1 + Long.BYTES + Integer.BYTES;
+
   /** A change to a watch. A delete has one entry for each of the watches that it fires. */
   public record Entry(Watch watch, Change change) {}
+
+  /** A change, and those of the watches that it fires for which it is logged. */
+  public record Fired(Change change, List<Watch> watches) {}
 
   /** The connection that had this epoch of the session has it no longer. */
   public record Fence(long session, long epoch) {}
@@ -72,13 +86,59 @@ public final class ChangeFeeds {
 
   /** Appends a change as one row, however many watches it is an entry for. */
   public void append(int feed, List<Watch> watches, Change change, TransactionBuilder into) {
+    into.add(WatchTables.entry(Keyspace.feed(feed, LOG), change, suffix(watches, change)));
+  }
+
+  /**
+   * Appends to the shared feed all of a transaction's changes, in order, though no history has
+   * them. A delete shares a row, and its path, with its parent's change. It needs the format of
+   * 0.3.
+   */
+  public void appendFrugally(List<Fired> changes, TransactionBuilder into) {
+    for (int i = 0; i < changes.size(); i++) {
+      Fired fired = changes.get(i);
+      if (fired.change.type() == EventType.DELETED
+          && i + 1 < changes.size()
+          && changes.get(i + 1).change.ordinal() == fired.change.ordinal() + 1) {
+        appendWithDelete(changes.get(++i), fired, into);
+      } else {
+        append(SHARED, fired.watches, fired.change, into);
+      }
+    }
+    into.add(versionstamps.set(Keyspace.unindexed(), changes.getLast().change.zxid(), PRESENT));
+  }
+
+  /** Through this zxid the shared feed may have changes that are in no history. Or zero. */
+  public RangeRead<Long> unindexedThrough() {
+    return new RangeRead<>(
+        Range.startingWith(Keyspace.unindexed()),
+        1,
+        rows -> rows.isEmpty() ? 0 : versionstamps.get(ByteBuffer.wrap(rows.getFirst().value())));
+  }
+
+  /** The row has the key of the later change, so that a reader goes on after both. */
+  private static void appendWithDelete(Fired parent, Fired delete, TransactionBuilder into) {
+    Invariant.check(
+        parent.change.type() == EventType.CHILDREN_CHANGED, "its parent's change follows a delete");
+    byte[] acl = parent.change.acl();
+    byte[] rest = WatchTables.value(delete.change);
+    ByteBuffer value = ByteBuffer.allocate(WITH_DELETE_HEADER_BYTES + acl.length + rest.length);
+    value.put(WITH_DELETE).putLong(bitsOf(delete.watches)).putInt(acl.length).put(acl).put(rest);
+    byte[] suffix = suffix(parent.watches, parent.change);
+    into.add(WatchTables.entry(Keyspace.feed(SHARED, LOG), parent.change, suffix, value.array()));
+  }
+
+  private static byte[] suffix(List<Watch> watches, Change change) {
+    ByteBuffer suffix = ByteBuffer.allocate(Integer.BYTES + Long.BYTES + 1);
+    return suffix.put(WatchTables.ordinal(change)).putLong(bitsOf(watches)).array();
+  }
+
+  private static long bitsOf(List<Watch> watches) {
     long bits = 0;
     for (Watch watch : watches) {
       bits |= 1L << bitOf(watch);
     }
-    ByteBuffer suffix = ByteBuffer.allocate(Integer.BYTES + Long.BYTES + 1);
-    suffix.put(WatchTables.ordinal(change)).putLong(bits);
-    into.add(WatchTables.entry(Keyspace.feed(feed, LOG), change, suffix.array()));
+    return bits;
   }
 
   /**
@@ -189,16 +249,36 @@ public final class ChangeFeeds {
             long session = ByteBuffer.wrap(key).getLong(key.length - 1 - Long.BYTES);
             fences.add(new Fence(session, ByteBuffer.wrap(row.value()).getLong()));
           } else {
-            Change change = WatchTables.decode(row, versionstamps);
-            long bits = ByteBuffer.wrap(key).getLong(key.length - 1 - Long.BYTES);
-            for (; bits != 0; bits &= bits - 1) {
-              entries.add(new Entry(watchOf(Long.numberOfTrailingZeros(bits), change), change));
-            }
+            Change change =
+                row.value()[0] == WITH_DELETE
+                    ? decodeWithDelete(row, entries)
+                    : WatchTables.decode(row, versionstamps);
+            addEntries(ByteBuffer.wrap(key).getLong(key.length - 1 - Long.BYTES), change, entries);
           }
         }
       }
     }
     return new Page(entries, fences, trimmedThrough);
+  }
+
+  /** Adds the delete's entries, and gives its parent's change. */
+  private Change decodeWithDelete(Row row, List<Entry> entries) {
+    ByteBuffer value = ByteBuffer.wrap(row.value()).position(1);
+    long bits = value.getLong();
+    byte[] acl = new byte[value.getInt()];
+    byte[] rest = Arrays.copyOfRange(row.value(), value.get(acl).position(), value.limit());
+    Change both = WatchTables.decode(new Row(row.key(), rest), versionstamps);
+    long zxid = both.zxid();
+    addEntries(
+        bits, new Change(zxid, both.ordinal() - 1, both.type(), both.path(), both.acl()), entries);
+    return new Change(
+        zxid, both.ordinal(), EventType.CHILDREN_CHANGED, Paths.parent(both.path()), acl);
+  }
+
+  private static void addEntries(long watchBits, Change change, List<Entry> entries) {
+    for (long bits = watchBits; bits != 0; bits &= bits - 1) {
+      entries.add(new Entry(watchOf(Long.numberOfTrailingZeros(bits), change), change));
+    }
   }
 
   private static int bitOf(Watch watch) {

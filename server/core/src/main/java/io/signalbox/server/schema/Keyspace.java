@@ -58,7 +58,8 @@ import java.util.HexFormat;
  *                 o               the zxid through which it is trimmed
  * ~z    feed                      the same, of the feeds that all servers tail
  * A     hash      a               a long ACL that the shared feed names    LongAcls
- *                 b               vs of the last change that names it
+ *                 b, c            vs of the last change that names it, or borrows it
+ * I               a               vs of the last change in no history      ChangeFeeds
  * T     name                      (never there: only conflicted on)
  * x     slice     a session       last heartbeat, timeout, received, date  ExpiryIndex
  * y               a               published ages of versionstamps          ExpiryIndex
@@ -102,6 +103,7 @@ final class Keyspace {
 
   static final char ACL = 'a';
   static final char LAST_USE = 'b';
+  static final char LAST_LOAN = 'c';
 
   static final char LAPSED = 'n';
 
@@ -199,6 +201,10 @@ final class Keyspace {
     return feed < ChangeFeeds.COUNT
         ? key('z', Integer.toString(feed), item)
         : key((char) Key.BROADCAST, "z" + feed, item);
+  }
+
+  static Key unindexed() {
+    return key('I', "", MEMBER);
   }
 
   static Key longAcl(String hash, char item) {

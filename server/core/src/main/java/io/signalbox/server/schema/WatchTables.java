@@ -26,7 +26,8 @@ import java.util.Optional;
  *
  * <p>A change to a watch with many subscribers is instead appended once, to the watch's own
  * <i>history</i>. A session's log includes by reference the histories of all its subscriptions. So
- * the history is right for any change, and a writer may choose it without telling anyone.
+ * the history is right for any change, and a writer may choose it without telling anyone. When the
+ * store has no room for histories, readers must go by {@link ChangeFeeds#unindexedThrough} too.
  *
  * <p>Logs and histories are read only to catch up after a reconnect. A session that is connected is
  * told of the same changes through the {@link ChangeFeeds}.
@@ -238,7 +239,7 @@ public final class WatchTables {
     return entry(log, change, ordinal, value(change));
   }
 
-  private static Mutation entry(Key log, Change change, byte[] ordinal, byte[] value) {
+  static Mutation entry(Key log, Change change, byte[] ordinal, byte[] value) {
     return new Mutation.SetVersionstampedKey(
         log, Versionstamps.slot(change.zxid()), ordinal, value);
   }

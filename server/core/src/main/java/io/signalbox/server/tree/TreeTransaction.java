@@ -19,7 +19,6 @@ import io.signalbox.server.schema.Versionstamps;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.schema.WatchTables;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -175,9 +174,9 @@ public final class TreeTransaction extends Tree {
     fanOut.beFrugal();
   }
 
-  /** Lets its changes refer to their long ACLs, which needs the format of 0.3. */
-  public void referToLongAcls() {
-    fanOut.referToLongAcls();
+  /** Lets it log its changes in the forms that need the format of 0.3. */
+  public void useNewForms() {
+    fanOut.useNewForms();
   }
 
   /** How many changes it has made that could fire a watch. */
@@ -235,6 +234,7 @@ public final class TreeTransaction extends Tree {
   public TransactionBuilder finish(boolean shareAll, boolean isBackingUp) {
     TransactionBuilder builder = new TransactionBuilder();
     Nodes nodes = tables().nodes();
+    EventAcls acls = new EventAcls(view, change -> lendsAcl(change, builder));
     for (Map.Entry<String, Entry> each : entries.entrySet()) {
       String path = each.getKey();
       Entry entry = each.getValue();
@@ -249,6 +249,9 @@ public final class TreeTransaction extends Tree {
         nodes.write(path, entry.stored, entry.node, builder);
       }
       quotas.startIfNew(path, entry.stored, entry.node, builder);
+      if (!entry.keepsAcl() && entry.stored.children().deleted() > 0) {
+        acls.takeOut(entry.stored.identity().acl());
+      }
     }
     quotas.finish(builder);
     numberedNames.values().forEach(each -> each.addDependency(builder));
@@ -265,11 +268,18 @@ public final class TreeTransaction extends Tree {
         !logsOnlyForSubscribers && (shareAll || logsForAllWatches),
         logsForAllWatches,
         path -> dependOnAcl(path, builder),
+        acls,
         builder);
     // Last, so that the removal of a session also removes what was just appended to its log.
     builder.addAll(others);
     tables().changeLog().note(isBackingUp, builder);
     return builder;
+  }
+
+  private boolean lendsAcl(Change change, TransactionBuilder into) {
+    dependOnAcl(change.path(), into);
+    Entry entry = touched(change.path());
+    return entry.keepsAcl() && entry.node.children().deleted() > 0;
   }
 
   /** An ACL says who hears of a change. Only cleanup and reaping do not depend on it already. */
@@ -448,44 +458,4 @@ public final class TreeTransaction extends Tree {
   }
 
   private record Undo(String path, Entry entry, Node node, boolean wasSet) {}
-
-  private static final class Entry {
-    private final Node stored;
-    private final boolean isReserved;
-    private final Set<Aspect> used = EnumSet.noneOf(Aspect.class);
-    private Set<String> touchedChildren = Set.of();
-    private Node node;
-    private boolean wasSet;
-
-    /** Ruled out by {@link NumberedNames}, so that its parent's conflicts stand for its own. */
-    private boolean wasVacant;
-
-    /** The same for the subscribers of its data. */
-    private boolean hasNoSubscribers;
-
-    Entry(Node stored, boolean isReserved) {
-      this.isReserved = isReserved;
-      this.stored = stored;
-      this.node = stored;
-    }
-
-    static Entry vacant(boolean hasNoSubscribers) {
-      Entry entry = new Entry(Node.NONE, false);
-      entry.wasVacant = true;
-      entry.hasNoSubscribers = hasNoSubscribers;
-      return entry;
-    }
-
-    /** Whether a transaction like this one would not conflict with it. */
-    boolean onlyNumbers() {
-      return isReserved && !used.contains(Aspect.CHILDREN) && !used.contains(Aspect.EVERYTHING);
-    }
-
-    void touch(String child) {
-      if (touchedChildren.isEmpty()) {
-        touchedChildren = new LinkedHashSet<>();
-      }
-      touchedChildren.add(child);
-    }
-  }
 }

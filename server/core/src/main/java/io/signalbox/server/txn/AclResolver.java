@@ -1,5 +1,8 @@
 package io.signalbox.server.txn;
 
+import static java.util.Objects.requireNonNull;
+
+import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.ChangeFeeds.Entry;
 import io.signalbox.server.schema.LongAcls;
 import io.signalbox.server.schema.ReadView;
@@ -36,6 +39,9 @@ final class AclResolver {
     /** By reference. Those that are empty have to be read. */
     private final Map<byte[], Optional<byte[]>> acls = new TreeMap<>(Arrays::compare);
 
+    /** For each reference, a change that has it. */
+    private final Map<byte[], Change> users = new TreeMap<>(Arrays::compare);
+
     private long bytes;
   }
 
@@ -69,6 +75,7 @@ final class AclResolver {
       waiting.bytes += entry.change().weightBytes();
       if (LongAcls.isReference(acl) && !waiting.acls.containsKey(acl)) {
         waiting.acls.put(acl, Optional.ofNullable(cache.get(nameOf(acl))));
+        waiting.users.put(acl, entry.change());
         waiting.bytes += LongAcls.lengthOf(acl);
       }
     }
@@ -91,7 +98,10 @@ final class AclResolver {
     reads.read(
         batch.news.getLast().version,
         () -> reading == batch,
-        view -> missing.stream().map(reference -> find(reference, view)).toList(),
+        view ->
+            missing.stream()
+                .map(reference -> find(requireNonNull(batch.users.get(reference)), view))
+                .toList(),
         found -> {
           for (int i = 0; i < missing.size(); i++) {
             byte[] reference = missing.get(i);
@@ -115,8 +125,8 @@ final class AclResolver {
     return batch.acls.getOrDefault(reference, Optional.empty()).isPresent();
   }
 
-  private static Optional<byte[]> find(byte[] reference, ReadView view) {
-    return view.tables().longAcls().find(reference, view);
+  private static Optional<byte[]> find(Change change, ReadView view) {
+    return view.tables().longAcls().find(change, view);
   }
 
   private static void giveOut(Batch batch) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -55,6 +56,10 @@ public final class CatchUp {
    */
   private record SharedFeed(
       Map<Watch, Long> owedAfter, long rowsLeft, LogPosition after, long throughZxid)
+      implements Source {}
+
+  /** The stretch of the shared feed that the histories lack, which is usually none. */
+  private record Unindexed(Map<Watch, Long> owedAfter, LogPosition after, long throughZxid)
       implements Source {}
 
   /** Some changes from one source, and what is then left to read in its place. */
@@ -128,6 +133,7 @@ public final class CatchUp {
             histories.add(new History(watch, start, throughZxid));
           }
         });
+    histories.add(new Unindexed(owedAfter, after, throughZxid));
     return histories;
   }
 
@@ -190,7 +196,26 @@ public final class CatchUp {
                     : List.of(new SessionLog(changes.getLast(), through, trimmed)));
       }
       case History history -> read(history, rows, view);
-      case SharedFeed feed -> read(feed, rows, view);
+      case SharedFeed feed ->
+          readFeed(
+              feed.owedAfter,
+              feed.after,
+              feed.throughZxid,
+              rows,
+              last -> rest(feed, rows, last),
+              view);
+      case Unindexed(Map<Watch, Long> owedAfter, LogPosition after, long through) -> {
+        long end = Math.min(through, view.get(tables.feeds().unindexedThrough()));
+        yield after.compareTo(new LogPosition.EndOf(end)) >= 0
+            ? new Page(List.of(), List::of)
+            : readFeed(
+                owedAfter,
+                after,
+                end,
+                rows,
+                last -> List.of(new Unindexed(owedAfter, last, end)),
+                view);
+      }
     };
   }
 
@@ -212,20 +237,25 @@ public final class CatchUp {
                 : List.of(new History(watch, changes.getLast(), history.throughZxid)));
   }
 
-  private Page read(SharedFeed feed, int rows, ReadView view) {
+  private Page readFeed(
+      Map<Watch, Long> owedAfter,
+      LogPosition after,
+      long throughZxid,
+      int rows,
+      Function<LogPosition, List<Source>> rest,
+      ReadView view) {
     List<ChangeFeeds.Entry> entries =
-        view.get(tables.feeds().between(ChangeFeeds.SHARED, feed.after, feed.throughZxid, rows))
-            .entries();
+        view.get(tables.feeds().between(ChangeFeeds.SHARED, after, throughZxid, rows)).entries();
     List<Change> owed = new ArrayList<>();
     for (ChangeFeeds.Entry entry : entries) {
-      if (entry.change().zxid() > feed.owedAfter.getOrDefault(entry.watch(), Long.MAX_VALUE)) {
+      if (entry.change().zxid() > owedAfter.getOrDefault(entry.watch(), Long.MAX_VALUE)) {
         owed.add(entry.change());
       }
     }
     // A row has at least one entry, so fewer entries than rows are the feed's end.
     return new Page(
         withLongAcls(owed, view),
-        () -> entries.size() < rows ? List.of() : rest(feed, rows, entries.getLast().change()));
+        () -> entries.size() < rows ? List.of() : rest.apply(entries.getLast().change()));
   }
 
   /** A change whose ACL is gone is being trimmed, and is left out as if it had been. */
@@ -235,7 +265,7 @@ public final class CatchUp {
       if (LongAcls.isReference(change.acl())) {
         // The session is charged for each change's ACL, so a page must not have many.
         view.expect(LongAcls.lengthOf(change.acl()), 0);
-        tables.longAcls().find(change.acl(), view).map(change::withAcl).ifPresent(whole::add);
+        tables.longAcls().find(change, view).map(change::withAcl).ifPresent(whole::add);
       } else {
         whole.add(change);
       }

@@ -230,6 +230,21 @@ class StoredBytesTest {
           tables.longAcls().keep(reference, change, empty, into);
         });
     show(
+        "A delete in one row with its parent's change, which borrows its ACL",
+        into -> {
+          byte[] reference = LongAcls.referenceTo(ACL);
+          Change delete = new Change(change.zxid(), 3, EventType.DELETED, "/a/b", ACL);
+          Change parent = new Change(change.zxid(), 4, EventType.CHILDREN_CHANGED, "/a", reference);
+          tables
+              .feeds()
+              .appendFrugally(
+                  List.of(
+                      new ChangeFeeds.Fired(delete, List.of(Watch.data("/a/b"))),
+                      new ChangeFeeds.Fired(parent, List.of(Watch.children("/a")))),
+                  into);
+          tables.longAcls().lend(reference, parent, into);
+        });
+    show(
         "An unconfirmed event, and the marks beside it",
         into -> {
           UnconfirmedEvents unconfirmed = tables.unconfirmed();
