@@ -6,13 +6,16 @@
 
 **The cause.** A cleanup that ignores subscribers, so that they cannot starve it, also ignored the ACLs.
 
-**The fix.** Cleanups and reapings now depend on the ACLs of all that they change, whatever aborted them before. `AclRaces` compares the ACLs that their attempts read, and they stop depending on them only when new ACLs have aborted them twice.
+**The first fix** made cleanups and reapings depend on the ACLs of all that they change, until new ACLs had aborted them twice (`AclRaces`). A third could still be missed.
+To depend on them without end lets anybody with ADMIN on a parent keep dead clients' locks. To send the event to all, or to none, cures one half and makes the other worse.
 
-**The cost.** Up to two more keys to check for each delete after a conflict. A stream of `setACL` delays a cleanup by two commits, where it was one.
+**The fix.** They always depend on those ACLs. After one lost race they first commit a *hold* on each path that they change (`AclHolds`). That commit is blind, so nothing can abort it.
+It aborts any `setACL` that is under way, and later ones wait until the cleanup has committed and removed it. If its server dies, the expirer of the first slice removes a hold after 4 s. No answer rests on a hold.
 
-**What is left.** A third new ACL in a row can still be missed, and `CleanupTest.aCleanupThatNewAclsKeepAbortingStillGoesByTheLatest` is expected to fail. To depend on it without end lets anybody with ADMIN on a parent keep dead clients' locks.
-To send the event to all, or to none, cures one half and makes the other worse. A whole fix would make `setACL` wait while a starved cleanup runs, by a marker that every server tails. That was not tried.
+**The cost.** Up to two more keys to check for each delete after a conflict. A stream of `setACL` delays a cleanup by two commits. Each `setACL` reads one more key, and the cluster one more range each second.
+Servers of 0.2 ignore holds, so the first fix applies until the upgrade is confirmed.
 
-**The tests.** `CleanupTest.aCleanupThatHasConflictedStillGoesByTheLatestAcl` and `aStreamOfNewAclsAbortsACleanupOnlyAFewTimesHoweverManyStepsItTakes`.
+**The tests.** In `CleanupTest`: `aCleanupThatHasConflictedStillGoesByTheLatestAcl`, `aCleanupThatNewAclsKeepAbortingStillGoesByTheLatest`, `aFloodOfNewAclsKeepsNoLock`, `theHoldOfAServerThatHasDiedLapses`
+and `aStreamOfNewAclsAbortsACleanupOnlyAFewTimesHoweverManyStepsItTakes`.
 
 **Attempts to break it.** One new ACL that aborted two parallel steps of a large cleanup counted as two, so the second could be missed already. Each now counts once (`AclRacesTest`).

@@ -15,6 +15,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.fakes.ModelStore;
+import io.signalbox.protocol.ErrorCode;
 import io.signalbox.wireclient.Op;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,8 +26,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** <i>Prompt-cleanup</i> holds whatever the dead leave behind, and whatever the living do. */
 class CleanupTest {
@@ -132,12 +133,30 @@ class CleanupTest {
         .isEqualTo(opens ? List.of("DELETED /locks/0") : List.of());
   }
 
-  @Test
-  @ExpectedToFail("A cleanup that new ACLs have aborted twice stops depending on them")
-  void aCleanupThatNewAclsKeepAbortingStillGoesByTheLatest() {
-    Runnable abort = () -> rival.must(list("/locks", true), setAcl("/locks"));
+  /**
+   * At every attempt a new ACL is on its way, which opens the lock or shuts it in turn. The waiter
+   * must hear of the delete if and only if the last one that took effect let it.
+   */
+  @ParameterizedTest
+  @CsvSource({"false, /locks/0", "true, /locks/0", "false, /locks", "true, /locks"})
+  void aCleanupThatNewAclsKeepAbortingStillGoesByTheLatest(boolean opensFirst, String path) {
+    Client waiter = rig.connect(1);
+    dieHolding(1);
+    rival.must(AclTest.AS_ANN);
+    waiter.must(addWatch(path, false));
+    boolean[] isOpen = {true};
 
-    assertThat(eventsAfterNewAcl(true, abort, abort)).containsExactly("DELETED /locks/0");
+    outrunEveryCleanup(
+        attempt -> {
+          boolean opens = opensFirst == (attempt % 2 == 0);
+          int xid = rival.send(opens ? setAcl(path) : setAcl(path, AclTest.ANN_ALL));
+          if (rig.simulation.runUntil(() -> rival.hasReply(xid), ofMillis(200))) {
+            isOpen[0] = rival.reply(xid).error() == ErrorCode.OK ? opens : isOpen[0];
+          }
+        });
+
+    assertThat(locksLeft()).isZero();
+    assertThat(waiter.events()).hasSize(isOpen[0] ? 1 : 0);
   }
 
   @Test
@@ -146,11 +165,55 @@ class CleanupTest {
     rig.server(0).cleaner().kill();
     rival.must(addWatch("/locks", false));
     double before = rig.count("commit.conflicts");
+    List<Integer> sent = new ArrayList<>();
 
-    outrunEveryCleanup(_ -> rival.must(setAcl("/locks")));
+    outrunEveryCleanup(
+        _ -> {
+          sent.add(rival.send(setAcl("/locks")));
+          rig.simulation.runUntil(() -> rival.hasReply(sent.getLast()), ofMillis(100));
+        });
 
     assertThat(locksLeft()).isZero();
     assertThat(rig.count("commit.conflicts") - before).isLessThan(5);
+    assertThat(sent).allMatch(xid -> rival.reply(xid).error() == ErrorCode.OK);
+    assertThat(rig.keys(key -> key.startsWith("h"))).isEmpty();
+  }
+
+  /** Several clients set the ACLs of the locks and of their parent as fast as they can. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 400})
+  void aFloodOfNewAclsKeepsNoLock(int syncMillis) {
+    dieHolding(3);
+    rival.must(addWatch("/locks", true), list("/locks", true));
+    rig.runFor(ofSeconds(9));
+    rig.store.setSyncTime(ofMillis(syncMillis));
+    for (String path : List.of("/locks", "/locks", "/locks/0", "/locks/1", "/locks/2")) {
+      Client setter = rig.connect(1);
+      IntStream.range(0, 5000).forEach(_ -> setter.send(setAcl(path)));
+    }
+    rig.runFor(dead.lastSent.plus(PROMISED).minus(rig.now()));
+
+    assertThat(rig.keys(key -> key.startsWith("c/locks"))).isEmpty();
+  }
+
+  @Test
+  void theHoldOfAServerThatHasDiedLapses() {
+    dieHolding(1);
+    rig.server(0).cleaner().kill();
+    rival.must(list("/locks", true));
+    ModelStore.Hold cleanup = rig.store.holdNext(Rig.touching("/locks/0"));
+    rig.await(cleanup::hasCaught);
+    rival.must(setAcl("/locks"));
+    cleanup.release();
+    rig.await(() -> !rig.keys(key -> key.startsWith("h")).isEmpty());
+    rig.server(1).cleaner().kill();
+    rig.startServer();
+    Duration died = rig.now();
+
+    rig.connect(2).must(setAcl("/locks"));
+
+    assertThat(rig.now().minus(died)).isBetween(ofSeconds(3), ofSeconds(7));
+    assertThat(rig.keys(key -> key.startsWith("h"))).isEmpty();
   }
 
   /** The lock's ACL is opened or closed during the attempt that follows those which are aborted. */

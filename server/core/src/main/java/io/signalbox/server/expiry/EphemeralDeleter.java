@@ -259,6 +259,11 @@ final class EphemeralDeleter {
     }
 
     @Override
+    public void putOff() {
+      attempts--;
+    }
+
+    @Override
     public void foundNoRoom() {
       lacksRoom = true;
     }

@@ -10,6 +10,7 @@ import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
 import io.signalbox.server.schema.ExpiryIndex.Membership;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.TransactionBuilder;
+import io.signalbox.server.txn.AclHolder;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,6 +51,9 @@ final class SessionExpirer {
 
   /** Few, so that slices spread over the expirers; enough for one to keep up alone. */
   private static final int MAX_CLAIMS_A_TICK = 3;
+
+  /** Some 200 kB. */
+  private static final int MAX_HOLDS_AT_ONCE = 10_000;
 
   private final StoreContext context;
   private final ExpiryIndex expiry;
@@ -121,6 +125,25 @@ final class SessionExpirer {
     free.stream().limit((long) ticks * MAX_CLAIMS_A_TICK).forEach(slice -> slice.claim(version));
   }
 
+  private void removeLapsedHolds(long version) {
+    var lapsed =
+        context
+            .tables()
+            .aclHolds()
+            .removal(MAX_HOLDS_AT_ONCE, it -> clock.nanosSince(it) >= AclHolder.LIFETIME.toNanos());
+    context
+        .readRunner()
+        .read(
+            version,
+            () -> true,
+            view -> view.get(lapsed),
+            removal -> {
+              if (!removal.changeNothing()) {
+                context.store().commit(removal.toTransaction(0, 1), _ -> {});
+              }
+            });
+  }
+
   private final class Slice {
     private final int number;
     private long scanVersion;
@@ -148,6 +171,7 @@ final class SessionExpirer {
                   take(versionstamp, version);
                   if (number == 0) {
                     trimmer.trimShared(version);
+                    removeLapsedHolds(version);
                   }
                   reaper.reapSlice(number, version);
                   trimmer.trimFeeds(number, version);

@@ -307,6 +307,11 @@ public final class SessionTermination implements UnitOfWork {
     endingAttempts -= endsSession() ? 1 : 0;
   }
 
+  @Override
+  public void putOff() {
+    attempts--;
+  }
+
   private boolean endsSession() {
     return auditEvents.stream().anyMatch(AuditEvent.Ended.class::isInstance);
   }

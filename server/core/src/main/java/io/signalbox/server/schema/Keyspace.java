@@ -60,6 +60,7 @@ import java.util.HexFormat;
  * A     hash      a               a long ACL that the shared feed names    LongAcls
  *                 b, c            vs of the last change that names it, or borrows it
  * I               a               vs of the last change in no history      ChangeFeeds
+ * h               a hash vs       (the ACL of that path is held)           AclHolds
  * T     name                      (never there: only conflicted on)
  * x     slice     a session       last heartbeat, timeout, received, date  ExpiryIndex
  * y               a               published ages of versionstamps          ExpiryIndex
@@ -201,6 +202,10 @@ final class Keyspace {
     return feed < ChangeFeeds.COUNT
         ? key('z', Integer.toString(feed), item)
         : key((char) Key.BROADCAST, "z" + feed, item);
+  }
+
+  static Key aclHolds() {
+    return key('h', "", MEMBER);
   }
 
   static Key unindexed() {

@@ -6,9 +6,10 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Lets a cleanup or a reaping depend on the ACLs by which its events go, unless that starves it.
- * They need no permission, so nothing else makes them conflict with a new ACL. But whoever may set
- * one could then keep a dead client's locks for ever, by setting it again and again.
+ * Notices when new ACLs abort a cleanup or a reaping, which depends on those by which its events
+ * go. Whoever may set one could keep a dead client's locks for ever, by setting it again and again.
+ * So after one lost race the work places {@code AclHolds} first. Servers of 0.2 ignore those, and
+ * beside them it can only stop depending on the ACLs.
  *
  * <p>Each unit of work has one, which compares the ACLs that its attempts have read.
  */
@@ -45,6 +46,11 @@ public final class AclRaces {
     }
   }
 
+  boolean hasLost() {
+    return !lostTo.isEmpty();
+  }
+
+  /** Without holds. */
   boolean mayRiskAnother() {
     return lostTo.size() < MAX_LOST;
   }

@@ -17,6 +17,7 @@ record SetAcl(Request.SetAcl request) implements Operation {
   @Override
   public void prefetch(TreeTransaction txn) {
     txn.want(request.path());
+    txn.view().want(txn.tables().aclHolds().isHeld(request.path()));
   }
 
   @Override
@@ -51,6 +52,7 @@ record SetAcl(Request.SetAcl request) implements Operation {
     if (txn.lacksRoomFor(request.path(), changed)) {
       return Reply.refusal(ErrorCode.QUOTA_EXCEEDED);
     }
+    txn.tables().aclHolds().dependOn(request.path(), txn.builder());
     txn.put(request.path(), changed);
     return Reply.withStat(new SetACLResponse(changed.stat()));
   }

@@ -57,7 +57,9 @@ public final class TreeTransaction extends Tree {
   private boolean isStoreFull;
   private boolean logsOnlyForSubscribers;
   private boolean logsForAllWatches;
+  private boolean mayHoldAcls;
   private @Nullable AclRaces aclRaces;
+  private List<String> aclsToHold = List.of();
 
   /**
    * @param nowMillis goes into Stats, and decides nothing
@@ -174,8 +176,9 @@ public final class TreeTransaction extends Tree {
     fanOut.beFrugal();
   }
 
-  /** Lets it log its changes in the forms that need the format of 0.3. */
+  /** Lets it hold ACLs and log its changes in the forms that need the format of 0.3. */
   public void useNewForms() {
+    mayHoldAcls = true;
     fanOut.useNewForms();
   }
 
@@ -187,6 +190,11 @@ public final class TreeTransaction extends Tree {
   /** Makes the transaction depend on its events' ACLs even if it ignores who subscribes. */
   public void raceAcls(AclRaces races) {
     aclRaces = races;
+  }
+
+  /** Once it is finished: the paths whose ACLs must be held, or new ones would starve it. */
+  public List<String> aclsToHold() {
+    return aclsToHold;
   }
 
   public boolean refusesGrowth() {
@@ -260,7 +268,8 @@ public final class TreeTransaction extends Tree {
       for (String path : paths) {
         aclRaces.note(path, touched(path).stored.identity().aversion(), view.version());
       }
-      if ((shareAll || logsForAllWatches) && aclRaces.mayRiskAnother()) {
+      aclsToHold = mayHoldAcls && aclRaces.hasLost() ? paths : List.of();
+      if ((shareAll || logsForAllWatches) && (mayHoldAcls || aclRaces.mayRiskAnother())) {
         paths.forEach(path -> dependOnAcl(path, builder));
       }
     }

@@ -216,6 +216,7 @@ public final class TransactionRunner {
     /** Null unless its one piece of work is within the budget. */
     private ReadBudget.@Nullable Reservation reservation;
 
+    private final AclHolder aclHolder = new AclHolder(context);
     private boolean active;
 
     /** How much of the concurrency limit it holds. */
@@ -294,6 +295,9 @@ public final class TransactionRunner {
         finish(group::reportUnchanged);
       } else if (group.transaction() == null) {
         split(group);
+      } else if (!aclHolder.holds(group.txn().aclsToHold())) {
+        group.works().forEach(UnitOfWork::putOff);
+        aclHolder.hold(group.txn().aclsToHold(), this::retry);
       } else if (key == null && group.works().size() == 1) {
         group.works().getFirst().whenDue(() -> send(group, null));
       } else {
@@ -405,6 +409,7 @@ public final class TransactionRunner {
       int size = requireNonNull(current).works().size();
       current.works().forEach(UnitOfWork::conflicted);
       shunsConflicts = true;
+      aclHolder.onConflict();
       ungroup();
       // Unrelated units of work are split up, so that only the one at fault is delayed again.
       while (key == null && waiting.size() > 1) {
@@ -465,6 +470,7 @@ public final class TransactionRunner {
 
     /** With more to do, it goes to the back of the line. */
     private void makeRoom() {
+      aclHolder.release();
       gate.leave(share, loop.nowNanos() - startedNanos);
       if (waiting.isEmpty()) {
         byKey.remove(key);

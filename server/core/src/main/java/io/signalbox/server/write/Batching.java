@@ -8,6 +8,7 @@ import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Quotas;
 import io.signalbox.server.tree.ReadOperation;
 import io.signalbox.server.tree.TreeTransaction;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -29,6 +30,9 @@ import java.util.List;
  * </ul>
  */
 public final class Batching {
+  /** How soon a call that {@linkplain #isHeld is held} is tried again. */
+  static final Duration HOLD_POLL = Duration.ofMillis(20);
+
   /** The weight of a batch that is committed. It must leave room in a transaction for others. */
   private static final int MAX_WRITE_BYTES = 512 * 1024;
 
@@ -184,5 +188,11 @@ public final class Batching {
                   .sum();
           default -> 3 * call.sizeBytes();
         };
+  }
+
+  /** Whether the call must wait for a cleanup, and so must all behind it. It may miss. */
+  static boolean isHeld(Call call, TreeTransaction txn) {
+    return call.request() instanceof Request.SetAcl set
+        && txn.view().get(txn.tables().aclHolds().isHeld(set.path()));
   }
 }
