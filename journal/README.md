@@ -280,3 +280,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A late answer to a ping left a client no time to move](bug-a-late-answer-leaves-no-time-to-move.md)
 - [`local start` took a node that had just stopped for running](bug-local-start-missed-a-node-that-had-just-stopped.md)
 - [One history got two verdicts](bug-one-history-got-two-verdicts.md)
+- [A server kept slices that it could not clean](bug-a-server-kept-slices-that-it-could-not-clean.md)

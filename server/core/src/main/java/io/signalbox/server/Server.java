@@ -10,6 +10,7 @@ import io.signalbox.runtime.Network;
 import io.signalbox.runtime.Network.Acceptor;
 import io.signalbox.server.balance.LoadMonitor;
 import io.signalbox.server.config.ServerSettings;
+import io.signalbox.server.expiry.StuckReads;
 import io.signalbox.server.expiry.Timekeeper;
 import io.signalbox.server.inspect.PeerPort;
 import io.signalbox.server.limits.ServerLimits;
@@ -115,7 +116,10 @@ public final class Server {
                 wallClock,
                 meters);
     List<StoreContext> owners = owning.stream().map(open).toList();
-    StoreContext keeping = open.apply(timekeeping);
+    StuckReads stuckReads = new StuckReads(timekeeping.loop, timekeeping.store);
+    StoreContext keeping =
+        open.apply(
+            new LoopContext(timekeeping.loop, stuckReads, timekeeping.random, timekeeping.uplink));
     StoreAlarm alarm = new StoreAlarm(keeping);
     StoreContext bulky = open.apply(bulk);
     ServerLimits limits = ServerLimits.of(serving.size(), bulky, alarm);
@@ -143,7 +147,14 @@ public final class Server {
         new LoadMonitor(
             keeping.loop(), peering.network, shedders, limits.backpressure(), settings.rebalance());
     Timekeeper timekeeper =
-        new Timekeeper(keeping, self, timekeeping.random, wallClock, loadMonitor, server::announce);
+        new Timekeeper(
+            keeping,
+            stuckReads,
+            self,
+            timekeeping.random,
+            wallClock,
+            loadMonitor,
+            server::announce);
     server.admin =
         new ServerAdmin(
             keeping.loop(),

@@ -179,6 +179,26 @@ class ExpiryClockTest {
     assertThat(rig.count("sessions.expired")).isZero();
   }
 
+  /** Its ticks succeed, so it seems as fit for its slices as any other. */
+  @ParameterizedTest
+  @CsvSource({"2, 20", "2, 5000", "3, 20", "3, 5000"})
+  void aServerThatAloneCannotReadNodesLeavesItsSlicesToOthers(int servers, int failureMillis) {
+    for (int seed = 0; seed < 20; seed++) {
+      Rig rig = new Rig(seed, servers);
+      List<Client> owners = IntStream.range(0, 12).mapToObj(_ -> rig.connect(1)).toList();
+      for (int i = 0; i < owners.size(); i++) {
+        owners.get(i).must(create("/lock" + i, EPHEMERAL));
+      }
+      for (ModelStore.Handle handle : rig.server(0).handles()) {
+        handle.setOutOfReach(key -> key.toString().startsWith("n/"), ofMillis(failureMillis));
+      }
+      owners.forEach(Client::cut);
+      rig.runFor(ofSeconds(15));
+
+      assertThat(rig.keys(key -> key.startsWith("n/lock"))).as("seed %d", seed).isEmpty();
+    }
+  }
+
   @Test
   void aShortSessionEndsOnTimeHoweverLongOthersMayLast() {
     Rig rig = new Rig(1, 3, allowingTimeoutsOf(Duration.ofDays(1)));

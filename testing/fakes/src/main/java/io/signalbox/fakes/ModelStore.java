@@ -360,6 +360,8 @@ public final class ModelStore {
   public final class Handle implements Store {
     private final Loop loop;
     private boolean cut;
+    private Predicate<Key> outOfReach = _ -> false;
+    private Duration patience = Duration.ZERO;
     private Duration extraDelay = Duration.ZERO;
 
     private Handle(Loop loop) {
@@ -369,6 +371,15 @@ public final class ModelStore {
     /** An outage for this handle alone. */
     public void setCut(boolean cut) {
       this.cut = cut;
+    }
+
+    /**
+     * Its reads of some keys fail, after this long. That is a client of FoundationDB which is cut
+     * off from one shard's storage servers.
+     */
+    public void setOutOfReach(Predicate<Key> keys, Duration patience) {
+      this.outOfReach = keys;
+      this.patience = patience;
     }
 
     /** Holds up every answer to this handle. */
@@ -445,6 +456,8 @@ public final class ModelStore {
     private void read(List<Query> queries, Consumer<ReadResult> done, LongSupplier version) {
       if (queries.stream().map(ModelStore::firstKey).anyMatch(unreadable)) {
         deliver(delays.failurePause(), done, ReadResult.Failed.UNAVAILABLE);
+      } else if (queries.stream().map(ModelStore::firstKey).anyMatch(outOfReach)) {
+        deliver(patience, done, ReadResult.Failed.UNAVAILABLE);
       } else {
         ask(ReadResult.Failed.UNAVAILABLE, done, () -> readAt(version.getAsLong(), queries));
       }

@@ -40,6 +40,9 @@ final class SessionExpirer {
   /** One tick, which is how far apart two servers may find the same slice free. */
   private static final Duration MIN_HEAD_START = Duration.ofMillis(100);
 
+  /** How long after all others an expirer that gives way finds a slice free. */
+  private static final Duration WAY_GIVEN = MIN_HEAD_START.multipliedBy(3);
+
   /** Whoever is due this soon after a scan is remembered. It outlasts a missed claim. */
   private static final Duration LOOK_AHEAD = Duration.ofMillis(2500);
 
@@ -68,6 +71,7 @@ final class SessionExpirer {
   private final CleanupQueue queue;
 
   private boolean hasStarted;
+  private boolean isGivingWay;
 
   SessionExpirer(
       StoreContext context, StoreClock clock, NodeReaper reaper, RandomGenerator random) {
@@ -84,6 +88,14 @@ final class SessionExpirer {
   /** The clock has moved. */
   void expireDue() {
     queue.onTick();
+  }
+
+  /**
+   * An expirer with {@link StuckReads} claims only what nobody else does, since it may be alone in
+   * that. If all are stuck, the scans still go on.
+   */
+  void setGivingWay(boolean isGivingWay) {
+    this.isGivingWay = isGivingWay;
   }
 
   /** Claims some of the slices that the membership table shows to be free after so many ticks. */
@@ -110,7 +122,11 @@ final class SessionExpirer {
       if (claim > slice.ownClaim) {
         queue.drop(slice.number);
       }
-      if (claim > slice.ownClaim && shares.isInherited(slice.number)) {
+      if (isGivingWay) {
+        if (ageNanos >= CLAIM.plus(WAY_GIVEN).toNanos() + headStartNanos) {
+          free.add(slice);
+        }
+      } else if (claim > slice.ownClaim && shares.isInherited(slice.number)) {
         slice.inherit(version);
       } else if (claim == slice.ownClaim
           && queue.isBusyWith(slice.number)

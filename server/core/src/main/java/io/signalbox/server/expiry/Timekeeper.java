@@ -45,6 +45,7 @@ public final class Timekeeper {
 
   private final LoadExchange loadExchange;
   private final StoreContext context;
+  private final StuckReads stuckReads;
   private final ExpiryIndex expiry;
   private final Member self;
   private final Consumer<ClusterView> clusterViews;
@@ -63,6 +64,7 @@ public final class Timekeeper {
 
   public Timekeeper(
       StoreContext context,
+      StuckReads stuckReads,
       Member self,
       RandomGenerator random,
       InstantSource ownWallClock,
@@ -70,6 +72,7 @@ public final class Timekeeper {
       Consumer<ClusterView> clusterViews) {
     this.loadExchange = loadExchange;
     this.context = context;
+    this.stuckReads = stuckReads;
     this.expiry = context.tables().expiry();
     this.self = self;
     this.clusterViews = clusterViews;
@@ -136,6 +139,7 @@ public final class Timekeeper {
             .filter(it -> !it.member().equals(self) && !isSilent(it))
             .toList();
     wallClock.onTicks(others);
+    expirer.setGivingWay(stuckReads.existBeside(tick) && !others.isEmpty());
     transfers.onTick(tickedVersion);
     if (!resigned || alive.isEmpty()) {
       Shares shares = new Shares(self, membership.ticks(), clock);
