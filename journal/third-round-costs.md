@@ -1,0 +1,28 @@
+# What the third round's fixes cost
+
+2027-01-05 · current
+
+Version 0.2 (`8548b163`) and the fixed code took turns on a machine with 32 cores that ran nothing else, each with its own benchmark. Nothing was tuned, and no run is left out.
+
+    bin/measure signalbox --limit 150 'rack-loss --timeout-ms 8000 --keep' \
+      'fleet --threads 3 --nodes 1000000 --seconds 10 --warmup-seconds 8 --keep --rate 25000,50000' \
+      'storm --seconds 6 --warmup-seconds 6 --keep' 'hot-keys --seconds 4 --warmup-seconds 3 --keep'
+
+No run gave a wrong answer or lost a live session, and `fleet` held both of its rates. Costs in availability and in formats are in each bug's entry.
+
+## With most of the fixes
+
+Each cell has three runs, in their order. In the first run of 0.2 the machine waited 109 core-seconds for its host, and in the others 4 to 13.
+
+| | `8548b163` | `ea1599ca` |
+|---|---|---|
+| `fleet` at 25,000/s: write p99, ms | 24, 20, 12 | 18, 15, 16 |
+| `fleet` at 50,000/s: write p99, ms | 181, 43, 28 | 88, 42, 43 |
+| `fleet` at 50,000/s: read p99, ms | 141, 32, 18 | 67, 33, 32 |
+| `fleet` at 50,000/s: the servers' cores | 11.0, 11.2, 11.3 | 11.7, 11.7, 11.6 |
+| `storm`: thousands of sequential creates a second | 76, 81, 81 | 78, 80, 81 |
+| `hot-keys`: thousands of sets a second | 400, 436, 429 | 403, 424, 432 |
+| `rack-loss`: seconds from the timeout to the last delete | 3.4, 3.2, 2.8 | 3.8, 3.2, 3.0 |
+| `rack-loss`: bystanders' write p99, ms | 338, 281, 213 | 210, 235, 174 |
+
+The servers need about 4% more processor time for the main job. Every other median is within 0.2's range, or just better.
