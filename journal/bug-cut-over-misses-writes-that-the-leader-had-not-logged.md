@@ -9,12 +9,12 @@ With the leader's disk stalled, the two followers acknowledged 20 writes. The im
 **Fix.** The log must reach the leader's zxid from a moment when the other members were too few for a quorum, since every later write needs the followed server's log. The guide has a new step that
 makes such a moment while ZooKeeper still serves: stop a minority, and wait for `Safe to stop ZooKeeper`. Without `--follow`, `--last-zxid` makes the same check.
 
-The old steps may leave no time to see the followers gone. They are accepted if the leader went last and its zxid had been still for 100 ms. That rests on the operator's order for the last 20 ms: it would
-miss a write that came in that time, was not logged by the leader, and was acknowledged by followers that were stopped at the same moment as the leader.
+**A first fix left a gap.** For the old steps it also accepted a leader that went last, and whose zxid had been still for 100 ms. That missed a write which came after the last look, was not logged by the leader,
+and was acknowledged by followers that stopped with it. No look can tell such an ensemble from an idle one, so that rule is gone.
 
-**Cost.** A busy ensemble that is stopped all at once is now refused, and must be started again. The cut-over under load in `FollowingImportTest` and `FullSizeCutOverTest` therefore takes the new step.
+The old steps still work if they stop the members one by one. The import counts the followed server's threads every 20 ms, and looks at the members as soon as some have ended, as those for a peer do.
+That only says when to look: the proof is the same as with the new step.
 
-**Tests.** `FollowingImportTest.norWhenTheLogLacksWritesThatTheLeaderHasCommitted` and `LastWriteTest`.
+**Cost.** An ensemble that is stopped all at once is now refused, and must be started again. The cut-over under load in `FollowingImportTest` and `FullSizeCutOverTest` therefore takes the new step.
 
-**Attempts to break it.** Reading found only the gap that is named above. It is still open (`LastWriteTest.aWriteThatTheFollowersAcknowledgeAsTheyAllStopIsNotMissed`).
-Refusing every cut-over that skips the new step would close it, and would refuse every script that was written for 0.2.
+**Tests.** `FollowingImportTest.norWhenTheLogLacksWritesThatTheLeaderHasCommitted` and `LastWriteTest`. Stopping one by one depends on real time, and was only tried by hand.

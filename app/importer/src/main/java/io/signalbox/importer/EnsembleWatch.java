@@ -1,6 +1,7 @@
 package io.signalbox.importer;
 
 import io.signalbox.importer.EnsembleConfig.Member;
+import io.signalbox.importer.LocalProcesses.Listener;
 import io.signalbox.importer.Probes.Port;
 import io.signalbox.importer.Probes.Status;
 import java.net.InetSocketAddress;
@@ -26,7 +27,7 @@ final class EnsembleWatch implements AutoCloseable {
   private static final Duration MEMBERS_INTERVAL = Duration.ofSeconds(1);
 
   private final ScheduledExecutorService threads =
-      Executors.newScheduledThreadPool(2, Thread.ofPlatform().daemon().factory());
+      Executors.newScheduledThreadPool(3, Thread.ofPlatform().daemon().factory());
   private final LastWrite lastWrite = new LastWrite();
   private final long followed;
   private final List<InetSocketAddress> named;
@@ -34,6 +35,11 @@ final class EnsembleWatch implements AutoCloseable {
 
   /** The followed server's client port, which the config node seldom names. */
   private volatile List<InetSocketAddress> found = List.of();
+
+  /** The followed server's process, if it can be seen. */
+  private volatile List<Listener> local = List.of();
+
+  private int localThreads;
 
   /** The one that led when it was last asked. */
   private List<InetSocketAddress> leader = List.of();
@@ -52,6 +58,7 @@ final class EnsembleWatch implements AutoCloseable {
     askLeader();
     repeat(LEADER_INTERVAL, this::askLeader);
     repeat(MEMBERS_INTERVAL, this::lookAtMembers);
+    repeat(LEADER_INTERVAL, this::lookIfAMemberSeemsGone);
   }
 
   LastWrite lastWrite() {
@@ -100,6 +107,23 @@ final class EnsembleWatch implements AutoCloseable {
     }
   }
 
+  /**
+   * A script that stops the members one by one leaves less than a second in which to see the others
+   * gone. A server has threads for each of its peers, and their end says when to look.
+   */
+  private void lookIfAMemberSeemsGone() {
+    int before = localThreads;
+    localThreads = countLocalThreads();
+    if (localThreads < before) {
+      long askedNanos = System.nanoTime();
+      lastWrite.onOthers(mayOthersHaveQuorum(), askedNanos, System.nanoTime());
+    }
+  }
+
+  private int countLocalThreads() {
+    return local.stream().map(Listener::process).mapToInt(LocalProcesses::countThreads).sum();
+  }
+
   /** Only a machine that refuses the connection shows that its member has stopped. */
   private boolean mayOthersHaveQuorum() {
     EnsembleConfig now = config;
@@ -116,9 +140,11 @@ final class EnsembleWatch implements AutoCloseable {
       if (member.id() == followed) {
         List<Integer> election =
             member.electionAddresses().stream().map(InetSocketAddress::getPort).toList();
+        local = LocalProcesses.listeningOn(election);
         found =
             statuses(
-                    LocalProcesses.listeningBeside(election).stream()
+                    local.stream()
+                        .flatMap(listener -> listener.addresses().stream())
                         .filter(address -> !member.peerPorts().contains(address.getPort()))
                         .toList())
                 .map(Status::address)

@@ -16,14 +16,12 @@ final class LastWrite {
   /** Time for a leader to apply what it has committed, and so to show it in its zxid. */
   private static final Duration SETTLING = Duration.ofMillis(100);
 
-  /** Looks that are further apart say nothing of the time between them. */
-  private static final Duration MAX_GAP = Duration.ofMillis(250);
-
-  /** In a longer gap the others may have replaced a leader that has yet to find out. */
+  /**
+   * In a longer gap between answers the others may have replaced a leader that has yet to find out.
+   */
   private static final Duration SHORTEST_ELECTION = Duration.ofSeconds(2);
 
   private long zxid;
-  private long roseNanos;
   private long answeredNanos;
   private boolean hasLeader;
   private boolean othersHaveQuorum = true;
@@ -74,23 +72,16 @@ final class LastWrite {
       missed = isLonger(answeredNanos, askedNanos, SHORTEST_ELECTION);
     }
     known |= !othersHaveQuorum && !missed && isLonger(quorumEndedNanos, askedNanos, SETTLING);
-    roseNanos = itsZxid > zxid ? askedNanos : roseNanos;
     answeredNanos = askedNanos;
     zxid = itsZxid;
     hasLeader = true;
   }
 
   /**
-   * No leader has answered, and this is how the others were found straight afterwards. If they went
-   * just before the leader, there was no time to see them gone. That will do only if its zxid had
-   * come to rest, for a leader that is still committing has some writes that it has not shown.
+   * No leader has answered, and this is how the others were found straight afterwards. However idle
+   * it seemed, it may have committed more since its last answer, so its end shows nothing.
    */
   synchronized void onLeaderLost(long askedNanos, boolean haveQuorum, long nowNanos) {
-    known |=
-        hasLeader
-            && !missed
-            && isLonger(roseNanos, answeredNanos, SETTLING)
-            && !isLonger(answeredNanos, askedNanos, MAX_GAP);
     hasLeader = false;
     onOthers(haveQuorum, askedNanos, nowNanos);
   }

@@ -35,16 +35,27 @@ final class LocalProcesses {
         .findFirst();
   }
 
-  /** Every address that is listened on by a process that listens on one of these ports. */
-  static List<InetSocketAddress> listeningBeside(Collection<Integer> ports) {
+  /** A process, and every address that it listens on. */
+  record Listener(ProcessHandle process, List<InetSocketAddress> addresses) {}
+
+  /** Those that listen on one of these ports. */
+  static List<Listener> listeningOn(Collection<Integer> ports) {
     Map<String, InetSocketAddress> listeners = listeners();
     return others()
-        .map(LocalProcesses::openFiles)
-        .map(files -> files.stream().map(Path::toString).filter(listeners::containsKey))
-        .map(sockets -> sockets.map(listeners::get).toList())
-        .filter(addresses -> addresses.stream().anyMatch(each -> ports.contains(each.getPort())))
-        .flatMap(List::stream)
+        .map(
+            process -> {
+              Stream<String> files = openFiles(process).stream().map(Path::toString);
+              return new Listener(
+                  process, files.filter(listeners::containsKey).map(listeners::get).toList());
+            })
+        .filter(each -> each.addresses.stream().anyMatch(it -> ports.contains(it.getPort())))
         .toList();
+  }
+
+  /** Zero once it has ended. */
+  static int countThreads(ProcessHandle process) {
+    String[] threads = Path.of("/proc/" + process.pid() + "/task").toFile().list();
+    return threads == null ? 0 : threads.length;
   }
 
   private static Stream<ProcessHandle> others() {

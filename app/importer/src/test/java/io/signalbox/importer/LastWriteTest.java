@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The orders in which an ensemble can stop, and which of them show its last write. */
 class LastWriteTest {
@@ -29,17 +28,8 @@ class LastWriteTest {
     assertThat(lastWrite.doubtAbout(zxid - 1).orElseThrow()).contains("has committed");
   }
 
+  /** A write came after the last look at an idle leader, and skipped this log. */
   @Test
-  void aLeaderAtRestMayStopStraightAfterItsFollowers() {
-    leadFor(200, 0);
-    loseLeader(false);
-
-    assertThat(lastWrite.doubtAbout(zxid)).isEmpty();
-  }
-
-  /** It looks just like the last test. A write came after the last look, and skipped this log. */
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aWriteThatTheFollowersAcknowledgeAsTheyAllStopIsNotMissed() {
     leadFor(200, 0);
     long logged = zxid++;
