@@ -8,9 +8,14 @@ And a damaged snapshot left its sessions in the tree that an older one was then 
 **Fix.** The zxid of each snapshot that is passed over must be in the log. With no snapshot the log must begin at the first zxid. Each snapshot is read into a tree of its own.
 
 A missing last log leaves the very files of a server that had stopped earlier, so no reader can tell. `--last-zxid` brings in that knowledge, and `--follow` gets it from the leader.
-The same holds for the last log of an epoch after the newest snapshot, which nothing checks: a zxid does not tell how far the epoch before it went.
 
-**Tests.** `ReplayTest`: `anUnreadableSnapshotThatTheLeaderSent...`, `aLogThatBeginsWithALateEpoch...` and `aDamagedSnapshotThatTheLogMakesUpFor...`. `ImportTest.aMissingLastLogIsFound...`.
+A zxid does not tell how far the epoch before it went, so the last log of an earlier epoch could be missing too. `EpochEnds` finds that by what follows. From 3.6 on ZooKeeper logs a digest of its tree with each transaction, and
+the import refuses if ours comes to differ at an election and never agrees again. A difference that was there before does not count, nor one that goes as a snapshot's own writes are replayed.
+Without digests it refuses a version, or a count of children, that skips one.
 
-**Attempts to break it.** The missing end of an earlier epoch is still open (`ReplayTest.aMissingLastLogOfAnEarlierEpochIsFound`).
-From 3.6 on ZooKeeper logs a digest of its tree with each transaction, which could show it. That has not been tried, and a false mismatch would refuse a sound import.
+**Cost.** The import sums a checksum of every node.
+
+**Tests.** `ReplayTest`: `anUnreadableSnapshotThatTheLeaderSent...`, `aLogThatBeginsWithALateEpoch...`, `aDamagedSnapshotThatTheLogMakesUpFor...` and `aMissingLastLogOfAnEarlierEpochIsFoundByWhatFollows`. `ImportTest.aMissingLastLogIsFound...`.
+
+**Still open.** If nothing later depends on the missing file, what is left is byte for byte what a server writes that never had those writes (`ReplayTest.aMissingLastLogOfAnEarlierEpochIsFoundThoughNothingLaterDependsOnIt`, expected to fail).
+With digests that takes a file that changed no node, since they leave sessions out, or one after which nothing was logged. A node that is missing is not taken as a sign, since a snapshot that is taken under load gives the same.

@@ -1,12 +1,16 @@
 package io.signalbox.importer;
 
+import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.apache.jute.InputArchive;
 import org.apache.zookeeper.KeeperException.NoNodeException;
 import org.apache.zookeeper.KeeperException.NodeExistsException;
 import org.apache.zookeeper.Quotas;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Stat;
+import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.DataTree;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +19,39 @@ import org.jspecify.annotations.Nullable;
  * know what a multi or the end of a session does.
  */
 final class ObservedTree extends DataTree {
+  /** The way of summing that ZooKeeper has had since it first logged digests. */
+  static final int DIGEST_VERSION = 2;
+
   /** Null while nobody observes, as during the superclass's constructor. */
   private @Nullable Consumer<String> observer;
+
+  private Optional<Long> snapshotDigest = Optional.empty();
+  private boolean hasSkipped;
+
+  /** The digest that came with the snapshot, if nothing was written while that was taken. */
+  Optional<Long> snapshotDigest() {
+    return snapshotDigest;
+  }
+
+  /** Whether a node has been taken past a change that it never had, since this was last asked. */
+  boolean takeSkip() {
+    boolean had = hasSkipped;
+    hasSkipped = false;
+    return had;
+  }
+
+  /** Another optional part may stand in this one's place, so no checksum is asked for. */
+  @Override
+  public boolean deserializeZxidDigest(InputArchive in, long snapshotZxid) {
+    try {
+      if (in.readLong("zxid") == snapshotZxid && in.readInt("version") == DIGEST_VERSION) {
+        snapshotDigest = Optional.of(in.readLong("digest"));
+      }
+    } catch (IOException _) {
+      // It has none.
+    }
+    return false;
+  }
 
   /** From now on the observer is given each path before its node, or its Stat, changes. */
   void observe(Consumer<String> beforeChange) {
@@ -35,6 +70,9 @@ final class ObservedTree extends DataTree {
       Stat created)
       throws NoNodeException, NodeExistsException {
     announceWithParent(path);
+    if (parentCversion != -1 && olderNode(parentOf(path), zxid) instanceof DataNode parent) {
+      hasSkipped |= parentCversion - parent.stat.getCversion() > 1;
+    }
     super.createNode(path, data, acl, owner, parentCversion, zxid, time, created);
   }
 
@@ -48,6 +86,9 @@ final class ObservedTree extends DataTree {
   public Stat setData(String path, byte[] data, int version, long zxid, long time)
       throws NoNodeException {
     announce(path);
+    if (olderNode(path, zxid) instanceof DataNode node) {
+      hasSkipped |= version - node.stat.getVersion() > 1;
+    }
     return super.setData(path, data, version, zxid, time);
   }
 
@@ -65,7 +106,19 @@ final class ObservedTree extends DataTree {
 
   private void announceWithParent(String path) {
     announce(path);
-    announce(path.substring(0, Math.max(1, path.lastIndexOf('/'))));
+    announce(parentOf(path));
+  }
+
+  private static String parentOf(String path) {
+    return path.substring(0, Math.max(1, path.lastIndexOf('/')));
+  }
+
+  /** A snapshot may have a later node of the same name. ZooKeeper's own change without the log. */
+  private @Nullable DataNode olderNode(String path, long zxid) {
+    DataNode node = getNode(path);
+    return node != null && node.stat.getCzxid() < zxid && !path.startsWith("/zookeeper/")
+        ? node
+        : null;
   }
 
   private void announce(String path) {

@@ -61,6 +61,7 @@ final class Replay implements Closeable {
       tree.addConfigNode();
     }
     log = new TransactionLog(files, zxid, mayBeIncomplete);
+    EpochEnds epochEnds = new EpochEnds(tree);
     long transactions = 0;
     for (Optional<TxnLogEntry> next; (next = log.next()).isPresent(); ) {
       long itsZxid = next.get().getHeader().getZxid();
@@ -69,11 +70,18 @@ final class Replay implements Closeable {
               && (snapshot.zxid >= 0 || zxid > 0 || ZxidUtils.getEpochFromZxid(itsZxid) == 1);
       if (itsZxid > zxid + 1 && !beginsEpoch) {
         require(false, gapBefore(itsZxid));
+      } else if (itsZxid > zxid + 1) {
+        epochEnds.onElection(gapBefore(itsZxid));
       }
       notInLog.remove(itsZxid);
       apply(next.get());
+      epochEnds.onApplied(next.get().getDigest());
       progress.accept(new Progress("Replaying the log", ++transactions, 0));
     }
+    epochEnds
+        .gap()
+        .ifPresent(
+            gap -> require(false, gap + ", or at a later election: what follows does not fit"));
     require(transactions > 0 || snapshot.zxid >= 0, "no file holds anything");
     // A new leader shows clients the start of its epoch before it has logged anything.
     zxid = Math.max(zxid, ZxidUtils.makeZxid(epoch, 0));

@@ -11,12 +11,12 @@ final class ZooKeeperLibrary {
 
   /**
    * Call it before any other use of that code. A snapshot may end in two optional parts, and a
-   * reader fails unless it expects the right ones, or there are none. So they are neither read nor
-   * written. The tree before them has its own checksum.
+   * reader fails unless it expects the right ones, or there are none. So they are never written,
+   * and only {@link ObservedTree} looks at the first. The tree before them has its own checksum.
    */
   static void configure() {
     System.getProperties().putIfAbsent("jute.maxbuffer", Integer.toString(MAX_RECORD_BYTES));
-    ZooKeeperServer.setDigestEnabled(false);
+    ZooKeeperServer.setDigestEnabled(true);
     ZooKeeperServer.setSerializeLastProcessedZxidEnabled(false);
   }
 }

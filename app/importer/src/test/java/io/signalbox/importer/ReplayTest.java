@@ -14,12 +14,15 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.jute.Record;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.txn.CreateTxn;
+import org.apache.zookeeper.txn.SetDataTxn;
+import org.apache.zookeeper.txn.TxnDigest;
 import org.apache.zookeeper.txn.TxnHeader;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -152,9 +155,47 @@ class ReplayTest {
     checkIsRefused("gap");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"digest", "version", "count of children"})
+  void aMissingLastLogOfAnEarlierEpochIsFoundByWhatFollows(String evidence) throws Exception {
+    Leader leader = new Leader(evidence.equals("digest"), 0);
+    leader.set(3, "/1", 1);
+    leader.create(4, 3);
+    log.rollLog();
+    switch (evidence) {
+      case "digest" -> leader.set(0x1_0000_0001L, "/2", 1);
+      case "version" -> leader.set(0x1_0000_0001L, "/1", 2);
+      default -> leader.create(0x1_0000_0001L, 4);
+    }
+    checkIsTaken();
+
+    Files.delete(folder.resolve("log.3"));
+
+    checkIsRefused("gap between the zxids 0x2 and 0x100000001");
+  }
+
+  @Test
+  void digestsThatDifferedAsMuchBeforeAnElectionShowNoGap() throws Exception {
+    Leader leader = new Leader(true, 77);
+    leader.set(3, "/1", 1);
+    leader.set(0x1_0000_0001L, "/1", 2);
+    checkIsTaken();
+  }
+
+  @Test
+  void norDoesASnapshotThatWasUnderWayDuringOne() throws Exception {
+    Leader leader = new Leader(true, 0);
+    leader.set(0x1_0000_0001L, "/1", 1);
+    leader.set(0x1_0000_0002L, "/2", 1);
+    new FileSnap(folder.toFile())
+        .serialize(leader.tree, Map.of(), folder.resolve("snapshot.2").toFile(), false);
+    checkIsTaken();
+  }
+
+  /** The files that are left are those of a history in which that write never came. */
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
-  void aMissingLastLogOfAnEarlierEpochIsFound() throws Exception {
+  void aMissingLastLogOfAnEarlierEpochIsFoundThoughNothingLaterDependsOnIt() throws Exception {
     log.rollLog();
     append(log, 3, 10);
     log.rollLog();
@@ -222,6 +263,10 @@ class ReplayTest {
     assertThatThrownBy(replay::requireNothingLeft).isInstanceOf(HistoryChanged.class);
   }
 
+  private void checkIsTaken() throws IOException {
+    new Replay(DataFiles.in(folder, folder), false, _ -> {}).close();
+  }
+
   private void checkIsRefused(String reason) throws IOException {
     DataFiles files = DataFiles.in(folder, folder);
     assertThatThrownBy(() -> new Replay(files, false, _ -> {}).close())
@@ -263,5 +308,40 @@ class ReplayTest {
         new CreateTxn("/" + zxid, new byte[dataBytes], ZooDefs.Ids.OPEN_ACL_UNSAFE, false, -1);
     to.append(new Request(1, 0, type, new TxnHeader(1, 0, zxid, 0, type), create, zxid));
     to.commit();
+  }
+
+  /** Goes on from the first two transactions in a new file, with what a real leader would log. */
+  private final class Leader {
+    private final DataTree tree = new DataTree();
+    private final boolean hasDigests;
+    private final long digestOffset;
+
+    Leader(boolean hasDigests, long digestOffset) throws Exception {
+      this.hasDigests = hasDigests;
+      this.digestOffset = digestOffset;
+      for (long zxid = 1; zxid <= 2; zxid++) {
+        tree.createNode("/" + zxid, new byte[10], ZooDefs.Ids.OPEN_ACL_UNSAFE, 0, -1, zxid, 0);
+      }
+      log.rollLog();
+    }
+
+    void set(long zxid, String path, int version) throws IOException {
+      commit(zxid, ZooDefs.OpCode.setData, new SetDataTxn(path, new byte[1], version));
+    }
+
+    void create(long zxid, int children) throws IOException {
+      var create = new CreateTxn("/" + zxid, null, ZooDefs.Ids.OPEN_ACL_UNSAFE, false, children);
+      commit(zxid, ZooDefs.OpCode.create, create);
+    }
+
+    private void commit(long zxid, int type, Record txn) throws IOException {
+      var request = new Request(1, 0, type, new TxnHeader(1, 0, zxid, 0, type), txn, zxid);
+      tree.processTxn(request.getHdr(), txn);
+      if (hasDigests) {
+        request.setTxnDigest(new TxnDigest(2, tree.getTreeDigest() + digestOffset));
+      }
+      log.append(request);
+      log.commit();
+    }
   }
 }
