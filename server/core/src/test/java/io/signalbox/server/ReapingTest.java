@@ -20,7 +20,10 @@ import io.signalbox.protocol.ErrorCode;
 import io.signalbox.server.config.ServerSettings;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Containers and TTL nodes, with three servers that all reap. */
@@ -160,16 +163,59 @@ class ReapingTest {
     assertThat(isThere("/t")).isFalse();
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void norDoesTheSlowClockOfTheServerThatTookIt() {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 86_400})
+  void norDoesTheSlowClockOfTheServerThatTookIt(int seconds) {
     rig.startServer();
-    Client atSlow = rig.connect(rig.startServer(ServerSettings.DEFAULTS, Duration.ofDays(-1)));
+    Client atSlow = rig.connect(rig.startServer(ServerSettings.DEFAULTS, ofSeconds(-seconds)));
     atSlow.must(withTtl("/t", ofMinutes(4)));
 
     rig.runFor(ofMinutes(4).minusMillis(100));
-
     assertThat(isThere("/t")).isTrue();
+    rig.runFor(ofSeconds(10));
+
+    assertThat(isThere("/t")).isFalse();
+  }
+
+  @Test
+  void norAJumpOfTheOnlyServersClockThoughAnotherThenTakesItsPlace() {
+    Rig alone = new Rig(1, 0);
+    var ahead = new AtomicReference<>(Duration.ZERO);
+    alone.startServer(ServerSettings.DEFAULTS, ahead::get);
+    alone.runFor(ofSeconds(1));
+    alone.connect(0).must(withTtl("/t", ofMinutes(20)));
+    alone.runFor(ofMinutes(1));
+    ahead.set(Duration.ofDays(1));
+    alone.runFor(ofMinutes(14));
+    alone.server(0).kill();
+    alone.startServer(ServerSettings.DEFAULTS, ahead::get);
+
+    alone.runFor(ofMinutes(5).minusSeconds(1));
+    Client late = alone.connect(1);
+    late.must(exists("/t", false));
+    alone.runFor(ofSeconds(30));
+
+    assertThat(late.call(exists("/t", false)).error()).isEqualTo(ErrorCode.NO_NODE);
+  }
+
+  /** So old an age is known only to within several seconds. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void norAJumpOfAFewSeconds() {
+    Rig alone = new Rig(1, 0);
+    var ahead = new AtomicReference<>(Duration.ZERO);
+    alone.startServer(ServerSettings.DEFAULTS, ahead::get);
+    alone.runFor(ofSeconds(1));
+    Client owner = alone.connect(0);
+    for (int i = 0; i < 20; i++) {
+      owner.must(withTtl("/t" + i, ofMinutes(10).minusSeconds(i)));
+      alone.runFor(ofSeconds(1));
+    }
+    ahead.set(ofSeconds(3));
+
+    alone.runFor(ofMinutes(10).minusSeconds(21));
+
+    assertThat(owner.call(list("/", false)).children()).hasSize(21);
   }
 
   @Test

@@ -33,6 +33,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Servers over a model store, and scripted clients, in virtual time. */
 final class Rig {
@@ -159,8 +160,14 @@ final class Rig {
 
   /** The same, for one whose wall clock is ahead. */
   int startServer(ServerSettings settings, Duration ahead) {
+    return startServer(settings, () -> ahead);
+  }
+
+  /** Likewise, with a wall clock that may jump. */
+  int startServer(ServerSettings settings, Supplier<Duration> ahead) {
     int number = servers.size();
-    InstantSource clock = () -> Instant.ofEpochMilli(simulation.nowNanos() / 1_000_000).plus(ahead);
+    InstantSource clock =
+        () -> Instant.ofEpochMilli(simulation.nowNanos() / 1_000_000).plus(ahead.get());
     Simulation.Process process = simulation.newProcess();
     Simulation.Process cleaning = simulation.newProcess();
     // The loops of one server share a clock.

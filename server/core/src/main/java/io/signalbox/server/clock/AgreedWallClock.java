@@ -7,12 +7,13 @@ import java.util.List;
 import java.util.stream.LongStream;
 
 /**
- * The latest time that the wall clocks of most live servers had reached at their last ticks. One
- * server whose clock is fast so ends no time to live, unless it is the only one.
+ * The latest time that the wall clocks of most live servers had reached at their last ticks. So one
+ * server's wrong clock does not move it, unless that is the only one.
  */
 public final class AgreedWallClock implements InstantSource {
   private final InstantSource own;
   private Instant agreed = Instant.EPOCH;
+  private long slowestMillis;
 
   public AgreedWallClock(InstantSource own) {
     this.own = own;
@@ -28,6 +29,12 @@ public final class AgreedWallClock implements InstantSource {
     LongStream theirs = others.stream().flatMapToLong(tick -> tick.wallMillis().stream());
     long[] all = LongStream.concat(LongStream.of(own.millis()), theirs).sorted().toArray();
     agreed = Instant.ofEpochMilli(all[(all.length - 1) / 2]);
+    slowestMillis = all[0];
+  }
+
+  /** The time that all of them had reached. */
+  public long slowestMillis() {
+    return slowestMillis;
   }
 
   @Override

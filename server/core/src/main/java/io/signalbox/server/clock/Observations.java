@@ -34,6 +34,14 @@ final class Observations {
     return !all.isEmpty() && versionstamp <= all.getLast().version;
   }
 
+  boolean beginBefore(long versionstamp) {
+    return !all.isEmpty() && all.getFirst().version < versionstamp;
+  }
+
+  void keepNewest(int count) {
+    all.subList(0, Math.max(0, all.size() - count)).clear();
+  }
+
   void add(long version, long clockNanos) {
     if (!reach(version)) {
       all.add(new Observation(version, clockNanos, 0));
@@ -87,11 +95,11 @@ final class Observations {
   }
 
   /**
-   * Drops those that are older than needed, or closer together.
+   * Drops those that are closer together than needed.
    *
    * @param spacingAtAge by how much an age may be too low
    */
-  void thin(long clockNanos, long maxAgeNanos, LongUnaryOperator spacingAtAge) {
+  void thin(long clockNanos, LongUnaryOperator spacingAtAge) {
     List<Observation> kept = new ArrayList<>();
     for (int i = 0; i < all.size() - 1; i++) {
       long nextNanos = all.get(i + 1).seenNanos;
@@ -99,7 +107,7 @@ final class Observations {
       boolean dense =
           !kept.isEmpty()
               && nextNanos - kept.getLast().seenNanos <= spacingAtAge.applyAsLong(ageNanos);
-      if (ageNanos <= maxAgeNanos && !dense) {
+      if (!dense) {
         kept.add(all.get(i));
       }
     }

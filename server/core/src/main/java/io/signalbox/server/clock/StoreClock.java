@@ -33,9 +33,10 @@ public final class StoreClock {
   /** Up to this age, an age is too low by {@link #FINEST} at most, whatever the horizon. */
   public static final Duration SHARP_SPAN = Duration.ofMinutes(2);
 
-  /** Ages are told apart for this long past the horizon too, but only roughly. */
+  /** For this long past the horizon, ages are told apart by a few seconds. */
   public static final Duration COARSE_SPAN = Duration.ofMinutes(5);
 
+  /** Beyond that span an age is too low by one such part of itself, at most. */
   private static final int COARSE_INTERVALS = 50;
 
   /** Observations are kept this close together, which is by how much an age may be too low. */
@@ -108,6 +109,16 @@ public final class StoreClock {
     return nanos;
   }
 
+  /** Whether this clock, or one that it has learned from, ran before the versionstamp. */
+  public boolean ranBefore(long versionstamp) {
+    return observations.beginBefore(versionstamp);
+  }
+
+  /** By how much such an age may be too low, if there was no outage. */
+  public long roughnessNanos(long ageNanos) {
+    return spacingAtAge(ageNanos) + MAX_STEP.toNanos();
+  }
+
   /** The newest version that was at least this old at the last tick, or zero. */
   public long versionAged(Duration age) {
     return observations.versionSeenBy(clockNanos - age.toNanos());
@@ -160,12 +171,14 @@ public final class StoreClock {
   }
 
   private void thin() {
-    long maxAgeNanos = horizonNanos + COARSE_SPAN.toNanos();
-    observations.thin(clockNanos, maxAgeNanos, this::spacingAtAge);
+    observations.thin(clockNanos, this::spacingAtAge);
+    observations.keepNewest(MAX_OBSERVATIONS);
   }
 
   private long spacingAtAge(long ageNanos) {
-    if (ageNanos > horizonNanos) {
+    if (ageNanos > horizonNanos + COARSE_SPAN.toNanos()) {
+      return ageNanos / COARSE_INTERVALS;
+    } else if (ageNanos > horizonNanos) {
       return COARSE_SPAN.toNanos() / COARSE_INTERVALS;
     }
     return ageNanos > SHARP_SPAN.toNanos()

@@ -2,6 +2,7 @@ package io.signalbox.server.maintenance;
 
 import io.micrometer.core.instrument.Counter;
 import io.signalbox.server.audit.AuditEvent;
+import io.signalbox.server.clock.AgreedWallClock;
 import io.signalbox.server.clock.StoreClock;
 import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.Lifespan;
@@ -14,7 +15,6 @@ import io.signalbox.server.tree.TreeTransaction;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  * decides afresh and conflicts on what it used, so any number of reapers may race, or sleep, and do
  * no harm.
  *
- * <p>A time to live is measured by the {@link StoreClock}, like a session's timeout. Only one that
- * is too long for that is left to the wall clocks, once the node has been untouched for {@link
- * #MAX_AGE}.
+ * <p>A time to live is measured by the {@link StoreClock}, like a session's timeout. That is rough
+ * beyond {@link #MAX_AGE}, so the wall clocks say when a longer one ends, as long as they agree
+ * with it.
  */
 public final class NodeReaper {
   /** The longest time that is measured with no wall clock. */
@@ -42,11 +42,11 @@ public final class NodeReaper {
   private final StoreContext context;
   private final ReapCandidates candidates;
   private final StoreClock clock;
-  private final InstantSource wallClock;
+  private final AgreedWallClock wallClock;
   private final Counter reaped;
   private final boolean[] reaping = new boolean[ExpiryIndex.SLICES];
 
-  public NodeReaper(StoreContext context, StoreClock clock, InstantSource wallClock) {
+  public NodeReaper(StoreContext context, StoreClock clock, AgreedWallClock wallClock) {
     this.context = context;
     this.candidates = context.tables().candidates();
     this.clock = clock;
@@ -89,6 +89,9 @@ public final class NodeReaper {
     long since = mzxid > loadedZxid ? mzxid : Math.max(opened, candidate.versionstamp());
     long nowMillis = wallClock.millis();
     long endMillis = node.content().mtime() + lifespan.ttlMillis();
+    if (nowMillis >= endMillis && mzxid > loadedZxid && clock.ranBefore(mzxid)) {
+      endMillis = nowMillis + unprovenMillis(node);
+    }
     if (lifespan.ttlMillis() > MAX_AGE.toMillis() && nowMillis < endMillis) {
       // The path's own moment of the hour: all its candidates meet there, and no others.
       long periodMillis = MAX_POSTPONEMENT.toMillis();
@@ -99,6 +102,19 @@ public final class NodeReaper {
     return hasAged(since, lifespan)
         ? Optional.empty()
         : Optional.of(new Candidate(path, ReapCandidates.UNDATED, since, lifespan));
+  }
+
+  /**
+   * How much of a time to live may be left though its date has passed. Any server may have taken
+   * the mtime, and a clock may have jumped since, which looks the same as an outage.
+   */
+  private long unprovenMillis(Node node) {
+    long ageNanos = clock.nanosSince(node.content().mzxid());
+    long leastMillis = Duration.ofNanos(ageNanos).toMillis();
+    long mostMillis = Duration.ofNanos(ageNanos + clock.roughnessNanos(ageNanos)).toMillis();
+    long byWallMillis = wallClock.slowestMillis() - node.content().mtime();
+    long ageMillis = byWallMillis > mostMillis ? leastMillis : Math.max(leastMillis, byWallMillis);
+    return node.identity().lifespan().ttlMillis() - ageMillis;
   }
 
   /** One walk through a slice, a page of candidates at a time. */
