@@ -9,9 +9,13 @@
 **The fix.** To set or change a hard limit takes ADMIN on the limited node, or CREATE on its nearest ancestor if it does not exist yet. Anybody may still set a soft one. We first let through also those to whom
 `/zookeeper/quota` had been reserved, but a stranger can reserve an open node for itself.
 
-**The cost.** An operator who has no rights on a tenant's subtree must now be a super user to limit it. A limit covers all that lies below its node, so that node's ADMIN still reaches further than its other rights do.
+Everybody administers an open node, such as the parents that Curator creates, and a limit on it stopped a protected subtree below. So to set or lower a hard limit also takes ADMIN, CREATE or WRITE on each node that it covers.
+One transaction can look at some 2,000 nodes or 8 levels. A larger subtree takes ADMIN on `/` as well.
 
-**The test.** `QuotaTest.onlyAnAdministratorOfASubtreeCanPutAHardLimitOnIt`.
+**The cost.** An operator who has no rights on a part of a tenant's subtree must now be a super user to limit it. Setting a hard limit takes up to 17 more rounds of reads.
 
-**Attempts to break it.** One is still open. Everybody administers an open node, such as the parents that Curator creates, and a limit on it stops a protected subtree below. To exempt such subtrees would let any tenant escape its quota by closing a child,
-and to refuse limits on open nodes would not help, since a stranger can first close the node for itself. `QuotaTest.aHardLimitOnAnOpenNodeDoesNotStopAProtectedSubtreeBelowIt` is expected to fail.
+**The tests.** `QuotaTest.onlyAnAdministratorOfASubtreeCanPutAHardLimitOnIt`, `aHardLimitOnAnOpenNodeDoesNotStopAProtectedSubtreeBelowIt` and the two after it.
+
+**Still open.** While `/` is open too, a stranger can hide the protected subtree behind thousands of nodes (`QuotaTest.aHardLimitDoesNotStopAProtectedSubtreeBehindThousandsOfOpenNodes`, expected to fail).
+To refuse every large subtree would take quotas from all who use no ACLs. To accept the limit and exempt protected nodes would let any tenant escape by closing a child: an operator who has not logged in sends the very requests of a stranger.
+An index of the nodes that are not open would close it, at the price of a new table that every such create writes.

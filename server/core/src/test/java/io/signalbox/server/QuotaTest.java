@@ -298,8 +298,44 @@ class QuotaTest {
   }
 
   @Test
-  @ExpectedToFail("whoever administers an open node can limit all that lies below it")
   void aHardLimitOnAnOpenNodeDoesNotStopAProtectedSubtreeBelowIt() {
+    client.must(
+        AclTest.AS_ANN, create("/q/locks", PERSISTENT), setAcl("/q/locks", AclTest.ANN_ALL));
+
+    other.call(create(LIMITS, "countHardLimit=0".getBytes(UTF_8), PERSISTENT));
+
+    client.must(create("/q/locks/a", PERSISTENT));
+  }
+
+  @Test
+  void norDoesOneThatWasLooseUntilThatSubtreeWasClosedThoughItMayBeRaised() {
+    other.must(create(LIMITS, "countHardLimit=9".getBytes(UTF_8), PERSISTENT));
+    client.must(AclTest.AS_ANN, create("/q/a", PERSISTENT), create("/q/a/locks", PERSISTENT));
+    client.must(setAcl("/q/a/locks", AclTest.ANN_ALL));
+
+    assertThat(
+            other.outcomes(
+                set(LIMITS, "countHardLimit=8"),
+                set(LIMITS, "countHardLimit=99;byteHardLimit=0"),
+                set(LIMITS, "countHardLimit=10")))
+        .containsExactly(NO_AUTH, NO_AUTH, OK);
+    client.must(set(LIMITS, "countHardLimit=4"));
+  }
+
+  @Test
+  void aSubtreeThatIsTooLargeToLookThroughIsLimitedOnlyByTheRootsAdministrator() {
+    plant(6, 500);
+    client.must(AclTest.AS_ANN, setAcl("/", AclTest.ANN_ALL));
+    Op limit = create(LIMITS, "countHardLimit=0".getBytes(UTF_8), PERSISTENT);
+
+    assertThat(other.call(limit).error()).isEqualTo(NO_AUTH);
+    client.must(limit);
+  }
+
+  @Test
+  @ExpectedToFail("everybody administers an open root")
+  void aHardLimitDoesNotStopAProtectedSubtreeBehindThousandsOfOpenNodes() {
+    plant(6, 500);
     client.must(
         AclTest.AS_ANN, create("/q/locks", PERSISTENT), setAcl("/q/locks", AclTest.ANN_ALL));
 

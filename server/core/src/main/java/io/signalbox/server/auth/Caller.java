@@ -61,6 +61,11 @@ public final class Caller {
                     }));
   }
 
+  /** Counts other work that its rights took, in the same unit. */
+  public void addEffort(long more) {
+    effort += more;
+  }
+
   /** About how many bytes of different ACLs it has been checked against. */
   public long effort() {
     return effort;

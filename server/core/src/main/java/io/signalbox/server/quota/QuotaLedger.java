@@ -65,6 +65,8 @@ public final class QuotaLedger {
   /** The same, with the usage that a write which grows the node may be checked against. */
   public void prefetch(String path) {
     prefetchLimits(path);
+    // Who may set a limit depends on ACLs that are read without conflicts.
+    needsFreshVersion |= Quotas.limitedBy(path).isPresent();
     for (Quota quota : cache.latest().over(path)) {
       if (quota.isHard()) {
         needsFreshVersion = true;
@@ -102,6 +104,13 @@ public final class QuotaLedger {
               return quota.isHard()
                   && !(before.exists() && Quota.of(limited, before).hard().equals(quota.hard()));
             });
+  }
+
+  /** Whether such a change lowers a hard limit, or sets one where there was none. */
+  public static boolean tightens(String limited, Node before, Node after) {
+    Usage now = Quota.of(limited, after).hard();
+    Usage then = (before.exists() ? Quota.of(limited, before) : Quota.parse(limited, "")).hard();
+    return now.nodes() < then.nodes() || now.bytes() < then.bytes();
   }
 
   /** Counts the change from one state of a path to another, or with the two swapped undoes it. */

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Adds up a subtree's {@link Usage}, in steps that each read a bounded amount. It goes depth first,
@@ -30,9 +31,16 @@ public final class SubtreeCount {
   }
 
   private final Deque<Task> tasks = new ArrayDeque<>();
+  private final Predicate<Node> isCounted;
   private Usage total = Usage.ZERO;
 
   public SubtreeCount(String path) {
+    this(path, _ -> true);
+  }
+
+  /** One that counts only some of the nodes. */
+  public SubtreeCount(String path, Predicate<Node> isCounted) {
+    this.isCounted = isCounted;
     tasks.add(new Visit(path));
   }
 
@@ -57,7 +65,7 @@ public final class SubtreeCount {
       switch (next.next()) {
         case Visit(String path) -> {
           Node node = view.get(nodes.node(path));
-          sum = sum.plus(Usage.of(node));
+          sum = node.exists() && isCounted.test(node) ? sum.plus(Usage.of(node)) : sum;
           weight++;
           if (node.exists() && node.children().count() > 0) {
             // One more than there are, so that a short page shows the end.
