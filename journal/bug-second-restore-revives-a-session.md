@@ -8,9 +8,11 @@ A restored tree was moved on by backup and restore before a client came back. Th
 
 **Fix.** A session whose client has not come since it was loaded takes that load's zxid along. A backup has it in a new kind of item. The store has it in the session's first heartbeat, whose `received` was the load's zxid already.
 
-**Cost.** The new item is written only once the format of 0.3 is in use, and 0.2 cannot read a backup that has one. ZooKeeper has no place for the zxid, so an export warns of such sessions.
+**Cost.** The new item is written only once the format of 0.3 is in use, and 0.2 cannot read a backup that has one.
 
-**Test.** `MigrationTest.aClientThatHasSeenWhatARestoreLostIsRefusedHoweverOftenTheTreeIsMovedOn`.
+ZooKeeper has no place for that zxid, and an export at first only warned. Now the end of a load records whether it was a restore, and so does such a session's item. An export refuses while there is one whose password
+ZooKeeper would accept, and `--force` leaves them out. To refuse every loaded session would have stopped an import from being taken straight back.
 
-**Attempts to break it.** A handshake that only counts as a heartbeat keeps the limit, by reading. The export is still open (`ExportedSessionsTest.oneWhoseClientMayHaveSeenWhatARestoreLostIsNot`).
-Leaving out every such session would also end those of an import that is taken straight back. A fix needs the load to record whether it may have lost writes.
+**Tests.** `MigrationTest.aClientThatHasSeenWhatARestoreLostIsRefusedHoweverOftenTheTreeIsMovedOn` and `aSessionIsKnownToBeRestoredUntilItsClientComes`; `ExportedSessionsTest`.
+
+**Attempts to break it.** A handshake that only counts as a heartbeat keeps the limit, by reading.

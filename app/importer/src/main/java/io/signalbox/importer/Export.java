@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.apache.jute.OutputArchive;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.data.StatPersisted;
 import org.apache.zookeeper.server.DataTree;
@@ -35,6 +36,7 @@ final class Export implements Backup.Sink {
   private final Set<String> warnings = new LinkedHashSet<>();
 
   private boolean mayWrapCounters;
+  private boolean mayEndSessions;
 
   @Override
   public void add(Item item) {
@@ -63,6 +65,11 @@ final class Export implements Backup.Sink {
                 : item);
   }
 
+  /** Has {@link #write} end the sessions that it would otherwise refuse to give to ZooKeeper. */
+  void endDoubtfulSessions() {
+    mayEndSessions = true;
+  }
+
   /** Writes the items, which show the moment of the zxid, into an empty folder. */
   Inventory write(long zxid, Path folder) throws IOException {
     Inventory inventory = Inventory.of(zxid, items.values().iterator());
@@ -87,19 +94,29 @@ final class Export implements Backup.Sink {
   private Map<Long, Integer> liveSessions() {
     Map<Long, Integer> timeoutsMillis = new HashMap<>();
     int lockedOut = 0;
-    int unheardOf = 0;
+    int doubtful = 0;
     for (Item item : items.values()) {
       if (item instanceof Item.Session session && session.live()) {
-        timeoutsMillis.put(session.id(), session.timeoutMillis());
-        lockedOut += Arrays.equals(session.password(), ZooKeeperPasswords.of(session.id())) ? 0 : 1;
-        unheardOf += session.isLimited() ? 1 : 0;
+        boolean isAccepted = Arrays.equals(session.password(), ZooKeeperPasswords.of(session.id()));
+        if (isAccepted && session.isRestored()) {
+          doubtful++;
+        } else {
+          timeoutsMillis.put(session.id(), session.timeoutMillis());
+          lockedOut += isAccepted ? 0 : 1;
+        }
       }
     }
-    if (unheardOf > 0) {
-      warnings.add(
-          "%,d sessions have not reconnected since they were loaded. If that restore lost writes,"
-                  .formatted(unheardOf)
-              + " let the servers expire them and export again, since ZooKeeper would revive them");
+    if (doubtful > 0) {
+      String problem =
+          "%,d sessions have not reconnected since a restore, which may have lost their locks"
+              .formatted(doubtful);
+      if (!mayEndSessions) {
+        throw new TransferFailure(
+            problem
+                + ", and ZooKeeper would revive them. Let the servers run until those have come"
+                + " or expired, or end them with --force");
+      }
+      warnings.add(problem + ". They and their ephemerals are left out");
     }
     if (lockedOut > 0) {
       warnings.add(
@@ -123,6 +140,11 @@ final class Export implements Backup.Sink {
           // ZooKeeper counts each quota afresh when it loads a snapshot.
           @Override
           public void updateQuotaStat(String prefix, long bytes, int count) {}
+
+          @Override
+          public boolean serializeZxidDigest(OutputArchive out) {
+            return false;
+          }
         };
     for (Item.Node node : nodes) {
       plant(node, tree);

@@ -52,7 +52,9 @@ public final class ExportCommand implements Runnable {
 
   @Option(
       names = "--force",
-      description = "Export even a sequential counter that is too high for ZooKeeper.")
+      description =
+          "Export even a sequential counter that is too high for ZooKeeper, and end the sessions"
+              + " that have not reconnected since a restore.")
   private boolean force;
 
   public static void main(String[] arguments) {
@@ -73,6 +75,7 @@ public final class ExportCommand implements Runnable {
       Export export = new Export();
       if (force) {
         export.letCountersWrap();
+        export.endDoubtfulSessions();
       }
       long zxid = backup == null ? readStore(export, report) : readBackup(export, report);
       // Only its owner can read it, as is right for nodes whose ACLs guard them.

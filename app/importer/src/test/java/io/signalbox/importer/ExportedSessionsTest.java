@@ -1,6 +1,7 @@
 package io.signalbox.importer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.signalbox.server.auth.ZooKeeperPasswords;
 import io.signalbox.server.schema.Nodes;
@@ -10,13 +11,13 @@ import java.nio.file.Path;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which sessions ZooKeeper finds in an export, and so gives back to whoever asks. */
 class ExportedSessionsTest {
   private static final long ID = 7;
 
   @TempDir Path folder;
+  private final Export export = new Export();
 
   @Test
   void oneWhoseClientHasBeenServedIsThere() throws IOException {
@@ -24,15 +25,29 @@ class ExportedSessionsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void oneWhoseClientMayHaveSeenWhatARestoreLostIsNot() throws IOException {
+  void soIsOneThatWasImportedAndIsTakenStraightBack() throws IOException {
     assertThat(exported(new Item.Session(ID, true, 4000, ZooKeeperPasswords.of(ID), 100)))
-        .isEmpty();
+        .contains(ID);
+  }
+
+  @Test
+  void oneWhoseClientMayHaveSeenWhatARestoreLostIsNot() throws IOException {
+    var session = new Item.Session(ID, true, 4000, ZooKeeperPasswords.of(ID), 100, true);
+
+    assertThatThrownBy(() -> exported(session)).hasMessageContaining("since a restore");
+    assertThat(folder).isEmptyDirectory();
+
+    export.endDoubtfulSessions();
+    assertThat(exported(session)).isEmpty();
+  }
+
+  @Test
+  void unlessZooKeeperWillRefuseItsPassword() throws IOException {
+    assertThat(exported(new Item.Session(ID, true, 4000, new byte[16], 100, true))).contains(ID);
   }
 
   private Set<Long> exported(Item.Session session) throws IOException {
     ZooKeeperLibrary.configure();
-    Export export = new Export();
     Nodes.builtInPaths().forEach(path -> export.add(Item.Node.builtIn(path)));
     export.add(session);
     export.write(0x7_0000_0005L, folder);

@@ -80,6 +80,22 @@ class MigrationTest {
   }
 
   @Test
+  void aSessionIsKnownToBeRestoredUntilItsClientComes() {
+    Rig lost = new Rig(1, 1);
+    Client client = lost.connect(0);
+    Rig rig = new Rig(2, 1);
+    assertThat(new Copy(lost).finish().load(rig)).isCompleted();
+    rig.runFor(Duration.ofSeconds(1));
+    assertThat(new Copy(rig).finish().items.values())
+        .anyMatch(item -> item instanceof Item.Session session && session.isRestored());
+
+    assertThat(sameSession(client, rig).connect(0)).isTrue();
+
+    assertThat(new Copy(rig).finish().items.values())
+        .noneMatch(item -> item instanceof Item.Session session && session.isRestored());
+  }
+
+  @Test
   void zooKeepersPasswordOpensNoSessionUnlessTheOperatorAsksForThat() {
     Rig rig = new Rig(1);
     Client thief = sameSession(rig.connect(0), rig);

@@ -70,11 +70,26 @@ public final class ImportLock {
     write(new State(loader, loadedZxid, true), into);
   }
 
-  public void open(long loadedZxid, int format, TransactionBuilder into) {
+  public void open(long loadedZxid, boolean isRestore, int format, TransactionBuilder into) {
     write(new State(0, loadedZxid, true), into);
     if (format >= Release.FORMAT_0_3) {
-      into.add(new Mutation.SetVersionstampedValue(Keyspace.opened(), 0, Keyspace.PRESENT));
+      byte[] kind = isRestore ? new byte[] {1} : Keyspace.PRESENT;
+      into.add(new Mutation.SetVersionstampedValue(Keyspace.opened(), 0, kind));
     }
+  }
+
+  /** Whether the last load is known to have come from a backup. */
+  public RangeRead<Boolean> wasRestore() {
+    return new RangeRead<>(
+        Range.startingWith(Keyspace.opened()),
+        1,
+        rows -> rows.stream().anyMatch(this::marksRestore));
+  }
+
+  private boolean marksRestore(Row opened) {
+    ByteBuffer value = ByteBuffer.wrap(opened.value());
+    versionstamps.get(value);
+    return value.hasRemaining();
   }
 
   /** The versionstamp at which the last load ended, or zero if that is not known. */

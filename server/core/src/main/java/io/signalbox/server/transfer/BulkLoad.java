@@ -59,6 +59,7 @@ public final class BulkLoad {
   private final Consumer<Progress> progress;
   private final long[] batches = new long[STREAMS];
   private CompletableFuture<Void> step = CompletableFuture.completedFuture(null);
+  private boolean isRestore;
 
   /**
    * One that has not started.
@@ -80,10 +81,9 @@ public final class BulkLoad {
         });
   }
 
-  /**
-   * Does all the steps for items that do not change. Once the result has come, the store serves.
-   */
+  /** Does all the steps for a backup's items. Once the result has come, the store serves. */
   public CompletableFuture<Void> start(Iterator<Item> items, long aboveZxid) {
+    isRestore = true;
     return fill(items, aboveZxid).thenCompose(_ -> open());
   }
 
@@ -246,7 +246,7 @@ public final class BulkLoad {
           TransactionBuilder builder = new TransactionBuilder();
           if (importLock.isLocked() || importLock.loadedZxid() != expected.zxid()) {
             requireOwn(importLock, builder);
-            tables.importLock().open(expected.zxid(), ending.format.orElse(0), builder);
+            tables.importLock().open(expected.zxid(), isRestore, ending.format.orElse(0), builder);
           }
           return builder;
         },

@@ -50,8 +50,11 @@ public sealed interface Item {
    * @param live false if it has ended, and some of its ephemerals are yet to be removed
    * @param seenLimit if it was loaded and its client has not come since, the zxid that the load
    *     showed. A client that has seen more has seen what was lost, however often it is moved on.
+   * @param isRestored whether it has such a limit, and came from a backup. Then only its client can
+   *     tell whether anything was lost.
    */
-  record Session(long id, boolean live, int timeoutMillis, byte[] password, long seenLimit)
+  record Session(
+      long id, boolean live, int timeoutMillis, byte[] password, long seenLimit, boolean isRestored)
       implements Item {
     private static final long NO_LIMIT = Long.MAX_VALUE;
 
@@ -59,16 +62,20 @@ public sealed interface Item {
       this(id, live, timeoutMillis, password, NO_LIMIT);
     }
 
+    public Session(long id, boolean live, int timeoutMillis, byte[] password, long seenLimit) {
+      this(id, live, timeoutMillis, password, seenLimit, false);
+    }
+
     public boolean isLimited() {
       return seenLimit != NO_LIMIT;
     }
 
     Session unlimited() {
-      return limitedTo(NO_LIMIT);
+      return limitedTo(NO_LIMIT, false);
     }
 
-    Session limitedTo(long zxid) {
-      return new Session(id, live, timeoutMillis, password, zxid);
+    Session limitedTo(long zxid, boolean byRestore) {
+      return new Session(id, live, timeoutMillis, password, zxid, byRestore);
     }
 
     @Override

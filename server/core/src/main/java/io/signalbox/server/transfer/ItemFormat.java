@@ -22,6 +22,9 @@ final class ItemFormat {
   /** Since 0.3. It has a session's fields, and then its limit. */
   private static final byte LIMITED_SESSION = 'L';
 
+  /** Since 0.3. The same, for one that was restored. */
+  private static final byte RESTORED_SESSION = 'R';
+
   /** More than the fields of a fixed size take, in either kind. */
   private static final int FIXED_BYTES = 128;
 
@@ -34,7 +37,8 @@ final class ItemFormat {
       case Item.Node node -> encodeNode(node).flip();
       case Item.Session session -> {
         ByteBuffer out = ByteBuffer.allocate(FIXED_BYTES + session.password().length);
-        out.put(session.isLimited() ? LIMITED_SESSION : SESSION);
+        byte limited = session.isRestored() ? RESTORED_SESSION : LIMITED_SESSION;
+        out.put(session.isLimited() ? limited : SESSION);
         out.putLong(session.id()).put((byte) (session.live() ? 1 : 0));
         putBytes(out.putInt(session.timeoutMillis()), session.password());
         yield (session.isLimited() ? out.putLong(session.seenLimit()) : out).flip();
@@ -62,7 +66,8 @@ final class ItemFormat {
               in.getLong(),
               in.getLong());
       case SESSION -> decodeSession(in);
-      case LIMITED_SESSION -> decodeSession(in).limitedTo(in.getLong());
+      case LIMITED_SESSION -> decodeSession(in).limitedTo(in.getLong(), false);
+      case RESTORED_SESSION -> decodeSession(in).limitedTo(in.getLong(), true);
       default -> throw new BufferUnderflowException();
     };
   }

@@ -56,8 +56,9 @@ final class Items {
             id, state.canBeResumed(), state.timeoutMillis(), Passwords.current(state.password()));
     if (state.live() && state.epoch() == ImportLock.State.LOADED_EPOCH) {
       boolean mayLimit = StoredFormat.check(view).orElse(0) >= Release.FORMAT_0_3;
+      boolean isRestored = view.get(view.tables().importLock().wasRestore());
       for (Heartbeat loaded : view.get(view.tables().expiry().heartbeat(id))) {
-        session = mayLimit ? session.limitedTo(loaded.received()) : session;
+        session = mayLimit ? session.limitedTo(loaded.received(), isRestored) : session;
       }
     }
     return Optional.of(session);

@@ -35,7 +35,10 @@ class BackupFormatTest {
 
   @Test
   void soDoesASessionsLimit() {
-    List<Item> limited = List.of(new Item.Session(-3, true, 4000, new byte[16], 55));
+    List<Item> limited =
+        List.of(
+            new Item.Session(-3, true, 4000, new byte[16], 55),
+            new Item.Session(4, true, 4000, new byte[16], 56, true));
 
     assertThat(read(write(limited))).usingRecursiveComparison().isEqualTo(limited);
   }
