@@ -9,3 +9,5 @@ The refusal of too high an `--above` named 2^62. After a restore with that, ever
 **Fix.** `--above` may take half of what is left below 2^62, so a restored store can be backed up and restored again. Only loads check the limit, so a store that is past it already can be exported. Its backup warns that it cannot be restored.
 
 **Test.** `BackupAndRestoreTest.aLostStoreDoesNotReplaceItsBackupAndIsBackedUpAgainAfterTheHighestRestore`.
+
+**Attempts to break it.** None succeeded. Three restores in a row, each with the highest `--above` that its refusal named, were served and backed up. A real ZooKeeper started from an export of the last, and took writes above its zxid.

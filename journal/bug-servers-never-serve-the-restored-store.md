@@ -10,3 +10,6 @@ After a store was lost, made anew and restored, its servers logged one error and
 brought it back to serve an empty tree.
 
 **Test.** `BackupAndRestoreTest.aServerThatOutlivesItsStoreEndsOnceTheNewOneIsRestoredAndNoSooner`.
+
+**Attempts to break it.** None succeeded, on real processes with three store nodes. A server ran on while the new store was empty, and after a restore was killed halfway. It exited with 1 when a third store was restored,
+and so did one that had been paused through all of that. By design, a server waits for good beside a new store that is never loaded.
