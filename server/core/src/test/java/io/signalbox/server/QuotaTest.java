@@ -337,11 +337,11 @@ class QuotaTest {
   void aHardLimitDoesNotStopAProtectedSubtreeBehindThousandsOfOpenNodes() {
     plant(6, 500);
     client.must(
-        AclTest.AS_ANN, create("/q/locks", PERSISTENT), setAcl("/q/locks", AclTest.ANN_ALL));
+        AclTest.AS_ANN, create("/q/5/locks", PERSISTENT), setAcl("/q/5/locks", AclTest.ANN_ALL));
 
     other.call(create(LIMITS, "countHardLimit=0".getBytes(UTF_8), PERSISTENT));
 
-    client.must(create("/q/locks/a", PERSISTENT));
+    client.must(create("/q/5/locks/a", PERSISTENT));
   }
 
   private void plant(int directories, int nodesInEach) {
