@@ -13,11 +13,9 @@ A ping shows that, and for the C client, which sends none while it waits, so doe
 We did not simply hang up at the first write, because an application that resumes with a saved password would then see a connection loss, which it does not with ZooKeeper. Nor can a zxid of zero excuse a handshake: a client that has had no reply yet sends the same.
 
 **Cost.** After a suspect handshake the first write waits for up to T/3. A client that keeps sending meanwhile gets `CONNECTIONLOSS` after a second, and reconnects. That can meet a client which missed a handshake's answer, or uses an old saved password.
-A hand-written client that neither takes new passwords nor pings is hung up on in that case. The comparison with ZooKeeper and `BadRequestTest` had such clients, which now take them.
+A hand-written client that neither takes new passwords nor pings is refused in that case. The comparison with ZooKeeper and `BadRequestTest` had such clients, which now take them.
 Passwords have 96 secret bits, where they had 128. They change only from format 0.3 on, and never for a session that can go back to ZooKeeper. Those are judged by the zxid alone, which is as safe, but suspects every client that had no reply on its last connection.
 
-**Attempts to break it.** It held. But the wait was wider than needed. A client that gives up on a handshake repeats its password and zxid in the next, so the first handshake to show no zxid has no such successor. A flag in the session's state (format 0.3) now lets
-that one write at once, which is the application that saved its first password. A handshake that repeats an earlier one is byte for byte an abandoned one, and no request behind it proves otherwise, so it must still wait for a ping.
-Nor can we exempt a session whose later connections served nothing, since a read leaves no trace in the store.
+**Attempts to break it.** It held. But the wait was wider than needed, and [has been narrowed](bug-a-saved-password-could-not-write.md).
 
 **Tests.** `AbsenceTest`, from `aHeldWriteDoesNotHappenAfterTheNewConnectionHasOnlyRead` on. The simulator's `ImpatientClient` now sends a write behind every handshake.

@@ -401,7 +401,10 @@ class AbsenceTest {
     Client heir = sameSession(0);
     heir.pinging = !isCLibrary;
     heir.xids = isCLibrary ? 1_800_000_000 : 0;
-    sameSession(0).connect(1);
+    Client earlierHeir = sameSession(0);
+    earlierHeir.xids = heir.xids + 100;
+    earlierHeir.connect(1);
+    earlierHeir.must(get("/lock", false));
     owner.connect(1);
     owner.connect(2);
 
@@ -426,6 +429,8 @@ class AbsenceTest {
     owner.connect(1);
     Client abandoned = sameSession(0);
     abandoned.password = heir.password;
+    // Its first xid went to the write that it gave up on.
+    heir.xids = 1;
     heir.connect(2);
     heir.must(set("/route", "new"));
     heir.connect(1);

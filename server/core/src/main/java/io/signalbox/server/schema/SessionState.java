@@ -8,20 +8,16 @@ package io.signalbox.server.schema;
  *     earlier ones
  * @param feed that of the loop which holds that connection
  * @param password one or two, as {@link Passwords} keeps them
- * @param alwaysShowedZxid whether it is known that no handshake without a zxid has resumed it
+ * @param resumedAtXid the highest xid with which a connection began whose handshake had no zxid. It
+ *     is at least 1, or zero if that is not known.
  */
 public record SessionState(
-    boolean live,
-    long epoch,
-    int timeoutMillis,
-    int feed,
-    byte[] password,
-    boolean alwaysShowedZxid) {
+    boolean live, long epoch, int timeoutMillis, int feed, byte[] password, int resumedAtXid) {
   /** The state of a session that never was, or of which nothing is left. */
   public static final SessionState NONE = new SessionState(false, 0, 0, 0, new byte[0]);
 
   public SessionState(boolean live, long epoch, int timeoutMillis, int feed, byte[] password) {
-    this(live, epoch, timeoutMillis, feed, password, false);
+    this(live, epoch, timeoutMillis, feed, password, 0);
   }
 
   /** Whether the connection that was given this epoch may still act for the session. */
@@ -32,6 +28,11 @@ public record SessionState(
   /** No handshake can resume it then, so it lives only until it expires. */
   public SessionState withoutPassword() {
     return new SessionState(live, epoch, timeoutMillis, feed, new byte[0]);
+  }
+
+  public SessionState resumedAt(int xid) {
+    return new SessionState(
+        live, epoch, timeoutMillis, feed, password, Math.max(resumedAtXid, xid));
   }
 
   public boolean canBeResumed() {

@@ -26,8 +26,8 @@ public final class Sessions {
   /** Of the state's flags. Servers of 0.2 also set the next one, which means nothing now. */
   private static final int LIVE = 1;
 
-  /** New in the format 0.3. */
-  private static final int ALWAYS_SHOWED_ZXID = 4;
+  /** An xid comes before the password. New in the format 0.3. */
+  private static final int HAS_XID = 4;
 
   private final Versionstamps versionstamps;
 
@@ -66,11 +66,12 @@ public final class Sessions {
 
   public void write(long session, SessionState state, TransactionBuilder into) {
     into.change(new ItemId.Session(session));
-    ByteBuffer value = ByteBuffer.allocate(15 + state.password().length);
-    value.put(
-        (byte) ((state.live() ? LIVE : 0) | (state.alwaysShowedZxid() ? ALWAYS_SHOWED_ZXID : 0)));
+    boolean hasXid = state.resumedAtXid() > 0;
+    ByteBuffer value = ByteBuffer.allocate((hasXid ? 19 : 15) + state.password().length);
+    value.put((byte) ((state.live() ? LIVE : 0) | (hasXid ? HAS_XID : 0)));
     value.putLong(state.epoch()).putInt(state.timeoutMillis());
-    value.putShort((short) state.feed()).put(state.password());
+    value.putShort((short) state.feed());
+    (hasXid ? value.putInt(state.resumedAtXid()) : value).put(state.password());
     into.add(new Mutation.Set(Keyspace.session(session, STATE), value.array()));
   }
 
@@ -165,8 +166,9 @@ public final class Sessions {
       return SessionState.NONE;
     }
     ByteBuffer value = ByteBuffer.wrap(rows.getFirst().value());
-    byte[] password = new byte[value.remaining() - 15];
     byte flags = value.get();
+    boolean hasXid = (flags & HAS_XID) != 0;
+    byte[] password = new byte[value.limit() - (hasXid ? 19 : 15)];
     var state =
         new SessionState(
             (flags & LIVE) != 0,
@@ -174,7 +176,7 @@ public final class Sessions {
             value.getInt(),
             value.getShort(),
             password,
-            (flags & ALWAYS_SHOWED_ZXID) != 0);
+            hasXid ? value.getInt() : 0);
     value.get(password);
     return state;
   }

@@ -238,6 +238,11 @@ final class Session implements FeedReader.Listener {
   }
 
   private void serve(Call call) {
+    if (writeGate.noteCall(call.xid())) {
+      beginBackgroundStep();
+      writeGate.save(fence(), call.xid(), steps.cursor(), this::endBackgroundStep);
+      return;
+    }
     if (call.request() instanceof Request.Write && !writeGate.isOpen()) {
       holdWrite();
       return;
@@ -338,9 +343,7 @@ final class Session implements FeedReader.Listener {
   private void noteReplayed() {
     beginBackgroundStep();
     eventKeeper.save(
-        EventKeeper.Update.sent(steps.cursor()),
-        steps.cursor(),
-        version -> steps.end(backgroundStep, version, () -> {}));
+        EventKeeper.Update.sent(steps.cursor()), steps.cursor(), this::endBackgroundStep);
   }
 
   private boolean collectSubscriptions() {
@@ -462,6 +465,10 @@ final class Session implements FeedReader.Listener {
   private void beginBackgroundStep() {
     Invariant.check(steps.isIdle(), "only reads and writes overlap");
     backgroundStep = steps.begin(List.of());
+  }
+
+  private void endBackgroundStep(long version) {
+    steps.end(backgroundStep, version, () -> {});
   }
 
   /** Ends the background step, by looking at the given version or a later one. */

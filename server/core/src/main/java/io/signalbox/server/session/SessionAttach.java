@@ -158,13 +158,10 @@ final class SessionAttach implements UnitOfWork {
       byte[] secret = resumes ? Passwords.current(state.password()) : claim.password;
       secret = migration.exportableSessions() ? ZooKeeperPasswords.of(claim.session) : secret;
       byte[] passwords = Passwords.of(secret, claim.password);
-      boolean alwaysShowedZxid =
-          resumes
-              ? state.alwaysShowedZxid() && claim.lastZxidSeen > 0
-              : context.tail().format() >= Release.FORMAT_0_3;
+      int firstXid = context.tail().format() >= Release.FORMAT_0_3 ? WriteGate.FIRST_XID : 0;
+      int resumedAtXid = resumes ? state.resumedAtXid() : firstXid;
       var attached =
-          new SessionState(
-              true, epoch, claim.timeoutMillis, claim.feed, passwords, alwaysShowedZxid);
+          new SessionState(true, epoch, claim.timeoutMillis, claim.feed, passwords, resumedAtXid);
       grant = new Grant(password(secret, epoch), epoch, dateNanos, received, doubt);
       pauseDetector.guard(txn.builder());
       tables.importLock().dependOn(txn.builder());
@@ -205,17 +202,10 @@ final class SessionAttach implements UnitOfWork {
         || pauseDetector.ofHandshake(claim.arrival.nanos) != PauseDetector.Verdict.FRESH;
   }
 
-  /**
-   * A client that gives up on a handshake shows the same zxid in its next. So the first to show
-   * none cannot have been replaced by its own client. It is a new process, with a saved password.
-   */
   private WriteGate.Doubt doubt(SessionState state) {
-    if (!knowsNothingOf(state.epoch()) || Passwords.isNewest(state, claim.password)) {
-      return WriteGate.Doubt.NONE;
-    }
-    return claim.lastZxidSeen <= 0 && state.alwaysShowedZxid()
-        ? WriteGate.Doubt.NEWCOMER
-        : WriteGate.Doubt.SUSPECT;
+    return new WriteGate.Doubt(
+        knowsNothingOf(state.epoch()) && !Passwords.isNewest(state, claim.password),
+        claim.lastZxidSeen <= 0 ? state.resumedAtXid() : 0);
   }
 
   /** Whether the client had had no reply from the connection, if any, that got this epoch. */

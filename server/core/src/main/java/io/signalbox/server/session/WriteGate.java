@@ -1,8 +1,12 @@
 package io.signalbox.server.session;
 
-import io.signalbox.runtime.Loop;
+import io.signalbox.server.schema.ChangeFeeds.Fence;
+import io.signalbox.server.schema.Sessions;
+import io.signalbox.server.txn.StoreContext;
+import io.signalbox.server.watch.SessionUpdate;
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.function.LongConsumer;
 
 /**
  * Holds back the writes behind a {@linkplain SessionAttach suspect} handshake, which its client may
@@ -11,28 +15,70 @@ import java.util.OptionalLong;
  *
  * <p>A request shows nothing, since it may have been sent behind the handshake and be as late as
  * the network likes. A ping does, and a client that waits for a reply soon sends one.
+ *
+ * <p>A handshake with no zxid is mostly that of a new process with a saved password, and needs no
+ * ping. A client that gives up on such a handshake shows no zxid until it has had a reply, and goes
+ * on counting its xids. So each connection that showed none notes its first xid in the session's
+ * state before it answers anything, and only a connection that begins below that can be an old one.
  */
 final class WriteGate {
   /** A client that is still sending requests after this long is too busy ever to ping. */
   private static final Duration BUSY_AFTER = Duration.ofSeconds(1);
 
-  enum Doubt {
-    NONE,
-    /** It is suspect only if calls came behind it, which might be those of a process that left. */
-    NEWCOMER,
-    SUSPECT
+  static final int FIRST_XID = 1;
+
+  /**
+   * @param resumedAtXid as in the session's state if the handshake showed no zxid, and else zero
+   */
+  record Doubt(boolean isSuspect, int resumedAtXid) {
+    static final Doubt NONE = new Doubt(false, 0);
   }
 
-  private final Loop loop;
+  private final StoreContext context;
+  private final Connection connection;
   private final Liveness liveness;
-  private final boolean isSuspect;
+  private final int resumedAtXid;
+
+  /** Calls behind the handshake might be those of a process that has left. */
+  private final boolean hasEarlyCalls;
+
+  private boolean isSuspect;
+  private boolean awaitsFirstXid;
   private OptionalLong heldSinceNanos = OptionalLong.empty();
 
   /** The handshake has not been answered yet. */
-  WriteGate(Loop loop, Connection connection, Doubt doubt) {
-    this.loop = loop;
+  WriteGate(StoreContext context, Connection connection, Doubt doubt) {
+    this.context = context;
+    this.connection = connection;
     this.liveness = connection.liveness();
-    this.isSuspect = doubt == Doubt.SUSPECT || (doubt == Doubt.NEWCOMER && connection.hasCalls());
+    this.resumedAtXid = doubt.resumedAtXid;
+    this.hasEarlyCalls = connection.hasCalls();
+    this.isSuspect = doubt.isSuspect;
+    this.awaitsFirstXid = resumedAtXid > 0;
+  }
+
+  /** A call has its turn. Tells whether its xid must first be {@linkplain #save saved}. */
+  boolean noteCall(int xid) {
+    if (!awaitsFirstXid || xid < 0) {
+      return false;
+    }
+    awaitsFirstXid = false;
+    isSuspect &= hasEarlyCalls || Math.max(xid, FIRST_XID) < resumedAtXid;
+    return xid > resumedAtXid;
+  }
+
+  void save(Fence fence, int xid, long version, LongConsumer done) {
+    Sessions sessions = context.tables().sessions();
+    context
+        .transactionRunner()
+        .submit(
+            new SessionUpdate(
+                fence,
+                version,
+                0,
+                connection::isOpen,
+                (state, into) -> sessions.write(fence.session(), state.resumedAt(xid), into),
+                done));
   }
 
   boolean isOpen() {
@@ -42,10 +88,11 @@ final class WriteGate {
   /** A write is waiting. Tells whether the gate is still likely to open. */
   boolean hold() {
     if (heldSinceNanos.isEmpty()) {
-      heldSinceNanos = OptionalLong.of(loop.nowNanos());
+      heldSinceNanos = OptionalLong.of(context.loop().nowNanos());
     }
     liveness.probeIfMute();
     return !liveness.hasFailedProbe()
+        && !liveness.hasMissedPing()
         && liveness.heardNanos() - heldSinceNanos.getAsLong() < BUSY_AFTER.toNanos();
   }
 }

@@ -15,7 +15,7 @@ import java.util.function.LongConsumer;
  *
  * @param minVersion shows the connection attached
  */
-record SessionUpdate(
+public record SessionUpdate(
     Fence connection,
     long minVersion,
     int weightBytes,

@@ -172,9 +172,9 @@ class StoredBytesTest {
     var state = new SessionState(true, OLD_ZXID, 30_000, 7, "sixteen byte key".getBytes(UTF_8));
     show("A live session", into -> tables.sessions().write(SESSION, state, into));
     show("An ended session", into -> tables.sessions().write(SESSION, state.ended(), into));
-    var shown = new SessionState(true, OLD_ZXID, 30_000, 7, state.password(), true);
+    var shown = new SessionState(true, OLD_ZXID, 30_000, 7, state.password(), 9);
     show(
-        "A session that no handshake without a zxid has resumed, from 0.3 on",
+        "A session that a client with no zxid resumed at xid 9, from 0.3 on",
         into -> tables.sessions().write(SESSION, shown, into));
     show("A heartbeat", into -> tables.expiry().writeHeartbeat(SESSION, 30_000, OLD_ZXID, into));
     for (long least : List.of(0L, OLD_ZXID + 1)) {
