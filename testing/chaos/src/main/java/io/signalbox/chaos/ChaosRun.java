@@ -1,5 +1,6 @@
 package io.signalbox.chaos;
 
+import java.util.function.LongFunction;
 import io.signalbox.history.load.Load;
 import io.signalbox.localfdb.LocalFoundationDb;
 import io.signalbox.runtime.Address;
@@ -134,13 +135,18 @@ final class ChaosRun {
 
   private void harm(Recording recording, Cluster cluster, SplittableRandom random)
       throws InterruptedException {
+    List<LongFunction<Callable<List<String>>>> nemeses = new ArrayList<>();
+    if (cluster != null) {
+      nemeses.add(nemesis(cluster, recording, true, random.split()));
+      nemeses.add(nemesis(cluster, recording, false, random.split()));
+    }
+    // They have asked which nodes there are, which on a busy machine can take all of a short run.
     long endNanos = System.nanoTime() + Duration.ofSeconds(options.seconds).toNanos();
     List<Callable<List<String>>> tasks = new ArrayList<>();
     if (cluster == null) {
       tasks.add(() -> awaitOutsideFaults(recording));
     } else {
-      tasks.add(nemesis(cluster, recording, true, random.split(), endNanos));
-      tasks.add(nemesis(cluster, recording, false, random.split(), endNanos));
+      nemeses.forEach(nemesis -> tasks.add(nemesis.apply(endNanos)));
       if (options.nextRelease != null) {
         List<Lock> turns = List.of(storeFaults, serverFaults);
         tasks.add(
@@ -164,12 +170,12 @@ final class ChaosRun {
     }
   }
 
-  private Callable<List<String>> nemesis(
+  /** Gives a task that harms until the time that it is given. */
+  private LongFunction<Callable<List<String>>> nemesis(
       Cluster cluster,
       Recording recording,
       boolean onServers,
-      SplittableRandom random,
-      long endNanos) {
+SplittableRandom random) {
     boolean ours = onServers || foundationDb == null;
     Processes processes = ours ? cluster : new FoundationDbProcesses(foundationDb);
     Supplier<List<String>> nodes =
@@ -182,7 +188,7 @@ final class ChaosRun {
     Nemesis nemesis =
         new Nemesis(
             cluster, processes, recording, nodes, layoutFaults, maxLength, random, this::progress);
-    return () -> nemesis.run(own, endNanos, onServers ? serverFaults : storeFaults);
+    return endNanos -> () -> nemesis.run(own, endNanos, onServers ? serverFaults : storeFaults);
   }
 
   private List<String> awaitOutsideFaults(Recording recording) throws InterruptedException {
