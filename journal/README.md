@@ -283,4 +283,5 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [One history got two verdicts](bug-one-history-got-two-verdicts.md)
 - [A server kept slices that it could not clean](bug-a-server-kept-slices-that-it-could-not-clean.md)
 - [A client with a saved password could not write](bug-a-saved-password-could-not-write.md)
+- [The checker excused too much](bug-the-checker-excused-too-much.md)
 - [A short `chaos` run harmed nothing](bug-chaos-harmed-nothing.md)

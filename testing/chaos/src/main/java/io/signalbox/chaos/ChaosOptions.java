@@ -60,6 +60,19 @@ final class ChaosOptions {
               + " kill-two-stores (with --copies 5).")
   boolean withAllFaults;
 
+  @Option(
+      names = "--pile-ups",
+      description =
+          "Beside the faults, unequal slow disks, lost packets, a backlog, reconnects and a lost"
+              + " rack come together.")
+  boolean withPileups;
+
+  @Option(
+      names = "--undisturbed",
+      description =
+          "Nothing else uses this machine, so a stall that no fault explains excuses nothing.")
+  boolean isUndisturbed;
+
   @Option(names = "--tls", description = "Nodes use TLS between themselves.")
   boolean withTls;
 

@@ -1,6 +1,6 @@
 package io.signalbox.chaos;
 
-import java.util.function.LongFunction;
+import io.signalbox.history.Reach;
 import io.signalbox.history.load.Load;
 import io.signalbox.localfdb.LocalFoundationDb;
 import io.signalbox.runtime.Address;
@@ -19,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /**
@@ -115,6 +116,9 @@ final class ChaosRun {
                 : Fleet.start(options.directory, addresses, options.seconds, options.fleetOptions);
         Recording recording = new Recording(history, load, random.split())) {
       startNanos = System.nanoTime();
+      if (options.isUndisturbed) {
+        recording.declareUndisturbed();
+      }
       if (!recording.start()) {
         throw new ChaosFailure("nothing serves at " + addresses);
       }
@@ -153,6 +157,9 @@ final class ChaosRun {
             new RollingUpgrade(
                 cluster, recording, options.nextRelease, turns, random.split(), this::progress));
       }
+      if (options.withPileups) {
+        tasks.add(new Pileups(cluster, recording, random.split(), endNanos, this::progress));
+      }
       if (options.withBackups) {
         tasks.add(() -> takeBackups(cluster, recording, endNanos));
       }
@@ -172,10 +179,7 @@ final class ChaosRun {
 
   /** Gives a task that harms until the time that it is given. */
   private LongFunction<Callable<List<String>>> nemesis(
-      Cluster cluster,
-      Recording recording,
-      boolean onServers,
-SplittableRandom random) {
+      Cluster cluster, Recording recording, boolean onServers, SplittableRandom random) {
     boolean ours = onServers || foundationDb == null;
     Processes processes = ours ? cluster : new FoundationDbProcesses(foundationDb);
     Supplier<List<String>> nodes =
@@ -193,7 +197,8 @@ SplittableRandom random) {
 
   private List<String> awaitOutsideFaults(Recording recording) throws InterruptedException {
     String what = "whatever was done from outside";
-    recording.faultBegan(what, Duration.ofSeconds(options.longestFreezeSeconds).toNanos());
+    recording.faultBegan(
+        what, Duration.ofSeconds(options.longestFreezeSeconds).toNanos(), Reach.EVERYTHING);
     Thread.sleep(Duration.ofSeconds(options.seconds));
     recording.faultEnded(what);
     return List.of();

@@ -148,7 +148,7 @@ final class LayoutFaults {
     List<String> old = victims.stream().filter(_ -> random.nextInt(3) == 0).toList();
     for (String node : old) {
       String what = "pause to copy the disk of " + node;
-      recording.faultBegan(what, FaultBegan.UNTIL_IT_ENDS);
+      recording.faultBegan(what, FaultBegan.UNTIL_IT_ENDS, List.of(node));
       cluster.pause(node);
       cluster.saveDisk(node);
       cluster.resume(node);
@@ -173,7 +173,7 @@ final class LayoutFaults {
   private String begin(Fault fault, List<String> victims) {
     String what = fault + " " + String.join(" ", victims);
     progress.accept(what);
-    recording.faultBegan(what, 0);
+    recording.faultBegan(what, 0, victims);
     return what;
   }
 

@@ -1,6 +1,7 @@
 package io.signalbox.chaos;
 
 import io.signalbox.history.Entry.FaultBegan;
+import io.signalbox.history.Reach;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -112,17 +113,17 @@ final class Nemesis {
     progress.accept(
         what + (fault == Fault.CUT_SERVER || fault == Fault.CUT_STORE ? " " + way : ""));
     switch (fault) {
-      case PAUSE_SERVER, PAUSE_STORE -> pause(fault, what, node, length);
-      case CUT_SERVER, CUT_STORE -> cut(fault, what, node, way, length);
+      case PAUSE_SERVER, PAUSE_STORE -> pause(what, node, length);
+      case CUT_SERVER, CUT_STORE -> cut(what, node, way, length);
       case STALL_SERVER -> {
         if (random.nextBoolean()) {
-          pause(fault, what, node, MIN_STALL.plus(length));
+          pause(what, node, MIN_STALL.plus(length));
         } else {
-          cut(fault, what, node, way, MIN_STALL.plus(length));
+          cut(what, node, way, MIN_STALL.plus(length));
         }
       }
       case DRAIN_SERVER, DRAIN_STORE -> {
-        recording.faultBegan(what, 0);
+        recording.faultBegan(what, 0, victims);
         cluster.local("stop", node);
         Thread.sleep(length);
         processes.start(node);
@@ -131,14 +132,14 @@ final class Nemesis {
         if (fault == Fault.OLD_DISK) {
           saveDiskAndLetItAge(node);
         }
-        recording.faultBegan(what, 0);
+        recording.faultBegan(what, 0, victims);
         crash(fault, victims, length);
       }
     }
     recording.faultEnded(what);
   }
 
-  /** Nothing is down, so this excuses no late expiry. It lasts long enough for that to show. */
+  /** Nothing is down. It lasts long enough for a late expiry to show. */
   private void slowDown(Fault fault, String node) throws InterruptedException {
     List<String> victims = fault == Fault.SLOW_DISKS ? someNodes() : List.of(node);
     List<String> command =
@@ -149,7 +150,12 @@ final class Nemesis {
         };
     String what = fault + " " + String.join(" ", victims) + " " + command.getLast();
     progress.accept(what);
-    recording.faultBegan(what, 0);
+    if (fault == Fault.LOSSY_SERVER_LINK || fault == Fault.LOSSY_STORE_LINK) {
+      // A packet that is lost several times over is held up for seconds.
+      recording.faultBegan(what, 0, victims);
+    } else {
+      recording.faultBegan(what, 0, Reach.NOTHING);
+    }
     victims.parallelStream()
         .forEach(each -> cluster.local(command.getFirst(), each, command.getLast()));
     Thread.sleep(maxLength.dividedBy(2).plus(upTo(maxLength.dividedBy(2))));
@@ -164,30 +170,24 @@ final class Nemesis {
     return shuffled.subList(0, 1 + random.nextInt(nodes.size()));
   }
 
-  private void pause(Fault fault, String what, String node, Duration length)
-      throws InterruptedException {
-    recording.faultBegan(what, maxHoldNanos(fault));
+  private void pause(String what, String node, Duration length) throws InterruptedException {
+    recording.faultBegan(what, FaultBegan.UNTIL_IT_ENDS, List.of(node));
     processes.pause(node);
     Thread.sleep(length);
     processes.resume(node);
   }
 
-  private void cut(Fault fault, String what, String node, String way, Duration length)
+  private void cut(String what, String node, String way, Duration length)
       throws InterruptedException {
-    recording.faultBegan(what, maxHoldNanos(fault));
+    recording.faultBegan(what, FaultBegan.UNTIL_IT_ENDS, List.of(node));
     cluster.local("cut", node, "--direction=" + way);
     Thread.sleep(length);
     cluster.local("heal", node);
   }
 
-  /** A server that has been away gets no allowance: it must not take what it finds for new. */
-  private static long maxHoldNanos(Fault fault) {
-    return fault.hitsServers() ? 0 : FaultBegan.UNTIL_IT_ENDS;
-  }
-
   private void saveDiskAndLetItAge(String node) throws InterruptedException {
     String what = "pause to copy the disk of " + node;
-    recording.faultBegan(what, FaultBegan.UNTIL_IT_ENDS);
+    recording.faultBegan(what, FaultBegan.UNTIL_IT_ENDS, List.of(node));
     processes.pause(node);
     cluster.saveDisk(node);
     processes.resume(node);

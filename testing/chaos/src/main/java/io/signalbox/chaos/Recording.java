@@ -1,20 +1,25 @@
 package io.signalbox.chaos;
 
 import io.signalbox.history.ClientKind;
+import io.signalbox.history.Entry;
 import io.signalbox.history.HistoryFile;
+import io.signalbox.history.Reach;
 import io.signalbox.history.Recorder;
 import io.signalbox.history.load.Load;
 import io.signalbox.history.load.Workload;
 import io.signalbox.netty.NettyRuntime;
+import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** A workload on real sockets that is being recorded to a file. Any thread may call it. */
 final class Recording implements AutoCloseable {
@@ -27,9 +32,11 @@ final class Recording implements AutoCloseable {
   private final Recorder recorder;
   private final Workload workload;
   private final String root;
+  private final List<Address> servers;
 
   Recording(Path path, Load load, RandomGenerator random) throws IOException {
     root = load.root();
+    servers = load.servers();
     file = new HistoryFile(Files.newOutputStream(path));
     recorder = new Recorder(loop, file);
     workload = new Workload(loop, host.network(), recorder, load, random);
@@ -53,9 +60,28 @@ final class Recording implements AutoCloseable {
     return CompletableFuture.supplyAsync(workload::loseRack, loop).join();
   }
 
+  void trouble(Consumer<Workload> trouble) {
+    loop.execute(() -> trouble.accept(workload));
+  }
+
   /** Returns once it is on record, so that the fault cannot come first. */
-  void faultBegan(String what, long maxHoldNanos) {
-    CompletableFuture.runAsync(() -> recorder.faultBegan(what, maxHoldNanos), loop).join();
+  void faultBegan(String what, long maxHoldNanos, Reach reach) {
+    CompletableFuture.runAsync(() -> recorder.faultBegan(what, maxHoldNanos, reach), loop).join();
+  }
+
+  /** The same for a fault of these nodes. */
+  void faultBegan(String what, long maxHoldNanos, List<String> nodes) {
+    List<String> touched =
+        IntStream.range(0, servers.size())
+            .filter(index -> nodes.contains("server-" + (index + 1)))
+            .mapToObj(index -> servers.get(index).toString())
+            .toList();
+    faultBegan(what, maxHoldNanos, new Reach(touched.size() < nodes.size(), touched, false));
+  }
+
+  /** See {@link Entry.Undisturbed}. */
+  void declareUndisturbed() {
+    loop.execute(recorder::undisturbed);
   }
 
   void faultEnded(String what) {
@@ -69,7 +95,7 @@ final class Recording implements AutoCloseable {
         CompletableFuture.supplyAsync(() -> recorder.opened(0, ClientKind.JAVA, label), loop)
             .join();
     backup.run();
-    loop.execute(() -> recorder.closed(connection));
+    loop.execute(() -> recorder.closed(connection, false));
   }
 
   @Override

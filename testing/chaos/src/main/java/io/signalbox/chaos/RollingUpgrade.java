@@ -95,7 +95,7 @@ final class RollingUpgrade implements Callable<List<String>> {
     String how = random.nextBoolean() ? "stop" : "kill";
     String what = "%s %s (%s)".formatted(verb, node, how);
     progress.accept(what);
-    recording.faultBegan(what, 0);
+    recording.faultBegan(what, 0, List.of(node));
     cluster.local(how, node);
     start.run();
     recording.faultEnded(what);

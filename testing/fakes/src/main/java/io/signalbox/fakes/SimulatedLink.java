@@ -13,6 +13,8 @@ import java.util.ArrayDeque;
  * there are no socket buffers to hide a slow reader.
  */
 final class SimulatedLink implements Link {
+  private static final long THROTTLE_TICKS_PER_SECOND = 20;
+
   private final Simulation simulation;
   private final SimulatedNetwork network;
   private final Address local;
@@ -23,6 +25,11 @@ final class SimulatedLink implements Link {
   private Receiver receiver;
   private int maxFrameBytes;
   private long unsentBytes;
+  private long bytesPerSecond = Long.MAX_VALUE;
+
+  /** How much of the frames in flight has got through the throttle. */
+  private long throughBytes;
+
   private boolean writable = true;
   private boolean reading = true;
   private boolean flightScheduled;
@@ -113,6 +120,11 @@ final class SimulatedLink implements Link {
     simulation.after(Duration.ofNanos(delayNanos), this::land);
   }
 
+  void throttle(long bytesPerSecond) {
+    this.bytesPerSecond = bytesPerSecond;
+    throughBytes = 0;
+  }
+
   void reset() {
     inFlight.removeIf(packet -> packet.kind() == Kind.FRAME);
     other.inFlight.removeIf(packet -> packet.kind() == Kind.FRAME);
@@ -152,6 +164,15 @@ final class SimulatedLink implements Link {
           || (packet.kind() == Kind.FRAME && network.loses(local, peer(), packet.bytes().length))
           || (packet.kind() == Kind.OPEN && network.isCut(peer(), local))) {
         return;
+      }
+      if (bytesPerSecond != Long.MAX_VALUE) {
+        int bytes = Integer.BYTES + (packet.kind() == Kind.FRAME ? packet.bytes().length : 0);
+        if (throughBytes < bytes) {
+          throughBytes += bytesPerSecond / THROTTLE_TICKS_PER_SECOND;
+          retransmitAfter(Duration.ofSeconds(1).toNanos() / THROTTLE_TICKS_PER_SECOND);
+          return;
+        }
+        throughBytes -= bytes;
       }
       other.arrive(inFlight.removeFirst());
     }

@@ -69,6 +69,14 @@ public final class SimulatedNetwork {
     narrow.add(new Route(from, to));
   }
 
+  /**
+   * Limits what one end of one link sends: to nothing with zero, and not at all with {@link
+   * Long#MAX_VALUE}. Healing does not end this.
+   */
+  public void throttle(Link link, long bytesPerSecond) {
+    ((SimulatedLink) link).throttle(bytesPerSecond);
+  }
+
   /** Stops all traffic between two hosts. */
   public void cut(String one, String other) {
     cutOneWay(one, other);

@@ -34,6 +34,24 @@ class SimulatedNetworkTest {
   }
 
   @Test
+  void aThrottledLinkCarriesSoMuchASecondAndLosesNothing() {
+    network.throttle(client.link, 100);
+    IntStream.range(0, 200).forEach(_ -> client.send("6 each"));
+    settle();
+    assertThat(server.heard).hasSizeBetween(99, 100);
+
+    network.throttle(client.link, 0);
+    server.send("back");
+    settle();
+    assertThat(server.heard).hasSizeBetween(99, 100);
+    assertThat(client.heard).containsExactly("back");
+
+    network.throttle(client.link, Long.MAX_VALUE);
+    settle();
+    assertThat(server.heard).hasSize(200);
+  }
+
+  @Test
   void framesKeepTheirOrderAndComeBeforeTheClose() {
     List<String> sent = IntStream.range(0, 100).mapToObj(Integer::toString).toList();
     sent.forEach(client::send);

@@ -15,23 +15,20 @@ public sealed interface Entry {
 
   record Received(long nanos, int connection, byte[] frame) implements Entry {}
 
-  record Closed(long nanos, int connection) implements Entry {}
+  /** It was <i>dropped</i> if the far end closed it while its client still wanted it. */
+  record Closed(long nanos, int connection, boolean wasDropped) implements Entry {}
+
+  /** Nothing befalls the cluster or the recorder but the faults that are on record. */
+  record Undisturbed(long nanos) implements Entry {}
 
   /**
    * Something is about to be done to a node.
    *
-   * @param maxHoldNanos how long the fault can keep a heartbeat on its way to the store: zero for a
-   *     crash, and {@link #UNTIL_IT_ENDS} for a pause or a cut
+   * @param maxHoldNanos how long the fault can keep a message on its way: zero for a crash, and
+   *     {@link #UNTIL_IT_ENDS} for a pause or a cut
    */
-  record FaultBegan(long nanos, String what, long maxHoldNanos) implements Entry {
+  record FaultBegan(long nanos, String what, long maxHoldNanos, Reach reach) implements Entry {
     public static final long UNTIL_IT_ENDS = Long.MAX_VALUE / 2;
-
-    /** In the name of a fault that does nothing else, and so excuses no late cleanup. */
-    public static final String SLOW_DISKS = "slow-disks";
-
-    public boolean onlySlowsDisks() {
-      return what.contains(SLOW_DISKS);
-    }
   }
 
   /** The fault of this name has been undone. */

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Writes a history to a stream, and reads it back. */
@@ -54,19 +55,23 @@ public final class HistoryFile implements Consumer<Entry>, AutoCloseable {
         case Entry.Sent sent -> writeFrame('S', sent.connection(), sent.frame());
         case Entry.Received received -> writeFrame('R', received.connection(), received.frame());
         case Entry.Closed closed -> {
-          out.writeByte('C');
+          out.writeByte(closed.wasDropped() ? 'D' : 'C');
           out.writeInt(closed.connection());
         }
         case Entry.FaultBegan fault -> {
-          out.writeByte('B');
+          out.writeByte('F');
           out.writeUTF(fault.what());
           out.writeLong(fault.maxHoldNanos());
+          out.writeBoolean(fault.reach().store());
+          out.writeUTF(String.join(" ", fault.reach().servers()));
+          out.writeBoolean(fault.reach().clients());
         }
         case Entry.FaultEnded fault -> {
           out.writeByte('E');
           out.writeUTF(fault.what());
         }
         case Entry.Calm _ -> out.writeByte('Q');
+        case Entry.Undisturbed _ -> out.writeByte('U');
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -93,12 +98,23 @@ public final class HistoryFile implements Consumer<Entry>, AutoCloseable {
               nanos, in.readInt(), in.readInt(), ClientKind.valueOf(in.readUTF()), in.readUTF());
       case 'S' -> new Entry.Sent(nanos, in.readInt(), readFrame(in));
       case 'R' -> new Entry.Received(nanos, in.readInt(), readFrame(in));
-      case 'C' -> new Entry.Closed(nanos, in.readInt());
-      case 'B' -> new Entry.FaultBegan(nanos, in.readUTF(), in.readLong());
+      case 'C' -> new Entry.Closed(nanos, in.readInt(), false);
+      case 'D' -> new Entry.Closed(nanos, in.readInt(), true);
+      case 'F' -> new Entry.FaultBegan(nanos, in.readUTF(), in.readLong(), readReach(in));
+      // As 0.2 wrote it, without saying what it touched.
+      case 'B' -> new Entry.FaultBegan(nanos, in.readUTF(), in.readLong(), Reach.EVERYTHING);
       case 'E' -> new Entry.FaultEnded(nanos, in.readUTF());
       case 'Q' -> new Entry.Calm(nanos);
+      case 'U' -> new Entry.Undisturbed(nanos);
       default -> throw new IOException("the history file is damaged");
     };
+  }
+
+  private static Reach readReach(DataInputStream in) throws IOException {
+    boolean store = in.readBoolean();
+    String servers = in.readUTF();
+    return new Reach(
+        store, servers.isEmpty() ? List.of() : List.of(servers.split(" ")), in.readBoolean());
   }
 
   private static byte[] readFrame(DataInputStream in) throws IOException {

@@ -39,7 +39,9 @@ public final class Narrator {
               say(connection, "> " + conversations.get(connection).sent(frame));
           case Entry.Received(long _, int connection, byte[] frame) ->
               say(connection, "< " + conversations.get(connection).received(frame));
-          case Entry.Closed closed -> say(closed.connection(), "is closed");
+          case Entry.Closed closed ->
+              say(closed.connection(), closed.wasDropped() ? "is dropped" : "is closed");
+          case Entry.Undisturbed _ -> "UNDISTURBED: every fault is on record";
           case Entry.FaultBegan fault -> "FAULT " + fault.what();
           case Entry.FaultEnded fault -> "END OF " + fault.what();
           case Entry.Calm _ -> "CALM: no more faults";
@@ -62,7 +64,7 @@ public final class Narrator {
       case Entry.Sent sent -> conversations.containsKey(sent.connection());
       case Entry.Received received -> conversations.containsKey(received.connection());
       case Entry.Closed closed -> conversations.containsKey(closed.connection());
-      case Entry.FaultBegan _, Entry.FaultEnded _, Entry.Calm _ -> true;
+      case Entry.FaultBegan _, Entry.FaultEnded _, Entry.Calm _, Entry.Undisturbed _ -> true;
     };
   }
 

@@ -34,18 +34,23 @@ public final class Recorder {
     sink.accept(new Entry.Received(now(), connection, frame));
   }
 
-  public void closed(int connection) {
-    sink.accept(new Entry.Closed(now(), connection));
+  public void closed(int connection, boolean wasDropped) {
+    sink.accept(new Entry.Closed(now(), connection, wasDropped));
   }
 
   /** Call it before the fault. See {@link Entry.FaultBegan}. */
-  public void faultBegan(String what, long maxHoldNanos) {
-    sink.accept(new Entry.FaultBegan(now(), what, maxHoldNanos));
+  public void faultBegan(String what, long maxHoldNanos, Reach reach) {
+    sink.accept(new Entry.FaultBegan(now(), what, maxHoldNanos, reach));
   }
 
   /** Call it after the fault has been undone. */
   public void faultEnded(String what) {
     sink.accept(new Entry.FaultEnded(now(), what));
+  }
+
+  /** See {@link Entry.Undisturbed}. */
+  public void undisturbed() {
+    sink.accept(new Entry.Undisturbed(now()));
   }
 
   public void calm() {

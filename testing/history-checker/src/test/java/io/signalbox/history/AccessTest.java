@@ -79,6 +79,22 @@ class AccessTest {
     assertCaught(EVENT_FIRST, (script, lie) -> watchAnnsWrite(script, lie ? "ann" : "bob", false));
   }
 
+  @Test
+  void anAclInDoubtExcusesAMissedChangeOnlyIfItIsAnothers() {
+    assertCaught(
+        EVENT_FIRST,
+        (script, lie) -> {
+          Peer ann = script.open();
+          ann.logIn("ann");
+          ann.create("/a", "a", 1);
+          ann.reserve("/a", "ann", 2, 1);
+          ann.answer(ann.send(Step.addWatch(new PersistentWatch("/a", false))), 2);
+          script.open().send(Step.reserve("/a", lie ? null : "bob"));
+          script.open().write("/a", "x", stat(1, 4, 1));
+          ann.miss("/b", 4);
+        });
+  }
+
   private static void watchAnnsWrite(Script script, String user, boolean isTold) {
     Peer ann = script.open();
     ann.logIn("ann");

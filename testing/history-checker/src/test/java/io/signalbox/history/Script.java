@@ -24,6 +24,8 @@ import org.apache.zookeeper.proto.WatcherEvent;
 
 /** Writes a history by hand, frame by frame. Sessions have a timeout of four seconds. */
 final class Script {
+  static final String SERVER = "server";
+
   private static final int TIMEOUT_MILLIS = 4_000;
   private static final int CONNECTED = 3;
 
@@ -47,7 +49,11 @@ final class Script {
   }
 
   Peer open(ClientKind kind) {
-    return new Peer(++clients, kind);
+    return new Peer(++clients, kind, SERVER);
+  }
+
+  Peer openAt(String server) {
+    return new Peer(++clients, ClientKind.JAVA, server);
   }
 
   /** Time in which the store is seen to work, at ten zxids a second. */
@@ -68,7 +74,11 @@ final class Script {
   }
 
   void beginFault(long maxHoldNanos) {
-    entries.add(new Entry.FaultBegan(++nanos, "fault", maxHoldNanos));
+    beginFault(maxHoldNanos, Reach.EVERYTHING);
+  }
+
+  void beginFault(long maxHoldNanos, Reach reach) {
+    entries.add(new Entry.FaultBegan(++nanos, "fault", maxHoldNanos, reach));
   }
 
   void endFault() {
@@ -76,17 +86,21 @@ final class Script {
   }
 
   void beginSlowDisks() {
-    entries.add(new Entry.FaultBegan(++nanos, Entry.FaultBegan.SLOW_DISKS, 0));
+    entries.add(new Entry.FaultBegan(++nanos, "slow disks", 0, Reach.NOTHING));
   }
 
   /** Begins an outage of a part of the store, which the checker is told of. */
   void beginOutage(String name) {
     outages.add(name);
-    entries.add(new Entry.FaultBegan(++nanos, name, Entry.FaultBegan.UNTIL_IT_ENDS));
+    entries.add(new Entry.FaultBegan(++nanos, name, Entry.FaultBegan.UNTIL_IT_ENDS, Reach.STORE));
   }
 
   void endOutage(String name) {
     entries.add(new Entry.FaultEnded(++nanos, name));
+  }
+
+  void undisturbed() {
+    entries.add(new Entry.Undisturbed(++nanos));
   }
 
   void calm() {
@@ -104,10 +118,12 @@ final class Script {
   final class Peer {
     private final int id;
     private final ClientKind kind;
+    private final String server;
     private int connection;
     private int lastXid;
 
-    private Peer(int id, ClientKind kind) {
+    private Peer(int id, ClientKind kind, String server) {
+      this.server = server;
       this.id = id;
       this.kind = kind;
       handshake(0, 0, TIMEOUT_MILLIS);
@@ -115,6 +131,15 @@ final class Script {
 
     void reconnect(long lastZxid) {
       handshake(id, lastZxid, TIMEOUT_MILLIS);
+    }
+
+    /** Asks to resume its session, and gets no answer. */
+    void knock() {
+      sendHandshake(id, 0);
+    }
+
+    void loseConnection(boolean isDropped) {
+      entries.add(new Entry.Closed(++nanos, connection, isDropped));
     }
 
     void isToldExpired() {
@@ -216,14 +241,18 @@ final class Script {
     }
 
     private void handshake(long sessionId, long lastZxid, int grantedMillis) {
-      connection = connections++;
-      byte[] password = new byte[16];
-      var request = new ConnectRequest(0, lastZxid, TIMEOUT_MILLIS, sessionId, password, false);
-      entries.add(new Entry.Opened(++nanos, connection, id, kind, "server"));
-      entries.add(new Entry.Sent(++nanos, connection, Frames.encode(request, true)));
+      sendHandshake(sessionId, lastZxid);
       receive(
           List.of(
-              new ConnectResponse(0, grantedMillis, grantedMillis > 0 ? id : 0, password, false)));
+              new ConnectResponse(
+                  0, grantedMillis, grantedMillis > 0 ? id : 0, new byte[16], false)));
+    }
+
+    private void sendHandshake(long sessionId, long lastZxid) {
+      connection = connections++;
+      var request = new ConnectRequest(0, lastZxid, TIMEOUT_MILLIS, sessionId, new byte[16], false);
+      entries.add(new Entry.Opened(++nanos, connection, id, kind, server));
+      entries.add(new Entry.Sent(++nanos, connection, Frames.encode(request, true)));
     }
 
     private void receive(List<? extends Record> parts) {

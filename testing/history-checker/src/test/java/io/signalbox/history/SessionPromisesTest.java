@@ -8,7 +8,9 @@ import static io.signalbox.history.check.Promise.PROMPT_CLEANUP;
 import static io.signalbox.history.check.Promise.RECOVERY;
 
 import io.signalbox.history.Script.Peer;
+import io.signalbox.protocol.OpCode;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SessionPromisesTest {
@@ -162,15 +164,106 @@ class SessionPromisesTest {
   }
 
   @Test
-  void aPausedServerMayBringALateHeartbeatButADeadOneMayNot() {
+  void aGapThatNoFaultOfTheStoreCausedStopsNoClock() {
     assertCaught(
         PROMPT_CLEANUP,
         (script, lie) -> {
+          script.undisturbed();
           ownEphemeral(script);
-          script.beginFault(lie ? 0 : Entry.FaultBegan.UNTIL_IT_ENDS);
-          script.work(3, 100);
+          script.beginFault(0, lie ? Reach.NOTHING : Reach.STORE);
+          script.pass(Duration.ofSeconds(10));
           script.endFault();
-          script.work(8, 200);
+          script.work(1, 100);
+          script.open().list("/d", 999, "e");
+        });
+  }
+
+  @Test
+  void aFaultOfOneServerStopsTheClockOnlyIfThereIsNoOther() {
+    assertCaught(
+        PROMPT_CLEANUP,
+        (script, lie) -> {
+          script.undisturbed();
+          ownEphemeral(script);
+          if (lie) {
+            script.openAt("other").create("/other", "c", 3);
+          }
+          script.beginFault(0, Reach.servers(List.of(Script.SERVER)));
+          script.pass(Duration.ofSeconds(10));
+          script.endFault();
+          script.work(1, 100);
+          script.open().list("/d", 999, "e");
+        });
+  }
+
+  @Test
+  void serversStayHungLongAfterTheStoreIsBack() {
+    assertCaught(
+        PROMPT_CLEANUP,
+        (script, lie) -> {
+          script.undisturbed();
+          ownEphemeral(script);
+          script.beginFault(0, Reach.STORE);
+          script.pass(Duration.ofSeconds(lie ? 1 : 20));
+          script.endFault();
+          script.pass(Duration.ofSeconds(lie ? 20 : 1));
+          script.work(1, 100);
+          script.open().list("/d", 999, "e");
+        });
+  }
+
+  @Test
+  void aStoreMayTakeLongerToRestartOnSlowDisks() {
+    assertCaught(
+        PROMPT_CLEANUP,
+        (script, lie) -> {
+          script.undisturbed();
+          ownEphemeral(script);
+          if (!lie) {
+            script.beginSlowDisks();
+          }
+          script.beginFault(0, Reach.STORE);
+          script.endFault();
+          script.pass(Duration.ofSeconds(14));
+          script.work(1, 100);
+          script.open().list("/d", 999, "e");
+        });
+  }
+
+  @Test
+  void onlyACutBetweenAClientAndItsServerHoldsUpItsLastFrame() {
+    for (Reach other :
+        List.of(
+            Reach.STORE,
+            Reach.servers(List.of(Script.SERVER)),
+            new Reach(false, List.of("other"), true))) {
+      assertCaught(
+          PROMPT_CLEANUP,
+          (script, lie) -> {
+            Peer owner = ownEphemeral(script);
+            script.beginFault(
+                Entry.FaultBegan.UNTIL_IT_ENDS,
+                lie ? other : new Reach(false, List.of(Script.SERVER), true));
+            owner.send(Step.read(OpCode.EXISTS, "/d", false));
+            script.work(3, 100);
+            script.endFault();
+            script.work(8, 200);
+            script.open().list("/d", 999, "e");
+          });
+    }
+  }
+
+  @Test
+  void aFrameThatWasAnsweredWasNotHeldUp() {
+    assertCaught(
+        PROMPT_CLEANUP,
+        (script, lie) -> {
+          script.beginFault(Duration.ofSeconds(10).toNanos(), Reach.EVERYTHING);
+          Peer owner = ownEphemeral(script);
+          if (!lie) {
+            owner.send(Step.read(OpCode.EXISTS, "/d", false));
+          }
+          script.work(10, 100);
           script.open().list("/d", 999, "e");
         });
   }

@@ -88,11 +88,42 @@ class TreePromisesTest {
   }
 
   /** Neither is answered. The client that is returned has seen the second. */
+  @Test
+  void aSetThatNamesTheRightVersionIsLostBeforeALaterWrite() {
+    assertCaught(
+        ORDERED,
+        (script, lie) -> sendTwoSets(script, lie ? 0 : 1).read("/n", 6, "a", stat(1, 1, 0)));
+  }
+
+  @Test
+  void aDeleteIsLostBeforeALaterWrite() {
+    assertCaught(
+        ORDERED,
+        (script, lie) ->
+            sendBeforeASet(script, Step.delete("/n", lie ? 0 : 1))
+                .read("/n", 6, "a", stat(1, 1, 0)));
+  }
+
+  @Test
+  void aCreateIsLostBeforeALaterWrite() {
+    assertCaught(
+        ORDERED,
+        (script, lie) -> {
+          Peer b = sendBeforeASet(script, Step.create("/n/c", "c", Step.PERSISTENT));
+          b.write("/n", "e", lie ? stat(1, 7, 1) : new Stat(1, 7, 0, 0, 1, 1, 0, 0, 1, 1, 3));
+          b.list("/n", 7, lie ? new String[0] : new String[] {"c"});
+        });
+  }
+
   private static Peer sendTwoSets(Script script, int firstVersion) {
+    return sendBeforeASet(script, Step.setData("/n", "c", firstVersion));
+  }
+
+  private static Peer sendBeforeASet(Script script, Step first) {
     Peer a = script.open();
     a.create("/n", "a", 1);
     a.create("/m", "b", 2);
-    a.send(Step.setData("/n", "c", firstVersion));
+    a.send(first);
     a.send(set("/m", "d"));
     Peer b = script.open();
     b.read("/m", 5, "d", stat(2, 4, 1));
@@ -229,9 +260,11 @@ class TreePromisesTest {
   void aSavedHistoryReadsBackUpToItsTornEnd() throws IOException {
     Script script = new Script();
     script.open().create("/n", "a", 1);
-    script.beginFault(7);
+    script.undisturbed();
+    script.beginFault(7, new Reach(false, List.of("a:1", "b:2"), true));
+    script.beginSlowDisks();
     script.endFault();
-    script.entries.add(new Entry.Closed(99, 0));
+    script.entries.add(new Entry.Closed(99, 0, true));
     script.calm();
     script.open();
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();

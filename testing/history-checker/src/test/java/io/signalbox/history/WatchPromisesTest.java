@@ -11,6 +11,7 @@ import static io.signalbox.protocol.EventType.DELETED;
 import io.signalbox.history.Script.Peer;
 import io.signalbox.protocol.EventType;
 import io.signalbox.protocol.OpCode;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -146,6 +147,20 @@ class WatchPromisesTest {
             watcher.hears(CREATED, "/n", 2);
           }
           script.work(6, 100);
+          watcher.ping();
+        });
+  }
+
+  @Test
+  void faultsFromOutsideExcuseALateEventNoLongerThanTheyFreezeANode() {
+    assertCaught(
+        EVENT_FIRST,
+        (script, lie) -> {
+          script.beginFault(Duration.ofSeconds(10).toNanos(), Reach.EVERYTHING);
+          Peer watcher = script.open();
+          watcher.watchMissing("/n", 1);
+          script.open().create("/n", "a", 2);
+          script.work(lie ? 16 : 14, 100);
           watcher.ping();
         });
   }

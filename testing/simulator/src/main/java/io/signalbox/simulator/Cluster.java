@@ -74,6 +74,11 @@ final class Cluster {
         .pauseForATimeout(world.dice().among(servers));
   }
 
+  /** The names of the nodes, and of the clients' host. */
+  List<String> hosts() {
+    return Stream.concat(Stream.of(CLIENTS), machines().stream().map(it -> it.name)).toList();
+  }
+
   /** Those that there are now. */
   private List<Machine> machines() {
     return Stream.<Machine>concat(backend.machines().stream(), servers.stream()).toList();

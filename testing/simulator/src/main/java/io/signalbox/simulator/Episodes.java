@@ -1,15 +1,17 @@
 package io.signalbox.simulator;
 
 import io.signalbox.history.Entry;
+import io.signalbox.history.Reach;
 import io.signalbox.history.Recorder;
+import io.signalbox.runtime.Address;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Records each fault in the history from its beginning to its end, and knows when all are over. */
 final class Episodes {
-  /** For a fault that keeps heartbeats on their way to the store, which puts off an expiry. */
-  static final long HOLDS_HEARTBEATS = Entry.FaultBegan.UNTIL_IT_ENDS;
+  /** For a fault that keeps messages on their way for as long as it lasts. */
+  static final long HOLDS_MESSAGES = Entry.FaultBegan.UNTIL_IT_ENDS;
 
   /** TCP notices that a fault is over only when it next retransmits. */
   private static final Duration RETRANSMISSION = Duration.ofMillis(200);
@@ -25,27 +27,39 @@ final class Episodes {
     this.recorder = recorder;
   }
 
+  /** What a fault of these hosts, or of the links between them, touches. */
+  static Reach reachOf(List<String> hosts) {
+    return new Reach(
+        hosts.stream().anyMatch(host -> host.startsWith("store-")),
+        hosts.stream()
+            .filter(host -> host.startsWith("server-"))
+            .map(host -> new Address(host, ServerMachine.CLIENT_PORT).toString())
+            .toList(),
+        hosts.contains(Cluster.CLIENTS));
+  }
+
   /** Records a fault that begins now and lasts from a moment to longer than any session. */
-  void begin(String kind, String victim, long maxHoldNanos, Runnable undo) {
-    begin(kind, victim, maxHoldNanos, world.dice().millis(10, 12_000), RETRANSMISSION, undo);
+  void begin(String kind, String victim, Reach reach, long maxHoldNanos, Runnable undo) {
+    begin(kind, victim, reach, maxHoldNanos, world.dice().millis(10, 12_000), RETRANSMISSION, undo);
   }
 
   /**
    * Records a fault that begins now.
    *
-   * @param aftermath how long after the undoing the fault can still hold a heartbeat
+   * @param aftermath how long after the undoing the fault can still hold a message
    * @return its name in the history
    */
   String begin(
       String kind,
       String victim,
+      Reach reach,
       long maxHoldNanos,
       Duration duration,
       Duration aftermath,
       Runnable undo) {
     String what = "#" + ++begun + " " + kind + " " + victim;
     world.counters().count("fault: " + kind);
-    recorder.faultBegan(what, maxHoldNanos);
+    recorder.faultBegan(what, maxHoldNanos, reach);
     open++;
     world
         .simulation()

@@ -2,9 +2,11 @@ package io.signalbox.simulator;
 
 import io.signalbox.fakes.Simulation;
 import io.signalbox.fakes.Simulation.SimulatedLoop;
+import io.signalbox.history.Reach;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -49,6 +51,10 @@ abstract class Machine {
 
   final Simulation.Process process() {
     return process;
+  }
+
+  final Reach reach() {
+    return Episodes.reachOf(List.of(name));
   }
 
   final Loop newLoop() {

@@ -1,12 +1,12 @@
 package io.signalbox.simulator;
 
-import static io.signalbox.simulator.Episodes.HOLDS_HEARTBEATS;
+import static io.signalbox.simulator.Episodes.HOLDS_MESSAGES;
 
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Limits;
 import io.signalbox.contract.Store;
 import io.signalbox.fakes.ModelStore;
-import io.signalbox.history.Entry;
+import io.signalbox.history.Reach;
 import io.signalbox.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,7 +86,8 @@ final class ModelBackend implements Backend {
         episodes.begin(
             "partial outage",
             ofReads ? "of reads" : "of writes",
-            HOLDS_HEARTBEATS,
+            Reach.STORE,
+            HOLDS_MESSAGES,
             world.dice().millis(2000, 12_000),
             FAILURE_PAUSE,
             () -> {
@@ -100,8 +101,9 @@ final class ModelBackend implements Backend {
     Duration sync = world.dice().millis(300, 420);
     store.setSyncTime(sync);
     episodes.begin(
-        Entry.FaultBegan.SLOW_DISKS + " of the model",
+        "slow syncs",
         "of " + sync.toMillis() + " ms",
+        Reach.NOTHING,
         0,
         world.dice().millis(10_000, 25_000),
         sync.multipliedBy(2),
@@ -115,6 +117,7 @@ final class ModelBackend implements Backend {
     episodes.begin(
         "cut from store",
         host,
+        Episodes.reachOf(List.of(host)),
         0,
         world.dice().millis(200, 10_000),
         FAILURE_PAUSE,
@@ -134,6 +137,7 @@ final class ModelBackend implements Backend {
   private void begin(
       Episodes episodes, String kind, String victim, Duration lateness, Runnable undo) {
     Duration duration = world.dice().millis(200, 10_000);
-    episodes.begin(kind, victim, HOLDS_HEARTBEATS, duration, FAILURE_PAUSE.plus(lateness), undo);
+    episodes.begin(
+        kind, victim, Reach.STORE, HOLDS_MESSAGES, duration, FAILURE_PAUSE.plus(lateness), undo);
   }
 }

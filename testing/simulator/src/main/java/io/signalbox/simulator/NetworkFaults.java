@@ -1,8 +1,9 @@
 package io.signalbox.simulator;
 
-import static io.signalbox.simulator.Episodes.HOLDS_HEARTBEATS;
+import static io.signalbox.simulator.Episodes.HOLDS_MESSAGES;
 
 import io.signalbox.fakes.Simulation;
+import io.signalbox.history.Reach;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,7 +70,8 @@ record NetworkFaults(World world, Episodes episodes, Supplier<List<Machine>> nod
     episodes.begin(
         kind,
         victims.toString(),
-        HOLDS_HEARTBEATS,
+        Episodes.reachOf(nodeHosts()),
+        HOLDS_MESSAGES,
         world.dice().millis(500, 4000),
         Duration.ofMillis(500),
         () -> {
@@ -93,6 +95,7 @@ record NetworkFaults(World world, Episodes episodes, Supplier<List<Machine>> nod
   }
 
   private void cut(String kind, List<String> from, List<String> to, boolean oneWay) {
+    Reach reach = Episodes.reachOf(Stream.concat(from.stream(), to.stream()).toList());
     for (String one : from) {
       for (String other : to) {
         if (oneWay) {
@@ -105,7 +108,8 @@ record NetworkFaults(World world, Episodes episodes, Supplier<List<Machine>> nod
     episodes.begin(
         kind,
         from + " to " + to,
-        HOLDS_HEARTBEATS,
+        reach,
+        HOLDS_MESSAGES,
         () -> from.forEach(one -> to.forEach(other -> world.network().heal(one, other))));
   }
 
@@ -118,7 +122,8 @@ record NetworkFaults(World world, Episodes episodes, Supplier<List<Machine>> nod
           .simulation()
           .after(duration.dividedBy(times), () -> world.network().reset(victim, anyHost()));
     }
-    episodes.begin("reset", victim, 0, duration, Duration.ZERO, () -> {});
+    episodes.begin(
+        "reset", victim, Episodes.reachOf(nodeHosts()), 0, duration, Duration.ZERO, () -> {});
   }
 
   private void delay() {
@@ -127,7 +132,8 @@ record NetworkFaults(World world, Episodes episodes, Supplier<List<Machine>> nod
     episodes.begin(
         "delay",
         "of up to " + delay.toMillis() + " ms",
-        HOLDS_HEARTBEATS,
+        Reach.EVERYTHING,
+        HOLDS_MESSAGES,
         world.dice().millis(100, 4000),
         delay,
         () -> world.setNetworkDelay(world.shape().maxNetworkDelay()));

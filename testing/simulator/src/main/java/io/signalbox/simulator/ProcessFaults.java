@@ -1,5 +1,6 @@
 package io.signalbox.simulator;
 
+import io.signalbox.history.Reach;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,6 +27,7 @@ record ProcessFaults(World world, Episodes episodes, Supplier<List<? extends Mac
     episodes.begin(
         kind,
         machine.name,
+        machine.reach(),
         0,
         () -> {
           beforeStart.run();
@@ -85,7 +87,8 @@ record ProcessFaults(World world, Episodes episodes, Supplier<List<? extends Mac
     episodes.begin(
         kind,
         victims.stream().map(machine -> machine.name).collect(Collectors.joining(" ")),
-        Episodes.HOLDS_HEARTBEATS,
+        Episodes.reachOf(victims.stream().map(machine -> machine.name).toList()),
+        Episodes.HOLDS_MESSAGES,
         () -> {
           for (Machine machine : victims) {
             world.network().heal(machine.name);
@@ -100,7 +103,8 @@ record ProcessFaults(World world, Episodes episodes, Supplier<List<? extends Mac
     episodes.begin(
         "pause",
         machine.name,
-        machine instanceof ServerMachine ? 0 : Episodes.HOLDS_HEARTBEATS,
+        machine.reach(),
+        machine instanceof ServerMachine ? 0 : Episodes.HOLDS_MESSAGES,
         () -> {
           machine.process().resume();
           machine.claimed = false;
@@ -115,6 +119,7 @@ record ProcessFaults(World world, Episodes episodes, Supplier<List<? extends Mac
       episodes.begin(
           "pause for a timeout",
           server.name,
+          server.reach(),
           0,
           world.shape().sessionTimeout(),
           Duration.ZERO,
@@ -140,7 +145,8 @@ record ProcessFaults(World world, Episodes episodes, Supplier<List<? extends Mac
           episodes.begin(
               "hung loop",
               machine.name,
-              Episodes.HOLDS_HEARTBEATS,
+              machine.reach(),
+              Episodes.HOLDS_MESSAGES,
               duration,
               Duration.ZERO,
               () -> machine.claimed = false);
@@ -154,7 +160,8 @@ record ProcessFaults(World world, Episodes episodes, Supplier<List<? extends Mac
     episodes.begin(
         "overload",
         machine.name,
-        Episodes.HOLDS_HEARTBEATS,
+        machine.reach(),
+        Episodes.HOLDS_MESSAGES,
         world.dice().millis(500, 8000),
         Duration.ZERO,
         () -> machine.stepTime = Duration.ZERO);
@@ -172,6 +179,7 @@ record ProcessFaults(World world, Episodes episodes, Supplier<List<? extends Mac
               episodes.begin(
                   "blackout",
                   machine.name,
+                  machine.reach(),
                   0,
                   world.dice().millis(10, 2000),
                   Duration.ZERO,
@@ -187,6 +195,7 @@ record ProcessFaults(World world, Episodes episodes, Supplier<List<? extends Mac
   private void jumpClock() {
     Machine machine = world.dice().among(machines.get());
     machine.jumpClock();
-    episodes.begin("clock jump", machine.name, 0, Duration.ZERO, Duration.ZERO, () -> {});
+    episodes.begin(
+        "clock jump", machine.name, Reach.NOTHING, 0, Duration.ZERO, Duration.ZERO, () -> {});
   }
 }

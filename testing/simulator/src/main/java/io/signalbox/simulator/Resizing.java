@@ -1,5 +1,6 @@
 package io.signalbox.simulator;
 
+import io.signalbox.history.Reach;
 import io.signalbox.store.StoreStatus;
 import io.signalbox.store.layout.Layout;
 import io.signalbox.store.layout.Planner;
@@ -106,6 +107,7 @@ final class Resizing {
     episodes.begin(
         "replace",
         victim.name,
+        victim.reach(),
         0,
         world.dice().millis(5000, 25_000),
         Duration.ofMillis(200),
@@ -168,6 +170,6 @@ final class Resizing {
   }
 
   private void note(String kind, StoreMachine machine) {
-    episodes.begin(kind, machine.name, 0, Duration.ZERO, Duration.ZERO, () -> {});
+    episodes.begin(kind, machine.name, Reach.NOTHING, 0, Duration.ZERO, Duration.ZERO, () -> {});
   }
 }

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
  */
 public record Result(
     long seed,
+    boolean withPileups,
     String shape,
     List<Failure> failures,
     SortedMap<String, Long> counters,
@@ -49,6 +50,8 @@ public record Result(
     failures.stream().limit(SHOWN_FAILURES).forEach(each -> text.append(each).append("\n"));
     Failure first = failures.getFirst();
     text.append("\n").append(trace.leadingTo(first.nanos(), first.evidence()));
-    return text.append("\nFor all of it: bin/signalbox simulate --trace --seed " + seed).toString();
+    return text.append("\nFor all of it: bin/signalbox simulate --trace --seed " + seed)
+        .append(withPileups ? " --pile-ups" : "")
+        .toString();
   }
 }

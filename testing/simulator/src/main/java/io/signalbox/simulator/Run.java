@@ -36,6 +36,7 @@ public final class Run {
   private static final long MAX_TASKS = 30_000_000;
 
   private final long seed;
+  private final boolean withPileups;
   private final World world;
   private final Cluster cluster;
   private final Loop loop;
@@ -47,12 +48,14 @@ public final class Run {
   private boolean striking;
   private boolean finished;
 
-  private Run(long seed) {
+  private Run(long seed, boolean withPileups) {
+    this.withPileups = withPileups;
     this.seed = seed;
-    world = World.of(seed);
+    world = World.of(seed, Duration.ofSeconds(withPileups ? 20 : 6));
     cluster = new Cluster(world);
     loop = world.simulation().newProcess().newLoop();
     Recorder recorder = new Recorder(loop, trace);
+    recorder.undisturbed();
     episodes = new Episodes(world, recorder);
     Shape shape = world.shape();
     Load load =
@@ -69,7 +72,12 @@ public final class Run {
   }
 
   public static Result of(long seed) {
-    return new Run(seed).run();
+    return new Run(seed, false).run();
+  }
+
+  /** Another run than the plain one of that seed: see {@link Pileups}. Timeouts are longer too. */
+  public static Result withPileups(long seed) {
+    return new Run(seed, true).run();
   }
 
   private Result run() {
@@ -90,7 +98,8 @@ public final class Run {
     world.counters().add("simulated tasks", world.simulation().taskCount());
     world.counters().add("simulated seconds", world.simulation().nowNanos() / 1_000_000_000);
     failures.sort(Comparator.comparingLong(Failure::nanos));
-    return new Result(seed, world.shape().toString(), failures, world.counters().toMap(), trace);
+    return new Result(
+        seed, withPileups, world.shape().toString(), failures, world.counters().toMap(), trace);
   }
 
   private void play() {
@@ -103,8 +112,14 @@ public final class Run {
             world, cluster.servers(), evidence -> fail(Promise.ORDERED.toString(), evidence));
     striking = true;
     strikeLater(chooseFaults());
+    if (withPileups) {
+      pileUpLater(new Pileups(world, episodes, cluster, workload, loop));
+    }
     runUntil(() -> false, world.shape().timeUnderFaults());
     striking = false;
+    if (withPileups) {
+      runUntil(() -> false, Pileups.ONSET);
+    }
     await(() -> episodes.areOver() && cluster.isLeftAlone(), "a node stopped taking steps");
 
     impatient.stop();
@@ -164,6 +179,17 @@ public final class Run {
               loop.schedule(world.dice().millis(100, 1500), this::loseRack);
             }
             strikeLater(faults);
+          }
+        });
+  }
+
+  private void pileUpLater(Pileups pileups) {
+    loop.schedule(
+        world.dice().millis(1000, 20_000),
+        () -> {
+          if (striking) {
+            pileups.strike();
+            pileUpLater(pileups);
           }
         });
   }

@@ -3,6 +3,7 @@ package io.signalbox.simulator;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.signalbox.contract.Store;
 import io.signalbox.fakes.InterceptedNetwork;
+import io.signalbox.history.Reach;
 import io.signalbox.protocol.Call;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Link;
@@ -126,7 +127,13 @@ final class ServerMachine extends Machine {
   private void beginHolding(Episodes episodes, String kind, Runnable undo) {
     Duration duration = world.dice().millis(1000, 12_000);
     episodes.begin(
-        kind, name, Episodes.HOLDS_HEARTBEATS, duration, Duration.ofMillis(MAX_HOLD_MILLIS), undo);
+        kind,
+        name,
+        reach(),
+        Episodes.HOLDS_MESSAGES,
+        duration,
+        Duration.ofMillis(MAX_HOLD_MILLIS),
+        undo);
   }
 
   /**
@@ -135,7 +142,7 @@ final class ServerMachine extends Machine {
    */
   void repeatBatches(Episodes episodes) {
     repeating = true;
-    episodes.begin("repeated batches", name, 0, () -> repeating = false);
+    episodes.begin("repeated batches", name, Reach.NOTHING, 0, () -> repeating = false);
   }
 
   private void repeat(Link peer, ByteBuffer frame) {

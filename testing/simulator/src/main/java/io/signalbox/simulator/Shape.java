@@ -33,12 +33,12 @@ record Shape(
     Duration maxNetworkDelay,
     int stallOdds) {
 
-  static Shape draw(Dice dice) {
+  static Shape draw(Dice dice, Duration maxSessionTimeout) {
     int storeNodes = dice.among(List.of(0, 0, 0, 0, 1, 3, 3, 3, 3, 3, 4, 5, 5, 6));
     // A few short runs are busy enough for large group commits and queues. The rest see more
     // faults.
     boolean busy = dice.oneIn(4);
-    Duration sessionTimeout = dice.millis(1000, 6000);
+    Duration sessionTimeout = dice.millis(1000, (int) maxSessionTimeout.toMillis());
     return new Shape(
         storeNodes,
         storeNodes >= 5 && !dice.oneIn(3) ? 5 : 3,

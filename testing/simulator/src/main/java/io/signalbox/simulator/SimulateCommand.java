@@ -37,6 +37,13 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--keep-going", description = "Go on after a seed has failed.")
   private boolean keepGoing;
 
+  @Option(
+      names = "--pile-ups",
+      description =
+          "Also let unequal slow disks, stuck and narrow connections, backlogs, reconnects and lost"
+              + " racks come together.")
+  private boolean withPileups;
+
   @Spec private CommandSpec spec;
 
   private final Coverage coverage = new Coverage();
@@ -76,7 +83,7 @@ public final class SimulateCommand implements Callable<Integer> {
     for (long seed; !shouldStop() && (seed = next.getAndIncrement()) <= last; ) {
       // So that a thread dump, or an error that ends the thread, names the seed.
       Thread.currentThread().setName("seed " + seed);
-      report(Run.of(seed), isOnlySeed);
+      report(withPileups ? Run.withPileups(seed) : Run.of(seed), isOnlySeed);
     }
   }
 

@@ -1,7 +1,7 @@
 package io.signalbox.simulator;
 
 import io.signalbox.fakes.SimulatedDisk;
-import io.signalbox.history.Entry;
+import io.signalbox.history.Reach;
 import io.signalbox.runtime.SlowSender;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,7 +33,7 @@ record SlowFaults(
                 slowSender(
                     "packet loss", new SlowSender(Duration.ZERO, world.dice().scaled(1, 10)))));
     if (!storeNodes.isEmpty()) {
-      faults.add(new Fault(Entry.FaultBegan.SLOW_DISKS, this::slowDisks));
+      faults.add(new Fault("slow disks", this::slowDisks));
     }
     return faults;
   }
@@ -53,12 +53,13 @@ record SlowFaults(
     List<SimulatedDisk> disks = victims.stream().map(victim -> victim.disk).toList();
     disks.forEach(disk -> disk.setSyncTime(world.simulation(), delay));
     begin(
-        Entry.FaultBegan.SLOW_DISKS,
+        "slow disks",
         victims.stream().map(victim -> victim.name).toList() + " by " + delay.toMillis() + " ms",
         () -> disks.forEach(disk -> disk.setSyncTime(world.simulation(), Duration.ZERO)));
   }
 
   private void begin(String kind, String victim, Runnable undo) {
-    episodes.begin(kind, victim, 0, world.dice().millis(1000, 20_000), AFTERMATH, undo);
+    episodes.begin(
+        kind, victim, Reach.NOTHING, 0, world.dice().millis(1000, 20_000), AFTERMATH, undo);
   }
 }

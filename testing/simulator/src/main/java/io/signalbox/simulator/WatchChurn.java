@@ -2,6 +2,7 @@ package io.signalbox.simulator;
 
 import io.signalbox.history.Frames;
 import io.signalbox.history.PersistentWatch;
+import io.signalbox.history.Reach;
 import io.signalbox.history.Request;
 import io.signalbox.history.Step;
 import io.signalbox.runtime.Address;
@@ -39,7 +40,8 @@ final class WatchChurn {
       setChurning(true);
       loop.execute(this::sendStranger);
       Duration duration = world.dice().millis(8000, 16_000);
-      episodes.begin("watch churn", "", 0, duration, Duration.ZERO, () -> setChurning(false));
+      episodes.begin(
+          "watch churn", "", Reach.NOTHING, 0, duration, Duration.ZERO, () -> setChurning(false));
     }
   }
 

@@ -7,9 +7,9 @@ import java.time.Duration;
 /** What all the parts of one run share. */
 record World(
     Simulation simulation, SimulatedNetwork network, Dice dice, Shape shape, Counters counters) {
-  static World of(long seed) {
+  static World of(long seed, Duration maxSessionTimeout) {
     Simulation simulation = new Simulation(seed);
-    return of(simulation, Shape.draw(new Dice(simulation.random())));
+    return of(simulation, Shape.draw(new Dice(simulation.random()), maxSessionTimeout));
   }
 
   static World of(Simulation simulation, Shape shape) {

@@ -11,13 +11,14 @@ import org.junit.jupiter.api.Test;
 /** The fixed set of seeds. */
 class SeedsTest {
   private static final int FIRST_SEEDS = 120;
+  private static final int PILE_UP_SEEDS = 12;
 
   /**
    * Every seed that ever failed: journal/simulator.md says why. Any change to the code changes what
    * a seed does, so each bug has a scripted test of its own as well.
    */
   private static final long[] ONCE_FAILED = {
-    6, 61, 72, 372, 385, 839, 6932, 8034, 12652, 13400, 29620
+    6, 61, 72, 372, 385, 839, 1565, 2521, 3750, 6932, 8034, 12652, 13400, 29620, 3011029, 3640640
   };
 
   private static final List<String> RARE_PATHS =
@@ -46,9 +47,9 @@ class SeedsTest {
           "fault: repeated batches",
           "fault: replace",
           "fault: shrink",
-          "fault: slow-disks",
+          "fault: slow disks",
           "fault: slow link",
-          "fault: slow-disks of the model",
+          "fault: slow syncs",
           "fault: torn step",
           "fault: unknown and late",
           "fault: unknown but committed",
@@ -108,12 +109,27 @@ class SeedsTest {
   }
 
   @Test
+  void everyPromiseIsKeptWhenTroublesPileUp() {
+    Coverage coverage = new Coverage();
+    LongStream.rangeClosed(1, PILE_UP_SEEDS)
+        .forEach(seed -> coverage.add(pass(Run.withPileups(seed))));
+
+    assertThat(
+            List.of(
+                "unequal disks", "stuck connection", "narrow connection", "backlog", "reconnects"))
+        .allSatisfy(name -> assertThat(coverage.times("fault: " + name)).as(name).isPositive());
+  }
+
+  @Test
   void everySeedThatEverFailedPasses() {
     LongStream.of(ONCE_FAILED).forEach(SeedsTest::pass);
   }
 
   private static Result pass(long seed) {
-    Result result = Run.of(seed);
+    return pass(Run.of(seed));
+  }
+
+  private static Result pass(Result result) {
     assertThat(result.passed()).withFailMessage(result::explanation).isTrue();
     return result;
   }

@@ -27,25 +27,27 @@ public final class Checker implements Consumer<Entry> {
 
   public Verdict verdict() {
     Timeline timeline = new Timeline(transcript);
+    Excuses excuses = new Excuses(transcript);
     Writes writes = new Writes(transcript, timeline, verdict);
     Tree tree = new Tree(transcript, writes, verdict);
-    Lifetimes lifetimes = new Lifetimes(transcript, timeline, verdict);
+    Lifetimes lifetimes = new Lifetimes(transcript, timeline, excuses, verdict);
     Causes causes = new Causes(tree.doubts, lifetimes, verdict);
     for (Node node : tree.nodes()) {
       new Replay(node, tree.doubts, causes, lifetimes, verdict).run();
     }
     causes.findForEveryChange();
-    new Reapings(tree, timeline, lifetimes, verdict).check();
+    new Reapings(tree, timeline, excuses, lifetimes, verdict).check();
     for (Node node : tree.nodes()) {
       new ChildCounters(node, verdict).check();
     }
-    Guards guards = new Guards(transcript, tree, verdict);
+    Guards guards = new Guards(transcript, tree, timeline, verdict);
     for (Session session : transcript.sessions()) {
-      new Deliveries(session, tree, guards, timeline, verdict).check();
+      new Deliveries(session, tree, guards, timeline, excuses, verdict).check();
       lifetimes.check(session);
     }
-    transcript.connections().forEach(new Gaps(tree, writes, guards, verdict)::check);
+    transcript.connections().forEach(new Gaps(transcript, tree, writes, guards, verdict)::check);
     new RealTime(transcript, timeline, verdict).check();
+    new Service(transcript, excuses, verdict).check();
     new Locks(transcript, verdict).check();
     guards.check();
     return verdict;

@@ -24,12 +24,24 @@ final class Connection {
   ConnectRequest handshake;
   long handshakeNanos;
   boolean handshakeAnswered;
+  long lastReceivedNanos;
+  long closedNanos = Session.NEVER;
+  boolean wasDropped;
 
   /** Null unless the handshake succeeded. */
   Session session;
 
   Connection(Entry.Opened opened) {
     this.opened = opened;
+  }
+
+  /** When the call that was sent at this time was answered, or {@link Session#NEVER}. */
+  long answeredNanos(long sentNanos) {
+    int index = Search.firstAbove(calls, call -> call.sentNanos, sentNanos) - 1;
+    Call call = index < 0 ? null : calls.get(index);
+    return call != null && call.sentNanos == sentNanos && call.reply != null
+        ? call.answeredNanos
+        : Session.NEVER;
   }
 
   @Override

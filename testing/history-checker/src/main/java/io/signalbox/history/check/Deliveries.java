@@ -31,6 +31,7 @@ final class Deliveries {
   private final Tree tree;
   private final Guards guards;
   private final Timeline timeline;
+  private final Excuses excuses;
   private final Verdict verdict;
   private final Map<Watch, Held> held = new LinkedHashMap<>();
   private final PriorityQueue<Held> byDueZxid =
@@ -53,11 +54,18 @@ final class Deliveries {
   private long lastAnsweredNanos;
   private int eventsSinceReply;
 
-  Deliveries(Session session, Tree tree, Guards guards, Timeline timeline, Verdict verdict) {
+  Deliveries(
+      Session session,
+      Tree tree,
+      Guards guards,
+      Timeline timeline,
+      Excuses excuses,
+      Verdict verdict) {
     this.session = session;
     this.tree = tree;
     this.guards = guards;
     this.timeline = timeline;
+    this.excuses = excuses;
     this.verdict = verdict;
     this.persistent = new PersistentDeliveries(tree, guards, verdict);
   }
@@ -177,9 +185,8 @@ final class Deliveries {
   }
 
   private boolean isOverdue(long owedNanos, Call ping) {
-    return owedNanos < ping.sentNanos
-        && timeline.workingNanos(timeline.heldUntilNanos(owedNanos, ping.sentNanos), ping.sentNanos)
-            > IDLE_DELIVERY_NANOS;
+    long fromNanos = excuses.deliveredByNanos(connection, Math.min(owedNanos, ping.sentNanos));
+    return excuses.servingNanos(connection, fromNanos, ping.sentNanos) > IDLE_DELIVERY_NANOS;
   }
 
   /** Events wait their turn among the replies, so a request that starves holds them up. */

@@ -7,11 +7,14 @@ import io.signalbox.history.check.Node.Change;
 import io.signalbox.history.check.Tree.Firing;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.OpCode;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The promise <i>access</i>: a request is refused exactly if the ACL at its zxid names a user as
@@ -27,15 +30,20 @@ final class Guards {
 
   private final Transcript transcript;
   private final Tree tree;
+  private final Timeline timeline;
   private final Verdict verdict;
 
   /** The ACLs that were acknowledged, by path and zxid. */
   private final Map<String, NavigableMap<Long, Guard>> guards = new HashMap<>();
 
-  Guards(Transcript transcript, Tree tree, Verdict verdict) {
+  /** The ACLs that may have been set besides. */
+  private final List<Writes.Unanswered> unanswered = new ArrayList<>();
+
+  Guards(Transcript transcript, Tree tree, Timeline timeline, Verdict verdict) {
     this.transcript = transcript;
     this.tree = tree;
     this.verdict = verdict;
+    this.timeline = timeline;
     transcript.calls.stream()
         .filter(call -> call.request.op() == OpCode.SET_ACL)
         .forEach(this::add);
@@ -56,11 +64,31 @@ final class Guards {
       return false;
     }
     Change change = firing.change();
-    Guard guard = isByRequest(change) ? guardAt(firing.path(), change.zxid()) : null;
-    if (guard == null || guard.user == null) {
-      return guard == null;
+    return usersInQuestion(firing.path(), change)
+        .anyMatch(user -> mayBeStranger(connection, user, change));
+  }
+
+  /** Those for whom the path may have been reserved when the change's events were decided. */
+  private Stream<String> usersInQuestion(String path, Change change) {
+    NavigableMap<Long, Guard> known = guards.get(path);
+    if (isByRequest(change) && guardAt(path, change.zxid()) instanceof Guard guard) {
+      return Stream.ofNullable(guard.user);
     }
-    long loginNanos = connection.loginNanos.getOrDefault(guard.user, Session.NEVER);
+    // A cleanup may go by any ACL that the node had while it was under way.
+    long fromZxid = isByRequest(change) ? known.floorKey(change.zxid()) : 0;
+    return Stream.concat(
+            known.subMap(fromZxid, true, change.zxid(), true).values().stream().map(Guard::user),
+            unanswered.stream()
+                .filter(it -> it.call().floorZxid < change.zxid() && it.latestZxid() >= fromZxid)
+                .map(it -> it.call().request.steps().getFirst())
+                .filter(step -> step.path().equals(path))
+                .map(Step::data))
+        .filter(Objects::nonNull)
+        .distinct();
+  }
+
+  private static boolean mayBeStranger(Connection connection, String user, Change change) {
+    long loginNanos = connection.loginNanos.getOrDefault(user, Session.NEVER);
     // A login counts for certain once a request that followed it has been answered.
     List<Call> calls = connection.calls;
     return calls
@@ -98,7 +126,19 @@ final class Guards {
     var known = guards.computeIfAbsent(step.path(), _ -> new TreeMap<>(Map.of(0L, Guard.FIRST)));
     if (call.isPlaced() && call.reply.isOk()) {
       known.put(call.reply.zxid(), new Guard(step.data(), call.reply.first().stat().getAversion()));
+    } else if (!call.isPlaced()) {
+      unanswered.add(new Writes.Unanswered(call, latestZxidOf(call)));
     }
+  }
+
+  /** An unanswered write precedes all that its session did after sending it. */
+  private long latestZxidOf(Call write) {
+    return write.session().connections.stream()
+        .flatMap(connection -> connection.calls.stream())
+        .filter(call -> call.sentNanos > write.sentNanos && call.isPlaced())
+        .findFirst()
+        .map(call -> call.reply.zxid())
+        .orElseGet(() -> timeline.zxidCeilingAt(write.session().knownEndedNanos()));
   }
 
   private void checkSteps(Call call) {

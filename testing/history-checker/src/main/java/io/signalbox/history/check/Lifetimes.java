@@ -3,21 +3,23 @@ package io.signalbox.history.check;
 import io.signalbox.history.check.Node.Change;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The promises about sessions: <i>no-early-expiry</i>, <i>prompt-cleanup</i> and <i>final</i>. */
 final class Lifetimes {
   private static final long CLEANUP_NANOS = Duration.ofSeconds(5).toNanos();
 
-  /** A server may write a request's heartbeat this long after it, and a fault may catch that. */
-  private static final long HEARTBEAT_LAG_NANOS = Duration.ofSeconds(2).toNanos();
-
   private final Timeline timeline;
+  private final Excuses excuses;
   private final Verdict verdict;
   private final Map<Long, Session> sessions = new HashMap<>();
 
-  Lifetimes(Transcript transcript, Timeline timeline, Verdict verdict) {
+  Lifetimes(Transcript transcript, Timeline timeline, Excuses excuses, Verdict verdict) {
     this.timeline = timeline;
+    this.excuses = excuses;
     this.verdict = verdict;
     transcript.sessions().forEach(session -> sessions.put(session.id, session));
   }
@@ -55,7 +57,7 @@ final class Lifetimes {
       return true;
     }
     boolean mayHaveExpired = nanos >= session.leaseEndNanos();
-    long silentNanos = timeline.agingNanos(lastHeartbeatNanos(session, nanos), nanos);
+    long silentNanos = excuses.agingNanos(lastHeartbeatNanos(session, nanos), nanos);
     // If nobody looked until after the deadline, the node's absence proves nothing.
     if (mayHaveExpired && silentNanos <= session.timeoutNanos + CLEANUP_NANOS) {
       verdict.exercised(Promise.PROMPT_CLEANUP);
@@ -86,38 +88,58 @@ final class Lifetimes {
       return;
     }
     long allowedNanos = owner.timeoutNanos + CLEANUP_NANOS;
-    Longs sent = owner.sentNanos;
-    int count = sent.countUpTo(sighting.sentNanos);
-    for (int i = Math.max(0, sent.countUpTo(createdNanos) - 1); i < count; i++) {
-      long fromNanos = sent.get(i);
-      long toNanos = i + 1 < count ? sent.get(i + 1) : sighting.sentNanos;
+    List<Session.Frame> sent = owner.frames;
+    int count = Search.firstAbove(sent, Session.Frame::sentNanos, sighting.sentNanos);
+    int first = Math.max(0, Search.firstAbove(sent, Session.Frame::sentNanos, createdNanos) - 1);
+    for (int i = first; i < count; i++) {
+      long fromNanos = sent.get(i).sentNanos();
+      long toNanos = i + 1 < count ? sent.get(i + 1).sentNanos() : sighting.sentNanos;
       if (toNanos - fromNanos <= allowedNanos) {
         continue;
       }
-      long heartbeatNanos = timeline.heldUntilNanos(fromNanos, fromNanos + HEARTBEAT_LAG_NANOS);
-      long silentNanos = timeline.agingNanos(Math.min(heartbeatNanos, toNanos), toNanos);
-      if (silentNanos > allowedNanos) {
-        verdict.violated(
-            Promise.PROMPT_CLEANUP,
-            toNanos,
-            "%s found %s, though %s had been silent from %s, for %s with a working store%s; its timeout is %s"
-                .formatted(
-                    sighting,
-                    path,
-                    owner,
-                    Verdict.seconds(fromNanos),
-                    Verdict.seconds(silentNanos),
-                    i + 1 < count ? ", before it spoke again" : "",
-                    Verdict.seconds(owner.timeoutNanos)));
-        return;
+      long heartbeatNanos = deliveredByNanos(sent.subList(0, i + 1));
+      long silentNanos = excuses.agingNanos(Math.min(heartbeatNanos, toNanos), toNanos);
+      if (silentNanos > owner.timeoutNanos + 2_000_000_000L)
+        if (silentNanos > allowedNanos) {
+          verdict.violated(
+              Promise.PROMPT_CLEANUP,
+              toNanos,
+              "%s found %s, though %s had been silent from %s, for %s with a working store%s; its timeout is %s"
+                  .formatted(
+                      sighting,
+                      path,
+                      owner,
+                      Verdict.seconds(fromNanos),
+                      Verdict.seconds(silentNanos),
+                      i + 1 < count ? ", before it spoke again" : "",
+                      Verdict.seconds(owner.timeoutNanos)));
+          return;
+        }
+    }
+  }
+
+  /** A heartbeat counts from when its frame reached a server, whatever befalls it after that. */
+  private long deliveredByNanos(List<Session.Frame> frames) {
+    long latestNanos = frames.getLast().sentNanos();
+    Set<Connection> seen = new HashSet<>();
+    for (Session.Frame frame : frames.reversed()) {
+      Connection connection = frame.connection();
+      if (seen.add(connection)) {
+        latestNanos =
+            Math.max(
+                latestNanos,
+                Math.min(
+                    connection.answeredNanos(frame.sentNanos()),
+                    excuses.deliveredByNanos(connection, frame.sentNanos())));
       }
     }
+    return latestNanos;
   }
 
   private void checkNoEarlyExpiry(Session session) {
     long toldNanos = session.toldExpiredNanos;
     long heartbeatNanos = lastHeartbeatNanos(session, toldNanos);
-    long silentNanos = toldNanos - heartbeatNanos - timeline.outageNanos(heartbeatNanos, toldNanos);
+    long silentNanos = toldNanos - heartbeatNanos - excuses.outageNanos(heartbeatNanos, toldNanos);
     if (silentNanos < session.timeoutNanos) {
       verdict.violated(
           Promise.NO_EARLY_EXPIRY,

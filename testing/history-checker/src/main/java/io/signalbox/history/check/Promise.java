@@ -2,7 +2,7 @@ package io.signalbox.history.check;
 
 import java.util.Locale;
 
-/** The ten promises, two things that follow from them, and ACLs. Each says what exercises it. */
+/** The ten promises, what follows from them, and ACLs. Each says what exercises it. */
 public enum Promise {
   DURABLE("writes acknowledged before a node fault"),
   ATOMIC("multis refused or left unanswered"),
@@ -16,6 +16,7 @@ public enum Promise {
   FRESH("reads sent during a node fault"),
   LOCK_EXCLUSION("locks that changed hands"),
   RECOVERY("clients served after the faults"),
+  SERVICE("requests answered in a run with faults"),
   ACCESS("requests that an ACL had to refuse");
 
   private final String cases;

@@ -9,8 +9,6 @@ final class RealTime {
   /** Ample for a client to give up on a dead connection, and for the store to elect leaders. */
   private static final long RECOVERY_NANOS = Duration.ofSeconds(30).toNanos();
 
-  private static final long SLOW_NANOS = Duration.ofSeconds(1).toNanos();
-
   private final Transcript transcript;
   private final Timeline timeline;
   private final Verdict verdict;
@@ -23,7 +21,6 @@ final class RealTime {
 
   void check() {
     transcript.calls.forEach(this::checkFresh);
-    transcript.connections().forEach(this::countSlowRequests);
     if (transcript.calmNanos != Session.NEVER) {
       checkRecovery();
     }
@@ -44,20 +41,6 @@ final class RealTime {
           Promise.FRESH,
           call.answeredNanos,
           call + " was sent after a client had seen zxid " + call.floorZxid);
-    }
-  }
-
-  /** No promise bounds latency, but a request that starves among others is worth knowing of. */
-  private void countSlowRequests(Connection connection) {
-    long turnNanos = 0;
-    for (Call call : connection.calls) {
-      if (call.isPlaced()) {
-        turnNanos = Math.max(turnNanos, call.sentNanos);
-        if (timeline.workingNanos(turnNanos, call.answeredNanos) > SLOW_NANOS) {
-          verdict.count("requests that took over 1 s while others were served");
-        }
-        turnNanos = call.answeredNanos;
-      }
     }
   }
 

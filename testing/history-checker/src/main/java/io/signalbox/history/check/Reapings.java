@@ -21,12 +21,14 @@ final class Reapings {
 
   private final Tree tree;
   private final Timeline timeline;
+  private final Excuses excuses;
   private final Lifetimes lifetimes;
   private final Verdict verdict;
 
-  Reapings(Tree tree, Timeline timeline, Lifetimes lifetimes, Verdict verdict) {
+  Reapings(Tree tree, Timeline timeline, Excuses excuses, Lifetimes lifetimes, Verdict verdict) {
     this.tree = tree;
     this.timeline = timeline;
+    this.excuses = excuses;
     this.lifetimes = lifetimes;
     this.verdict = verdict;
   }
@@ -97,8 +99,7 @@ final class Reapings {
     long changedNanos = timeline.committedByNanos(Math.max(stat.getMzxid(), stat.getPzxid()));
     if (changedNanos < seenNanos) {
       long idleNanos =
-          timeline.agingNanos(
-              Math.min(seenNanos, timeline.heldUntilNanos(changedNanos, changedNanos)), seenNanos);
+          excuses.agingNanos(Math.min(seenNanos, excuses.heldUntilNanos(changedNanos)), seenNanos);
       if (idleNanos > ttlNanos(node.perishable) + ALLOWED_NANOS) {
         verdict.violated(
             Promise.PROMPT_CLEANUP,

@@ -12,8 +12,11 @@ final class Session {
   /** Those whose handshake succeeded, in order. */
   final List<Connection> connections = new ArrayList<>();
 
-  /** When it sent anything at all, answered or not. */
-  final Longs sentNanos = new Longs();
+  /** Every connection that asked to resume it, in order. */
+  final List<Connection> attempts = new ArrayList<>();
+
+  /** All that it sent, answered or not, in order. */
+  final List<Frame> frames = new ArrayList<>();
 
   /** When it sent what was then answered as a live session's. Each is a sure heartbeat. */
   final Longs honouredNanos = new Longs();
@@ -44,4 +47,6 @@ final class Session {
   public String toString() {
     return "session 0x%x of client %d".formatted(id, connections.getFirst().opened.client());
   }
+
+  record Frame(long sentNanos, Connection connection) {}
 }

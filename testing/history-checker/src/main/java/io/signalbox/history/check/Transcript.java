@@ -27,6 +27,7 @@ final class Transcript {
   final List<Connection.Notice> notices = new ArrayList<>();
   final List<Fault> faults = new ArrayList<>();
   final Set<String> outages = new HashSet<>();
+  boolean isUndisturbed;
   long calmNanos = Session.NEVER;
 
   private final Verdict verdict;
@@ -52,7 +53,8 @@ final class Transcript {
       case Entry.Opened opened -> connections.put(opened.connection(), new Connection(opened));
       case Entry.Sent sent -> onSent(connections.get(sent.connection()), sent);
       case Entry.Received received -> onReceived(connections.get(received.connection()), received);
-      case Entry.Closed _ -> verdict.count("connections ended");
+      case Entry.Closed closed -> onClosed(connections.get(closed.connection()), closed);
+      case Entry.Undisturbed _ -> isUndisturbed = true;
       case Entry.FaultBegan began -> {
         faults.add(new Fault(began));
         openFaults.put(began.what(), faults.getLast());
@@ -63,13 +65,20 @@ final class Transcript {
     }
   }
 
+  private void onClosed(Connection connection, Entry.Closed closed) {
+    connection.closedNanos = closed.nanos();
+    connection.wasDropped = closed.wasDropped();
+    verdict.count("connections ended");
+  }
+
   private void onSent(Connection connection, Entry.Sent sent) {
     if (connection.handshake == null) {
       connection.handshake = Frames.handshake(sent.frame());
       connection.handshakeNanos = sent.nanos();
       Session resumed = sessions.get(connection.handshake.getSessionId());
       if (resumed != null) {
-        resumed.sentNanos.add(sent.nanos());
+        resumed.attempts.add(connection);
+        resumed.frames.add(new Session.Frame(sent.nanos(), connection));
       }
       return;
     }
@@ -79,7 +88,7 @@ final class Transcript {
     }
     if (xid == Frame.AUTH_XID) {
       connection.loginNanos.putIfAbsent(Frames.user(sent.frame()), sent.nanos());
-      connection.session.sentNanos.add(sent.nanos());
+      connection.session.frames.add(new Session.Frame(sent.nanos(), connection));
       return;
     }
     Call call = new Call(connection, xid, Frames.request(sent.frame()), sent.nanos(), highestZxid);
@@ -87,7 +96,7 @@ final class Transcript {
     connection.calls.add(call);
     (xid == Frame.PING_XID ? connection.awaitingPong : connection.awaitingReply).add(call);
     Session session = connection.session;
-    session.sentNanos.add(sent.nanos());
+    session.frames.add(new Session.Frame(sent.nanos(), connection));
     if (call.request.op() == OpCode.CLOSE_SESSION) {
       session.closeSentNanos = Math.min(session.closeSentNanos, sent.nanos());
     }
@@ -95,6 +104,7 @@ final class Transcript {
 
   private void onReceived(Connection connection, Entry.Received received) {
     byte[] frame = received.frame();
+    connection.lastReceivedNanos = received.nanos();
     try {
       if (!connection.handshakeAnswered) {
         onWelcome(connection, Frames.welcome(frame), received.nanos());
@@ -135,7 +145,7 @@ final class Transcript {
         Math.min(session.timeoutNanos, TimeUnit.MILLISECONDS.toNanos(welcome.getTimeOut()));
     session.honouredNanos.add(connection.handshakeNanos);
     if (askedId == 0) {
-      session.sentNanos.add(nanos);
+      session.frames.add(new Session.Frame(nanos, connection));
       verdict.count("sessions");
     }
   }
@@ -182,6 +192,10 @@ final class Transcript {
 
     Fault(Entry.FaultBegan began) {
       this.began = began;
+    }
+
+    Spans.Span span() {
+      return new Spans.Span(began.nanos(), endNanos);
     }
   }
 }

@@ -170,7 +170,7 @@ final class Tap implements Network {
 
     @Override
     public void onClosed() {
-      recorder.closed(number);
+      recorder.closed(number, !closedForClient);
       link = null;
       if (!isDeaf()) {
         close();

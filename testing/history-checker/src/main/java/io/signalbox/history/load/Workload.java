@@ -26,6 +26,7 @@ public final class Workload {
 
   private static final int MAX_FRAMES_BEFORE_HARM = 12;
   private static final int MAX_RUSH_CREATES = 30;
+  private static final int BACKLOG_MOVES = 30;
   private static final Duration TICK = Duration.ofMillis(2);
 
   /** They are kept rare because the history holds every byte. */
@@ -97,6 +98,18 @@ public final class Workload {
   public void rush() {
     int creates = 1 + random.nextInt(MAX_RUSH_CREATES);
     actors.forEach(actor -> actor.rush(creates));
+  }
+
+  /** Has every client send as much as it may have outstanding, all at once. */
+  public void buildBacklog() {
+    for (int i = 0; i < BACKLOG_MOVES; i++) {
+      actors.forEach(Actor::move);
+    }
+  }
+
+  /** Makes all clients reconnect at once, as the restart of a proxy does. */
+  public void cutEveryConnection() {
+    actors.forEach(actor -> actor.tap().harmNow(Harm.CUT, Duration.ZERO));
   }
 
   /**

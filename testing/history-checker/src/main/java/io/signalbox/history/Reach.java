@@ -1,0 +1,29 @@
+package io.signalbox.history;
+
+import java.util.List;
+
+/**
+ * What a fault touches. It excuses nothing elsewhere.
+ *
+ * @param store whether it may keep the store, or a part of it, from committing
+ * @param servers as clients name them, or {@link #EVERY_SERVER}
+ * @param clients whether it lies between those servers and their clients, where a frame that is
+ *     held up looks new when it arrives
+ */
+public record Reach(boolean store, List<String> servers, boolean clients) {
+  public static final String EVERY_SERVER = "*";
+
+  /** That of a fault which only slows things down, within what the promises allow for. */
+  public static final Reach NOTHING = new Reach(false, List.of(), false);
+
+  public static final Reach STORE = new Reach(true, List.of(), false);
+  public static final Reach EVERYTHING = new Reach(true, List.of(EVERY_SERVER), true);
+
+  public static Reach servers(List<String> servers) {
+    return new Reach(false, servers, false);
+  }
+
+  public boolean touches(String server) {
+    return servers.contains(server) || servers.contains(EVERY_SERVER);
+  }
+}

@@ -1,0 +1,172 @@
+package io.signalbox.history.check;
+
+import io.signalbox.history.Entry;
+import io.signalbox.history.Reach;
+import io.signalbox.history.check.Transcript.Fault;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * All the time that the checker does not hold against the cluster, and why.
+ *
+ * <p>A gap between acknowledged writes is an excuse only if a fault can have caused it. In a
+ * history that does not say that its machines are {@linkplain Entry.Undisturbed undisturbed} any
+ * long gap may have a cause which is not on record, such as a busy disk or a starved recorder.
+ */
+final class Excuses {
+  /** If no write is acknowledged for this long, it may be that none could be. */
+  private static final long STALL_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** A cleanup is promised for commits of up to this long. */
+  private static final long SLOW_COMMIT_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** What a session may age at either end of an outage, before servers can know of it. */
+  private static final long OUTAGE_EDGE_NANOS = Duration.ofMillis(750).toNanos();
+
+  /** For nodes to find each other and to elect leaders, once a fault has been undone. */
+  private static final long RECOVERY_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** The store's recovery takes some twenty syncs, and each of those may take half a second. */
+  private static final long SLOW_RECOVERY_NANOS = Duration.ofSeconds(15).toNanos();
+
+  private final Transcript transcript;
+  private final List<Fault> outages;
+
+  /** When the clock by which sessions age may have stood still. */
+  private final Spans clockStops;
+
+  /** For each server, when it may have been unable to serve. */
+  private final Map<String, Spans> stalls = new HashMap<>();
+
+  Excuses(Transcript transcript) {
+    this.transcript = transcript;
+    outages =
+        transcript.faults.stream()
+            .filter(it -> transcript.outages.contains(it.began.what()))
+            .toList();
+    Longs acknowledgedNanos = new Longs();
+    Map<String, Longs> byServer = new HashMap<>();
+    transcript.connections().forEach(it -> byServer.putIfAbsent(it.opened.server(), new Longs()));
+    for (Call call : transcript.calls) {
+      if (call.isAcknowledgedWrite()) {
+        acknowledgedNanos.add(call.answeredNanos);
+        byServer.get(call.connection.opened.server()).add(call.answeredNanos);
+      }
+    }
+    Spans storeDown = under(fault -> fault.reach().store());
+    Spans allServersDown = Spans.ALWAYS;
+    for (Map.Entry<String, Longs> server : byServer.entrySet()) {
+      Spans down = under(fault -> fault.reach().touches(server.getKey()));
+      // A backup is on record as the reads of a server that takes no writes.
+      allServersDown = server.getValue().size() == 0 ? allServersDown : allServersDown.and(down);
+      Spans gaps = Spans.gaps(server.getValue(), STALL_NANOS);
+      stalls.put(
+          server.getKey(),
+          (transcript.isUndisturbed ? gaps.and(storeDown.or(down)) : gaps)
+              .or(under(fault -> surelyStalls(fault, server.getKey()))));
+    }
+    Spans gaps = Spans.gaps(acknowledgedNanos, STALL_NANOS);
+    Spans stops =
+        transcript.isUndisturbed
+            ? gaps.and(storeDown.or(allServersDown))
+            : gaps.and(under(fault -> !fault.reach().equals(Reach.NOTHING)))
+                .or(Spans.gaps(acknowledgedNanos, SLOW_COMMIT_NANOS));
+    // Some writes may get through an outage of a part of the store, but nothing ages then.
+    clockStops = stops.or(Spans.of(outages.stream().map(Fault::span)));
+  }
+
+  /** The time between two moments in which the expiry clock surely ran. */
+  long agingNanos(long fromNanos, long toNanos) {
+    return clockStops.nanosOutside(fromNanos, toNanos);
+  }
+
+  /** The time between two moments in which nothing kept a connection's server from serving. */
+  long servingNanos(Connection connection, long fromNanos, long toNanos) {
+    return stalls.get(connection.opened.server()).nanosOutside(fromNanos, toNanos);
+  }
+
+  /**
+   * For each server, when it may rightly take a frame for no sign of life: while it is away, and
+   * for as long again, since old frames may still be arriving.
+   */
+  Map<String, Spans> deafness() {
+    Map<String, Spans> deafness = new HashMap<>();
+    stalls.forEach(
+        (server, spans) ->
+            deafness.put(
+                server,
+                Spans.of(
+                    spans.or(under(fault -> fault.reach().touches(server))).stream()
+                        .map(span -> span.prolonged(span.nanos())))));
+    return deafness;
+  }
+
+  /**
+   * The latest that a frame can have reached a connection's server, if it was sent at this time.
+   */
+  long deliveredByNanos(Connection connection, long sentNanos) {
+    long latestNanos = sentNanos;
+    // They are in the order of their beginnings, so one may hand a frame on to the next.
+    for (Fault fault : transcript.faults) {
+      Reach reach = fault.began.reach();
+      if (reach.clients()
+          && reach.touches(connection.opened.server())
+          && fault.began.nanos() <= latestNanos + STALL_NANOS
+          && fault.endNanos > latestNanos) {
+        latestNanos =
+            Math.max(latestNanos, Math.min(fault.endNanos, sentNanos + fault.began.maxHoldNanos()));
+      }
+    }
+    return latestNanos;
+  }
+
+  /** The latest that work which a server began at this time can have been held up until. */
+  long heldUntilNanos(long nanos) {
+    long latestNanos = nanos;
+    for (Fault fault : transcript.faults) {
+      if (fault.began.nanos() <= nanos) {
+        latestNanos =
+            Math.max(latestNanos, Math.min(fault.endNanos, nanos + fault.began.maxHoldNanos()));
+      }
+    }
+    return latestNanos;
+  }
+
+  /** The time between two moments in which the store was surely out. Outages do not overlap. */
+  long outageNanos(long fromNanos, long toNanos) {
+    long nanos = 0;
+    for (Fault outage : outages) {
+      long firstNanos = Math.max(fromNanos, outage.began.nanos() + OUTAGE_EDGE_NANOS);
+      nanos += Math.max(0, Math.min(toNanos, outage.endNanos - OUTAGE_EDGE_NANOS) - firstNanos);
+    }
+    return nanos;
+  }
+
+  /** A pause or a cut can hold up one request for as long as it lasts, while others are served. */
+  private static boolean surelyStalls(Entry.FaultBegan fault, String server) {
+    return fault.maxHoldNanos() == Entry.FaultBegan.UNTIL_IT_ENDS
+        && (fault.reach().store() || fault.reach().touches(server));
+  }
+
+  private Spans under(Predicate<Entry.FaultBegan> matters) {
+    return Spans.of(
+        transcript.faults.stream()
+            .filter(fault -> matters.test(fault.began))
+            .map(fault -> fault.span().prolonged(recoveryNanos(fault))));
+  }
+
+  private long recoveryNanos(Fault fault) {
+    boolean isSlowed =
+        fault.began.reach().store()
+            && transcript.faults.stream()
+                .filter(other -> other.began.reach().equals(Reach.NOTHING))
+                .anyMatch(
+                    other ->
+                        other.began.nanos() - RECOVERY_NANOS < fault.endNanos
+                            && fault.endNanos < other.endNanos);
+    return isSlowed ? SLOW_RECOVERY_NANOS : RECOVERY_NANOS;
+  }
+}

@@ -1,0 +1,169 @@
+package io.signalbox.history;
+
+import static io.signalbox.history.Entry.FaultBegan.UNTIL_IT_ENDS;
+import static io.signalbox.history.Script.set;
+import static io.signalbox.history.Twins.assertCaught;
+import static io.signalbox.history.check.Promise.SERVICE;
+
+import io.signalbox.history.Script.Peer;
+import io.signalbox.protocol.ErrorCode;
+import io.signalbox.protocol.OpCode;
+import java.time.Duration;
+import java.util.List;
+import org.apache.zookeeper.proto.CreateResponse;
+import org.junit.jupiter.api.Test;
+
+class ServiceTest {
+  private static final Step CREATE = Step.create("/n", "a", Step.PERSISTENT);
+
+  @Test
+  void aRequestStarvesAmongOthers() {
+    assertCaught(
+        SERVICE,
+        (script, lie) -> {
+          Peer client = script.open();
+          int xid = client.send(CREATE);
+          script.work(lie ? 11 : 9, 100);
+          client.answer(xid, 999, new CreateResponse("/n"));
+        });
+  }
+
+  @Test
+  void aRequestIsNeverAnsweredThoughPingsAre() {
+    assertCaught(
+        SERVICE,
+        (script, lie) -> {
+          Peer client = script.open();
+          client.send(CREATE);
+          script.work(11, 100);
+          if (lie) {
+            client.ping();
+          }
+        });
+  }
+
+  @Test
+  void onlyAFaultOfItsOwnServerExcusesAWait() {
+    assertCaught(
+        SERVICE,
+        (script, lie) -> {
+          Peer client = script.open();
+          int xid = client.send(CREATE);
+          script.beginFault(UNTIL_IT_ENDS, Reach.servers(List.of(lie ? "other" : Script.SERVER)));
+          script.work(11, 100);
+          client.answer(xid, 999, new CreateResponse("/n"));
+        });
+  }
+
+  @Test
+  void aServerHangsForNoReason() {
+    assertCaught(
+        SERVICE,
+        (script, lie) -> {
+          if (lie) {
+            script.undisturbed();
+          }
+          Peer client = script.open();
+          int xid = client.send(CREATE);
+          script.pass(Duration.ofSeconds(11));
+          client.answer(xid, 1, new CreateResponse("/n"));
+        });
+  }
+
+  @Test
+  void aRequestFailsWithASystemError() {
+    assertCaught(
+        SERVICE,
+        (script, lie) ->
+            script
+                .open()
+                .isRefused(
+                    set("/n", "a"), 1, lie ? ErrorCode.MARSHALLING_ERROR : ErrorCode.NO_NODE));
+  }
+
+  @Test
+  void aServerAnswersThatTheConnectionIsLostAndServesOn() {
+    assertCaught(
+        SERVICE,
+        (script, lie) -> {
+          Peer client = script.open();
+          client.isRefused(set("/n", "a"), 1, ErrorCode.CONNECTION_LOSS);
+          if (!lie) {
+            client.reconnect(1);
+          }
+          client.miss("/n", 1);
+        });
+  }
+
+  @Test
+  void aLiveClientIsNeverAnsweredAndExpires() {
+    assertCaught(
+        SERVICE,
+        (script, lie) -> {
+          Peer client = script.open();
+          script.work(3, 100);
+          client.send(Step.read(OpCode.EXISTS, "/n", false));
+          script.work(lie ? 3 : 5, 200);
+          client.isToldExpired();
+        });
+  }
+
+  @Test
+  void aClientThatSpeaksTooLateMayExpire() {
+    assertCaught(
+        SERVICE,
+        (script, lie) -> {
+          Peer client = script.open();
+          script.work(Duration.ofMillis(lie ? 3_400 : 3_600), 100);
+          client.knock();
+          script.work(3, 200);
+          client.isToldExpired();
+        });
+  }
+
+  @Test
+  void aClientIsTurnedAwayAndExpires() {
+    assertCaught(
+        SERVICE,
+        (script, lie) -> {
+          Peer client = script.open();
+          script.work(3, 100);
+          client.knock();
+          client.loseConnection(lie);
+          script.work(3, 200);
+          client.isToldExpired();
+        });
+  }
+
+  @Test
+  void aServerThatIsStoppingMayTurnAClientAway() {
+    assertCaught(
+        SERVICE,
+        (script, lie) -> {
+          Peer client = script.open();
+          script.beginFault(0, Reach.servers(List.of(lie ? "other" : Script.SERVER)));
+          script.work(3, 100);
+          client.knock();
+          client.loseConnection(true);
+          script.work(3, 200);
+          client.isToldExpired();
+        });
+  }
+
+  @Test
+  void aStallOfABusyMachineMayCostASession() {
+    assertCaught(
+        SERVICE,
+        (script, lie) -> {
+          if (lie) {
+            script.undisturbed();
+          }
+          Peer client = script.open();
+          script.work(3, 100);
+          client.knock();
+          script.pass(Duration.ofSeconds(1));
+          script.work(2, 200);
+          client.isToldExpired();
+        });
+  }
+}
