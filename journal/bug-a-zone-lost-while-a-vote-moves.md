@@ -2,18 +2,21 @@
 
 2027-01-05 · current
 
-**This is still open.**
+**How it showed.** A voter was removed, and its vote passed to another node of its zone. If that zone was lost in the second or two between the two steps, the store did not serve until one of those nodes was back. Nothing was lost.
 
-**How it shows.** A voter is removed, and its vote passes to another node of its zone. If that zone is lost in the second or two between the two steps, the store does not serve until one of those nodes is back. Nothing is lost.
+**Cause.** Voters changed one at a time, adding first. So that zone then had two of four, and the other two were no majority.
 
-**Cause.** Voters change one at a time, adding first. So that zone then has two of four, and the other two are no majority.
+**Fix.** The two now share one vote for that time, which counts only when both agree (`Electorate`). That is Raft's joint consensus, for one seat: a quorum is a majority of the old voters and also of the new ones.
+Commits, elections, the leader's own check, clients' polls and `status` all ask that class. A rejoin already heard enough of each of several sets of voters, and is given both.
+From such a layout the leader steps only to the old voters or the new, whatever the plan is by then, since a majority of any others could miss the two with whole votes.
 
-**What we considered.** We built none of these.
+**Cost.** A mark in the list of voters, in format 0.3. Until an upgrade is confirmed, voters change as they did. Two votes now pass one after the other, in as many steps as before.
+
+**Not chosen.**
 
 - A detour through five voters begins with four too, and four voters in three zones always have two in one. Removing first leaves two, and then either of two zones is fatal.
 - A shorter pause between the steps makes it rarer, but does not end it.
-- Joint consensus would do, as would letting the two outside the zone count as a quorum while there are four. Either changes the rule in commits, elections, rejoins and clients' polls.
-  The layout must also say which change is under way, or a leader whose plan has changed could step to voters whose majority misses those two. That is a new form of every message that has a layout.
-  A mistake in such a rule [has lost writes before](closing-review-of-the-store.md), which is worse than this wait.
+- A casting vote for one of the four needs no mark, but that voter and the new one would miss a majority of the old three.
+- Telling the pair from the members' zones needs no mark either, but a zone or a plan can change between two layouts, and the quorums with it.
 
-**Test.** `ZoneTest.aZoneMayBeLostWhileAVotePassesBetweenTwoOfItsNodes`, which is expected to fail.
+**Tests.** `ZoneTest.anyZoneMayBeLostWhileAVotePassesBetweenTwoNodesOfOne`. For safety, `MembershipTrapsTest.aVoterWithAnOldDiskDoesNotTrustTheTwoThatShareAVote`, and cases in `VoterChangeTest`, `ReadIndexTest` and `RebalancingTest`.

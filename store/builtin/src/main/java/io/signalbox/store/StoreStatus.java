@@ -100,14 +100,8 @@ public final class StoreStatus {
       return -1;
     }
     Layout layout = layout();
-    List<Integer> voting = layout.voters().stream().filter(this::votes).toList();
-    // A leader can do without the links between its followers, but they need those to replace it.
-    int spare = Math.max(0, mostLinked(voting) - Layout.majority(layout.voters()));
-    // A server needs a majority of the voters for a fresh read, and each may lack another one.
-    IntPredicate someReach = node -> votes(node) && !says(node, Report.OUT_OF_REACH);
-    IntPredicate allReach = node -> votes(node) && !isOutOfReach(node);
-    spare = Math.min(spare, spare(layout.voters(), someReach));
-    spare = Math.min(spare, Math.max(0, spare(layout.voters(), allReach)));
+    int spare =
+        layout.electorate().voterSets().stream().mapToInt(this::spareVoters).min().orElseThrow();
     for (int partition = 0; partition < layout.partitions(); partition++) {
       int number = partition;
       List<Integer> replicas = layout.replicas(partition);
@@ -121,6 +115,17 @@ public final class StoreStatus {
     return spare;
   }
 
+  private int spareVoters(List<Integer> voters) {
+    List<Integer> voting = voters.stream().filter(this::votes).toList();
+    // A leader can do without the links between its followers, but they need those to replace it.
+    int spare = Math.max(0, mostLinked(voting) - Layout.majority(voters));
+    // A server needs a majority of the voters for a fresh read, and each may lack another one.
+    IntPredicate someReach = node -> votes(node) && !says(node, Report.OUT_OF_REACH);
+    IntPredicate allReach = node -> votes(node) && !isOutOfReach(node);
+    spare = Math.min(spare, spare(voters, someReach));
+    return Math.min(spare, Math.max(0, spare(voters, allReach)));
+  }
+
   /** The zones whose loss would stop the store, even if all the other nodes were well. */
   public List<String> fatalZones() {
     Layout layout = layout();
@@ -132,7 +137,7 @@ public final class StoreStatus {
         .filter(
             zone ->
                 Stream.concat(
-                        Stream.of(layout.voters()),
+                        layout.electorate().voterSets().stream(),
                         layout.placements().stream().map(Placement::replicas))
                     .anyMatch(
                         nodes ->

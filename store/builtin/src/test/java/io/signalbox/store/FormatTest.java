@@ -13,6 +13,7 @@ import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Release;
 import io.signalbox.store.disk.WriteAheadLog;
+import io.signalbox.store.layout.Electorate;
 import io.signalbox.store.layout.Layout;
 import io.signalbox.store.layout.Member;
 import io.signalbox.store.layout.Planner;
@@ -69,6 +70,8 @@ class FormatTest {
     }
     pinBundle();
     pinFiles();
+    Electorate joint = new Electorate(List.of(0, 1, 2)).sharing(0, 3);
+    pin("a shared vote", new RecordCodec<>(Electorate.class).encode(joint));
 
     if (Boolean.getBoolean("golden.rewrite")) {
       Files.write(GOLDEN, lines);

@@ -83,6 +83,34 @@ class MembershipTrapsTest {
     story.assertNothingLost();
   }
 
+  /** The two with whole votes commit alone, and the two that share one know of none of it. */
+  @Test
+  void aVoterWithAnOldDiskDoesNotTrustTheTwoThatShareAVote() {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    SimulatedCluster cluster = story.cluster;
+    story.write(5);
+    int added = cluster.add();
+    story.letPass(500);
+    int leader = story.leader();
+    int leaving = (leader + 1) % 3;
+    int forgetful = (leader + 2) % 3;
+    story.remove(leaving);
+    awaitVoters(story, 4);
+    story.letPass(200);
+    SimulatedDisk old = cluster.disks[forgetful].copy();
+
+    separate(cluster, List.of(leader, forgetful), List.of(leaving, added));
+    story.write(5);
+    assertThat(story.view().layout().electorate().sharers()).containsExactly(leaving, added);
+
+    assertNoWrongAnswerAfterOldDisk(story, forgetful, old, leader);
+
+    cluster.network.healAll();
+    story.letPass(5000);
+    story.write(5);
+    story.assertNothingLost();
+  }
+
   /**
    * The first and the third voter are a majority, and the second knows only of two voters. The data
    * still has one copy, so the last writes are gone, but the store must not go on without them.

@@ -17,7 +17,8 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Where a client in zone a sends its calls, when six nodes in three zones are equally near. */
 class ZoneTest {
@@ -84,23 +85,34 @@ class ZoneTest {
     story.assertNothingLost();
   }
 
-  @Test
-  @ExpectedToFail("that zone has two of four voters")
-  void aZoneMayBeLostWhileAVotePassesBetweenTwoOfItsNodes() {
-    Story story = new Story(new Shape(4, 3, 3, 0), Story.NO_CHECKPOINTS);
-    story.write(5);
-    story.remove(0);
-    for (int waited = 0; waited < 3000 && !story.view().layout().voters().contains(3); waited++) {
-      story.letPass(10);
-    }
-    story.letPass(100);
-    story.cluster.losePower(0);
-    story.cluster.losePower(3);
-    story.letPass(10_000);
+  /** The first node of the zone leaves, and so does a voter of the next if there are two moves. */
+  @ParameterizedTest
+  @CsvSource({"6, 3, 1", "6, 3, 2", "9, 5, 1"})
+  void anyZoneMayBeLostWhileAVotePassesBetweenTwoNodesOfOne(int nodes, int copies, int moves) {
+    for (int zone = 0; zone < 3; zone++) {
+      for (int millis : List.of(0, 500, 1000, 2000)) {
+        Story story = new Story(new Shape(nodes, copies, 3, 0), Story.NO_CHECKPOINTS);
+        story.write(5);
+        for (int node = 0; node < moves; node++) {
+          story.remove(node);
+          story.letPass(200);
+        }
+        for (int waited = 0; story.view().layout().voters().size() == copies; waited++) {
+          assertThat(waited).isLessThan(3000);
+          story.letPass(10);
+        }
+        assertThat(story.status().fatalZones()).isEmpty();
+        story.letPass(millis);
+        for (int node = zone; node < nodes; node += 3) {
+          story.cluster.losePower(node);
+        }
 
-    assertThat(story.tryFreshVersion()).isPresent();
-    story.write(5);
-    story.assertNothingLost();
+        story.write(5);
+        story.letPass(3000);
+        story.write(5);
+        story.assertNothingLost();
+      }
+    }
   }
 
   private void onSent(Link link, ByteBuffer frame) {

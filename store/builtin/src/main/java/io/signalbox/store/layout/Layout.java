@@ -17,7 +17,7 @@ import java.util.function.IntToLongFunction;
  * @param format the newest that any node or client may write: see {@link Release}
  * @param copies how many copies everything should have, once there are that many nodes
  * @param nextId the id of the next node to join
- * @param voters the nodes of which a majority must log an entry of the order log. All the other
+ * @param electorate the nodes of which a quorum must log an entry of the order log. All the other
  *     members follow that log as Raft's learners do.
  * @param placements by partition. The last one is of the partition that holds the broadcast groups.
  */
@@ -27,15 +27,27 @@ public record Layout(
     int copies,
     int nextId,
     List<Member> members,
-    List<Integer> voters,
+    Electorate electorate,
     List<Placement> placements) {
   /** Every node talks to every other, many times a second. */
   public static final int MAX_MEMBERS = 96;
 
   public Layout {
-    if (members.isEmpty() || voters.isEmpty() || placements.size() < 2) {
-      throw new IllegalArgumentException("a layout has members, voters and partitions");
+    if (members.isEmpty() || placements.size() < 2) {
+      throw new IllegalArgumentException("a layout has members and partitions");
     }
+  }
+
+  /** One in which every voter has a whole vote. */
+  public Layout(
+      long epoch,
+      int format,
+      int copies,
+      int nextId,
+      List<Member> members,
+      List<Integer> voters,
+      List<Placement> placements) {
+    this(epoch, format, copies, nextId, members, new Electorate(voters), placements);
   }
 
   /** How many of so many nodes are a majority. */
@@ -56,6 +68,10 @@ public record Layout(
   /** Stops the process if its release lacks this format. */
   public void requireSupportedFormat() {
     Release.CURRENT.require("the store", format);
+  }
+
+  public List<Integer> voters() {
+    return electorate.voters();
   }
 
   public int partitions() {
@@ -100,7 +116,7 @@ public record Layout(
 
   /** Whether the node votes, or has a part in any partition's placement. */
   public boolean needs(int node) {
-    return voters.contains(node) || placements.stream().anyMatch(each -> each.includes(node));
+    return voters().contains(node) || placements.stream().anyMatch(each -> each.includes(node));
   }
 
   /** Whether no other node has the data, or has begun to copy it. */
@@ -111,7 +127,7 @@ public record Layout(
   public Layout withMembers(List<Member> next) {
     int highest = next.stream().mapToInt(Member::id).max().orElseThrow();
     return new Layout(
-        epoch + 1, format, copies, Math.max(nextId, highest + 1), next, voters, placements);
+        epoch + 1, format, copies, Math.max(nextId, highest + 1), next, electorate, placements);
   }
 
   /**
@@ -130,24 +146,28 @@ public record Layout(
         copies,
         Math.max(nextId, lost.nextId),
         List.copyOf(next),
-        voters,
+        electorate,
         placements);
   }
 
   /** The same in the next epoch. */
   public Layout again() {
-    return withVoters(voters);
+    return withElectorate(electorate);
   }
 
   public Layout withVoters(List<Integer> next) {
+    return withElectorate(new Electorate(next));
+  }
+
+  public Layout withElectorate(Electorate next) {
     return new Layout(epoch + 1, format, copies, nextId, members, next, placements);
   }
 
   public Layout withPlacements(List<Placement> next) {
-    return new Layout(epoch + 1, format, copies, nextId, members, voters, next);
+    return new Layout(epoch + 1, format, copies, nextId, members, electorate, next);
   }
 
   public Layout withFormat(int next) {
-    return new Layout(epoch + 1, next, copies, nextId, members, voters, placements);
+    return new Layout(epoch + 1, next, copies, nextId, members, electorate, placements);
   }
 }

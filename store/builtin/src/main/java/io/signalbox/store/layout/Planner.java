@@ -41,7 +41,7 @@ public final class Planner {
             copies,
             members.size(),
             members,
-            nowhere.replicas(),
+            List.of(members.size()),
             Collections.nCopies(partitions + 1, nowhere));
     List<Placement> placements = replicas(blank).stream().map(Placement::on).toList();
     return new Layout(1, format, copies, members.size(), members, voters(blank), placements);

@@ -1,6 +1,5 @@
 package io.signalbox.store.order;
 
-import io.signalbox.store.layout.Layout;
 import io.signalbox.store.protocol.NodeContext;
 import io.signalbox.store.protocol.OrderMessage;
 import io.signalbox.store.protocol.Position;
@@ -302,9 +301,7 @@ final class Election {
   }
 
   private boolean isMajority(Set<Integer> others) {
-    long count =
-        voters().stream().filter(it -> it == context.self() || others.contains(it)).count();
-    return count >= Layout.majority(voters());
+    return log.layout().electorate().isQuorum(it -> it == context.self() || others.contains(it));
   }
 
   private int timeoutTicks() {

@@ -1,6 +1,7 @@
 package io.signalbox.store.order;
 
 import io.signalbox.runtime.Release;
+import io.signalbox.store.layout.Electorate;
 import io.signalbox.store.layout.Layout;
 import io.signalbox.store.layout.Member;
 import io.signalbox.store.layout.Placement;
@@ -11,6 +12,7 @@ import io.signalbox.store.protocol.Report;
 import io.signalbox.store.protocol.Rounds;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +23,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,7 +63,9 @@ final class Rebalancer {
   /** Whether the node is the only voter that still has to go. It cannot remove itself. */
   static boolean isToStopVoting(Layout layout, GossipView view, int node) {
     List<Integer> wanted = Planner.voters(layout, view::isSilent);
-    return !wanted.contains(node) && layout.voters().containsAll(wanted);
+    List<Integer> sharers = layout.electorate().sharers();
+    return !wanted.contains(node)
+        && (sharers.isEmpty() ? layout.voters().containsAll(wanted) : sharers.contains(node));
   }
 
   void remove(int node) {
@@ -181,25 +186,54 @@ final class Rebalancer {
     return new Member(member.id(), now.address(), now.zone(), member.holdsData(), member.leaving());
   }
 
-  /** One voter at a time, as Raft requires, and adding before removing. */
+  /** Each quorum of the next voters must meet each of the present ones, as Raft requires. */
   private Optional<Layout> changeVoters(Layout layout, List<Integer> wanted, GossipView view) {
-    Set<Integer> voters = new TreeSet<>(layout.voters());
     IntPredicate isOut = node -> !view.order(node).isJoined() || !isNearTheEnd(view, node);
-    if (voters.containsAll(wanted)) {
-      voters.stream()
-          .filter(node -> !wanted.contains(node) && node != self)
-          .min(Comparator.comparing(node -> !isOut.test(node)))
-          .ifPresent(voters::remove);
+    List<Integer> sharers = layout.electorate().sharers();
+    Optional<Electorate> next;
+    if (!sharers.isEmpty()) {
+      // Whatever the plan is by now: without any other voter, a majority could miss a quorum.
+      List<Integer> unwanted = except(sharers, wanted);
+      next = removeVoter(layout, unwanted.isEmpty() ? sharers : unwanted, isOut);
+    } else if (layout.voters().containsAll(wanted)) {
+      next = removeVoter(layout, except(layout.voters(), wanted), isOut);
     } else {
-      wanted.stream()
-          .filter(node -> !voters.contains(node) && !isOut.test(node))
-          .findFirst()
-          .ifPresent(voters::add);
+      next =
+          except(wanted, layout.voters()).stream()
+              .filter(isOut.negate()::test)
+              .findFirst()
+              .map(node -> addVoter(layout, wanted, node, isOut));
     }
-    List<Integer> next = List.copyOf(voters);
-    return next.equals(layout.voters()) || Planner.losesMajority(next, isOut)
-        ? Optional.empty()
-        : Optional.of(layout.withVoters(next));
+    return next.filter(it -> it.isQuorum(isOut.negate())).map(layout::withElectorate);
+  }
+
+  private Optional<Electorate> removeVoter(Layout layout, List<Integer> among, IntPredicate isOut) {
+    return among.stream()
+        .filter(node -> node != self)
+        .min(Comparator.comparing(node -> !isOut.test(node)))
+        .map(node -> new Electorate(layout.electorate().without(node)));
+  }
+
+  /** If it is to take another's place, it shares that one's vote, and best within its own zone. */
+  private static Electorate addVoter(
+      Layout layout, List<Integer> wanted, int node, IntPredicate isOut) {
+    List<Integer> voters = layout.voters();
+    if (layout.format() < Release.FORMAT_0_3 || voters.size() != layout.copies()) {
+      return new Electorate(Stream.concat(voters.stream(), Stream.of(node)).sorted().toList());
+    }
+    String zone = layout.member(node).orElseThrow().failureDomain();
+    Comparator<Integer> preference =
+        Comparator.comparing(it -> !layout.member(it).orElseThrow().failureDomain().equals(zone));
+    return layout
+        .electorate()
+        .sharing(
+            Collections.min(
+                except(voters, wanted), preference.thenComparing(it -> !isOut.test(it))),
+            node);
+  }
+
+  private static List<Integer> except(List<Integer> nodes, List<Integer> others) {
+    return nodes.stream().filter(node -> !others.contains(node)).toList();
   }
 
   private static boolean isNearTheEnd(GossipView view, int node) {

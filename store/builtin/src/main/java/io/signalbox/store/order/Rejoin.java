@@ -332,7 +332,10 @@ final class Rejoin {
   }
 
   private List<List<Integer>> ownVoterSets() {
-    return Stream.of(log.oldestLiveLayout(), log.layout()).map(Layout::voters).distinct().toList();
+    return Stream.of(log.oldestLiveLayout(), log.layout())
+        .flatMap(it -> it.electorate().voterSets().stream())
+        .distinct()
+        .toList();
   }
 
   private Stream<Integer> peers() {

@@ -2,6 +2,7 @@ package io.signalbox.store.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.store.layout.Electorate;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.Position;
 import java.util.ArrayList;
@@ -72,6 +73,19 @@ class ReadIndexTest {
     assertThat(given).isEmpty();
 
     readIndex.onAnswer(store.links.get(2), new Message.PollAnswer(1, 1, NEW, newVoters));
+    assertThat(given).containsExactly(NEW);
+  }
+
+  @Test
+  void aSharedVoteCountsOnlyWithBothAnswers() {
+    Electorate joint = new Electorate(ScriptedNodes.VOTERS).sharing(2, 3);
+    learnOfCommit(NEW);
+    ask();
+    readIndex.onAnswer(store.links.get(0), new Message.PollAnswer(1, 1, OLD, joint));
+    readIndex.onAnswer(store.links.get(2), new Message.PollAnswer(1, 1, OLD, joint));
+    assertThat(given).isEmpty();
+
+    readIndex.onAnswer(store.links.get(3), new Message.PollAnswer(1, 1, NEW, joint));
     assertThat(given).containsExactly(NEW);
   }
 

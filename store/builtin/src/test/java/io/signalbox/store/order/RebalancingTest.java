@@ -28,8 +28,8 @@ class RebalancingTest {
   private static final int VIEWS = 400;
 
   @Test
-  void votersChangeOneAtATimeAndAreAddedBeforeAnyIsRemoved() {
-    Layout first = layout(5, 1, 2);
+  void inTheOldFormatVotersChangeOneAtATimeAndAreAddedBeforeAnyIsRemoved() {
+    Layout first = layout(5, 1, 2).withFormat(Release.FORMAT_0_3 - 1);
     Layout second = step(first, Set.of()).orElseThrow();
     Layout third = step(second, Set.of()).orElseThrow();
     Layout fourth = step(third, Set.of()).orElseThrow();
@@ -37,6 +37,37 @@ class RebalancingTest {
     assertThat(second.voters()).containsExactly(0, 1, 2, 3);
     assertThat(third.voters()).containsExactly(0, 1, 2, 3, 4);
     assertThat(fourth.voters()).containsExactly(0, 2, 3, 4);
+  }
+
+  @Test
+  void votesPassOneAtATimeAndAreSharedMeanwhile() {
+    Layout first = step(layout(5, 1, 2), Set.of()).orElseThrow();
+    Layout second = step(first, Set.of()).orElseThrow();
+    Layout third = step(second, Set.of()).orElseThrow();
+    Layout fourth = step(third, Set.of()).orElseThrow();
+
+    assertThat(first.electorate().voterSets()).containsExactly(FIRST_THREE, List.of(0, 2, 3));
+    assertThat(second.voters()).containsExactly(0, 2, 3);
+    assertThat(third.electorate().voterSets()).containsExactly(List.of(0, 2, 3), List.of(0, 3, 4));
+    assertThat(fourth.voters()).containsExactly(0, 3, 4);
+  }
+
+  /** Nodes 0 and 2 are a quorum, which a majority of nodes 0, 1 and 3 need not meet. */
+  @Test
+  void aVoteStopsBeingSharedBeforeAnyOtherChangeEvenIfThePlanIsNowAnother() {
+    Layout layout = layout(4, 2);
+    Layout joint = layout.withElectorate(layout.electorate().sharing(1, 3));
+
+    assertThat(step(joint, Set.of()).orElseThrow().voters()).isIn(joint.electorate().voterSets());
+  }
+
+  @Test
+  void aLeaderThatSharesItsVoteHandsOverThoughAnotherVoteHasYetToPass() {
+    Layout joint = step(layout(5, 0, 1), Set.of()).orElseThrow();
+
+    assertThat(joint.electorate().sharers()).containsExactly(0, 3);
+    assertThat(Rebalancer.isToStopVoting(joint, view(joint, Set.of()), 0)).isTrue();
+    assertThat(Rebalancer.isToStopVoting(joint, view(joint, Set.of()), 1)).isFalse();
   }
 
   @Test

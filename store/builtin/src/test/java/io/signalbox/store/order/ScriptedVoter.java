@@ -5,6 +5,7 @@ import io.signalbox.fakes.Simulation;
 import io.signalbox.fakes.Simulation.SimulatedLoop;
 import io.signalbox.store.SimulatedCluster;
 import io.signalbox.store.disk.WriteAheadLog;
+import io.signalbox.store.layout.Electorate;
 import io.signalbox.store.layout.Layout;
 import io.signalbox.store.layout.Member;
 import io.signalbox.store.layout.Planner;
@@ -149,7 +150,11 @@ final class ScriptedVoter {
 
   /** Node 1, as the leader of term 1, sends a first entry that changes the voters. */
   void appendVoters(Integer... voters) {
-    Layout next = layout.withMembers(layoutOf(4).members()).withVoters(List.of(voters));
+    appendVoters(new Electorate(List.of(voters)));
+  }
+
+  void appendVoters(Electorate voters) {
+    Layout next = layout.withMembers(layoutOf(4).members()).withElectorate(voters);
     List<Entry> entries = List.of(Entry.of(new Position(1, 1), next));
     receive(1, new OrderMessage.Append(1, 0, true, Position.START, 0, entries));
   }

@@ -6,6 +6,8 @@ import io.signalbox.store.layout.Layout;
 import io.signalbox.store.protocol.OrderMessage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Raft's rules for changing the voters: chapter 4 of Ongaro's thesis, and its erratum. */
 class VoterChangeTest {
@@ -45,6 +47,28 @@ class VoterChangeTest {
 
     voter.receive(3, new OrderMessage.Synced(1, 1));
     assertThat(voter.commitRound()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 0", "3, 0"})
+  void halfOfASharedVoteDoesNotCount(int peer, long commitRound) {
+    voter.appendVoters(voter.layout.electorate().sharing(2, 3));
+    voter.receive(peer, new OrderMessage.Synced(1, 1));
+    assertThat(voter.commitRound()).isEqualTo(commitRound);
+
+    voter.receive(2, new OrderMessage.Synced(1, 1));
+    voter.receive(3, new OrderMessage.Synced(1, 1));
+    assertThat(voter.commitRound()).isEqualTo(1);
+  }
+
+  @Test
+  void aCandidateWithHalfAVoteNeedsTheOtherHalfOrEveryWholeOne() {
+    voter.appendVoters(voter.layout.electorate().sharing(0, 3));
+    voter.grantPreVotes(1);
+    assertThat(voter.sentTo(1, OrderMessage.AskVote.class)).isEmpty();
+
+    voter.grantPreVotes(1, 3);
+    assertThat(voter.sentTo(1, OrderMessage.AskVote.class)).isNotEmpty();
   }
 
   /** The change may have committed elsewhere, and a client must then ask the new voters. */
