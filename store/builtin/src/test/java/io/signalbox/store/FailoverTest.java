@@ -2,10 +2,14 @@ package io.signalbox.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Transaction;
 import io.signalbox.runtime.SlowSender;
+import io.signalbox.store.order.Rehearsal;
+import io.signalbox.store.protocol.StoreTuning;
 import io.signalbox.storechecker.Client;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -91,6 +95,26 @@ class FailoverTest {
         story.assertNothingLost();
       }
     }
+  }
+
+  /** Virtual time does not count it, but to get memory has taken a real leader 200 ms. */
+  @Test
+  void aNewLeaderHasItsTablesAlready() {
+    Story story = new Story(3, StoreTuning.small(StoreTuning.MAX_CONFLICT_BUCKETS, 1 << 20, 0));
+    story.write(1);
+    story.cluster.losePower(story.leader());
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    story.write(1);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(25 << 20);
+  }
+
+  /** If it stopped short, a node would link the rest of the leader's code during a failover. */
+  @Test
+  void theRehearsalGetsAsFarAsOrderingBundles() {
+    assertThat(Rehearsal.run()).isGreaterThan(10);
   }
 
   private static Story settledStory(Shape shape, int phaseMillis) {

@@ -1,6 +1,7 @@
 package io.signalbox.store.order;
 
 import io.signalbox.runtime.Invariant;
+import java.util.Arrays;
 
 /**
  * What has lately been counted on each key, from which the leader works out the sum of a {@link
@@ -32,6 +33,13 @@ final class RecentCounts {
     this.capacity = capacity;
     this.ring = new long[capacity * ENTRY_LONGS];
     this.buckets = new long[capacity / 4];
+  }
+
+  void clear() {
+    Arrays.fill(ring, 0);
+    Arrays.fill(buckets, 0);
+    newest = 0;
+    forgottenRound = 0;
   }
 
   /** Whether it still has every count after the round. If not, nobody may guess. */

@@ -4,13 +4,14 @@ import io.signalbox.store.protocol.OrderedBundle;
 import io.signalbox.store.protocol.Rounds;
 import io.signalbox.store.protocol.StoreTuning;
 import io.signalbox.store.protocol.TransactionHeaders;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * Decides which transactions commit, by checking what each has read against the writes of the last
  * few seconds. It may find a conflict where there is none, but never misses one. Only the leader
- * has one, and its verdicts go into the log, so it needs no checkpoint: a new leader starts empty,
- * and calls every read version from before its last entry too old.
+ * uses one, and its verdicts go into the log, so it needs no checkpoint: a new leader calls every
+ * read version from before its last entry too old.
  *
  * <p>Its table is one array. Each bucket of eight longs holds the latest eight writes whose hashes
  * fall in it, newest first, each as a round and a few more bits of the hash. A write that was
@@ -36,8 +37,8 @@ final class Resolver {
   private final long[] table;
   private final int bucketLongs;
   private final int bucketMask;
-  private final long oldestKnownRound;
   private final RecentCounts counts;
+  private long oldestKnownRound;
   private long lastWriteRound;
   private long lastWideClearRound;
   private long lastCountRound;
@@ -54,6 +55,19 @@ final class Resolver {
     this.bucketMask = buckets - 1;
     this.oldestKnownRound = oldestKnownRound;
     this.counts = new RecentCounts(Math.max(1 << 12, 2 * buckets));
+  }
+
+  /** Begins a term. Writes through this round may stay, since no read version is before them. */
+  void beginAfter(long round) {
+    oldestKnownRound = round;
+    // Entries of its own last term were lost, and their rounds will be used again.
+    if (lastWriteRound > round) {
+      Arrays.fill(table, 0);
+      counts.clear();
+      lastWriteRound = 0;
+      lastWideClearRound = 0;
+      lastCountRound = 0;
+    }
   }
 
   long lastCountRound() {

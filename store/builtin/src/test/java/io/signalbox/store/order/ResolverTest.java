@@ -77,6 +77,19 @@ class ResolverTest {
         .isEqualTo(OrderedBundle.Verdict.COMMITTED);
   }
 
+  /** The write of round 200 was in an entry that never committed. */
+  @Test
+  void aNodeThatLeadsAgainIsNotMisledByItsLastTerm() {
+    Resolver resolver = new Resolver(16, 0);
+    judge(resolver, key(2), key(1), 199, 200);
+
+    resolver.beginAfter(100);
+
+    assertThat(judge(resolver, key(1), key(2), 99, 101)).isEqualTo(OrderedBundle.Verdict.TOO_OLD);
+    assertThat(judge(resolver, key(1), key(2), 100, 101))
+        .isEqualTo(OrderedBundle.Verdict.COMMITTED);
+  }
+
   /** A false conflict costs a retry, but a false count is a wrong answer. */
   @Test
   void countsAreToldApartByAll128BitsOfTheirKeysHashes() {

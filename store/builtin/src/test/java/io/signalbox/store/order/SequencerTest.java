@@ -34,7 +34,8 @@ class SequencerTest {
 
   private final RecordingCaller caller = new RecordingCaller();
   private long round = 100;
-  private final Sequencer sequencer = new Sequencer(TERM, round, LAYOUT, SimulatedCluster.TINY);
+  private final Sequencer sequencer =
+      new Sequencer(TERM, round, LAYOUT, new Resolver(SimulatedCluster.TINY.conflictBuckets(), 0));
 
   @Test
   void aBundleWaitsForAMajorityOfItsOwnReplicas() {
