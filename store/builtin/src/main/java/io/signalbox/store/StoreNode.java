@@ -207,7 +207,7 @@ public final class StoreNode {
     List<Report> reports = new ArrayList<>(gossip.peers());
     reports.add(report());
     return new StoreStatus(
-        identity.clusterId(), identity.layout(), settings.seeds(), reports, List.of());
+        identity.clusterId(), identity.layout(), settings.seeds(), reports, List.of(), Set.of());
   }
 
   private void tick() {

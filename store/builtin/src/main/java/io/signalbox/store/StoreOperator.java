@@ -71,7 +71,12 @@ public record StoreOperator(Loop loop, Network network, String cluster, List<Add
     private final Set<Address> asked = new HashSet<>();
     private final List<Message.Status> answers = new ArrayList<>();
     private final List<Message.Capacity> capacities = new ArrayList<>();
-    private int open;
+
+    /** Those whose links are still open. */
+    private final Set<Address> open = new HashSet<>();
+
+    /** Those that neither answered in time nor refused. */
+    private final Set<Address> late = new HashSet<>();
 
     Asking(StoreOperator operator, Message.FromOperator request, Consumer<StoreStatus> done) {
       this.operator = operator;
@@ -87,7 +92,7 @@ public record StoreOperator(Loop loop, Network network, String cluster, List<Add
       if (!asked.add(address)) {
         return;
       }
-      open++;
+      open.add(address);
       Link.Receiver receiver =
           new Link.Receiver() {
             @Override
@@ -103,7 +108,8 @@ public record StoreOperator(Loop loop, Network network, String cluster, List<Add
 
             @Override
             public void onClosed() {
-              if (--open == 0) {
+              open.remove(address);
+              if (open.isEmpty()) {
                 finish();
               }
             }
@@ -111,7 +117,14 @@ public record StoreOperator(Loop loop, Network network, String cluster, List<Add
       Link link = operator.network.connect(operator.loop, address, MAX_STATUS_BYTES, receiver);
       link.send(Message.Hello.fromOutside(Message.Role.OPERATOR, operator.cluster).encode());
       link.send(request.encode());
-      operator.loop.schedule(TIMEOUT, link::close);
+      operator.loop.schedule(
+          TIMEOUT,
+          () -> {
+            if (open.contains(address)) {
+              late.add(address);
+              link.close();
+            }
+          });
     }
 
     private void onAnswer(ByteBuffer frame) {
@@ -151,7 +164,8 @@ public record StoreOperator(Loop loop, Network network, String cluster, List<Add
               layout,
               operator.seeds,
               answers.stream().map(Message.Status::report).toList(),
-              capacities));
+              capacities,
+              Set.copyOf(late)));
     }
   }
 }

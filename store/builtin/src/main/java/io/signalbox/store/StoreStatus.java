@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -24,6 +25,9 @@ public final class StoreStatus {
   private final long clusterId;
   private final List<Address> seeds;
   private final List<Report> all;
+
+  /** The addresses at which a question was neither answered nor refused. */
+  private final Set<Address> late;
 
   /** Empty if no node that answers belongs to a store. */
   private final Optional<GossipView> view;
@@ -42,10 +46,12 @@ public final class StoreStatus {
       Optional<Layout> layout,
       List<Address> seeds,
       List<Report> reports,
-      List<Message.Capacity> heard) {
+      List<Message.Capacity> heard,
+      Set<Address> late) {
     this.clusterId = clusterId;
     this.seeds = seeds;
     this.all = reports;
+    this.late = late;
     Map<Integer, Report> members = new TreeMap<>();
     for (Report report : reports) {
       if (report.clusterId() == clusterId
@@ -91,6 +97,20 @@ public final class StoreStatus {
   public Health health() {
     int spare = survivableFailures();
     return spare < 0 ? Health.UNAVAILABLE : spare == 0 ? Health.FRAGILE : Health.REDUNDANT;
+  }
+
+  /**
+   * Whether a quorum of the voters has neither answered nor refused. They may be dead, or else they
+   * serve, and it is the asker that is cut off with the others.
+   */
+  public boolean mayServeUnseen() {
+    return view.isPresent()
+        && layout()
+            .electorate()
+            .isQuorum(
+                node ->
+                    view.get().isSilent(node)
+                        && late.contains(layout().member(node).orElseThrow().address()));
   }
 
   /** How many more nodes may fail, whichever they are. Negative if it does not serve now. */

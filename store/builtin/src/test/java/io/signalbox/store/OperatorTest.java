@@ -17,6 +17,25 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What the store refuses to do by itself, and what it tells the operator. */
 class OperatorTest {
   @Test
+  void aNodeThatIsCutOffWithTheOperatorDoesNotSpeakForTheStore() {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    story.cluster.cut(0);
+    story.cluster.network.cut("operator", SimulatedCluster.host(1));
+    story.letPass(2000);
+    assertThat(story.status().mayServeUnseen()).isFalse();
+
+    story.cluster.network.cut("operator", SimulatedCluster.host(2));
+    story.write(1);
+    assertThat(story.status().mayServeUnseen()).isTrue();
+
+    // A machine that refuses the connection shows that its node is not running.
+    story.cluster.network.healAll();
+    story.cluster.losePower(1);
+    story.cluster.losePower(2);
+    assertThat(story.status().mayServeUnseen()).isFalse();
+  }
+
+  @Test
   void aRestartedNodeWaitsForALostPeerUntilItIsForced() {
     Story story = new Story(3, SimulatedCluster.TINY);
     story.write(50);

@@ -80,6 +80,14 @@ public record StoreSummary(
               : "So it is not known whether the store is serving.";
       verdict = "Could not ask %s, which other nodes hear. %s".formatted(named(alive), others);
       health = health == Health.FRAGILE ? health : Health.UNKNOWN;
+    } else if (status.mayServeUnseen()) {
+      health = Health.UNKNOWN;
+      verdict =
+          "Could not ask %s, which no other node hears. So it is not known whether the store is serving."
+              .formatted(named(silent));
+      notes.addFirst(
+          "If they are down it is not. If this machine is cut off from them it may be: ask from"
+              + " another before you force anything.");
     } else if (!silent.isEmpty() && health == Health.UNAVAILABLE) {
       notes.addFirst(
           "That is as far as can be told from here: no node that answered hears %s."

@@ -24,6 +24,11 @@ class StatusTest {
       cluster.cutIncoming("store-3");
       expect(4, "Could not ask nodes 2, 3, which other nodes hear", "--dir", directory);
 
+      // They might as well be serving, on the other side of a partition.
+      cluster.pause("store-2");
+      cluster.pause("store-3");
+      expect(4, "Could not ask nodes 2, 3, which no other node hears", "--dir", directory);
+
       cluster.kill("store-2");
       cluster.kill("store-3");
       expect(1, "The store is NOT serving", "--dir", directory);
