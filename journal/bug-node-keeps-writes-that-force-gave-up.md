@@ -10,10 +10,14 @@ It answered reads with that write, and the others without. A peer that replayed 
 **Fix.** Before it skips, a replica has the leader commit a `Forfeit`, which names the silent members and the partitions concerned. A node that it names drops those partitions when it gets to that entry, which comes before any fresh version, and copies them.
 Nobody takes an earlier section or copy of them from that node, and it answers no peer whose log lacks the entry. A force that skips nothing forfeits nothing.
 
-**Cost.** A new message and a new kind of entry, in format 0.3. Until an upgrade is confirmed, the missing node must still be wiped. A skip now needs a leader, and one that does not hear those nodes either.
+**Cost.** A new message, which is sent only to a leader that knows it, and a new kind of entry, in a form that version 0.2 passes over. While the leader or the missing node runs 0.2, the latter must still be wiped. A skip now needs a leader, and one that does not hear those nodes either.
 A node that returns loses its copy of the writes that were given up, so whoever wants to salvage them copies its disk first.
 
-**What is left.** By reading: a replica could still fetch such a write if it and the returning node both have yet to receive the entry, as when one is wiped in the moment in which the other starts.
+**Two holes in the first fix.** It waited for format 0.3, but a store that has lost a node cannot confirm an upgrade. And a replica whose own log lacked the entry, as on an old disk, fetched the write from a returning node that lacked it too.
+So a node that is not level with a leader gives sections and copies only to a peer that has rejoined the order log, and thereby has the entry.
+To refuse every peer that had not rejoined delayed a new node's first fetch, which `FullOrderLogTest` caught.
+
+**What is left.** By reading: the entry names only the nodes that were silent. A forced node that is later given an older disk of its own, which still has the write, is not told to drop it. Nor is one that fetches it in the moment in which the entry is on its way.
 
 **Not chosen.** A note on the nodes that skipped does not reach those that copy from them. Trimming the order log takes up to 50 s. A placement without the node would miss the broadcast partition, and not stop the fetching.
 

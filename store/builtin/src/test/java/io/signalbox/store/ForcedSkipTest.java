@@ -61,13 +61,48 @@ class ForcedSkipTest {
       cluster.start(1);
     }
     story.letPass(5000);
-    story.awaitCaughtUp();
+    assertAllAnswerAlike(story, 2);
+  }
 
-    for (int node = 0; node < 3; node++) {
-      List<Boolean> has = answersOf(story, node, 2 + node);
-      assertThat(has.subList(0, 30)).as("node %d", node).containsOnly(false);
-      assertThat(has.subList(30, 60)).as("node %d", node).containsOnly(true);
-    }
+  @Test
+  void soTheyDoWhileAnUpgradeIsUnconfirmed() {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    story.foundInTheFormatOf02();
+    story.write(30);
+    story.letPass(1000);
+    story.cluster.losePower(2);
+    loseSectionsAndForce(story, 0, 1);
+    story.write(30);
+
+    story.cluster.start(2);
+    story.letPass(5000);
+
+    assertAllAnswerAlike(story, 3);
+  }
+
+  /** Neither has the entry that says what was given up, and they hear only each other. */
+  @Test
+  void aPeerWithAnOldOrderLogFetchesNoneOfThem() {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    SimulatedCluster cluster = story.cluster;
+    story.write(30);
+    story.letPass(1000);
+    cluster.losePower(2);
+    SimulatedDisk old = cluster.disks[1].copy();
+    old.list().stream().filter(name -> name.startsWith("sections")).forEach(old::delete);
+    loseSectionsAndForce(story, 0, 1);
+    story.write(30);
+
+    cluster.losePower(1);
+    cluster.disks[1] = old;
+    cluster.cut(0);
+    cluster.start(1);
+    cluster.start(2);
+    story.letPass(3000);
+    cluster.network.healAll();
+    story.letPass(10_000);
+
+    assertAllAnswerAlike(story, 2);
   }
 
   @Test
@@ -86,6 +121,15 @@ class ForcedSkipTest {
 
     assertThat(story.cluster.disks[2].list()).noneMatch(name -> name.startsWith("partition-"));
     story.assertNothingLost();
+  }
+
+  private static void assertAllAnswerAlike(Story story, int nextClient) {
+    story.awaitCaughtUp();
+    for (int node = 0; node < 3; node++) {
+      List<Boolean> has = answersOf(story, node, nextClient + node);
+      assertThat(has.subList(0, 30)).as("node %d", node).containsOnly(false);
+      assertThat(has.subList(30, 60)).as("node %d", node).containsOnly(true);
+    }
   }
 
   private static void loseSectionsAndForce(Story story, int... nodes) {

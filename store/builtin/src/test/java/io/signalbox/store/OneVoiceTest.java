@@ -15,8 +15,6 @@ import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
 import io.signalbox.runtime.Release;
-import io.signalbox.store.disk.BlockFile;
-import io.signalbox.store.layout.Layout;
 import io.signalbox.store.layout.Member;
 import io.signalbox.storechecker.Client;
 import java.util.HashMap;
@@ -108,7 +106,7 @@ class OneVoiceTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5})
   void norDoesOneThatSleptThroughTheUpgrade(int restarts) {
-    foundInTheFormatOf02();
+    story.foundInTheFormatOf02();
     begin(false);
     restartOriginal(restarts);
     processes.get(host(original)).pause();
@@ -127,7 +125,7 @@ class OneVoiceTest {
 
   @Test
   void theUpgradeDisturbsNoNodeThatHasOneProcess() {
-    foundInTheFormatOf02();
+    story.foundInTheFormatOf02();
     begin(true);
     int term = story.view().leadersLog().term();
     story.raiseFormat(Release.FORMAT_0_3);
@@ -220,20 +218,6 @@ class OneVoiceTest {
     story.letPass(3000);
     assertThat(status[0].layout().members()).map(Member::address).isEqualTo(next);
     assertThat(status[0].health()).isEqualTo(StoreStatus.Health.REDUNDANT);
-  }
-
-  private void foundInTheFormatOf02() {
-    Layout now = story.view().layout();
-    var first = new Layout(1, 2, now.copies(), 3, now.members(), now.voters(), now.placements());
-    cluster.crash();
-    for (int node = 0; node < 3; node++) {
-      cluster.wipe(node);
-      var identity = new Identity.Stored("test", 1, node, address(node), first, first);
-      BlockFile.write(cluster.disks[node], "identity", List.of(Identity.RECORDS.encode(identity)));
-    }
-    cluster.restart();
-    story.awaitCaughtUp();
-    story.client = cluster.connect();
   }
 
   /** Starts the nodes again, on a network in which a name can lead elsewhere. */

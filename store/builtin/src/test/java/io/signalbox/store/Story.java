@@ -12,6 +12,8 @@ import io.signalbox.contract.Store;
 import io.signalbox.contract.Transaction;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
+import io.signalbox.store.disk.BlockFile;
+import io.signalbox.store.layout.Layout;
 import io.signalbox.store.protocol.GossipView;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.StoreTuning;
@@ -129,6 +131,22 @@ final class Story {
       write(5);
       letPass(300);
     }
+  }
+
+  /** Begins again as a store of three nodes whose upgrade has not been confirmed. */
+  void foundInTheFormatOf02() {
+    Layout now = view().layout();
+    var first = new Layout(1, 2, now.copies(), 3, now.members(), now.voters(), now.placements());
+    cluster.crash();
+    for (int node = 0; node < 3; node++) {
+      cluster.wipe(node);
+      var identity =
+          new Identity.Stored("test", 1, node, SimulatedCluster.address(node), first, first);
+      BlockFile.write(cluster.disks[node], "identity", List.of(Identity.RECORDS.encode(identity)));
+    }
+    cluster.restart();
+    awaitCaughtUp();
+    client = cluster.connect();
   }
 
   /** As SIGTERM does. */

@@ -17,7 +17,6 @@ import java.util.Optional;
 public record Entry(
     Position position, ByteBuffer body, boolean hasCounts, Optional<Layout> layout) {
   private static final RecordCodec<Body> BODIES = new RecordCodec<>(Body.class);
-  private static final RecordCodec<Forfeit> FORFEITS = new RecordCodec<>(Forfeit.class);
 
   /** About what an entry takes in memory, besides its body. */
   private static final int OVERHEAD_BYTES = 160;
@@ -41,7 +40,8 @@ public record Entry(
 
   /** It has a layout too, because nodes change what they hold only at such an entry. */
   public static Entry of(Position position, Layout layout, Forfeit forfeit) {
-    return new Entry(position, FORFEITS.encode(forfeit), false, Optional.of(layout));
+    return new Entry(
+        position, BODIES.encode(new Body(forfeit.asBundles())), false, Optional.of(layout));
   }
 
   public long round() {
@@ -58,7 +58,9 @@ public record Entry(
   }
 
   public Optional<Forfeit> forfeit() {
-    return layout.filter(_ -> !body.equals(NO_BUNDLES)).map(_ -> FORFEITS.decode(body));
+    return layout
+        .filter(_ -> !body.equals(NO_BUNDLES))
+        .map(_ -> Forfeit.of(BODIES.decode(body).bundles));
   }
 
   /** What this counts for against any bound on entries. */

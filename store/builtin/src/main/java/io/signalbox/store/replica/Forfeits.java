@@ -23,12 +23,15 @@ final class Forfeits {
 
   /**
    * Whether it is committed that the silent members forfeit these partitions after the round. If
-   * not, it asks the leader for that. Before format 0.3 it cannot be, and they must be wiped.
+   * not, it asks the leader for that. A leader of version 0.2 cannot do it, and they must be wiped.
    */
   boolean obtain(List<Integer> partitions, long round, long commitRound, GossipView view) {
     List<Integer> silent = view.layout().ids().stream().filter(view::isSilent).toList();
     Forfeit forfeit = new Forfeit(silent, partitions);
-    if (view.layout().format() < Release.FORMAT_0_3
+    if (view.leader()
+            .flatMap(view::report)
+            .filter(it -> it.release().newestFormat() < Release.FORMAT_0_3)
+            .isPresent()
         || log.hasForfeit(forfeit, round, commitRound)) {
       return true;
     }
@@ -57,8 +60,13 @@ final class Forfeits {
         .allMatch(partition -> log.forfeitRound(node, partition) < part.step().round());
   }
 
-  /** A peer that has yet to hear of this node's forfeit might take what it must not. */
+  /**
+   * A peer that has yet to hear of this node's forfeit might take what it must not. This node may
+   * not have heard of it either, unless it is level with a leader. A peer that has rejoined has.
+   */
   boolean mayAnswer(int node, GossipView view) {
-    return view.order(node).lastRound() >= log.forfeitRound(self);
+    boolean isLevel =
+        view.leader().isPresent() && log.last().round() >= view.leadersLog().committed().round();
+    return (isLevel || view.order(node).isJoined()) && view.order(node).lastRound() >= log.forfeitRound(self);
   }
 }
