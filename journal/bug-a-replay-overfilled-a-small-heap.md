@@ -10,6 +10,7 @@
 
 **Cost.** Such a node copies what it had already replayed.
 
-**Failed attempt.** Giving up partitions that have checkpoints too left a node that had been living above the limit unable to come back from a restart. So an old disk with too small a heap is still not held to it.
+**Failed attempt.** Giving up partitions that have checkpoints too left a node that had been living above the limit unable to come back from a restart. So those go only once the node has fetched a fifth of its high-water mark from peers, which such a node has not.
+A node whose own disk has more than its whole heap holds still cannot start. It needs a larger heap, or to be wiped.
 
-**Tests.** `RoomToMoveTest.aNodeStopsReplayingBeforeItsHeapRunsOut` and `aNodeThatRestartsWithMoreThanItsLimitKeepsWhatItHas`.
+**Tests.** `RoomToMoveTest.aNodeStopsReplayingBeforeItsHeapRunsOut`, `soDoesOneThatHasCheckpoints` and `aNodeThatRestartsWithMoreThanItsLimitKeepsWhatItHas`.

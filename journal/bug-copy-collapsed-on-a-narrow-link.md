@@ -13,4 +13,5 @@
 **Test.** `CatchingUpTest.anEmptyNodeCatchesUpOverANarrowLinkWithoutFloodingIt`.
 
 **Attempts to break it.** It came back once a node copied only after a denial. The peers still had their sections, whose answers of 4 MB never got through, so the empty node waited for five minutes.
-A node that began empty and has never been up to date now copies after 3 s, as it did before: `CatchingUpTest.anEmptyNodeWhosePeersDoNotAnswerCopiesInstead`. One with an old disk still waits that long on such a link.
+A node that began empty and has never been up to date now copies after 3 s, as it did before: `CatchingUpTest.anEmptyNodeWhosePeersDoNotAnswerCopiesInstead`.
+One with an old disk went on waiting. So a node now asks for few sections at first, doubles that with each prompt answer, and goes back to one when an answer is overdue: `anOldDiskCatchesUpOverANarrowLinkWithoutFloodingIt`.

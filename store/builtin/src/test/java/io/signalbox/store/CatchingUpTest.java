@@ -175,6 +175,27 @@ class CatchingUpTest {
     assertThat(story.cluster.bottleneck().carriedBytes()).isLessThan(2L * dataBytes);
   }
 
+  /** Its peers still have all the sections, and would send four megabytes at a time. */
+  @Test
+  void anOldDiskCatchesUpOverANarrowLinkWithoutFloodingIt() {
+    int dataBytes = 6_000_000;
+    int bytesPerSecond = 200_000;
+    Story story =
+        new Story(3, StoreTuning.small(1 << 10, 1 << 20, 0).withCheckpointBytes(1L << 40));
+    int behind = (story.leader() + 1) % 3;
+    story.write(5);
+    story.cluster.losePower(behind);
+    for (int i = 0; i < dataBytes / 20_000; i++) {
+      story.commit(Transaction.blind(List.of(new Mutation.Set(Story.key(-1), new byte[20_000]))));
+    }
+    story.cluster.bottleneck().narrow(behind, bytesPerSecond);
+    story.cluster.start(behind);
+    story.letPass((int) (2000L * dataBytes / bytesPerSecond));
+
+    assertThat(story.status().describe(behind)).isEqualTo("serving");
+    assertThat(story.cluster.bottleneck().carriedBytes()).isLessThan(2L * dataBytes);
+  }
+
   /** So that a peer knows of committed writes for a while before it can fetch them. */
   private static void delaySections(SimulatedCluster cluster, int node) {
     cluster.loops(node).get("store-reads").stall(Duration.ofMillis(1500));

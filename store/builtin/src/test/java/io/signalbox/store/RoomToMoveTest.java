@@ -114,6 +114,25 @@ class RoomToMoveTest {
     story.assertNothingLost();
   }
 
+  /** What it had fits, and what it has missed does not. */
+  @Test
+  void soDoesOneThatHasCheckpoints() {
+    StoreTuning large = TUNING.withCheckpointBytes(1L << 40).withHighWaterMarks(1L << 40, 0);
+    Story story = new Story(3, large);
+    restart(story, 2, large.withCheckpointBytes(1));
+    story.write(1500);
+    story.letPass(2000);
+    story.cluster.losePower(2);
+    assertThat(story.cluster.disks[2].list()).anyMatch(name -> name.startsWith("partition-"));
+    fill(story, 12);
+    story.cluster.start(2, story.cluster.addresses(), large.withHighWaterMarks(3 * MARK_BYTES, 0));
+    story.letPass(10_000);
+    assertThat(story.view().data(2).heapBytes()).isLessThan(6 * MARK_BYTES);
+
+    restart(story, 2, large);
+    story.assertNothingLost();
+  }
+
   /** It could not copy all of that back. */
   @Test
   void aNodeThatRestartsWithMoreThanItsLimitKeepsWhatItHas() {

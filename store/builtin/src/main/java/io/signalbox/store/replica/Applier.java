@@ -44,6 +44,9 @@ final class Applier {
   /** A node that keeps up is never so many periods behind a peer. */
   private static final int BEHIND_PERIODS = 2;
 
+  /** So small a part of the high-water mark still fits in a heap that is exhausted. */
+  private static final int MARK_PER_GROWTH = 5;
+
   private final NodeContext context;
   private final EntryList log;
   private final LocalPartitions localPartitions;
@@ -247,16 +250,18 @@ final class Applier {
   }
 
   /**
-   * A replay takes as much heap as it takes, whereas copies are made only while they fit. What it
-   * has loaded from a checkpoint stays, since it could not copy all of that back.
+   * A replay takes as much heap as it takes, whereas copies are made only while they fit. A node
+   * whose own disk has nearly all of it keeps its checkpoints: it could not copy all of that back.
    */
   private void stopReplaying(GossipView view) {
     long round = handedOn().round();
     long muchLater = Rounds.firstOfPeriod(Rounds.period(round) + BEHIND_PERIODS);
+    boolean hasGrown = fetcher.fetchedBytes() > context.tuning().maxDataBytes() / MARK_PER_GROWTH;
     int[] behind =
         localPartitions
             .in(LocalPartitions.State.LOADED)
-            .filter(it -> localPartitions.firstRound(it) == 0 && isAtAPeer(it, muchLater, view))
+            .filter(it -> hasGrown || localPartitions.firstRound(it) == 0)
+            .filter(it -> isAtAPeer(it, muchLater, view))
             .toArray();
     if (behind.length > 0) {
       LOG.warn("Copying {} partitions, since their replay would fill the heap", behind.length);

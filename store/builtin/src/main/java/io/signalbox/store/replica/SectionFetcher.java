@@ -27,6 +27,7 @@ final class SectionFetcher {
 
   private static final int PATIENCE_TICKS = 4;
   private static final int MAX_PATIENCE_TICKS = 40;
+  private static final int FIRST_IDS = 8;
   private static final int MAX_IDS = 1024;
 
   private final NodeContext context;
@@ -53,6 +54,10 @@ final class SectionFetcher {
   /** The same for as long as the first lacking section is, so that a slow denial counts too. */
   private long question;
 
+  /** It grows only with prompt answers: one of megabytes may never get through a narrow link. */
+  private int mostIds = FIRST_IDS;
+
+  private long fetchedBytes;
   private int silentTicks;
   private long ticks;
 
@@ -88,6 +93,11 @@ final class SectionFetcher {
     return first.equals(Optional.of(part.id)) && !denied.isEmpty();
   }
 
+  /** How much it has had from peers since the node started. */
+  long fetchedBytes() {
+    return fetchedBytes;
+  }
+
   /** Starts a search soon, if anything is lacking. */
   void advance() {
     if (state == State.IDLE && lookahead.lacking().findFirst().isPresent()) {
@@ -111,8 +121,11 @@ final class SectionFetcher {
   void onSections(int node, long answered, List<Section> found) {
     List<Section> wanted = found.stream().filter(lookahead::offer).toList();
     wanted.forEach(sections::add);
+    fetchedBytes += wanted.stream().mapToLong(Section::sizeBytes).sum();
     if (askedTicks.remove(node) instanceof Long since) {
       timeoutOf(node).onAnswered(ticks - since);
+      boolean isPrompt = ticks - since <= PATIENCE_TICKS;
+      mostIds = Math.clamp(isPrompt ? 2L * mostIds : mostIds / 2, 1, MAX_IDS);
     }
     if (state == State.ASKING && answered == question) {
       // An answer that has only what a late one brought first says nothing of the rest.
@@ -171,12 +184,14 @@ final class SectionFetcher {
     asked.add(peer);
     if (askedTicks.put(peer, ticks) != null) {
       timeoutOf(peer).onExpired();
+      mostIds = 1;
     }
     silentTicks = 0;
     List<SectionId> ids =
         parts.stream()
             .map(part -> part.id)
             .filter(id -> id.set() == head.id.set() && !sections.has(id))
+            .limit(mostIds)
             .toList();
     context.sender().send(peer, new Message.AskSections(question, ids));
   }
