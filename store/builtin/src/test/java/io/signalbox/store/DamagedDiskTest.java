@@ -3,11 +3,15 @@ package io.signalbox.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Outcome;
+import io.signalbox.contract.Transaction;
 import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.runtime.Disk;
 import io.signalbox.runtime.DiskException;
 import io.signalbox.store.protocol.StoreTuning;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -63,6 +67,25 @@ class DamagedDiskTest {
     disk.open(last).truncate(bytes);
 
     assertStops(story, "order.log.* is corrupt: it ends at round");
+  }
+
+  /** The first disk must serve, and the second has lost an acknowledged write. */
+  @Test
+  void butThatDiskIsTheVeryOneThatACrashLeavesJustBeforeTheSync() {
+    Story torn = idleAfterWriting(1, 100);
+    torn.cluster.loops(0).get("store-sync-order").stall(Duration.ofDays(1));
+    var write = Transaction.blind(List.of(new Mutation.Set(Story.key(-1), new byte[1])));
+    torn.client.loop().execute(() -> torn.client.store().commit(write, _ -> {}));
+    torn.letPass(10);
+
+    Story cut = idleAfterWriting(1, 100);
+    SimulatedDisk disk = cut.cluster.disks[0];
+    String last = inUse(disk, "order").getLast();
+    int bytes = disk.writtenBytes(last);
+    assertThat(cut.commit(write)).isInstanceOf(Outcome.Committed.class);
+    disk.open(last).truncate(bytes);
+
+    assertThat(contents(disk, "")).isEqualTo(contents(torn.cluster.disks[0], ""));
   }
 
   @ParameterizedTest
