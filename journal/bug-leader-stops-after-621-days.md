@@ -9,6 +9,6 @@
 **Fix.** That count is a `long`. So are the others that grow for as long as a leader leads, a peer is away or a subscription lasts, in `Replication`, `Rebalancer`, `Leader`, `Election`,
 `Subscriber` and `Connection`. The sum of a server's latencies overflowed a `long` after nine busy months, and is now a `double`.
 
-**Tests.** `LongLeadershipTest` and `LatenciesTest.theMeanSurvivesCenturiesOfWaiting`.
+**Tests.** `LongLeadershipTest`, which also watches every `int` of a node and a client for one that grows with time, and `LatenciesTest.theMeanSurvivesCenturiesOfWaiting`.
 
 **Attempts to break it.** Four more counters, of how long a rejoin or a replica has been stuck, could wrap, and are longs now.
