@@ -285,3 +285,5 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A client with a saved password could not write](bug-a-saved-password-could-not-write.md)
 - [The checker excused too much](bug-the-checker-excused-too-much.md)
 - [A short `chaos` run harmed nothing](bug-chaos-harmed-nothing.md)
+- [`status` believed the one node that was cut off](bug-status-believed-a-cut-off-node.md)
+- [Writes paused for over a second, because a new leader was cold](bug-a-new-leader-was-cold.md)
