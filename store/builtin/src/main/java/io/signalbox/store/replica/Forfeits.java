@@ -67,6 +67,7 @@ final class Forfeits {
   boolean mayAnswer(int node, GossipView view) {
     boolean isLevel =
         view.leader().isPresent() && log.last().round() >= view.leadersLog().committed().round();
-    return (isLevel || view.order(node).isJoined()) && view.order(node).lastRound() >= log.forfeitRound(self);
+    return (isLevel || view.order(node).isJoined())
+        && view.order(node).lastRound() >= log.forfeitRound(self);
   }
 }
