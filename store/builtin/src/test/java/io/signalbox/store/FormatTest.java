@@ -125,6 +125,13 @@ class FormatTest {
         Optional.of(new TransactionHeaders.Predecessor(3, 4)));
     pin("heads", bundle.headers());
     pin("section", bundle.sections().get(0));
+    BundleWriter fine = new BundleWriter(new ReplicaSets(LAYOUT));
+    fine.add(
+        new EncodedTransaction(
+            Transaction.blind(List.of(new Mutation.Clear(key))),
+            new KeyHasher(1, LAYOUT.withFormat(Release.FORMAT_0_3))),
+        Optional.empty());
+    pin("heads with fine bytes", fine.headers());
     pin(
         "hash of a group",
         ByteBuffer.allocate(8).putLong(0, new KeyHasher(1, LAYOUT).hashOfGroup(key)));

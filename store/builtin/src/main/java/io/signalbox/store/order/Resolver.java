@@ -35,6 +35,10 @@ final class Resolver {
   private static final int MAX_PREFETCHED_BUCKETS = 2048;
 
   private final long[] table;
+
+  /** For each write in the table, its footprint's fine byte. Zero is equal to any. */
+  private final byte[] fineBytes;
+
   private final int bucketLongs;
   private final int bucketMask;
   private final RecentCounts counts;
@@ -52,6 +56,7 @@ final class Resolver {
   Resolver(int buckets, long oldestKnownRound) {
     this.bucketLongs = buckets < StoreTuning.MAX_CONFLICT_BUCKETS ? BUCKET_LONGS : 2 * BUCKET_LONGS;
     this.table = new long[FIRST_BUCKET + buckets * bucketLongs];
+    this.fineBytes = new byte[table.length];
     this.bucketMask = buckets - 1;
     this.oldestKnownRound = oldestKnownRound;
     this.counts = new RecentCounts(Math.max(1 << 12, 2 * buckets));
@@ -79,7 +84,8 @@ final class Resolver {
     long sum = 0;
     for (int count = 0; count < MAX_PREFETCHED_BUCKETS && headers.next(); ) {
       for (int i = 0; i < headers.footprintCount() && count++ < MAX_PREFETCHED_BUCKETS; i++) {
-        sum += table[bucketOf(headers.footprint(i) >>> TransactionHeaders.USE_BITS)];
+        int bucket = bucketOf(headers.footprint(i) >>> TransactionHeaders.USE_BITS);
+        sum += table[bucket] + fineBytes[bucket];
       }
     }
     sink = sum;
@@ -110,10 +116,11 @@ final class Resolver {
     for (int i = 0; i < transaction.footprintCount(); i++) {
       long footprint = transaction.footprint(i);
       long hash = footprint >>> TransactionHeaders.USE_BITS;
+      byte fine = transaction.fineByte(i);
       readsNothing &= (footprint & TransactionHeaders.READ) == 0;
-      if (((footprint & TransactionHeaders.READ) != 0 && mayBeWrittenAfter(hash, readRound))
+      if (((footprint & TransactionHeaders.READ) != 0 && mayBeWrittenAfter(hash, fine, readRound))
           || ((footprint & TransactionHeaders.DEPENDS_ON_SWEEPS) != 0
-              && mayBeWrittenAfter(hash ^ SWEEP_MARK, readRound))) {
+              && mayBeWrittenAfter(hash ^ SWEEP_MARK, fine, readRound))) {
         return true;
       }
     }
@@ -149,21 +156,22 @@ final class Resolver {
       long footprint = transaction.footprint(i);
       long hash = footprint >>> TransactionHeaders.USE_BITS;
       if ((footprint & TransactionHeaders.WRITE) != 0) {
-        remember(hash, round);
+        remember(hash, transaction.fineByte(i), round);
       }
       if ((footprint & TransactionHeaders.SWEEP) != 0) {
-        remember(hash ^ SWEEP_MARK, round);
+        remember(hash ^ SWEEP_MARK, transaction.fineByte(i), round);
       }
     }
   }
 
-  private boolean mayBeWrittenAfter(long hash, long readRound) {
+  private boolean mayBeWrittenAfter(long hash, byte fine, long readRound) {
     int bucket = bucketOf(hash);
     for (int slot = bucket; slot < bucket + bucketLongs; slot++) {
       if (table[slot] >>> TAG_BITS <= readRound) {
         return false;
       }
-      if (hasTag(table[slot], hash)) {
+      if (hasTag(table[slot], hash)
+          && (fine == 0 || fineBytes[slot] == 0 || fineBytes[slot] == fine)) {
         return true;
       }
     }
@@ -171,16 +179,20 @@ final class Resolver {
   }
 
   /** Puts the write first, and moves the others back as far as an earlier one of the same hash. */
-  private void remember(long hash, long round) {
+  private void remember(long hash, byte fine, long round) {
     int bucket = bucketOf(hash);
     long moved = (round << TAG_BITS) | (hash & TAG_MASK);
+    byte movedFine = fine;
     for (int slot = bucket; slot < bucket + bucketLongs; slot++) {
       long displaced = table[slot];
+      byte displacedFine = fineBytes[slot];
       table[slot] = moved;
-      if (hasTag(displaced, hash)) {
+      fineBytes[slot] = movedFine;
+      if (hasTag(displaced, hash) && (fine == 0 || displacedFine == fine)) {
         return;
       }
       moved = displaced;
+      movedFine = displacedFine;
     }
   }
 

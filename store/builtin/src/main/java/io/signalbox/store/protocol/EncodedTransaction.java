@@ -42,7 +42,7 @@ public final class EncodedTransaction {
 
   public EncodedTransaction(Transaction transaction, KeyHasher hasher) {
     this.slots = transaction.slots();
-    this.flags = TransactionHeaders.flags(transaction);
+    this.flags = TransactionHeaders.flags(transaction, hasher);
     this.readRound = transaction.isBlind() ? 0 : Rounds.ofVersion(transaction.readVersion());
     ByteWriter out = new ByteWriter(expectedBytes(transaction));
     TransactionHeaders.putFootprints(out, transaction, hasher);

@@ -25,6 +25,9 @@ import java.util.Optional;
  * is also <i>swept</i> by a write to keys that cannot be named beforehand (a cleared range or a
  * versionstamped key), and reading a key depends on there being no such sweep. Ranges wider than a
  * group are flags.
+ *
+ * <p>A footprint has 36 bits of its hash. The half million writes of a lost rack would then abort
+ * one or two of its own cleanups by chance. So since the format 0.3 a <i>fine byte</i> follows.
  */
 public final class TransactionHeaders {
   /** The most slots in one bundle, and so the most transactions. */
@@ -48,6 +51,9 @@ public final class TransactionHeaders {
 
   /** It needs no format: a leader of 0.2 ignores it, and takes the transaction as it always did. */
   private static final int DEFERRABLE = 32;
+
+  /** New in the format 0.3. */
+  private static final int FINE = 64;
 
   private final ByteBuffer in;
   private int index = -1;
@@ -113,7 +119,7 @@ public final class TransactionHeaders {
             ? Optional.empty()
             : Optional.of(new Predecessor(Codec.number(in), (int) Codec.number(in)));
     footprintCount = (int) Codec.number(in);
-    footprintsStart = skip(footprintCount, FOOTPRINT_BYTES);
+    footprintsStart = skip(footprintCount, footprintBytes());
     countCount = (int) Codec.number(in);
     countsStart = skip(countCount, COUNT_BYTES);
     Codec.require(countCount == 0 || !isBlind(), "a read version to count from");
@@ -164,8 +170,17 @@ public final class TransactionHeaders {
 
   /** The hash, and below it {@link #USE_BITS} for how it was used. */
   public long footprint(int i) {
-    int start = footprintsStart + i * FOOTPRINT_BYTES;
+    int start = footprintsStart + i * footprintBytes();
     return ((in.getInt(start) & 0xffffffffL) << Byte.SIZE) | (in.get(start + Integer.BYTES) & 0xff);
+  }
+
+  /** More bits of the footprint's hash, or zero if they are not known. */
+  public byte fineByte(int i) {
+    return (flags & FINE) == 0 ? 0 : in.get(footprintsStart + (i + 1) * footprintBytes() - 1);
+  }
+
+  private int footprintBytes() {
+    return FOOTPRINT_BYTES + ((flags & FINE) == 0 ? 0 : 1);
   }
 
   public int countCount() {
@@ -195,9 +210,10 @@ public final class TransactionHeaders {
     return start;
   }
 
-  static int flags(Transaction transaction) {
+  static int flags(Transaction transaction, KeyHasher hasher) {
     int flags = (transaction.essential() ? ESSENTIAL : 0) | (transaction.isBlind() ? BLIND : 0);
     flags |= transaction.deferrable() ? DEFERRABLE : 0;
+    flags |= hasher.hasFineFootprints() ? FINE : 0;
     for (Range range : transaction.readRanges()) {
       flags |= range.isWithinGroup() ? 0 : READS_WIDE;
     }
@@ -228,6 +244,10 @@ public final class TransactionHeaders {
         footprints[count++] = footprint(hasher.hashOfKey(key), WRITE);
       }
     }
+    boolean isFine = hasher.hasFineFootprints();
+    for (int i = 0; !isFine && i < count; i++) {
+      footprints[i] &= ~(0xffL << USE_BITS);
+    }
     Arrays.sort(footprints, 0, count);
     int distinct = 0;
     for (int i = 0; i < count; i++) {
@@ -239,11 +259,17 @@ public final class TransactionHeaders {
     }
     out.putNumber(distinct);
     for (int i = 0; i < distinct; i++) {
-      out.putInt((int) (footprints[i] >> Byte.SIZE)).putByte((int) footprints[i]);
+      long hash = footprints[i] >>> USE_BITS;
+      long coarse = (hash >>> Byte.SIZE << USE_BITS) | (footprints[i] & ((1 << USE_BITS) - 1));
+      out.putInt((int) (coarse >> Byte.SIZE)).putByte((int) coarse);
+      if (isFine) {
+        out.putByte(Math.max(1, (int) hash & 0xff));
+      }
     }
   }
 
+  /** With the fine byte between the hash and the use. */
   private static long footprint(long hash, int use) {
-    return (hash >>> (Long.SIZE - HASH_BITS) << USE_BITS) | use;
+    return (hash >>> (Long.SIZE - HASH_BITS - Byte.SIZE) << USE_BITS) | use;
   }
 }

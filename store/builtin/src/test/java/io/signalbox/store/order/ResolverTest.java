@@ -6,6 +6,7 @@ import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Transaction;
 import io.signalbox.runtime.Address;
+import io.signalbox.runtime.Release;
 import io.signalbox.store.layout.Layout;
 import io.signalbox.store.layout.Member;
 import io.signalbox.store.layout.Planner;
@@ -27,6 +28,8 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ResolverTest {
   private static final Layout LAYOUT =
@@ -43,9 +46,9 @@ class ResolverTest {
     assertThat(countFalseConflicts(1 << 12)).isZero();
   }
 
-  /** All were read before the first commits. Only equal hashes may still collide. */
+  /** All were read before the first commits. With 36 bits of each hash, three would collide. */
   @Test
-  void theCleanupsOfALostRackHardlyEverConflictWithEachOther() {
+  void theCleanupsOfALostRackDoNotConflictWithEachOther() {
     Resolver resolver = new Resolver(StoreTuning.forHeap(1L << 30).conflictBuckets(), 0);
     int conflicts = 0;
     for (int session = 0; session < 3000; session++) {
@@ -56,7 +59,23 @@ class ResolverTest {
       var verdict = resolver.judge(headerOf(cleanup), 101, new ArrayList<>());
       conflicts += verdict == OrderedBundle.Verdict.COMMITTED ? 0 : 1;
     }
-    assertThat(conflicts).isLessThan(15);
+    assertThat(conflicts).isZero();
+  }
+
+  /** Clients hear of a new format one by one. */
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, true", "false, false"})
+  void footprintsOfBothFormatsConflict(boolean writeIsFine, boolean readIsFine) {
+    KeyHasher old = new KeyHasher(1, LAYOUT.withFormat(Release.CURRENT.oldestFormat()));
+    Resolver resolver = new Resolver(1 << 12, 0);
+    for (int i = 0; i < 1000; i++) {
+      List<Mutation> clear = List.of(new Mutation.Clear(key(i)));
+      var both = new Transaction(Rounds.version(100), List.of(key(i)), List.of(), clear, 1);
+      assertThat(resolver.judge(headerOf(both, writeIsFine ? HASHER : old), 101, new ArrayList<>()))
+          .isEqualTo(OrderedBundle.Verdict.COMMITTED);
+      assertThat(resolver.judge(headerOf(both, readIsFine ? HASHER : old), 101, new ArrayList<>()))
+          .isEqualTo(OrderedBundle.Verdict.CONFLICT);
+    }
   }
 
   @Test
@@ -157,8 +176,12 @@ class ResolverTest {
   }
 
   private static TransactionHeaders headerOf(Transaction transaction) {
+    return headerOf(transaction, HASHER);
+  }
+
+  private static TransactionHeaders headerOf(Transaction transaction, KeyHasher hasher) {
     BundleWriter bundle = new BundleWriter(new ReplicaSets(LAYOUT));
-    bundle.add(new EncodedTransaction(transaction, HASHER), Optional.empty());
+    bundle.add(new EncodedTransaction(transaction, hasher), Optional.empty());
     TransactionHeaders headers = new TransactionHeaders(bundle.headers());
     headers.next();
     return headers;
