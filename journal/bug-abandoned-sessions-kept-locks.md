@@ -13,7 +13,13 @@ We did not put that fact in the heartbeat, which is written blindly and would ne
 
 **The cost.** One more small read for each expiry.
 
-**Attempts to break it.** A flood whose sessions each own a node still delays a lock, and that is open. In virtual time, with one server and syncs of 400 ms, a lock went at T + 3.2 s behind 8,000 of them, 4.4 s behind 12,000
-and 6.4 s behind 20,000. A server ends about 4,000 a second, and nothing in the store tells a stranger's sessions from a lost rack's. Taking turns by client would need each heartbeat to name one, which is a new format, and has not been tried.
+**Attempts to break it.** A flood whose sessions each own a node still delayed a lock. In virtual time, with one server and syncs of 400 ms, a lock went at T + 3.2 s behind 8,000 of them, 4.4 s behind 12,000
+and 6.4 s behind 20,000. A server ends about 4,000 a second, and nothing in the store told a stranger's sessions from a lost rack's.
 
-**The tests.** `CleanupDeadlineTest.aLockDoesNotWaitForAbandonedSessions`, and `evenIfEachOfThemOwnsANode`, which is expected to fail.
+**The second fix.** A session's state now has a hash of the host that it last came from. Owners that are overdue take turns by that, then by the top directory of their first node, and then by its parent (`FairQueue`).
+So a flood delays a lock from another host by one turn, wherever its nodes lie, and a lock from the same host too unless it mingles with it. No session is refused, and a lone rack still has all the room.
+To put first the locks that somebody waits on would not do, since a stranger can watch its own nodes. A flood from thousands of hosts cannot be told from a lost data centre, and goes in the order in which it is due.
+
+It costs four bytes a session, in the format 0.3, and one more read for each owner that expires. Until that format is confirmed, only the paths count.
+
+**The tests.** `CleanupDeadlineTest.aLockDoesNotWaitForAbandonedSessions`, `evenIfEachOfThemOwnsANode` and `evenIfAStrangerPutsThoseBesideTheLocks`.

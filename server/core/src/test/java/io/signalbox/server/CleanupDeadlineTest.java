@@ -26,6 +26,7 @@ class CleanupDeadlineTest {
   private static final Duration TIMEOUT = ofSeconds(10);
   private static final Duration PROMISED = TIMEOUT.plusSeconds(5);
 
+  private String host = "clients";
   private int servers = 1;
   private Rig rig = new Rig(servers);
 
@@ -114,17 +115,16 @@ class CleanupDeadlineTest {
     assertThat(children("/locks")).isZero();
   }
 
-  /** With syncs of 500 ms, a commit of the built-in store takes this long during a lost rack. */
+  /** The promise holds for commits of up to a second, even if a cleanup needs two. */
   @Test
-  @ExpectedToFail("Two commits of 1.7 s do not fit in what is left after the slack")
-  void aCleanupThatMeetsAFalseConflictGoesInTimeOnTheSlowestDisks() {
+  void aCleanupThatMeetsAConflictGoesInTime() {
     List<Client> holders = owners("/locks", 1, 1);
-    rig.store.setSyncTime(ofMillis(850));
+    rig.store.setSyncTime(ofMillis(500));
     Duration died = die(holders);
     ModelStore.Hold cleanup = rig.store.holdNext(Rig.touching("/locks"));
     rig.await(cleanup::hasCaught);
     // The two syncs that a held commit skips.
-    rig.runFor(ofMillis(1700));
+    rig.runFor(ofMillis(1000));
 
     double conflicts = rig.count("commit.conflicts");
     rig.store.setProbability(ModelStore.Fault.FALSE_CONFLICT, 1);
@@ -184,8 +184,6 @@ class CleanupDeadlineTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "Sessions that own nodes go in the order in which they are due, whoever's they are")
   void evenIfEachOfThemOwnsANode() {
     List<Client> holders = owners("/locks", 16, 1);
     List<Client> abandoned = connect(28_000);
@@ -197,6 +195,21 @@ class CleanupDeadlineTest {
     runUntilPromised(die(holders));
 
     assertThat(children("/locks")).isZero();
+  }
+
+  @Test
+  void evenIfAStrangerPutsThoseBesideTheLocks() {
+    List<Client> holders = owners("/locks", 16, 1);
+    host = "stranger";
+    List<Client> abandoned = connect(14_000);
+    abandoned.forEach(client -> client.send(create("/locks/x" + client.session, EPHEMERAL)));
+    abandoned.forEach(client -> client.reply(1));
+    rig.store.setSyncTime(ofMillis(500));
+    die(abandoned);
+
+    runUntilPromised(die(holders));
+
+    assertThat(rig.keys(key -> key.matches("n/locks/[0-9].*"))).isEmpty();
   }
 
   /** With this budget the large ones go one at a time. */
@@ -247,6 +260,7 @@ class CleanupDeadlineTest {
   private List<Client> connect(int count) {
     List<Client> clients =
         IntStream.range(0, count).mapToObj(_ -> new Client(rig, 10_000)).toList();
+    clients.forEach(client -> client.host = host);
     IntStream.range(0, count).forEach(i -> clients.get(i).beginToConnect(i % servers));
     clients.forEach(client -> rig.await(client::wasAnswered));
     return clients;

@@ -100,6 +100,7 @@ final class Client {
   long session;
   byte[] password = new byte[16];
   long lastZxid;
+  String host = "clients";
   boolean likeGo;
   boolean pinging = true;
   Duration lastSent;
@@ -302,7 +303,7 @@ final class Client {
           new ClientConnection(
               receiver ->
                   rig.network
-                      .host("clients")
+                      .host(host)
                       .connect(rig.clientLoop, Rig.address(server), Integer.MAX_VALUE, receiver),
               new RecordWriter(),
               new ConnectRequest(0, lastZxid, timeoutMillis, session, password, false),

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.signalbox.server.clock.StoreClock;
 import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
+import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.txn.CommitTime;
 import io.signalbox.server.txn.Lane;
@@ -21,6 +22,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +33,8 @@ import org.slf4j.LoggerFactory;
  * <p>A heartbeat does not say whether its session owns a node, so that is read before the session
  * is due. Owners, empty sessions and leftover watches then wait in separate lines, and the slices
  * take turns in each. Anybody can leave a million empty sessions behind, and no lock waits for
- * them.
+ * them. Whoever may create can leave as many owners. So those that are overdue take turns by the
+ * host that they came from, and within that by where their first node lies.
  *
  * <p>Each line starts as few at once as will be done by its deadline, at the measured time of a
  * commit. So on a quick store other clients hardly feel a lost rack, and on a slow one all of it
@@ -45,6 +48,9 @@ final class CleanupQueue {
 
   /** A session that is due this soon is past its timeout, and so hardly ever comes back. */
   private static final long EARLY_NANOS = ExpiryIndex.SLACK.toNanos();
+
+  private static final Comparator<Entry> SOONEST_FIRST =
+      Comparator.comparingLong(Entry::leftNanos).thenComparingLong(it -> it.heartbeat.session());
 
   private enum Kind {
     /** Of the 3.5 s that are left, a late heartbeat may have had two. 24 hide the round trips. */
@@ -67,6 +73,14 @@ final class CleanupQueue {
 
   /** A session, and how long it had left at its slice's scan. */
   private record Entry(Heartbeat heartbeat, long leftNanos) {}
+
+  /** What a look at a session has shown: its line, and the groups that it takes turns in. */
+  private record Sort(Kind kind, List<Integer> groups) {
+    static final Sort EMPTY = new Sort(Kind.EMPTY, List.of());
+    static final Sort ONLY_WATCHES = new Sort(Kind.ONLY_WATCHES, List.of());
+  }
+
+  private record Sorted(Entry entry, Sort sort) {}
 
   private final StoreContext context;
   private final StoreClock clock;
@@ -124,11 +138,6 @@ final class CleanupQueue {
     return heartbeat.nanosLeft(clock::nanosSince);
   }
 
-  private static Queue<Entry> soonestFirst() {
-    return new PriorityQueue<>(
-        Comparator.comparingLong(Entry::leftNanos).thenComparingLong(it -> it.heartbeat.session()));
-  }
-
   /** The sessions of one kind, in all slices. */
   private final class Line {
     private final Kind kind;
@@ -144,7 +153,7 @@ final class CleanupQueue {
       for (int passed = 0; passed < slices.size() && waiting > 0; ) {
         Slice slice = slices.get(turn);
         turn = (turn + 1) % slices.size();
-        Entry first = slice.waiting(kind).peek();
+        Entry first = slice.waiting(kind).soonest();
         if (first != null && mayStart(first.heartbeat)) {
           passed = 0;
           waiting--;
@@ -175,19 +184,49 @@ final class CleanupQueue {
     }
   }
 
+  /** The sessions of one kind in one slice. */
+  private final class Waiting {
+    private final Queue<Sorted> notDue =
+        new PriorityQueue<>(Comparator.comparing(Sorted::entry, SOONEST_FIRST));
+    private final FairQueue<Entry> overdue = new FairQueue<>();
+
+    /** The first to fall due since none was overdue, whose deadline stands for theirs. */
+    private @Nullable Entry oldest;
+
+    private int size;
+
+    void add(Sorted sorted) {
+      notDue.add(sorted);
+      size++;
+    }
+
+    @Nullable Entry soonest() {
+      while (notDue.peek() instanceof Sorted first && nanosLeft(first.entry.heartbeat) <= 0) {
+        oldest = overdue.isEmpty() ? first.entry : oldest;
+        overdue.add(first.sort.groups, notDue.remove().entry);
+      }
+      return !overdue.isEmpty() ? oldest : notDue.isEmpty() ? null : notDue.element().entry;
+    }
+
+    Entry remove() {
+      size--;
+      return overdue.isEmpty() ? notDue.remove().entry : overdue.remove();
+    }
+  }
+
   private final class Slice {
-    private final Map<Kind, Queue<Entry>> waiting = new EnumMap<>(Kind.class);
-    private final Queue<Entry> unsorted = soonestFirst();
+    private final Map<Kind, Waiting> waiting = new EnumMap<>(Kind.class);
+    private final Queue<Entry> unsorted = new PriorityQueue<>(SOONEST_FIRST);
     private final Set<Long> sessionsBeingEnded = new HashSet<>();
 
     /** What is known of the last scan's sessions. A new heartbeat makes it unknown again. */
-    private Map<Heartbeat, Kind> kinds = new HashMap<>();
+    private Map<Heartbeat, Sort> sorts = new HashMap<>();
 
     private boolean isSorting;
     private long version;
 
-    Queue<Entry> waiting(Kind kind) {
-      return waiting.computeIfAbsent(kind, _ -> soonestFirst());
+    Waiting waiting(Kind kind) {
+      return waiting.computeIfAbsent(kind, _ -> new Waiting());
     }
 
     boolean isBusy() {
@@ -196,33 +235,33 @@ final class CleanupQueue {
 
     void clear() {
       unsorted.clear();
-      waiting.forEach((kind, entries) -> line(kind).waiting -= entries.size());
+      waiting.forEach((kind, entries) -> line(kind).waiting -= entries.size);
       waiting.clear();
     }
 
     void replace(List<Heartbeat> heartbeats, long withinNanos, long scanVersion) {
       clear();
       version = scanVersion;
-      Map<Heartbeat, Kind> known = kinds;
-      kinds = new HashMap<>();
+      Map<Heartbeat, Sort> known = sorts;
+      sorts = new HashMap<>();
       for (Heartbeat heartbeat : heartbeats) {
         long leftNanos = nanosLeft(heartbeat);
         if (leftNanos <= withinNanos && !sessionsBeingEnded.contains(heartbeat.session())) {
-          Kind kind = heartbeat.hasOnlyWatches() ? Kind.ONLY_WATCHES : known.get(heartbeat);
-          if (kind == null) {
+          Sort sort = heartbeat.hasOnlyWatches() ? Sort.ONLY_WATCHES : known.get(heartbeat);
+          if (sort == null) {
             unsorted.add(new Entry(heartbeat, leftNanos));
           } else {
-            kinds.put(heartbeat, kind);
-            add(kind, new Entry(heartbeat, leftNanos));
+            sorts.put(heartbeat, sort);
+            add(sort, new Entry(heartbeat, leftNanos));
           }
         }
       }
       sort();
     }
 
-    private void add(Kind kind, Entry entry) {
-      waiting(kind).add(entry);
-      line(kind).waiting++;
+    private void add(Sort sort, Entry entry) {
+      waiting(sort.kind).add(new Sorted(entry, sort));
+      line(sort.kind).waiting++;
     }
 
     private void sort() {
@@ -241,25 +280,33 @@ final class CleanupQueue {
           .read(
               Math.max(version, context.tail().watermark()),
               () -> true,
-              view -> kindsOf(batch, view),
+              view -> sortsOf(batch, view),
               this::onSorted);
     }
 
-    private Map<Heartbeat, Kind> kindsOf(List<Entry> batch, ReadView view) {
-      Map<Heartbeat, Kind> found = new HashMap<>();
-      for (Entry entry : batch) {
-        var first = view.tables().nodes().ephemerals(entry.heartbeat.session(), "", 1);
-        found.put(entry.heartbeat, view.get(first).isEmpty() ? Kind.EMPTY : Kind.OWNER);
-      }
+    private Map<Heartbeat, Sort> sortsOf(List<Entry> batch, ReadView view) {
+      Map<Heartbeat, Sort> found = new HashMap<>();
+      batch.forEach(entry -> found.put(entry.heartbeat, sortOf(entry.heartbeat.session(), view)));
       return found;
     }
 
-    private void onSorted(Map<Heartbeat, Kind> found) {
+    private static Sort sortOf(long session, ReadView view) {
+      List<String> first = view.get(view.tables().nodes().ephemerals(session, "", 1));
+      if (first.isEmpty()) {
+        return Sort.EMPTY;
+      }
+      int origin = view.get(view.tables().sessions().state(session)).origin();
+      String parent = Paths.parent(first.getFirst());
+      String top = Paths.ancestor(parent, Math.min(1, Paths.depth(parent)));
+      return new Sort(Kind.OWNER, List.of(origin, top.hashCode(), parent.hashCode()));
+    }
+
+    private void onSorted(Map<Heartbeat, Sort> found) {
       isSorting = false;
-      kinds.putAll(found);
+      sorts.putAll(found);
       while (unsorted.peek() instanceof Entry first
-          && kinds.get(first.heartbeat) instanceof Kind kind) {
-        add(kind, unsorted.remove());
+          && sorts.get(first.heartbeat) instanceof Sort sort) {
+        add(sort, unsorted.remove());
       }
       sort();
       startDue();
@@ -301,7 +348,7 @@ final class CleanupQueue {
             sessionsBeingEnded.remove(session);
             version = Math.max(version, stepped);
             if (!finished) {
-              add(Kind.ONLY_WATCHES, entry);
+              add(Sort.ONLY_WATCHES, entry);
             }
             place.leave();
           };

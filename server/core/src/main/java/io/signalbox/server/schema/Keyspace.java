@@ -41,7 +41,8 @@ import java.util.HexFormat;
  *                 a ff a, b, c    zxids: sent, forgotten, lost
  * o     session   f kind path     since when it subscribes to that watch
  *                 e path          (an ephemeral that it owns)              Nodes
- * s     session   o               live?, epoch, timeout, feed, password    Sessions
+ * s     session   o               live?, epoch, timeout, feed, origin,     Sessions
+ *                                 password
  *                 r parity number a chunk of one of its last two receipts
  *                 z               (never there: only cleared and read)     StoreProbe
  * v               a vs kind path  (a persistent watch got a subscriber)    PersistentWatchRegistry

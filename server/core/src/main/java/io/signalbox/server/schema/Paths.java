@@ -49,12 +49,12 @@ public final class Paths {
   }
 
   /** How many levels a valid path is below the root. */
-  static int depth(String path) {
+  public static int depth(String path) {
     return path.equals(ROOT) ? 0 : (int) path.chars().filter(c -> c == '/').count();
   }
 
   /** The path's beginning that has the given depth, which is at most its own. */
-  static String ancestor(String path, int depth) {
+  public static String ancestor(String path, int depth) {
     int end = 0;
     for (int level = 0; level < depth; level++) {
       end = path.indexOf('/', end + 1);

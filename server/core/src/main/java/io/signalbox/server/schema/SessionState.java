@@ -10,14 +10,31 @@ package io.signalbox.server.schema;
  * @param password one or two, as {@link Passwords} keeps them
  * @param resumedAtXid the highest xid with which a connection began whose handshake had no zxid. It
  *     is at least 1, or zero if that is not known.
+ * @param origin a hash of the host from which the last connection came, or zero
  */
 public record SessionState(
-    boolean live, long epoch, int timeoutMillis, int feed, byte[] password, int resumedAtXid) {
+    boolean live, long epoch, int timeoutMillis, int feed, byte[] password, int resumedAtXid, int origin) {
   /** The state of a session that never was, or of which nothing is left. */
   public static final SessionState NONE = new SessionState(false, 0, 0, 0, new byte[0]);
 
   public SessionState(boolean live, long epoch, int timeoutMillis, int feed, byte[] password) {
     this(live, epoch, timeoutMillis, feed, password, 0);
+  }
+
+  public SessionState(
+      boolean live,
+      long epoch,
+      int timeoutMillis,
+      int feed,
+      byte[] password,
+      int resumedAtXid) {
+    this(live, epoch, timeoutMillis, feed, password, resumedAtXid, 0);
+  }
+
+  /** It needs the format of 0.3. */
+  public SessionState from(String host) {
+    return new SessionState(
+        live, epoch, timeoutMillis, feed, password, resumedAtXid, (int) Hashes.of(host));
   }
 
   /** Whether the connection that was given this epoch may still act for the session. */
@@ -27,12 +44,12 @@ public record SessionState(
 
   /** No handshake can resume it then, so it lives only until it expires. */
   public SessionState withoutPassword() {
-    return new SessionState(live, epoch, timeoutMillis, feed, new byte[0]);
+    return new SessionState(live, epoch, timeoutMillis, feed, new byte[0], 0, origin);
   }
 
   public SessionState resumedAt(int xid) {
     return new SessionState(
-        live, epoch, timeoutMillis, feed, password, Math.max(resumedAtXid, xid));
+        live, epoch, timeoutMillis, feed, password, Math.max(resumedAtXid, xid), origin);
   }
 
   public boolean canBeResumed() {

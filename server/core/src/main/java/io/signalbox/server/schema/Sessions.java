@@ -29,6 +29,9 @@ public final class Sessions {
   /** An xid comes before the password. New in the format 0.3. */
   private static final int HAS_XID = 4;
 
+  /** New in the format 0.3. The origin follows the feed. */
+  private static final int HAS_ORIGIN = 8;
+
   private final Versionstamps versionstamps;
 
   Sessions(Versionstamps versionstamps) {
@@ -67,10 +70,14 @@ public final class Sessions {
   public void write(long session, SessionState state, TransactionBuilder into) {
     into.change(new ItemId.Session(session));
     boolean hasXid = state.resumedAtXid() > 0;
-    ByteBuffer value = ByteBuffer.allocate((hasXid ? 19 : 15) + state.password().length);
-    value.put((byte) ((state.live() ? LIVE : 0) | (hasXid ? HAS_XID : 0)));
-    value.putLong(state.epoch()).putInt(state.timeoutMillis());
+    boolean hasOrigin = state.origin() != 0;
+    int flags = (state.live() ? LIVE : 0) | (hasXid ? HAS_XID : 0) | (hasOrigin ? HAS_ORIGIN : 0);
+    ByteBuffer value = ByteBuffer.allocate((hasXid ? 19 : 15) + (hasOrigin ? Integer.BYTES : 0) + state.password().length);
+    value.put((byte) flags).putLong(state.epoch()).putInt(state.timeoutMillis());
     value.putShort((short) state.feed());
+    if (hasOrigin) {
+      value.putInt(state.origin());
+    }
     (hasXid ? value.putInt(state.resumedAtXid()) : value).put(state.password());
     into.add(new Mutation.Set(Keyspace.session(session, STATE), value.array()));
   }
@@ -167,18 +174,15 @@ public final class Sessions {
     }
     ByteBuffer value = ByteBuffer.wrap(rows.getFirst().value());
     byte flags = value.get();
-    boolean hasXid = (flags & HAS_XID) != 0;
-    byte[] password = new byte[value.limit() - (hasXid ? 19 : 15)];
-    var state =
-        new SessionState(
-            (flags & LIVE) != 0,
-            value.getLong(),
-            value.getInt(),
-            value.getShort(),
-            password,
-            hasXid ? value.getInt() : 0);
+    long epoch = value.getLong();
+    int timeoutMillis = value.getInt();
+    int feed = value.getShort();
+    int origin = (flags & HAS_ORIGIN) == 0 ? 0 : value.getInt();
+    int xid = (flags & HAS_XID) == 0 ? 0 : value.getInt();
+    byte[] password = new byte[value.remaining()];
     value.get(password);
-    return state;
+    return new SessionState(
+        (flags & LIVE) != 0, epoch, timeoutMillis, feed, password, xid, origin);
   }
 
   private Versionstamped decodeReceipt(List<Row> chunks) {

@@ -160,6 +160,7 @@ public final class Admission {
             context.tail().feed(),
             isNew,
             handshake.lastZxidSeen(),
+            connection.describe().peer().host(),
             arrival);
     SessionAttach.Listener listener =
         new SessionAttach.Listener() {
@@ -207,7 +208,7 @@ public final class Admission {
         .transactionRunner()
         .submit(
             isNew ? Lane.NEW_SESSION : Lane.RESUMPTION,
-            connection.describe().peer().host(),
+            claim.host(),
             new SessionAttach(
                 context, pauseDetector, claim, freshVersion, connection::isOpen, listener));
   }

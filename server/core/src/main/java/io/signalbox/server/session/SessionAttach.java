@@ -45,6 +45,7 @@ final class SessionAttach implements UnitOfWork {
       int feed,
       boolean isNew,
       long lastZxidSeen,
+      String host,
       Arrival arrival) {}
 
   /** An attach is a heartbeat, and this one was sent no sooner than {@code heartbeatNanos}. */
@@ -166,7 +167,10 @@ final class SessionAttach implements UnitOfWork {
       pauseDetector.guard(txn.builder());
       tables.importLock().dependOn(txn.builder());
       tables.sessions().dependOnEntry(claim.session, txn.builder());
-      tables.sessions().write(claim.session, attached, txn.builder());
+      boolean hasOrigin = context.tail().format() >= Release.FORMAT_0_3;
+      tables
+          .sessions()
+          .write(claim.session, hasOrigin ? attached.from(claim.host) : attached, txn.builder());
       tables
           .expiry()
           .writeHeartbeat(claim.session, claim.timeoutMillis, received, date, txn.builder());

@@ -172,6 +172,9 @@ class StoredBytesTest {
     var state = new SessionState(true, OLD_ZXID, 30_000, 7, "sixteen byte key".getBytes(UTF_8));
     show("A live session", into -> tables.sessions().write(SESSION, state, into));
     show("An ended session", into -> tables.sessions().write(SESSION, state.ended(), into));
+    show(
+        "A session with its origin",
+        into -> tables.sessions().write(SESSION, state.from("host"), into));
     var shown = new SessionState(true, OLD_ZXID, 30_000, 7, state.password(), 9);
     show(
         "A session that a client with no zxid resumed at xid 9, from 0.3 on",
