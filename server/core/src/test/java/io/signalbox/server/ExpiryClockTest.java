@@ -69,6 +69,24 @@ class ExpiryClockTest {
         .isBetween(Duration.ZERO, ofMillis(1500 + 3 * 1800));
   }
 
+  @ParameterizedTest
+  @CsvSource({"REFUSED_COMMIT, 1", "REFUSED_COMMIT, 3", "UNKNOWN_AND_LOST, 3"})
+  void aStoreThatFailsAThirdOfItsCommitsIsNotOut(ModelStore.Fault fault, int servers) {
+    Rig rig = new Rig(servers);
+    List<Client> living = IntStream.range(0, 10).mapToObj(i -> rig.connect(i % servers)).toList();
+    Client owner = new Client(rig, 40_000);
+    owner.connect(0);
+    owner.must(create("/lock", EPHEMERAL));
+    owner.cut();
+
+    rig.store.setProbability(fault, 1 / 3.0);
+    rig.runFor(ofSeconds(45));
+
+    assertThat(rig.keys(key -> key.startsWith("n/lock"))).isEmpty();
+    rig.store.setProbability(fault, 0);
+    assertThat(living).allMatch(client -> client.connect(0));
+  }
+
   @Test
   void oneStallThatFailsNoCallDoesNotCount() {
     Rig rig = new Rig(2);

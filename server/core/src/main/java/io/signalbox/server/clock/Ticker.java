@@ -11,6 +11,7 @@ import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +25,22 @@ import org.jspecify.annotations.Nullable;
  * <p>Ticks overlap, so a store that is slow confirms as many as one that is quick. Each is tried
  * until it succeeds, and they are confirmed in order, so one that has met a part of the store that
  * is out holds up all the others.
+ *
+ * <p>A store may also fail some calls at random, and be slow to say so. That is no outage, since a
+ * heartbeat gets through in a few attempts. So while most attempts succeed, a tick that has failed
+ * or been overtaken is sent again at every interval, without waiting for its outcome.
  */
 public final class Ticker {
   /** How often the clock moves, and so how late an expiry may begin. */
   private static final Duration INTERVAL = Duration.ofMillis(100);
 
   private static final long MAX_UNDER_WAY = StoreClock.MAX_SLOW_STEP.dividedBy(INTERVAL);
+
+  /** Outcomes over which it is judged whether the store mostly works: some three seconds' worth. */
+  private static final int RECENT_OUTCOMES = 48;
+
+  /** What has not succeeded by then has met a part of the store that is out. */
+  private static final int MAX_HURRIED_ATTEMPTS = 10;
 
   /**
    * Some ticks that were confirmed together, as the newest of them saw the store.
@@ -48,6 +59,9 @@ public final class Ticker {
   private long begun;
   private long confirmedVersion;
 
+  /** A moving average. */
+  private double failureRate;
+
   /** The payload adds what else each attempt is to write. */
   public Ticker(
       StoreContext context,
@@ -63,11 +77,30 @@ public final class Ticker {
   /** Goes on for as long as the loop runs. */
   public void start() {
     boolean failing = !underWay.isEmpty() && underWay.getFirst().metFailure;
-    if (!failing && underWay.size() < MAX_UNDER_WAY) {
+    boolean mostlyWorks = failureRate < 0.5;
+    if (mostlyWorks) {
+      hurryStragglers();
+    }
+    if ((!failing || mostlyWorks) && underWay.size() < MAX_UNDER_WAY) {
       underWay.add(new Tick(new StoreProbe(begun++, random)));
       underWay.getLast().commit();
     }
     context.loop().schedule(INTERVAL, this::start);
+  }
+
+  private void hurryStragglers() {
+    boolean isOvertaken = false;
+    for (Tick tick : List.copyOf(underWay).reversed()) {
+      if (tick.membership != null) {
+        isOvertaken = true;
+      } else if ((isOvertaken || tick.metFailure) && tick.attempts < MAX_HURRIED_ATTEMPTS) {
+        tick.commit();
+      }
+    }
+  }
+
+  private void noteOutcome(boolean failed) {
+    failureRate += ((failed ? 1 : 0) - failureRate) / RECENT_OUTCOMES;
   }
 
   private void confirmInOrder() {
@@ -97,6 +130,8 @@ public final class Ticker {
     private long sentNanos;
     private long version;
     private boolean metFailure;
+    private int attempts;
+    private int attemptsUnderWay;
 
     /** Null until it has succeeded. */
     private @Nullable Membership membership;
@@ -109,34 +144,52 @@ public final class Ticker {
       TransactionBuilder builder = new TransactionBuilder();
       payload.accept(builder);
       probe.write(builder);
-      sentNanos = context.loop().nowNanos();
-      context.store().commit(builder.toTransaction(0, 1), this::onOutcome);
+      Attempt attempt = new Attempt(attempts++ == 0, context.loop().nowNanos());
+      attemptsUnderWay++;
+      context.store().commit(builder.toTransaction(0, 1), outcome -> onOutcome(attempt, outcome));
     }
 
-    private void onOutcome(Outcome outcome) {
+    private void onOutcome(Attempt attempt, Outcome outcome) {
       if (outcome instanceof Outcome.Committed committed) {
-        version = committed.version();
-        read(new ReadView(context.store(), context.tables(), version));
+        read(attempt, new ReadView(context.store(), context.tables(), committed.version()));
       } else {
         onFailure();
       }
     }
 
-    private void read(ReadView view) {
+    private void read(Attempt attempt, ReadView view) {
       long misses = view.misses();
       probe.want(view);
       Membership seen = view.get(context.tables().expiry().membership());
-      if (view.misses() == misses) {
+      if (view.misses() != misses) {
+        view.load(() -> read(attempt, view), this::onFailure);
+        return;
+      }
+      noteOutcome(false);
+      if (membership == null) {
         membership = seen;
+        version = view.version();
+        sentNanos = attempt.sentNanos;
+        metFailure = !attempt.isFirst;
         confirmInOrder();
-      } else {
-        view.load(() -> read(view), this::onFailure);
       }
     }
 
     private void onFailure() {
-      metFailure = true;
-      context.loop().schedule(INTERVAL, this::commit);
+      noteOutcome(true);
+      attemptsUnderWay--;
+      if (membership == null) {
+        metFailure = true;
+        context.loop().schedule(INTERVAL, this::retry);
+      }
+    }
+
+    private void retry() {
+      if (membership == null && attemptsUnderWay == 0) {
+        commit();
+      }
     }
   }
+
+  private record Attempt(boolean isFirst, long sentNanos) {}
 }
