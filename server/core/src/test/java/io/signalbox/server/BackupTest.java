@@ -84,8 +84,12 @@ class BackupTest {
     Client goes = rig.connect(0);
     stays.must(create("/stays", EPHEMERAL));
     goes.must(create("/goes", EPHEMERAL));
+    // Each level takes a trip. If the session were the last item, the backup could ask for its
+    // version before the pause, and would rightly show nothing that follows.
+    stays.must(Client.times(20, i -> create("/deep".repeat(i + 1), PERSISTENT)));
     Copy copy = new Copy(rig);
-    rig.await(() -> copy.items.containsKey(new ItemId.Session(goes.session)));
+    rig.await(() -> copy.items.containsKey(new ItemId.Session(goes.session)) && copy.node("/goes") != null);
+    assertThat(copy.node("/deep".repeat(20))).isNull();
     copy.process.pause();
     goes.call(Client.close());
     Client comes = rig.connect(0);
