@@ -107,10 +107,10 @@ class BacklogTest {
   void aLatePingAtASwampedLoopIsNoticed() {
     owner.pinging = false;
     int last = swampAndLeaveABacklog(1);
-    rig.runFor(ofSeconds(7));
-    assertThat(rig.now().minus(owner.lastHeard))
-        .as("the lease is over")
-        .isGreaterThan(ofSeconds(2));
+    rig.runFor(ofSeconds(5));
+    // The lease is over. A client that stays silent for T/3 after its last frame is hung up on.
+    rig.await(() -> rig.now().minus(owner.lastHeard).compareTo(ofSeconds(3)) > 0);
+    assertThat(owner.hasReply(last)).isFalse();
     owner.ping();
     owner.pinging = true;
 

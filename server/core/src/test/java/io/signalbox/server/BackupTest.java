@@ -88,7 +88,9 @@ class BackupTest {
     // version before the pause, and would rightly show nothing that follows.
     stays.must(Client.times(20, i -> create("/deep".repeat(i + 1), PERSISTENT)));
     Copy copy = new Copy(rig);
-    rig.await(() -> copy.items.containsKey(new ItemId.Session(goes.session)) && copy.node("/goes") != null);
+    rig.await(
+        () ->
+            copy.items.containsKey(new ItemId.Session(goes.session)) && copy.node("/goes") != null);
     assertThat(copy.node("/deep".repeat(20))).isNull();
     copy.process.pause();
     goes.call(Client.close());
