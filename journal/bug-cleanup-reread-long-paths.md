@@ -8,4 +8,7 @@
 
 **The fix.** A page is at most twice as long as the last step was.
 
-**The test.** `CleanupMemoryTest.longPathsAreReadOnlyAFewTimesEach`.
+**Attempts to break it.** Long paths after short ones, in runs, or alternating with them were read at most six times each, and nodes with the longest ACLs once. But with syncs of 250 ms, 24 MB of paths still went at T + 6.7 to 9.3 s in virtual time.
+A slow store got 50 steps a second, which is enough for short paths, and a step has only a dozen long ones. It now gets the 200 that a quick store makes, as far as the `ReadBudget` allows. Others then feel a large cleanup on slow disks more, and for a shorter time.
+
+**The tests.** `CleanupMemoryTest.longPathsAreReadOnlyAFewTimesEach` and `CleanupDeadlineTest.soDoLongPathsOnSlowDisks`.

@@ -41,6 +41,18 @@ class CleanupDeadlineTest {
     assertThat(children("/rack")).isZero();
   }
 
+  /** A step has room for only a dozen of these. */
+  @Test
+  void soDoLongPathsOnSlowDisks() {
+    String parent = "/" + "p".repeat(8000);
+    List<Client> owner = owners(parent, 1, 3000);
+    rig.store.setSyncTime(ofMillis(250));
+
+    runUntilPromised(die(owner));
+
+    assertThat(rig.connect(0).call(Client.list(parent, false)).children()).isEmpty();
+  }
+
   /** Its end has been decided with the rack's by then, and waits to be due. */
   @Test
   void aSessionThatSpeaksAtTheLastMomentOutlivesItsRack() {
@@ -233,14 +245,25 @@ class CleanupDeadlineTest {
   void closedSessionsGoAsFastAsTheyCome() {
     rig.store.setSyncTime(ofMillis(70));
 
-    churn(10);
+    churn(10, 1);
     int early = sessions();
-    churn(15);
+    churn(15, 1);
 
     assertThat(sessions()).isLessThan(early + 200);
   }
 
-  private void churn(int seconds) {
+  @Test
+  void evenIfOwnersNeverStopDying() {
+    rig.store.setSyncTime(ofMillis(70));
+
+    churn(14, 30);
+    int early = sessions();
+    churn(20, 30);
+
+    assertThat(sessions()).isLessThan(early + 700);
+  }
+
+  private void churn(int seconds, int holdersEachTenth) {
     for (int tenth = 0; tenth < 10 * seconds; tenth++) {
       for (int i = 0; i < 8; i++) {
         Client client = new Client(rig, 10_000);
@@ -248,10 +271,12 @@ class CleanupDeadlineTest {
         IntStream.range(0, 40).forEach(watch -> client.send(exists("/config/" + watch, true)));
         client.send(close());
       }
+      for (int i = 0; i < holdersEachTenth; i++) {
       Client holder = new Client(rig, 4000);
       holder.pinging = false;
       holder.beginToConnect(0);
-      holder.send(create("/lock-" + rig.now().toMillis(), EPHEMERAL));
+      holder.send(create("/lock-" + rig.now().toMillis() + "-" + i, EPHEMERAL));
+      }
       rig.runFor(ofMillis(100));
     }
   }

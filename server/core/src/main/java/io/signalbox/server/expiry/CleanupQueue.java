@@ -49,6 +49,9 @@ final class CleanupQueue {
   /** A session that is due this soon is past its timeout, and so hardly ever comes back. */
   private static final long EARLY_NANOS = ExpiryIndex.SLACK.toNanos();
 
+  /** From a crowd's timeout until its nodes must have gone. */
+  private static final long ALONE_NANOS = Duration.ofSeconds(5).toNanos();
+
   private static final Comparator<Entry> SOONEST_FIRST =
       Comparator.comparingLong(Entry::leftNanos).thenComparingLong(it -> it.heartbeat.session());
 
@@ -93,7 +96,11 @@ final class CleanupQueue {
   /** Terminations that were decided before they were due. The budget for reads bounds them. */
   private List<Runnable> awaitingTick = new ArrayList<>();
 
+  /** When the other lines last began to give way to owners. */
+  private long crowdNanos;
+
   CleanupQueue(StoreContext context, StoreClock clock) {
+    this.crowdNanos = context.loop().nowNanos() - 2 * ALONE_NANOS;
     this.context = context;
     this.clock = clock;
     this.commitTime = context.transactionRunner().commitTime();
@@ -128,6 +135,18 @@ final class CleanupQueue {
     for (Kind kind : Kind.values()) {
       line(kind).startDue();
     }
+  }
+
+  /** A crowd has the store almost to itself, but no longer than a rack needs, nor twice in a row. */
+  private boolean ownersGoAlone() {
+    if (line(Kind.OWNER).underWay < Kind.OWNER.fewest) {
+      return false;
+    }
+    long nowNanos = context.loop().nowNanos();
+    if (nowNanos - crowdNanos >= 2 * ALONE_NANOS) {
+      crowdNanos = nowNanos;
+    }
+    return nowNanos - crowdNanos < ALONE_NANOS;
   }
 
   private Line line(Kind kind) {
@@ -175,7 +194,7 @@ final class CleanupQueue {
     }
 
     private int room(long overdueNanos) {
-      if (kind != Kind.OWNER && line(Kind.OWNER).underWay >= Kind.OWNER.fewest) {
+      if (kind != Kind.OWNER && ownersGoAlone()) {
         return 1;
       }
       long rounds = (kind.deadlineNanos - overdueNanos) / Math.max(1, commitTime.nanos());

@@ -32,10 +32,13 @@ final class EphemeralDeleter {
   /** Enough that the loop has a step to decide while others are at the store. */
   private static final int FEWEST_STEPS = 4;
 
-  /** A slow store gets as many more as keep up this rate, which is 100,000 nodes in a second. */
-  private static final int STEPS_A_SECOND = 50;
+  /**
+   * A slow store gets as many more as keep up with a quick one, whose steps take 20 ms. A step of
+   * long paths has only a dozen nodes. It is the {@code ReadBudget} that bounds their memory.
+   */
+  private static final int STEPS_A_SECOND = 200;
 
-  private static final int MOST_STEPS = 64;
+  private static final int MOST_STEPS = 256;
 
   /**
    * No new watch can abort the second attempt at a step. What aborts the third too is somebody's
