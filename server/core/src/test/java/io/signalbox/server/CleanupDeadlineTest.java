@@ -272,10 +272,10 @@ class CleanupDeadlineTest {
         client.send(close());
       }
       for (int i = 0; i < holdersEachTenth; i++) {
-      Client holder = new Client(rig, 4000);
-      holder.pinging = false;
-      holder.beginToConnect(0);
-      holder.send(create("/lock-" + rig.now().toMillis() + "-" + i, EPHEMERAL));
+        Client holder = new Client(rig, 4000);
+        holder.pinging = false;
+        holder.beginToConnect(0);
+        holder.send(create("/lock-" + rig.now().toMillis() + "-" + i, EPHEMERAL));
       }
       rig.runFor(ofMillis(100));
     }

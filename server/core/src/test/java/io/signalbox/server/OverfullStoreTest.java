@@ -165,10 +165,10 @@ class OverfullStoreTest {
   }
 
   @Test
-  void aDeadClientsManyNodesGoUnderTheLongestAcl() {
+  void aDeadClientsManyNodesGoUnderALongAcl() {
     holder.must(create("/costly", PERSISTENT));
     holder.must(times(2500, i -> create("/costly/" + i, EPHEMERAL)));
-    makeCostly();
+    stranger.must(setAcl("/costly", aclOf(100, 0, AclTest.ALL)), addWatch("/costly", false));
     overfill();
     holder.cut();
 

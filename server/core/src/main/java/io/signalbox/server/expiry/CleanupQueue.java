@@ -137,7 +137,9 @@ final class CleanupQueue {
     }
   }
 
-  /** A crowd has the store almost to itself, but no longer than a rack needs, nor twice in a row. */
+  /**
+   * A crowd has the store almost to itself, but no longer than a rack needs, nor twice in a row.
+   */
   private boolean ownersGoAlone() {
     if (line(Kind.OWNER).underWay < Kind.OWNER.fewest) {
       return false;

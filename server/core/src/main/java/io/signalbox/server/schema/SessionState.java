@@ -13,7 +13,13 @@ package io.signalbox.server.schema;
  * @param origin a hash of the host from which the last connection came, or zero
  */
 public record SessionState(
-    boolean live, long epoch, int timeoutMillis, int feed, byte[] password, int resumedAtXid, int origin) {
+    boolean live,
+    long epoch,
+    int timeoutMillis,
+    int feed,
+    byte[] password,
+    int resumedAtXid,
+    int origin) {
   /** The state of a session that never was, or of which nothing is left. */
   public static final SessionState NONE = new SessionState(false, 0, 0, 0, new byte[0]);
 
@@ -22,12 +28,7 @@ public record SessionState(
   }
 
   public SessionState(
-      boolean live,
-      long epoch,
-      int timeoutMillis,
-      int feed,
-      byte[] password,
-      int resumedAtXid) {
+      boolean live, long epoch, int timeoutMillis, int feed, byte[] password, int resumedAtXid) {
     this(live, epoch, timeoutMillis, feed, password, resumedAtXid, 0);
   }
 

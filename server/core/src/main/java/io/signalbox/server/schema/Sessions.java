@@ -72,7 +72,9 @@ public final class Sessions {
     boolean hasXid = state.resumedAtXid() > 0;
     boolean hasOrigin = state.origin() != 0;
     int flags = (state.live() ? LIVE : 0) | (hasXid ? HAS_XID : 0) | (hasOrigin ? HAS_ORIGIN : 0);
-    ByteBuffer value = ByteBuffer.allocate((hasXid ? 19 : 15) + (hasOrigin ? Integer.BYTES : 0) + state.password().length);
+    ByteBuffer value =
+        ByteBuffer.allocate(
+            (hasXid ? 19 : 15) + (hasOrigin ? Integer.BYTES : 0) + state.password().length);
     value.put((byte) flags).putLong(state.epoch()).putInt(state.timeoutMillis());
     value.putShort((short) state.feed());
     if (hasOrigin) {
@@ -181,8 +183,7 @@ public final class Sessions {
     int xid = (flags & HAS_XID) == 0 ? 0 : value.getInt();
     byte[] password = new byte[value.remaining()];
     value.get(password);
-    return new SessionState(
-        (flags & LIVE) != 0, epoch, timeoutMillis, feed, password, xid, origin);
+    return new SessionState((flags & LIVE) != 0, epoch, timeoutMillis, feed, password, xid, origin);
   }
 
   private Versionstamped decodeReceipt(List<Row> chunks) {
