@@ -7,6 +7,7 @@ import static io.signalbox.history.check.Promise.NO_EARLY_EXPIRY;
 import static io.signalbox.history.check.Promise.PROMPT_CLEANUP;
 import static io.signalbox.history.check.Promise.RECOVERY;
 
+import io.signalbox.protocol.EventType;
 import io.signalbox.history.Script.Peer;
 import io.signalbox.protocol.OpCode;
 import java.time.Duration;
@@ -74,6 +75,20 @@ class SessionPromisesTest {
           ownEphemeral(script);
           script.work(lie ? 10 : 8, 100);
           script.open().list("/d", 999, "e");
+        });
+  }
+
+  @Test
+  void onlyItsEventShowsThatAnEphemeralStayedTooLong() {
+    assertCaught(
+        PROMPT_CLEANUP,
+        (script, lie) -> {
+          script.undisturbed();
+          ownEphemeral(script);
+          Peer watcher = script.open();
+          watcher.answer(watcher.send(Step.addWatch(new PersistentWatch("/d/e", false))), 2);
+          script.work(lie ? 10 : 8, 100);
+          watcher.hears(EventType.DELETED, "/d/e", 999);
         });
   }
 

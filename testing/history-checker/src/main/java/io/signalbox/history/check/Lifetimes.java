@@ -1,5 +1,6 @@
 package io.signalbox.history.check;
 
+import java.util.Optional;
 import io.signalbox.history.check.Node.Change;
 import java.time.Duration;
 import java.util.HashMap;
@@ -15,12 +16,14 @@ final class Lifetimes {
   private final Timeline timeline;
   private final Excuses excuses;
   private final Verdict verdict;
+  private final boolean isUndisturbed;
   private final Map<Long, Session> sessions = new HashMap<>();
 
   Lifetimes(Transcript transcript, Timeline timeline, Excuses excuses, Verdict verdict) {
     this.timeline = timeline;
     this.excuses = excuses;
     this.verdict = verdict;
+isUndisturbed = transcript.isUndisturbed;
     transcript.sessions().forEach(session -> sessions.put(session.id, session));
   }
 
@@ -78,13 +81,21 @@ final class Lifetimes {
             .formatted(session, Verdict.seconds(silentNanos), session.highestReplyZxid, evidence));
   }
 
+  /**
+   * The last request to be sent that was served before a delete, whatever it asked for. That times
+   * a cleanup so closely that a shared machine's short stalls, which add up, would get it blamed.
+   */
+  Optional<Call> witnessBefore(Change delete) {
+    return Optional.ofNullable(isUndisturbed ? timeline.lastCallThrough(delete.afterZxid()) : null);
+  }
+
   /** Checks the last request that found an ephemeral there against every silence of its owner. */
   void checkPromptCleanup(Session owner, String path, long createdNanos, Call sighting) {
     if (sighting.sentNanos > owner.closeAnsweredNanos) {
       verdict.violated(
           Promise.PROMPT_CLEANUP,
           sighting.sentNanos,
-          "%s found %s after %s was closed".formatted(sighting, path, owner));
+          "%s came before the delete of %s, and after %s was closed".formatted(sighting, path, owner));
       return;
     }
     long allowedNanos = owner.timeoutNanos + CLEANUP_NANOS;
@@ -99,12 +110,11 @@ final class Lifetimes {
       }
       long heartbeatNanos = deliveredByNanos(sent.subList(0, i + 1));
       long silentNanos = excuses.agingNanos(Math.min(heartbeatNanos, toNanos), toNanos);
-      if (silentNanos > owner.timeoutNanos + 2_000_000_000L)
         if (silentNanos > allowedNanos) {
           verdict.violated(
               Promise.PROMPT_CLEANUP,
               toNanos,
-              "%s found %s, though %s had been silent from %s, for %s with a working store%s; its timeout is %s"
+              "%s came before the delete of %s, though %s had been silent from %s, for %s with a working store%s; its timeout is %s"
                   .formatted(
                       sighting,
                       path,

@@ -112,12 +112,15 @@ final class Replay {
     if (mayHaveBeenReplaced(sighting.zxid())) {
       return;
     }
-    if (current.lastSighting == null
-        || current.lastSighting.sentNanos < sighting.source().sentNanos) {
-      current.lastSighting = sighting.source();
-    }
+    noteSighting(sighting.source());
     if (sighting.condition() != null) {
       compareCondition(sighting);
+    }
+  }
+
+  private void noteSighting(Call call) {
+    if (current.lastSighting == null || current.lastSighting.sentNanos < call.sentNanos) {
+      current.lastSighting = call;
     }
   }
 
@@ -159,6 +162,10 @@ final class Replay {
 
   private void end(Change change) {
     noteWhatMayHaveGoneUnseen(change.zxid());
+    if (current.owner != null && !mayHaveBeenReplaced(change.zxid())) {
+      // Few requests look at a dead client's nodes, but any that precedes the delete dates it.
+      lifetimes.witnessBefore(change).ifPresent(this::noteSighting);
+    }
     reportLastSighting();
     present = false;
   }

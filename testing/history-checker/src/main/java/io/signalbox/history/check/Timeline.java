@@ -23,6 +23,12 @@ final class Timeline {
     return leastZxidFrom[Search.firstAbove(placedCalls, call -> call.sentNanos, nanos)];
   }
 
+  /** The last call to be sent that was answered as of this zxid or an earlier one, or null. */
+  Call lastCallThrough(long zxid) {
+    int count = Search.firstAbove(placedCalls.size(), index -> leastZxidFrom[index], zxid);
+    return count == 0 ? null : placedCalls.get(count - 1);
+  }
+
   /** The highest zxid that any client had seen by this time. */
   long zxidSeenBy(long nanos) {
     int index = Search.firstAbove(placedCalls, call -> call.sentNanos, nanos);
