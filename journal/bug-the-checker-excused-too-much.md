@@ -8,6 +8,7 @@ The simulator passed 100,000 seeds on code with dozens of bugs. Part of the reas
 |---|---|
 | Any gap between acknowledged writes stopped the cleanup's clock, so slow disks and hung servers excused a late cleanup. | A gap counts only under a fault of the store or of every server, and for 3 s after it. |
 | Any cut or hung loop, anywhere, could hold up every session's heartbeat. | Only a cut between a client and its own server can, and only a frame that was not answered. |
+| A cleanup was timed only by requests that happened to look at the dead client's nodes. | Any request that precedes the delete in the order of zxids times it, if the run is undisturbed. |
 | A live client that was never answered could expire. | A frame that reached a working server in time counts as a heartbeat, and so does a handshake that was turned away. |
 | A request could starve. | It must be answered within 10 s of its turn, while its server works. |
 | A system error was only counted. | It breaks `service`. `CONNECTIONLOSS` passes if nothing is served after it, since it is then a way to hang up. |
@@ -22,7 +23,7 @@ Each fault now says in the history what it touches (`Reach`), and all excuses fo
 
 **On real processes, a gap of over a second,** and one of over half a second under any fault that does more than slow a disk or a link. On a shared machine a neighbour can stall
 a disk or the recorder, and the history cannot tell that from a hung server. A check that can fail without a bug is soon ignored, so `chaos` is strict about gaps only with `--undisturbed`.
-The simulator always is. `service` goes by the writes that the same server acknowledged meanwhile, and so needs no such switch.
+The same goes for timing a cleanup by unrelated requests, which found T + 4.0 s in a run with two clusters on four cores. The simulator is always strict. `service` goes by the writes that the same server acknowledged meanwhile, and so needs no such switch.
 
 **Fifteen seconds for the store to recover on slow hardware.** We first allowed 3 s everywhere, and seed 104 failed: a lone node whose syncs took 411 ms needed 7.8 s to restart. That is an outage.
 

@@ -7,8 +7,8 @@ import static io.signalbox.history.check.Promise.NO_EARLY_EXPIRY;
 import static io.signalbox.history.check.Promise.PROMPT_CLEANUP;
 import static io.signalbox.history.check.Promise.RECOVERY;
 
-import io.signalbox.protocol.EventType;
 import io.signalbox.history.Script.Peer;
+import io.signalbox.protocol.EventType;
 import io.signalbox.protocol.OpCode;
 import java.time.Duration;
 import java.util.List;

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What can happen to the process of any machine, server or store node, between any two steps. */
 record ProcessFaults(World world, Episodes episodes, Supplier<List<? extends Machine>> machines) {
@@ -83,11 +84,13 @@ record ProcessFaults(World world, Episodes episodes, Supplier<List<? extends Mac
       machine.process().kill();
       machine.losePower();
     }
-    // What they had sent is still in the network, and arrives when they are back.
+    // What they and their clients have sent stays in the network, and arrives when they are back.
     episodes.begin(
         kind,
         victims.stream().map(machine -> machine.name).collect(Collectors.joining(" ")),
-        Episodes.reachOf(victims.stream().map(machine -> machine.name).toList()),
+        Episodes.reachOf(
+            Stream.concat(victims.stream().map(it -> it.name), Stream.of(Cluster.CLIENTS))
+                .toList()),
         Episodes.HOLDS_MESSAGES,
         () -> {
           for (Machine machine : victims) {

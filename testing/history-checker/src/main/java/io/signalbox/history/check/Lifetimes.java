@@ -1,12 +1,12 @@
 package io.signalbox.history.check;
 
-import java.util.Optional;
 import io.signalbox.history.check.Node.Change;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** The promises about sessions: <i>no-early-expiry</i>, <i>prompt-cleanup</i> and <i>final</i>. */
@@ -23,7 +23,7 @@ final class Lifetimes {
     this.timeline = timeline;
     this.excuses = excuses;
     this.verdict = verdict;
-isUndisturbed = transcript.isUndisturbed;
+    isUndisturbed = transcript.isUndisturbed;
     transcript.sessions().forEach(session -> sessions.put(session.id, session));
   }
 
@@ -95,7 +95,8 @@ isUndisturbed = transcript.isUndisturbed;
       verdict.violated(
           Promise.PROMPT_CLEANUP,
           sighting.sentNanos,
-          "%s came before the delete of %s, and after %s was closed".formatted(sighting, path, owner));
+          "%s came before the delete of %s, and after %s was closed"
+              .formatted(sighting, path, owner));
       return;
     }
     long allowedNanos = owner.timeoutNanos + CLEANUP_NANOS;
@@ -110,21 +111,21 @@ isUndisturbed = transcript.isUndisturbed;
       }
       long heartbeatNanos = deliveredByNanos(sent.subList(0, i + 1));
       long silentNanos = excuses.agingNanos(Math.min(heartbeatNanos, toNanos), toNanos);
-        if (silentNanos > allowedNanos) {
-          verdict.violated(
-              Promise.PROMPT_CLEANUP,
-              toNanos,
-              "%s came before the delete of %s, though %s had been silent from %s, for %s with a working store%s; its timeout is %s"
-                  .formatted(
-                      sighting,
-                      path,
-                      owner,
-                      Verdict.seconds(fromNanos),
-                      Verdict.seconds(silentNanos),
-                      i + 1 < count ? ", before it spoke again" : "",
-                      Verdict.seconds(owner.timeoutNanos)));
-          return;
-        }
+      if (silentNanos > allowedNanos) {
+        verdict.violated(
+            Promise.PROMPT_CLEANUP,
+            toNanos,
+            "%s came before the delete of %s, though %s had been silent from %s, for %s with a working store%s; its timeout is %s"
+                .formatted(
+                    sighting,
+                    path,
+                    owner,
+                    Verdict.seconds(fromNanos),
+                    Verdict.seconds(silentNanos),
+                    i + 1 < count ? ", before it spoke again" : "",
+                    Verdict.seconds(owner.timeoutNanos)));
+        return;
+      }
     }
   }
 
