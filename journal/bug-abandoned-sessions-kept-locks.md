@@ -17,6 +17,7 @@ We did not put that fact in the heartbeat, which is written blindly and would ne
 and 6.4 s behind 20,000. A server ends about 4,000 a second, and nothing in the store told a stranger's sessions from a lost rack's.
 
 **The second fix.** A session's state now has a hash of the host that it last came from. Owners that are overdue take turns by that, then by the top directory of their first node, and then by its parent (`FairQueue`).
+That was not enough against sessions with large nodes, of which thousands had a place and then waited for the `ReadBudget`. There, those from the least crowded groups now go first.
 So a flood delays a lock from another host by one turn, wherever its nodes lie, and a lock from the same host too unless it mingles with it. No session is refused, and a lone rack still has all the room.
 To put first the locks that somebody waits on would not do, since a stranger can watch its own nodes. A flood from thousands of hosts cannot be told from a lost data centre, and goes in the order in which it is due.
 

@@ -208,12 +208,15 @@ class CleanupDeadlineTest {
     assertThat(children("/locks")).isZero();
   }
 
+  /** With this budget only a few hundred go in each commit, so the rest wait for that too. */
   @Test
   void evenIfAStrangerPutsThoseBesideTheLocks() {
+    rig = new Rig(1, 1, Rig.tuned(4 << 20, ServerTuning.DEFAULTS.feedRetention()));
     List<Client> holders = owners("/locks", 16, 1);
     host = "stranger";
-    List<Client> abandoned = connect(14_000);
-    abandoned.forEach(client -> client.send(create("/locks/x" + client.session, EPHEMERAL)));
+    List<Client> abandoned = connect(3000);
+    abandoned.forEach(
+        client -> client.send(create("/locks/x" + client.session, new byte[10_000], EPHEMERAL)));
     abandoned.forEach(client -> client.reply(1));
     rig.store.setSyncTime(ofMillis(500));
     die(abandoned);

@@ -166,6 +166,9 @@ final class CleanupQueue {
     private int underWay;
     private int turn;
 
+    /** How many are under way in each group, which is named from the outermost in. */
+    private final Map<List<Integer>, Integer> underWayIn = new HashMap<>();
+
     Line(Kind kind) {
       this.kind = kind;
     }
@@ -178,7 +181,7 @@ final class CleanupQueue {
         if (first != null && mayStart(first.heartbeat)) {
           passed = 0;
           waiting--;
-          slice.start(kind, slice.waiting(kind).remove());
+          slice.start(slice.waiting(kind).remove());
         } else {
           passed++;
         }
@@ -209,7 +212,7 @@ final class CleanupQueue {
   private final class Waiting {
     private final Queue<Sorted> notDue =
         new PriorityQueue<>(Comparator.comparing(Sorted::entry, SOONEST_FIRST));
-    private final FairQueue<Entry> overdue = new FairQueue<>();
+    private final FairQueue<Sorted> overdue = new FairQueue<>();
 
     /** The first to fall due since none was overdue, whose deadline stands for theirs. */
     private @Nullable Entry oldest;
@@ -224,14 +227,14 @@ final class CleanupQueue {
     @Nullable Entry soonest() {
       while (notDue.peek() instanceof Sorted first && nanosLeft(first.entry.heartbeat) <= 0) {
         oldest = overdue.isEmpty() ? first.entry : oldest;
-        overdue.add(first.sort.groups, notDue.remove().entry);
+        overdue.add(first.sort.groups, notDue.remove());
       }
       return !overdue.isEmpty() ? oldest : notDue.isEmpty() ? null : notDue.element().entry;
     }
 
-    Entry remove() {
+    Sorted remove() {
       size--;
-      return overdue.isEmpty() ? notDue.remove().entry : overdue.remove();
+      return overdue.isEmpty() ? notDue.remove() : overdue.remove();
     }
   }
 
@@ -333,9 +336,11 @@ final class CleanupQueue {
       startDue();
     }
 
-    void start(Kind kind, Entry entry) {
+    void start(Sorted sorted) {
+      Entry entry = sorted.entry;
+      Kind kind = sorted.sort.kind;
       if (sessionsBeingEnded.add(entry.heartbeat.session())) {
-        Place place = new Place(line(kind));
+        Place place = new Place(line(kind), sorted.sort.groups);
         if (kind == Kind.ONLY_WATCHES) {
           removeWatches(entry, place);
         } else {
@@ -351,6 +356,7 @@ final class CleanupQueue {
           new Silence(session, clock, earlyNanos, task -> awaitingTick.add(task)),
           version,
           kind == Kind.EMPTY,
+          place.rank,
           place::leave,
           gone -> {
             if (gone.isPresent()) {
@@ -380,17 +386,37 @@ final class CleanupQueue {
   /** A large cleanup leaves its place early, and is then bounded only by what it reads. */
   private final class Place {
     private final Line line;
+    private final List<Integer> groups;
+
+    /** How crowded its groups were. Thousands may have a place, and still wait to read. */
+    private final int rank;
+
     private boolean isTaken = true;
 
-    Place(Line line) {
+    Place(Line line, List<Integer> groups) {
       this.line = line;
-      line.underWay++;
+      this.groups = groups;
+      this.rank = count(1);
     }
 
     void leave() {
-      line.underWay -= isTaken ? 1 : 0;
-      isTaken = false;
+      if (isTaken) {
+        isTaken = false;
+        count(-1);
+      }
       startDue();
+    }
+
+    /** Gives the sum of its groups' counts. */
+    private int count(int change) {
+      line.underWay += change;
+      int sum = 0;
+      for (int depth = 1; depth <= groups.size(); depth++) {
+        List<Integer> group = groups.subList(0, depth);
+        sum += line.underWayIn.merge(group, change, Integer::sum);
+        line.underWayIn.remove(group, 0);
+      }
+      return sum;
     }
   }
 }

@@ -98,6 +98,7 @@ public final class SessionTermination implements UnitOfWork {
   /** How many ephemerals the latest attempt deletes. */
   private int takenItems;
 
+  private int rank;
   private int attempts;
   private boolean hasConflicted;
 
@@ -163,6 +164,7 @@ public final class SessionTermination implements UnitOfWork {
    * Expires a session, if the store still shows no heartbeat for its whole timeout.
    *
    * @param seemsEmpty whether it owned no node when last seen, which decides only who goes first
+   * @param rank of sessions with few nodes, the lowest is the first to get the budget for reads
    * @param provedLarge hears if it has so many ephemerals that it now gives way to other sessions
    * @param expired gets nothing if the session was spared, or had been ended by another
    */
@@ -171,11 +173,13 @@ public final class SessionTermination implements UnitOfWork {
       Silence silence,
       long minVersion,
       boolean seemsEmpty,
+      int rank,
       Runnable provedLarge,
       Consumer<OptionalLong> expired) {
     var termination =
         new SessionTermination(context, silence.session(), minVersion, silence, expired);
     termination.provedLarge = provedLarge;
+    termination.rank = rank;
     if (seemsEmpty) {
       termination.urgency = Urgency.NO_NODES;
       termination.lookItems = 1;
@@ -186,7 +190,8 @@ public final class SessionTermination implements UnitOfWork {
   private void submit() {
     long listBytes = (long) (lookItems + maxWatches()) * Paths.MAX_PATH_BYTES;
     long maxBytes = listBytes + EphemeralDeleter.maxNodeBytes(lookItems, context);
-    var need = new ReadBudget.Need(urgency, lookItems, maxBytes);
+    var need =
+        new ReadBudget.Need(urgency, urgency == Urgency.FEW_NODES ? rank : lookItems, maxBytes);
     context.transactionRunner().submitWithin(need, this);
   }
 

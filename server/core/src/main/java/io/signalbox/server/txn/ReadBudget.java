@@ -30,8 +30,8 @@ public final class ReadBudget {
   /**
    * What a step of a cleanup asks for.
    *
-   * @param items how large the cleanup is known to be. Of equally urgent ones the smaller goes
-   *     first
+   * @param items how large the cleanup, or its crowd, is known to be. Of equally urgent ones the
+   *     smaller goes first
    */
   public record Need(Urgency urgency, long items, long maxBytes) {}
 
