@@ -14,7 +14,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A heartbeat counts from when it was sent, but its date never undoes a newer sign of life. */
 class HeartbeatDateTest {
@@ -86,7 +85,6 @@ class HeartbeatDateTest {
   }
 
   @Test
-  @ExpectedToFail("It has replaced the handshake's date, so it can count only from its commit")
   void soDoesOneThatLandsAfterItsClientHasMovedAndDied() {
     Duration timeout = ofSeconds(30);
     Client owner = lockHolder(timeout);
@@ -138,7 +136,6 @@ class HeartbeatDateTest {
   }
 
   @Test
-  @ExpectedToFail("Its answer needs a later date than a cleanup on such disks leaves room for")
   void evenIfACommitTakesOverASecondAndAHalf() {
     Duration timeout = ofSeconds(4);
     Client owner = lockHolder(timeout);

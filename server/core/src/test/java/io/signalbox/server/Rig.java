@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Outcome;
+import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Store;
 import io.signalbox.contract.Transaction;
 import io.signalbox.fakes.LatencyModel;
@@ -290,7 +291,8 @@ final class Rig {
     return transaction ->
         isHeartbeat(transaction)
             && transaction.mutations().stream()
-                .map(mutation -> mutation.leastKey().bytes())
-                .anyMatch(key -> ByteBuffer.wrap(key).getLong(key.length - 8) == client.session);
+                .map(Mutation::leastKey)
+                .anyMatch(
+                    key -> ByteBuffer.wrap(key.bytes()).getLong(key.groupLength() + 2) == client.session);
   }
 }

@@ -95,7 +95,7 @@ public final class ClockPublisher {
             last -> {
               // By rough ages no heartbeat seems late, and the age of its date would be dropped.
               clock.learn(slice, last);
-              List<Long> versionstamps = longOnes.stream().flatMap(this::versionstampsOf).toList();
+              List<Long> versionstamps = longOnes.stream().flatMap(it -> it.beats().stream()).flatMap(this::versionstampsOf).toList();
               publish(slice, clock.keepSharp(slice, versionstamps), last, version);
             });
   }
@@ -118,7 +118,7 @@ public final class ClockPublisher {
   }
 
   /** Those that decide when it is due, which its date does only if it was late. */
-  private Stream<Long> versionstampsOf(Heartbeat heartbeat) {
+  private Stream<Long> versionstampsOf(ExpiryIndex.Beat heartbeat) {
     long own = heartbeat.versionstamp();
     return Stream.concat(
         Stream.of(own),

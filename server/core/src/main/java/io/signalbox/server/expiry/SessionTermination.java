@@ -240,6 +240,9 @@ public final class SessionTermination implements UnitOfWork {
     txn.raceAcls(aclRaces);
     txn.nextSlot();
     txn.builder().free(state.live() ? SESSION_BYTES : 0);
+    for (var heartbeat : txn.view().get(tables.expiry().heartbeat(session))) {
+      tables.expiry().forgetOwnRows(heartbeat, txn.builder());
+    }
     boolean ownsNothing = removeEphemerals(txn);
     progress = ownsNothing ? Progress.FINISHED : Progress.UNFINISHED;
     List<Watch> watches =

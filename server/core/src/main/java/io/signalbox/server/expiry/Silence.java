@@ -42,7 +42,7 @@ final class Silence implements SessionTermination.Cause {
   @Override
   public boolean ends(SessionState state, TreeTransaction txn) {
     ExpiryIndex expiry = txn.tables().expiry();
-    expiry.dependOnHeartbeat(session, txn.builder());
+    expiry.dependOnHeartbeat(session, state.epoch(), txn.builder());
     List<Heartbeat> last = txn.view().get(expiry.heartbeat(session));
     if (last.isEmpty()) {
       return false;

@@ -20,11 +20,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * The table of every session's last heartbeat, which is scanned to find the sessions that are due
  * to expire. The class also has the membership table, in which servers publish their ticks, their
  * clocks and their claims on slices of the index.
+ *
+ * <p>Heartbeats are written blind, so a late one replaces whatever is in its row. From the format
+ * 0.3 on, a connection that resumes a session therefore has a row of its own, and the session lives
+ * as long as any of its rows says. That connection's first heartbeat removes the others.
  */
 public final class ExpiryIndex {
   /** The index is cut into this many slices, so that expirers can share out a lost rack. */
@@ -41,6 +46,9 @@ public final class ExpiryIndex {
    * handshake whose client is still going round the servers.
    */
   private static final Duration LEAST_LIFE = Duration.ofSeconds(3);
+
+  /** The row of a session's first connection, and of every heartbeat that is no connection's. */
+  public static final long SHARED_ROW = -1;
 
   /** In place of a timeout, marks a session that has ended and has nothing left but watches. */
   private static final int ONLY_WATCHES = -1;
@@ -60,30 +68,62 @@ public final class ExpiryIndex {
   }
 
   /**
-   * A row of the index. Its timeout is a hint for the expirer; the session's state decides.
+   * One row of the index.
    *
+   * @param owner the epoch of the connection whose own row it is, or {@link #SHARED_ROW}
+   */
+  public record Beat(long owner, long versionstamp, Optional<HeartbeatDate> date) {
+    private long nanosLeft(long lifetimeNanos, LongUnaryOperator nanosSince) {
+      long committedNanos = nanosSince.applyAsLong(versionstamp);
+      long sentNanos = date.map(it -> it.ageNanos(nanosSince)).orElse(committedNanos);
+      return Math.min(
+          lifetimeNanos - committedNanos,
+          Math.max(lifetimeNanos - sentNanos, LEAST_LIFE.toNanos() - committedNanos));
+    }
+
+    private Beat datedOnlyIfOf(long epoch) {
+      return new Beat(owner, versionstamp, date.filter(it -> it.epoch() == epoch));
+    }
+  }
+
+  /**
+   * What the index has on one session. The timeout is a hint for the expirer; the session's state
+   * decides.
+   *
+   * @param versionstamp that of its newest row
    * @param received the client is known to have every event through this zxid
    */
   public record Heartbeat(
-      long session,
-      long versionstamp,
-      int timeoutMillis,
-      long received,
-      Optional<HeartbeatDate> date) {
-    /** The same, as it counts for a session in this state. */
+      long session, long versionstamp, int timeoutMillis, long received, List<Beat> beats) {
+    /**
+     * The same, as it counts for a session in this state. Unless its connection has a row of its
+     * own, an earlier one's heartbeat may have replaced a newer one, and counts from its commit.
+     */
     public Heartbeat in(SessionState state) {
-      var own = date.filter(it -> it.epoch() == state.epoch());
-      return new Heartbeat(session, versionstamp, state.timeoutMillis(), received, own);
+      List<Beat> counted =
+          beats.stream().anyMatch(beat -> beat.owner == state.epoch())
+              ? beats
+              : beats.stream().map(beat -> beat.datedOnlyIfOf(state.epoch())).toList();
+      return new Heartbeat(session, versionstamp, state.timeoutMillis(), received, counted);
     }
 
     /** How long until it is due at most, given how old versions are at least. */
     public long nanosLeft(LongUnaryOperator nanosSince) {
-      long committedNanos = nanosSince.applyAsLong(versionstamp);
-      long sentNanos = date.map(it -> it.ageNanos(nanosSince)).orElse(committedNanos);
-      long lifetimeNanos = lifetimeNanos(timeoutMillis);
-      return Math.min(
-          lifetimeNanos - committedNanos,
-          Math.max(lifetimeNanos - sentNanos, LEAST_LIFE.toNanos() - committedNanos));
+      long leftNanos = Long.MIN_VALUE;
+      for (Beat beat : beats) {
+        leftNanos = Math.max(leftNanos, beat.nanosLeft(lifetimeNanos(timeoutMillis), nanosSince));
+      }
+      return leftNanos;
+    }
+
+    private Heartbeat with(Heartbeat other) {
+      Heartbeat newest = other.versionstamp > versionstamp ? other : this;
+      return new Heartbeat(
+          session,
+          newest.versionstamp,
+          newest.timeoutMillis,
+          Math.max(received, other.received),
+          Stream.concat(beats.stream(), other.beats.stream()).toList());
     }
 
     public boolean hasOnlyWatches() {
@@ -122,12 +162,16 @@ public final class ExpiryIndex {
 
   public void writeHeartbeat(
       long session, int timeoutMillis, long received, TransactionBuilder into) {
-    writeHeartbeat(session, timeoutMillis, received, Optional.empty(), into);
+    writeHeartbeat(session, SHARED_ROW, timeoutMillis, received, Optional.empty(), into);
   }
 
-  /** The date needs the format of 0.3. Without one, a heartbeat counts from its commit. */
+  /**
+   * A date, and a row of a connection's own, need the format of 0.3. Without a date, a heartbeat
+   * counts from its commit.
+   */
   public void writeHeartbeat(
       long session,
+      long row,
       int timeoutMillis,
       long received,
       Optional<HeartbeatDate> date,
@@ -135,7 +179,7 @@ public final class ExpiryIndex {
     byte[] dateBytes = date.map(HeartbeatDate::encode).orElseGet(() -> new byte[0]);
     ByteBuffer value = ByteBuffer.allocate(Integer.BYTES + Long.BYTES + dateBytes.length);
     value.putInt(timeoutMillis).putLong(received).put(dateBytes);
-    into.add(new Mutation.SetVersionstampedValue(heartbeatKey(session), 0, value.array()));
+    into.add(new Mutation.SetVersionstampedValue(heartbeatKey(session, row), 0, value.array()));
   }
 
   /** Lets {@link #abortBatchesBefore} abort this batch of the heartbeats of one loop. */
@@ -155,11 +199,26 @@ public final class ExpiryIndex {
   }
 
   public void forget(long session, TransactionBuilder into) {
-    into.add(new Mutation.Clear(heartbeatKey(session)));
+    forget(session, SHARED_ROW, into);
   }
 
-  public void dependOnHeartbeat(long session, TransactionBuilder into) {
+  public void forget(long session, long row, TransactionBuilder into) {
+    into.add(new Mutation.Clear(heartbeatKey(session, row)));
+  }
+
+  /** Leaves the session only its shared row. One that a late heartbeat adds falls due in time. */
+  public void forgetOwnRows(Heartbeat heartbeat, TransactionBuilder into) {
+    for (Beat beat : heartbeat.beats) {
+      if (beat.owner != SHARED_ROW) {
+        forget(heartbeat.session, beat.owner, into);
+      }
+    }
+  }
+
+  /** An earlier connection's heartbeat does not matter, since that connection has been fenced. */
+  public void dependOnHeartbeat(long session, long epoch, TransactionBuilder into) {
     into.dependOn(heartbeatKey(session));
+    into.dependOn(heartbeatKey(session, epoch));
   }
 
   public void dependOnSlice(int slice, TransactionBuilder into) {
@@ -293,18 +352,36 @@ public final class ExpiryIndex {
   }
 
   private RangeRead<List<Heartbeat>> heartbeats(Range range) {
-    return new RangeRead<>(
-        range, RangeRead.ALL, rows -> rows.stream().map(this::decodeHeartbeat).toList());
+    return new RangeRead<>(range, RangeRead.ALL, this::decodeHeartbeats);
+  }
+
+  private List<Heartbeat> decodeHeartbeats(List<Row> rows) {
+    List<Heartbeat> all = new ArrayList<>(rows.size());
+    for (Row row : rows) {
+      Heartbeat next = decodeHeartbeat(row);
+      boolean isSame = !all.isEmpty() && all.getLast().session == next.session;
+      all.add(isSame ? all.removeLast().with(next) : next);
+    }
+    return all;
   }
 
   private Heartbeat decodeHeartbeat(Row row) {
     ByteBuffer value = ByteBuffer.wrap(row.value());
-    return new Heartbeat(
-        Keyspace.lastId(row.key()),
-        versionstamps.get(value),
-        value.getInt(),
-        value.getLong(),
-        value.hasRemaining() ? Optional.of(HeartbeatDate.decode(value)) : Optional.empty());
+    ByteBuffer ids = Keyspace.afterItem(row.key());
+    long session = ids.getLong();
+    long versionstamp = versionstamps.get(value);
+    int timeoutMillis = value.getInt();
+    long received = value.getLong();
+    var beat =
+        new Beat(
+            ids.hasRemaining() ? ids.getLong() : SHARED_ROW,
+            versionstamp,
+            value.hasRemaining() ? Optional.of(HeartbeatDate.decode(value)) : Optional.empty());
+    return new Heartbeat(session, versionstamp, timeoutMillis, received, List.of(beat));
+  }
+
+  private static Key heartbeatKey(long session, long row) {
+    return row == SHARED_ROW ? heartbeatKey(session) : Keyspace.withId(heartbeatKey(session), row);
   }
 
   static Key heartbeatKey(long session) {

@@ -8,14 +8,10 @@ import java.util.function.LongUnaryOperator;
 /**
  * When a heartbeat was sent, which may be long before it commits. It is new in the format 0.3.
  *
- * <p>Heartbeats are written blind, so a late one can replace a newer one. Its date therefore counts
- * only while its connection still has the session.
- *
  * @param epoch that of its connection
  * @param tickVersion that of one of its server's ticks, which was sent {@code afterMillis} earlier
  *     or less
- * @param leastVersionstamp that of an earlier connection's heartbeat, on which a lease may rest, or
- *     zero
+ * @param leastVersionstamp that of an earlier connection's heartbeat which it has replaced, or zero
  */
 public record HeartbeatDate(long epoch, long tickVersion, int afterMillis, long leastVersionstamp) {
   /** How old it is at least, given how old versions are at least. */

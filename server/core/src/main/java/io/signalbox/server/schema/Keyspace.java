@@ -64,6 +64,7 @@ import java.util.HexFormat;
  * h               a hash vs       (the ACL of that path is held)           AclHolds
  * T     name                      (never there: only conflicted on)
  * x     slice     a session       last heartbeat, timeout, received, date  ExpiryIndex
+ *                 a session epoch the same, of a resumed connection
  * y               a               published ages of versionstamps          ExpiryIndex
  *                 c slice         vs of the last claim on it
  *                 p server        its last tick: vs, load, wall clock, address
@@ -297,6 +298,11 @@ final class Keyspace {
   /** The id with which a key ends. */
   static long lastId(Key key) {
     return ByteBuffer.wrap(key.bytes()).getLong(key.length() - Long.BYTES);
+  }
+
+  /** What follows the group and the item. */
+  static ByteBuffer afterItem(Key key) {
+    return ByteBuffer.wrap(key.bytes()).position(key.groupLength() + 2);
   }
 
   /** The text that follows the first {@code length} bytes of a key. */

@@ -32,7 +32,7 @@ final class Heartbeats {
   /** How long a batch gathers, unless a reply is waiting for it. */
   private static final Duration GATHER = Duration.ofMillis(2);
 
-  /** Keeps a batch under 150 kB. */
+  /** Keeps a batch under 250 kB. */
   private static final int MAX_BATCH = 2000;
 
   private final StoreContext context;
@@ -109,7 +109,8 @@ final class Heartbeats {
       renewals.add(version -> lease.renewed(dateNanos, version));
       var date = pauseDetector.date(dateNanos, lease.epoch(), 0);
       expiry.writeHeartbeat(
-          lease.session(), lease.timeoutMillis(), lease.received(), date, heartbeats);
+          lease.session(), lease.row(), lease.timeoutMillis(), lease.received(), date, heartbeats);
+      lease.earlierRows().forEach(row -> expiry.forget(lease.session(), row, heartbeats));
     }
     context
         .store()

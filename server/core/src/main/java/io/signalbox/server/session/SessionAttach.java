@@ -5,7 +5,6 @@ import io.signalbox.server.auth.ZooKeeperPasswords;
 import io.signalbox.server.config.MigrationSettings;
 import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
-import io.signalbox.server.schema.HeartbeatDate;
 import io.signalbox.server.schema.ImportLock;
 import io.signalbox.server.schema.Passwords;
 import io.signalbox.server.schema.SessionState;
@@ -15,7 +14,7 @@ import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.Optional;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * session, but is <i>suspect</i>: see {@link WriteGate}.
  */
 final class SessionAttach implements UnitOfWork {
-  /** The first may meet the last heartbeat of the connection that its client has just left. */
-  private static final int MAX_DATED_ATTEMPTS = 2;
-
   /** When a handshake came, and a version from before its client can have given up on it. */
   record Arrival(long nanos, long version) {}
 
@@ -48,9 +44,15 @@ final class SessionAttach implements UnitOfWork {
       String host,
       Arrival arrival) {}
 
-  /** An attach is a heartbeat, and this one was sent no sooner than {@code heartbeatNanos}. */
-  record Grant(
-      byte[] password, long epoch, long heartbeatNanos, long received, WriteGate.Doubt doubt) {}
+  record Grant(byte[] password, long epoch, FirstBeat heartbeat, WriteGate.Doubt doubt) {}
+
+  /**
+   * An attach is a heartbeat.
+   *
+   * @param row where in the {@link ExpiryIndex} its connection's heartbeats go
+   * @param earlierRows those that the next heartbeat makes needless
+   */
+  record FirstBeat(long dateNanos, long received, long row, List<Long> earlierRows) {}
 
   interface Listener {
     void attached(Grant grant, long version);
@@ -75,7 +77,6 @@ final class SessionAttach implements UnitOfWork {
   /** Those of its own attempts, any of which may have committed. */
   private final Set<Long> ownEpochs = new HashSet<>(2);
 
-  private int conflicts;
   private boolean locked;
   private boolean isGivenUp;
 
@@ -141,21 +142,6 @@ final class SessionAttach implements UnitOfWork {
       WriteGate.Doubt doubt = resumes ? doubt(state) : WriteGate.Doubt.NONE;
       long epoch = Math.max(state.epoch() + 1, txn.view().version());
       ownEpochs.add(epoch);
-      long received = claim.isNew ? freshVersion : claim.lastZxidSeen;
-      long lastVersionstamp = 0;
-      for (Heartbeat last : txn.view().get(tables.expiry().heartbeat(claim.session))) {
-        received = Math.max(received, last.received());
-        lastVersionstamp = last.versionstamp();
-      }
-      long dateNanos = context.loop().nowNanos();
-      Optional<HeartbeatDate> date = Optional.empty();
-      if (resumes && conflicts < MAX_DATED_ATTEMPTS && lastVersionstamp > 0) {
-        // An earlier date must not cut short the lease of a connection that is still being served.
-        // That one could keep aborting this, so a later attempt does without.
-        tables.expiry().dependOnHeartbeat(claim.session, txn.builder());
-        dateNanos = pauseDetector.timeOfHandshake(claim.arrival.nanos, claim.timeoutMillis);
-        date = pauseDetector.date(dateNanos, epoch, lastVersionstamp);
-      }
       byte[] secret = resumes ? Passwords.current(state.password()) : claim.password;
       secret = migration.exportableSessions() ? ZooKeeperPasswords.of(claim.session) : secret;
       byte[] passwords = Passwords.of(secret, claim.password);
@@ -163,7 +149,7 @@ final class SessionAttach implements UnitOfWork {
       int resumedAtXid = resumes ? state.resumedAtXid() : firstXid;
       var attached =
           new SessionState(true, epoch, claim.timeoutMillis, claim.feed, passwords, resumedAtXid);
-      grant = new Grant(password(secret, epoch), epoch, dateNanos, received, doubt);
+      grant = new Grant(password(secret, epoch), epoch, beat(state, epoch, txn), doubt);
       pauseDetector.guard(txn.builder());
       tables.importLock().dependOn(txn.builder());
       tables.sessions().dependOnEntry(claim.session, txn.builder());
@@ -171,15 +157,41 @@ final class SessionAttach implements UnitOfWork {
       tables
           .sessions()
           .write(claim.session, hasOrigin ? attached.from(claim.host) : attached, txn.builder());
-      tables
-          .expiry()
-          .writeHeartbeat(claim.session, claim.timeoutMillis, received, date, txn.builder());
       if (resumes) {
         tables.feeds().fence(claim.session, state, txn.builder());
       }
     } else if (resumes && !locked) {
       countAsHeartbeat(state, txn);
     }
+  }
+
+  /**
+   * The last connection may be answering until this commits, on a heartbeat that is later than this
+   * one's date. So its row stays for now. Those before it have been fenced, and can go.
+   */
+  private FirstBeat beat(SessionState before, long epoch, TreeTransaction txn) {
+    ExpiryIndex expiry = txn.tables().expiry();
+    boolean hasOwnRow = before.live() && context.tail().format() >= Release.FORMAT_0_3;
+    long received = claim.isNew ? freshVersion : claim.lastZxidSeen;
+    long replacedVersionstamp = 0;
+    for (Heartbeat last : txn.view().get(expiry.heartbeat(claim.session))) {
+      received = Math.max(received, last.received());
+      for (ExpiryIndex.Beat beat : last.beats()) {
+        if (beat.owner() != before.epoch() && beat.owner() != ExpiryIndex.SHARED_ROW) {
+          replacedVersionstamp = Math.max(replacedVersionstamp, beat.versionstamp());
+          expiry.forget(claim.session, beat.owner(), txn.builder());
+        }
+      }
+    }
+    if (!hasOwnRow) {
+      expiry.writeHeartbeat(claim.session, claim.timeoutMillis, received, txn.builder());
+      return new FirstBeat(context.loop().nowNanos(), received, ExpiryIndex.SHARED_ROW, List.of());
+    }
+    long dateNanos = pauseDetector.timeOfHandshake(claim.arrival.nanos, claim.timeoutMillis);
+    var date = pauseDetector.date(dateNanos, epoch, replacedVersionstamp);
+    expiry.writeHeartbeat(claim.session, epoch, claim.timeoutMillis, received, date, txn.builder());
+    return new FirstBeat(
+        dateNanos, received, epoch, List.of(ExpiryIndex.SHARED_ROW, before.epoch()));
   }
 
   /** A client that gave up on its handshake was alive when it sent it, and is trying elsewhere. */
@@ -228,11 +240,6 @@ final class SessionAttach implements UnitOfWork {
   @Override
   public void shrink() {
     throw new IllegalStateException("an attach is always small");
-  }
-
-  @Override
-  public void conflicted() {
-    conflicts++;
   }
 
   @Override

@@ -181,10 +181,11 @@ class StoredBytesTest {
         into -> tables.sessions().write(SESSION, shown, into));
     show("A heartbeat", into -> tables.expiry().writeHeartbeat(SESSION, 30_000, OLD_ZXID, into));
     for (long least : List.of(0L, OLD_ZXID + 1)) {
+      long row = least == 0 ? ExpiryIndex.SHARED_ROW : OLD_ZXID + 2;
       var date = Optional.of(new HeartbeatDate(OLD_ZXID + 2, OLD_ZXID + 3, 350, least));
       show(
           least == 0 ? "A dated heartbeat, from 0.3 on" : "That of a handshake, from 0.3 on",
-          into -> tables.expiry().writeHeartbeat(SESSION, 30_000, OLD_ZXID, date, into));
+          into -> tables.expiry().writeHeartbeat(SESSION, row, 30_000, OLD_ZXID, date, into));
     }
     show(
         "A session with only watches left", into -> tables.expiry().noteOnlyWatches(SESSION, into));
