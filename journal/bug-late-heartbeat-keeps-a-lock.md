@@ -11,7 +11,7 @@
 **Fix.** From format 0.3 on a heartbeat carries its date (`HeartbeatDate`): the version of its server's last tick, and how long after that tick it was sent. The lease has always counted from that time, so nobody expires early.
 Heartbeats are written blind, so an old one could replace a newer one. There are three ways, and each is closed.
 
-- It is an earlier connection's. The date names its epoch, and counts only while that is the session's.
+- It is an earlier connection's. A resumed connection has a row of its own, and the session lives as long as any of its rows says.
 - It is the same connection's, after an unknown outcome. The loop's next batch aborts it.
 - The newer one is a handshake that its client gave up on, which was promised nothing. Every heartbeat lasts 3 s from its commit, in which that client tries again.
 
@@ -22,7 +22,9 @@ It now reads the slice's published ages first (`ExpiryClockTest.soDoesOneWhoseLa
 
 **Cost.** 20 bytes more in each heartbeat, and one more conflict key in each batch. Until an upgrade from 0.2 is confirmed the bug remains.
 
-**Still open.** In the first of those ways the heartbeat counts from its commit, so a client that moves and dies while it is held up keeps its lock too long.
-`HeartbeatDateTest.soDoesOneThatLandsAfterItsClientHasMovedAndDied` is expected to fail. Left to try: the old server could abort a long overdue batch when it sees the fence.
+**A second attempt.** At first all connections shared one row, and an earlier one's heartbeat counted from its commit, since it might have replaced any newer one. So a client that moved and died meanwhile kept its lock until T + 6.1 s.
+The old server cannot be relied on to abort such a batch: what holds up the batch holds up the abort. Nor may the new server, or any client could abort others' heartbeats by moving.
+With a row for each resumed connection nothing is replaced. Its first heartbeat removes the earlier rows, and a handshake removes those before the last, so a session has one row, and for a moment three.
+All that is done key by key, since a cleared range would conflict with every expiry in its slice. A row that lands after its session's end falls due like any other. It costs 8 bytes in each such key.
 
 **Tests.** `AbsenceTest.aHeartbeatThatIsHeldUpWhileItsServerGoesOnCountsFromWhenItWasSent` and `aShortPauseAndAShortCutDoNotAddUp`; `evenIfThatServerThenDies`; `HeartbeatDateTest`.

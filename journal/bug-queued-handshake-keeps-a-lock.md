@@ -7,16 +7,32 @@
 **Cause.** An attach is a heartbeat, and counted from its commit however long it had waited.
 
 **Fix.** Its lease now counts from its arrival, or up to 1.5 s later if its answer needs that, leaving out a wait for the store to come back. The heartbeat [carries that date](bug-late-heartbeat-keeps-a-lock.md).
-The date must not undercut a heartbeat on which the previous connection was still answering, so the attach depends on that key. A busy previous connection could abort it for ever, so after two conflicts it goes undated.
+The date must not undercut a heartbeat on which the previous connection was still answering, so it goes in a row of its own.
 
 A resuming handshake whose client has hung up now counts as a heartbeat too, if it is under 1.5 s old, and moves nothing. A client with twenty addresses gives each only T/20.
 
-**Cost.** A handshake that has waited for T/3 + 3 s is closed unanswered, since its answer would promise more than its date allows. One that races its session's last heartbeat takes a second commit, or a third if that connection is still busy.
+**Cost.** A handshake that has waited for T/3 + 3 s is closed unanswered, since its answer would promise more than its date allows.
 
 **Attempts to break it.** With syncs of 500 ms, a client that died just after its handshake kept its lock until T + 6.2 s. The handshake took its 1.5 s whether it needed them or not, and lost its date at its first conflict, which its own last ping caused.
 `HeartbeatDateTest.aClientThatDiesAfterItsHandshakeOnSlowDisksLosesItsLockInTime` shows both mended.
 
-**Still open.** On real processes no lock was late with writes of 1.2 s. With writes of 1.5 s, 5 of 30 were, by up to 1.1 s. We think that those handshakes took several commits, so that an answer needed a later date than the cleanup
-leaves room for. Refusing them would cost live clients their sessions. `HeartbeatDateTest.evenIfACommitTakesOverASecondAndAHalf` is expected to fail.
+With writes of 1.5 s, 25 of 30 were still late, by up to 2.4 s. Two waits were no needed commits.
+
+- The attach shared its row with the last connection, and so depended on it. Its own last ping aborted it, which cost a commit's time, and after two conflicts it went undated. It now conflicts with no heartbeat.
+- Ticks come in bursts, one for each sync, and the clock moved only with them. So a termination was sent just after a sync had begun. The first half second after a tick counts in any case, so the clock now moves through it.
+
+On real processes, with T = 6 s and a busy machine, this is how long after T the latest of 30 locks was still shown, before and after.
+
+| added to syncs, ms | a write takes | dead after a ping | dead after a handshake |
+|---|---|---|---|
+| 250, 300, 400 | 0.9 s | 3.4, 3.5 s | 3.7, 3.6 s |
+| 300, 450, 500 | 1.2 s | 4.2, 4.0 s | 5.0, 4.3 s |
+| 500, 500, 500 | 1.5 to 2.0 s | 5.5, 5.4 s | 7.4, 5.5 s |
+
+**Still open.** What is left after the timeout is the heartbeat's commit, the 1.5 s of slack, and the cleanup's commit. In the last row that is 4.5 to 5.5 s, just as measured, and 4 to 11 of 30 were late.
+The clock also leaves out what one gap between ticks has over 0.5 s, since that may be an outage. So once two commits take 3.5 s the lock is late, and `HeartbeatDateTest.andItIsInTimeEvenIfACommitTakesTwoSeconds` is expected to fail.
+The first commit counts because a date rests on a tick, which other servers see only once it has committed. One that rested on a fresh version would gain about a second. We did not build it: on such disks
+[a short lease has no second to spare](bug-a-late-answer-leaves-no-time-to-move.md), and that commit is all the time that a live client has to move.
 
 **Tests.** In `AbsenceTest`: `aDeadClientsHandshakeThatIsHeldUpCountsFromItsArrival`, `aHandshakeThatIsHeldUpDoesNotShortenTheLeaseOfTheConnectionBeforeIt` and `aClientThatGivesUpOnEveryHandshakeKeepsItsSession`.
+In `HeartbeatDateTest`: `wheneverInASyncItDies` and `aLockOutlastsItsTimeoutOnlyByTheSlackAndTwoCommits`.

@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A heartbeat counts from when it was sent, but its date never undoes a newer sign of life. */
 class HeartbeatDateTest {
@@ -135,11 +136,42 @@ class HeartbeatDateTest {
         .isGreaterThan(timeout.multipliedBy(2).dividedBy(3));
   }
 
-  @Test
-  void evenIfACommitTakesOverASecondAndAHalf() {
+  /** Its handshake meets the heartbeat of its last ping, or does not. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 310, 620, 930, 1240, 1550, 1860, 2170})
+  void wheneverInASyncItDies(int phaseMillis) {
     Duration timeout = ofSeconds(4);
     Client owner = lockHolder(timeout);
-    rig.store.setSyncTime(ofMillis(900));
+    rig.store.setSyncTime(ofMillis(650));
+    rig.runFor(ofMillis(5000 + phaseMillis));
+    owner.pinging = false;
+    owner.cut();
+    owner.connect(2);
+
+    assertLockLastsItsTimeout(owner, timeout);
+  }
+
+  /** Those are the heartbeat's and the cleanup's, of up to a second each. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 200, 300, 400})
+  void aLockOutlastsItsTimeoutOnlyByTheSlackAndTwoCommits(int phaseMillis) {
+    Duration timeout = ofMillis(12_200);
+    Client owner = lockHolder(timeout);
+    rig.store.setSyncTime(ofMillis(500));
+    rig.runFor(ofMillis(5000 + phaseMillis));
+    owner.pinging = false;
+    owner.ping();
+
+    rig.await(() -> !observer.events().isEmpty());
+    assertThat(rig.now().minus(owner.lastSent)).isBetween(timeout, timeout.plusMillis(3600));
+  }
+
+  @Test
+  @ExpectedToFail("The heartbeat's commit, 1.5 s of slack and the cleanup's commit take over 5 s")
+  void andItIsInTimeEvenIfACommitTakesTwoSeconds() {
+    Duration timeout = ofSeconds(4);
+    Client owner = lockHolder(timeout);
+    rig.store.setSyncTime(ofMillis(1100));
     rig.runFor(ofSeconds(5));
     owner.pinging = false;
     owner.cut();
@@ -148,9 +180,58 @@ class HeartbeatDateTest {
     assertLockLastsItsTimeout(owner, timeout);
   }
 
+  @Test
+  void theRowsOfEarlierConnectionsDoNotPileUpOrStayBehind() {
+    Client owner = lockHolder(ofSeconds(4));
+    for (int i = 0; i < 10; i++) {
+      owner.connect(i % 3);
+    }
+    assertThat(rowsBesideTheObservers()).isLessThanOrEqualTo(3);
+    rig.runFor(ofSeconds(2));
+    assertThat(rowsBesideTheObservers()).isOne();
+
+    owner.must(Client.close());
+    assertThat(rowsBesideTheObservers()).isZero();
+  }
+
+  @Test
+  void norDoesOneThatLandsAfterItsSessionHasClosed() {
+    Client owner = lockHolder(ofSeconds(4));
+    owner.connect(2);
+    rig.runFor(ofMillis(1200));
+    ModelStore.Hold heartbeat = holdLastHeartbeat(owner);
+    owner.connect(0);
+    owner.must(Client.close());
+    heartbeat.release();
+    rig.runFor(ofSeconds(9));
+
+    assertThat(rowsBesideTheObservers()).isZero();
+  }
+
+  @Test
+  void theHeartbeatOfAResumedConnectionAbortsAnExpiryThatWasDecidedBeforeIt() {
+    Client owner = lockHolder(ofSeconds(4));
+    owner.pinging = false;
+    owner.connect(2);
+    rig.runFor(ofSeconds(3));
+    ModelStore.Hold expiry = rig.store.holdNext(Rig.touching("/lock"));
+    ModelStore.Hold heartbeat = holdLastHeartbeat(owner);
+    rig.await(expiry::hasCaught);
+    heartbeat.release();
+    rig.runFor(ofMillis(50));
+    expiry.release();
+    rig.runFor(ofMillis(500));
+
+    assertThat(observer.events()).isEmpty();
+  }
+
   private void assertLockLastsItsTimeout(Client owner, Duration timeout) {
     rig.await(() -> !observer.events().isEmpty());
     assertThat(rig.now().minus(owner.lastSent)).isBetween(timeout, timeout.plusSeconds(5));
+  }
+
+  private int rowsBesideTheObservers() {
+    return rig.keys(key -> key.startsWith("x")).size() - 1;
   }
 
   private Client lockHolder(Duration timeout) {

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.signalbox.contract.Key;
-import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Store;
 import io.signalbox.contract.Transaction;
 import io.signalbox.fakes.LatencyModel;
@@ -293,6 +293,8 @@ final class Rig {
             && transaction.mutations().stream()
                 .map(Mutation::leastKey)
                 .anyMatch(
-                    key -> ByteBuffer.wrap(key.bytes()).getLong(key.groupLength() + 2) == client.session);
+                    key ->
+                        ByteBuffer.wrap(key.bytes()).getLong(key.groupLength() + 2)
+                            == client.session);
   }
 }

@@ -95,7 +95,11 @@ public final class ClockPublisher {
             last -> {
               // By rough ages no heartbeat seems late, and the age of its date would be dropped.
               clock.learn(slice, last);
-              List<Long> versionstamps = longOnes.stream().flatMap(it -> it.beats().stream()).flatMap(this::versionstampsOf).toList();
+              List<Long> versionstamps =
+                  longOnes.stream()
+                      .flatMap(it -> it.beats().stream())
+                      .flatMap(this::versionstampsOf)
+                      .toList();
               publish(slice, clock.keepSharp(slice, versionstamps), last, version);
             });
   }

@@ -57,6 +57,9 @@ public final class StoreClock {
   private long clockNanos;
   private long lastTickNanos;
 
+  /** The part of the next step that has passed, and is sure to count. */
+  private long coastedNanos;
+
   /** Ages will be told apart at least up to the horizon. */
   public StoreClock(Duration horizon) {
     horizonNanos = horizon.toNanos();
@@ -86,10 +89,18 @@ public final class StoreClock {
       keptSharp.values().forEach(each -> each.forgive(waitNanos));
     }
     lastTickNanos = nowNanos;
+    coastedNanos = 0;
     observations.add(version, clockNanos);
     if (observations.size() > MAX_OBSERVATIONS) {
       thin();
     }
+  }
+
+  /** Moves on between two ticks, as far as the next will in any case. Tells whether it moved. */
+  public boolean coast(long nowNanos) {
+    long beforeNanos = coastedNanos;
+    coastedNanos = Math.min(nowNanos - lastTickNanos, MAX_STEP.toNanos());
+    return coastedNanos > beforeNanos;
   }
 
   /** Notes a version that was seen between two ticks. It does not move the clock. */
@@ -100,11 +111,12 @@ public final class StoreClock {
     }
   }
 
-  /** How old the versionstamp was, at least, at the last tick. */
+  /** How old the versionstamp was, at least, when the clock last moved. */
   public long nanosSince(long versionstamp) {
-    long nanos = Math.max(0, observations.nanosSince(versionstamp, clockNanos));
+    long nowNanos = clockNanos + coastedNanos;
+    long nanos = Math.max(0, observations.nanosSince(versionstamp, nowNanos));
     for (Observations kept : keptSharp.values()) {
-      nanos = Math.max(nanos, kept.nanosSince(versionstamp, clockNanos));
+      nanos = Math.max(nanos, kept.nanosSince(versionstamp, nowNanos));
     }
     return nanos;
   }

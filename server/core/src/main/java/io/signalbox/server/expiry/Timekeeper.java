@@ -44,6 +44,10 @@ public final class Timekeeper {
   }
 
   private final LoadExchange loadExchange;
+
+  /** As often as a quick store moves the clock. */
+  private static final Duration COAST_INTERVAL = Duration.ofMillis(100);
+
   private final StoreContext context;
   private final StuckReads stuckReads;
   private final ExpiryIndex expiry;
@@ -106,6 +110,19 @@ public final class Timekeeper {
   /** Ticks, for as long as the loop runs. Call it on that loop. */
   public void tick() {
     ticker.start();
+    coast();
+  }
+
+  /**
+   * On slow disks ticks come in bursts, one for each sync. A termination that waited for the next
+   * burst would just miss a sync.
+   */
+  private void coast() {
+    long nowNanos = context.loop().nowNanos();
+    if (nowNanos - tickedNanos >= COAST_INTERVAL.toNanos() && clock.coast(nowNanos)) {
+      expirer.expireDue();
+    }
+    context.loop().schedule(COAST_INTERVAL, this::coast);
   }
 
   private void writeMembership(TransactionBuilder tick) {
