@@ -23,10 +23,14 @@ Any client whose lease has lapsed while it waits for answers is now hung up on: 
 **Cost.** 40 MB about every T/3 for each C client whose calls wait that long, and at most four such at once on a loop. On a link of under about 250 Mbit/s the batch ends in a connection loss, and the session lives on.
 A client that waits in silence for longer than any stock one is now disconnected, so `BacklogTest.aLatePingAtASwampedLoopIsNoticed` sends its ping after 7 s, and no longer after 10.
 
-**Attempts to break it.** Ten batches on one loop held. The padding went on after the last reply, and now ends with it. Strangers can fill a loop's four probes, which costs a C client its batch but not its session.
+**Attempts to break it.** Ten batches on one loop held. The padding went on after the last reply, and now ends with it.
+A stranger could draw 40 MB with a suspect handshake and a write, as often as it liked, and fill a loop's four probes. Now all the connections of a server on which no single write has succeeded share one probe a second (`ProbeAllowance`).
+So they get 40 MB a second, and a writer always finds room. Several C clients that only read, or only send multis, can lose their long batches to that, but not their sessions.
 
-**Still open.** Buffers that hold a whole probe make a paused client look alive for another T/3, so `BacklogTest.soDoesOneBehindBuffersThatHoldAWholeProbe` is expected to fail. To the server that is the same run as one whose client reads,
-and we found nothing else that this client shows while it waits.
+We looked again for a plainer way. A session that owns no ephemeral could be kept alive with no proof, but its batch may create one later. TCP's window would show reading sooner, but Java does not tell it, and a proxy hides it too.
+
+**Still open.** Buffers that hold a whole probe make a paused client look alive for another T/3, so `BacklogTest.soDoesOneBehindBuffersThatHoldAWholeProbe` is expected to fail. No fix is possible that still answers the batch. This client writes nothing until its last call is answered,
+so all that a server sees is that its bytes are taken. Behind such buffers that is the same for a client that reads, which must get its replies, and for one that is paused, which must lose its lock.
 
 **Tests.** In `BacklogTest`: `aCClientWhichNeverPingsDuringABatchGetsAllOfIt`, `aCClientThatIsPausedDuringABatchLosesItsLockInTime`, `aClientThatGivesNoSignOfLifeDuringABatchIsHungUpOnInTimeToMove` and
-`aClientThatPingsOnlyWhenItHearsNothingGetsItsWholeBatch`.
+`aClientThatPingsOnlyWhenItHearsNothingGetsItsWholeBatch`; `strangersDrawOnlyOneProbeASecond`.

@@ -171,6 +171,34 @@ class BacklogTest {
     assertThat(clients).allMatch(Client::isConnected);
   }
 
+  /** An outdated handshake and a write draw a probe at once, whether or not it may write. */
+  @Test
+  void strangersDrawOnlyOneProbeASecond() {
+    Duration start = rig.now();
+    for (int i = 0; i < 20; i++) {
+      outdatedStranger().send(set("/absent", "x"));
+      rig.runFor(ofMillis(100));
+    }
+
+    ClientStats stats = rig.ask(rig.server(0).admin()::clientStats);
+    long probes = stats.sent() / ((40 << 20) / (32 << 10));
+    assertThat(probes).isBetween(1L, 2 + rig.now().minus(start).toSeconds());
+  }
+
+  @Test
+  void aCClientThatChangesNothingGetsItsBatchToo() {
+    Client reader = new Client(rig, 4000);
+    reader.xids = FIRST_XID_OF_C;
+    reader.pinging = false;
+    reader.connect(0);
+    rig.store.setSyncTime(ofMillis(70));
+    Duration start = rig.now();
+
+    reader.outcomes(
+        Client.times(300, i -> i % 2 == 0 ? set("/absent", "v") : Client.list("/", false)));
+    assertThat(rig.now().minus(start)).isGreaterThan(ofSeconds(8));
+  }
+
   @Test
   void paddingOnASlowLinkEndsWithTheLastReply() {
     Client client = silentClient(10_000, FIRST_XID_OF_C);
@@ -254,6 +282,18 @@ class BacklogTest {
         .map(i -> owner.send(i % 2 == 0 ? own : exists("/", false)))
         .max()
         .orElseThrow();
+  }
+
+  private Client outdatedStranger() {
+    Client stranger = rig.connect(0);
+    stranger.must(exists("/", false));
+    byte[] first = stranger.password;
+    stranger.connect(0);
+    stranger.password = first;
+    stranger.pinging = false;
+    stranger.xids = FIRST_XID_OF_C;
+    stranger.connect(0);
+    return stranger;
   }
 
   private Client silentClient(int timeoutMillis, int firstXid) {

@@ -332,6 +332,7 @@ final class Connection implements Link.Receiver {
       audit().answered(answered.call, zxid, reply);
     }
     registry.noteAnswered(answered.call.request(), answered.sinceNanos);
+    liveness.noteAnswered(answered.call.request(), reply);
     account.noteReply(reply.body().length);
     outbox.addReply(Frames.reply(answered.call.xid(), zxid, reply), answered.arrivedNanos, zxid);
   }

@@ -10,6 +10,7 @@ import io.signalbox.server.limits.Backpressure;
 import io.signalbox.server.limits.BufferBudget;
 import io.signalbox.server.limits.ClientWork;
 import io.signalbox.server.limits.FairShare;
+import io.signalbox.server.limits.ProbeAllowance;
 import io.signalbox.server.limits.ServerLimits;
 import io.signalbox.server.limits.WatchBudget;
 import io.signalbox.server.report.ClientStats;
@@ -76,6 +77,7 @@ public final class ConnectionRegistry {
   private final BufferBudget buffers;
   private final ClientWork work;
   private final WatchBudget watchBudget;
+  private final ProbeAllowance strangersProbes;
   private final Counter tooLong;
   private final Latencies reads = new Latencies();
   private final Latencies writes = new Latencies();
@@ -105,6 +107,7 @@ public final class ConnectionRegistry {
             context.meters());
     this.work = new ClientWork(context, buffers, server);
     this.watchBudget = server.watches();
+    this.strangersProbes = server.strangersProbes();
     this.backpressure = server.backpressure();
     this.tooLong = context.meters().counter("signalbox.requests.oversized");
     this.nextComplaintNanos = loop.nowNanos();
@@ -152,8 +155,8 @@ public final class ConnectionRegistry {
   }
 
   /** Counts one more probe, if there is room for it. */
-  boolean beginProbe() {
-    boolean hasRoom = probes < MAX_PROBES;
+  boolean beginProbe(boolean hasWritten) {
+    boolean hasRoom = probes < MAX_PROBES && (hasWritten || strangersProbes.take(loop.nowNanos()));
     probes += hasRoom ? 1 : 0;
     return hasRoom;
   }
