@@ -13,4 +13,4 @@ A server that dies or stops in the milliseconds between a handshake's answer and
 
 **Tests.** `SaslTest.aLoginThatFindsNoRoomWaitsForIt` and `aStoppingServerAnswersNoHandshakeOnlyToHangUpOnTheLogin`.
 
-**Attempts to break it.** By reading: the timer of a waiting login kept a closed connection's calls in memory for a whole timeout. It is now cancelled.
+**Attempts to break it.** By reading: the timer of a waiting login kept a closed connection's calls in memory for a whole timeout. It is now cancelled (`LoginTest`).
