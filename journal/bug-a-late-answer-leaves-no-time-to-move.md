@@ -13,6 +13,8 @@ the client from moving while it still could. One freeze was enough for kazoo wit
 - On slow disks a short lease has no second to spare. Frames may always go for three commits' time, within the lease. That time is the quickest recent tick's. The average would not do, because the stall itself raises it.
 - Nothing would release the answer to a handshake, or the last reply to a client that does not ping while it waits. Those still go until the lease ends. The reply first waits 100 ms, in which a server that has stalled reads the pings that it missed.
 
+At first a frame drew that heartbeat however late it came. Every heartbeat lasts 3 s from its commit, so an event kept a dead client's lock that much longer, which a seed showed. It is now drawn only while it can release the frame.
+
 **Cost.** A rare event waits for one more commit, or for up to half a second until an upgrade from 0.2 is confirmed. kazoo and Node.js get a second less of a long batch between their pauses. A pong that is over T/3 + 0.5 s late on a store
 that is usually quick is not sent, and its client moves.
 

@@ -92,6 +92,22 @@ class TimeToMoveTest {
     assertThat(rig.now().minus(dead.lastSent)).isBetween(ofSeconds(30), ofSeconds(33));
   }
 
+  /** A heartbeat lasts 3 s from its commit, whatever its date. */
+  @ParameterizedTest
+  @ValueSource(ints = {2400, 5000, 7000})
+  void norDoesOneThatComesLate(int afterMillis) {
+    connectAndRest();
+    client.must(create("/lock", Client.EPHEMERAL));
+    rig.runFor(ofMillis(300));
+    client.must(exists("/route", true));
+    writer.must(exists("/lock", true));
+    rig.runFor(ofMillis(afterMillis));
+    writer.must(set("/route", "x"));
+
+    rig.await(() -> !writer.events().isEmpty());
+    assertThat(rig.now().minus(client.lastSent)).isBetween(TIMEOUT, TIMEOUT.plusMillis(2200));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2600, 3200})
   void aClientThatNeverPingsStillGetsASlowReply(int millis) {

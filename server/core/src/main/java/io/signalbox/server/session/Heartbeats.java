@@ -80,6 +80,9 @@ final class Heartbeats {
     List<Lease> gathered = gathering;
     gathering = new ArrayList<>();
     for (Lease lease : gathered) {
+      if (!lease.keepsRenewing()) {
+        continue;
+      }
       if (lease.mayRenew(pauseDetector, context.loop().nowNanos())) {
         fresh.add(lease);
       } else {
