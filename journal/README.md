@@ -288,3 +288,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [`status` believed the one node that was cut off](bug-status-believed-a-cut-off-node.md)
 - [Writes paused for over a second, because a new leader was cold](bug-a-new-leader-was-cold.md)
 - [A store that refused a third of its commits slowed the clock](bug-refused-commits-slowed-the-clock.md)
+- [A large cleanup overflows a small resolver](bug-a-large-cleanup-overflows-a-small-resolver.md)

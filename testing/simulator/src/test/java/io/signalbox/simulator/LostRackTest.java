@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lost rack on three servers and three nodes of the built-in store, whose disks are slow. */
 class LostRackTest {
@@ -28,11 +29,11 @@ class LostRackTest {
   private static final int NODES_EACH = 20;
   private static final int PER_MULTI = 250;
 
-  private final World world = World.of(new Simulation(1), Shape.quiet(3, StoreTuning.DEFAULT));
-  private final Cluster cluster = new Cluster(world);
-  private final Simulation.Process rackProcess = world.simulation().newProcess();
-  private final Loop rackLoop = rackProcess.newLoop();
-  private final Loop loop = world.simulation().newProcess().newLoop();
+  private World world;
+  private Cluster cluster;
+  private Simulation.Process rackProcess;
+  private Loop rackLoop;
+  private Loop loop;
   private List<Session> rack;
   private List<Session> watchers;
   private int unanswered;
@@ -41,6 +42,7 @@ class LostRackTest {
 
   @Test
   void itGoesInTimeBesideEmptyContainersAndABacklogOnUnequalDisks() {
+    start(StoreTuning.DEFAULT);
     buildRack(3000);
     fillContainers(10_000);
     slowDown(70, 250, 400);
@@ -52,6 +54,36 @@ class LostRackTest {
 
     assertThat(events).as("sessions whose watchers have heard of their end").isEqualTo(rack.size());
     assertThat(firstEventNanos - lostNanos).isGreaterThan(TIMEOUT.toNanos());
+  }
+
+  @Test
+  @ExpectedToFail("Its steps overflow the resolver's table, and abort each other")
+  void aSessionWithManyEphemeralsGoesInTimeOnASmallHeap() {
+    int nodes = 25_000;
+    start(StoreTuning.forHeap(64 << 20));
+    watchers = sessions(1, loop, ofSeconds(40));
+    rack = sessions(1, rackLoop, TIMEOUT);
+    for (int from = 0; from < nodes; from += PER_MULTI) {
+      int first = from;
+      rack.getFirst()
+          .send(multi(PER_MULTI, i -> Step.create("/" + (first + i), "", Step.EPHEMERAL)));
+      awaitReplies();
+      watchers.getFirst().send(Request.of(Step.read(OpCode.EXISTS, "/" + first, true)));
+    }
+    slowDown(400, 400, 400);
+
+    loseRack();
+    cluster.runUntil(() -> events == nodes / PER_MULTI, TIMEOUT.plusSeconds(5));
+
+    assertThat(events).as("watched nodes that have gone").isEqualTo(nodes / PER_MULTI);
+  }
+
+  private void start(StoreTuning tuning) {
+    world = World.of(new Simulation(1), Shape.quiet(3, tuning));
+    cluster = new Cluster(world);
+    rackProcess = world.simulation().newProcess();
+    rackLoop = rackProcess.newLoop();
+    loop = world.simulation().newProcess().newLoop();
   }
 
   private void buildRack(int sessions) {
