@@ -227,7 +227,6 @@ class EventRetentionTest {
   }
 
   @Test
-  @ExpectedToFail("Only a request or a ping shows that its list will not name the watch")
   void aRemovedWatchCostsNoSessionEvenIfNoConnectionLastsUntilAPing() {
     watcher.must(addWatch("/a", false), addWatch("/b", false), removeWatches("/b"));
 
@@ -295,7 +294,6 @@ class EventRetentionTest {
   }
 
   @Test
-  @ExpectedToFail("Only its list or its first ping shows which watches such a client holds")
   void spentWatchesGoEvenIfGoNeverStaysUntilItsFirstPing() {
     spentWatchesGoHoweverShortTheConnections(true, 2);
   }

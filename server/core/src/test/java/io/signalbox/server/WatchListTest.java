@@ -226,12 +226,8 @@ class WatchListTest {
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
   }
 
-  /**
-   * The server sees the same as from a stock Go client that has had the event and spent the watch,
-   * which {@link #goIsNotSentAgainTheEventOfASpentWatch} must not be sent again.
-   */
+  /** Only the tally tells this from {@link #goIsNotSentAgainTheEventOfASpentWatch}. */
   @Test
-  @ExpectedToFail("After Go's handshake, a piece that had room for more is taken for the last")
   void aRequestThatOvertakesShortPiecesStillFollowsTheirEvents() {
     watcher.likeGo = true;
     watcher.must(get("/a", true), get("/b", true));
@@ -245,6 +241,113 @@ class WatchListTest {
     watcher.must(secondPiece);
 
     assertThat(watcher.transcript()).containsSequence("DATA_CHANGED /a", "reply " + read);
+  }
+
+  /** As the clients of the chaos command cut it. The event was sent, and lost with the link. */
+  @Test
+  void aRequestThatOvertakesShortPiecesFollowsAnEventThatWasLostOnItsWay() {
+    String path = "/" + "x".repeat(100);
+    watcher.likeGo = true;
+    watcher.outcomes(exists(path, true), get("/b", true));
+    watcher.stopReading();
+    writer.must(create(path, PERSISTENT));
+    rig.runFor(ofSeconds(2));
+    watcher.cut();
+
+    watcher.connect(2);
+    Op secondPiece = watcher.setWatches(NONE, List.of(path), NONE);
+    int read = watcher.send(exists(path, false));
+    watcher.must(watcher.setWatches(List.of("/b"), NONE, NONE));
+    watcher.must(secondPiece);
+
+    assertThat(watcher.events()).hasSize(1);
+    assertThat(watcher.transcript()).containsSequence("CREATED " + path, "reply " + read);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, false", "3, true", "300, false", "300, true"})
+  void goWhoseRequestOvertakesItsListGetsNoEventForItsSpentWatches(int held, boolean crashes) {
+    List<String> paths = IntStream.range(0, held).mapToObj(i -> "/services/web-" + i).toList();
+    watcher.likeGo = true;
+    watcher.outcomes(times(held, i -> exists(paths.get(i), true)));
+    watcher.outcomes(times(50, i -> exists("/spent-" + i, true)));
+    writer.must(times(50, i -> create("/spent-" + i, PERSISTENT)));
+    watcher.must(get("/a", true));
+    writer.must(set("/a", "v"));
+    loseTheConnection(crashes);
+    writer.must(times(50, i -> delete("/spent-" + i)));
+
+    watcher.connect(2);
+    Duration start = rig.now();
+    watcher.must(get("/a", false), watcher.setWatches(NONE, paths, NONE));
+    watcher.must(get("/b", false));
+
+    assertThat(rig.now().minus(start)).isLessThan(ofMillis(500));
+    assertThat(watcher.events()).hasSize(51);
+  }
+
+  /** It does not ping, and the change to its spent watch is the earlier. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aClientThatOnlyListensGetsItsEventsAtOnce(boolean hasAskedSince, boolean crashes) {
+    watcher.must(get("/a", true), get("/b", true));
+    writer.must(set("/a", "v"));
+    if (hasAskedSince) {
+      watcher.must(get("/a", false));
+    }
+    loseTheConnection(crashes);
+    writer.must(set("/a", "w"), delete("/b"));
+
+    watcher.pinging = false;
+    watcher.connect(2);
+    watcher.must(watcher.setWatches(List.of("/b"), NONE, NONE));
+    rig.runFor(ofMillis(300));
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "DELETED /b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSpentWatchDoesNotLetAPauseEndTheList(boolean crashes) {
+    watcher.outcomes(exists("/x", true), get("/a", true), get("/b", true));
+    watcher.must(create("/x", PERSISTENT));
+    loseTheConnection(crashes);
+    writer.must(set("/a", "v"), set("/b", "v"));
+
+    watcher.connect(2);
+    watcher.must(watcher.setWatches(List.of("/b"), NONE, NONE));
+    rig.runFor(ofSeconds(3));
+    watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
+
+    assertThat(watcher.events())
+        .containsExactly("CREATED /x", "DATA_CHANGED /a", "DATA_CHANGED /b");
+  }
+
+  private void loseTheConnection(boolean crashes) {
+    rig.runFor(ofMillis(crashes ? 2500 : 100));
+    if (crashes) {
+      rig.server(1).kill();
+    }
+    watcher.cut();
+  }
+
+  @Test
+  void goWithALongListIsNotSentAgainTheEventOfASpentWatchBetweenItsPieces() {
+    List<String> full = IntStream.range(0, 4000).mapToObj(i -> "/%027d".formatted(i)).toList();
+    watcher.likeGo = true;
+    watcher.outcomes(times(full.size(), i -> exists(full.get(i), true)));
+    watcher.must(get("/a", true), get("/b", true));
+    writer.must(set("/a", "v"));
+    loseTheConnection(false);
+
+    watcher.connect(2);
+    Op lastPiece = watcher.setWatches(List.of("/b"), NONE, NONE);
+    watcher.must(watcher.setWatches(NONE, full, NONE));
+    watcher.send(get("/a", false));
+    rig.runFor(ofMillis(100));
+    watcher.must(lastPiece);
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
   }
 
   /**

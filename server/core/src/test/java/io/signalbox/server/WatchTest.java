@@ -170,7 +170,6 @@ class WatchTest {
 
     watcher.connect(2);
     watcher.must(watcher.setWatches(List.of("/b"), NONE, NONE));
-    watcher.ping();
     rig.runFor(ofSeconds(1));
 
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "DATA_CHANGED /b");
@@ -189,7 +188,6 @@ class WatchTest {
     watcher.connect(0);
     watcher.must(watcher.setWatches(List.of("/c"), NONE, NONE));
     watcher.must(watcher.setWatches(List.of("/b"), NONE, NONE));
-    watcher.ping();
     rig.runFor(ofSeconds(1));
 
     assertThat(watcher.events())
@@ -281,8 +279,7 @@ class WatchTest {
     writer.must(set("/b", "v"));
 
     watcher.connect(2);
-    List<String> full = IntStream.range(0, 4000).mapToObj(i -> "/%027d".formatted(i)).toList();
-    watcher.must(watcher.setWatches(List.of("/a"), full, NONE));
+    watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
     Client.Frame read = watcher.call(get("/b", false));
     assertThat(watcher.transcript()).containsSequence("DATA_CHANGED /b", "reply " + read.xid());
   }
@@ -389,9 +386,10 @@ class WatchTest {
 
     String session = "%016x\\x00".formatted(watcher.session);
     assertThat(rig.keys(key -> key.startsWith("l" + session)))
-        .as("only the note of how far the log is trimmed, and the event that nothing confirms")
-        .hasSize(2)
-        .startsWith("l" + session + "a")
+        .as(
+            "only the note of how far the log is trimmed, the tally, and the event that nothing confirms")
+        .hasSize(3)
+        .startsWith("l" + session + "a", "l" + session + "a\\xfd")
         .anyMatch(key -> key.startsWith("l" + session + "a\\xfe"));
     assertThat(rig.keys(key -> key.startsWith("o" + session + "f")))
         .singleElement()

@@ -8,16 +8,19 @@ import io.signalbox.contract.Range;
 import io.signalbox.contract.Row;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What is kept for a session when its log is trimmed, since no client confirms an event: the
  * changes that fired its one-shot watches, and marks that tell whether anything else is missing.
+ * Beside them is the {@link Tally} of its last connection.
  *
  * <p>These keys lie behind every entry of the session's log, under its prefix. So trimming spares
  * them, and a server of any release removes them with the session. They are written only from
  * {@link io.signalbox.runtime.Release#FORMAT_0_3} on.
  */
 public final class UnconfirmedEvents {
+  private static final byte TALLY = (byte) 0xfd;
   private static final byte EVENT = (byte) 0xfe;
   private static final byte MARK = (byte) 0xff;
 
@@ -95,6 +98,25 @@ public final class UnconfirmedEvents {
       }
     }
     return new Marks(sentThrough, mustHaveSeen);
+  }
+
+  public void noteTally(long session, Tally tally, TransactionBuilder into) {
+    ByteBuffer value = ByteBuffer.allocate(3 * Long.BYTES + Integer.BYTES + 1);
+    value.putLong(tally.epoch()).put((byte) (tally.isFinal() ? 1 : 0));
+    value.putLong(tally.answeredZxid()).putInt(tally.held()).putLong(tally.mostChars());
+    into.add(new Mutation.Set(Keyspace.log(session).append(TALLY), value.array()));
+  }
+
+  public RangeRead<Optional<Tally>> tally(long session) {
+    return new RangeRead<>(
+        Range.startingWith(Keyspace.log(session).append(TALLY)),
+        1,
+        rows -> rows.stream().findAny().map(row -> decodeTally(ByteBuffer.wrap(row.value()))));
+  }
+
+  private static Tally decodeTally(ByteBuffer value) {
+    return new Tally(
+        value.getLong(), value.get() != 0, value.getLong(), value.getInt(), value.getLong());
   }
 
   private void mark(long session, byte which, long zxid, TransactionBuilder into) {

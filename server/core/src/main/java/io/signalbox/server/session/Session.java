@@ -26,6 +26,7 @@ import io.signalbox.server.watch.Resubscription;
 import io.signalbox.server.watch.SessionWatches;
 import io.signalbox.server.watch.SetWatchesHandler;
 import io.signalbox.server.watch.SubscriptionGc;
+import io.signalbox.server.watch.TallyKeeper;
 import io.signalbox.server.write.Batching;
 import io.signalbox.server.write.Router;
 import io.signalbox.server.write.WriteBatch;
@@ -65,6 +66,7 @@ final class Session implements FeedReader.Listener {
   private final SetWatchesHandler setWatchesHandler;
   private final SubscriptionGc subscriptionGc;
   private final EventKeeper eventKeeper;
+  private final TallyKeeper tallyKeeper;
   private final StepQueue steps;
   private final RequestPipeline requests;
 
@@ -99,9 +101,13 @@ final class Session implements FeedReader.Listener {
     this.requests =
         new RequestPipeline(context, router, connection, lease, watches, steps, isResumed);
     this.catchUp = new CatchUp(context, id, watches);
+    this.tallyKeeper =
+        new TallyKeeper(
+            context, fence(), lease.previousEpoch(), watches, handshake, lease.timeoutNanos());
     this.setWatchesHandler =
         new SetWatchesHandler(
             context,
+            tallyKeeper,
             new ListingClient(connection),
             watches,
             catchUp,
@@ -156,6 +162,7 @@ final class Session implements FeedReader.Listener {
     if (!connection.isServing()) {
       return;
     }
+    tallyKeeper.noteProgress(steps.cursor());
     if (steps.awaitsList() && setWatchesHandler.decide(nextRequest())) {
       steps.noteListEnded();
       return;
@@ -392,6 +399,7 @@ final class Session implements FeedReader.Listener {
   /** As in ZooKeeper, the reply waits until the ephemerals are gone, and follows their events. */
   private void close(Call call) {
     connection.beginClosing();
+    tallyKeeper.close(false);
     feedReader.withdraw(fence());
     SessionTermination.close(
         context,
@@ -478,6 +486,7 @@ final class Session implements FeedReader.Listener {
 
   private void stopListening() {
     setWatchesHandler.close();
+    tallyKeeper.close(true);
     watches.close();
     abandoned.begin();
     feedReader.withdraw(fence());

@@ -148,7 +148,7 @@ public final class Examination {
       if (each.kind == Kind.PERSISTENT) {
         evident.add(null);
         isLost |= isTooFarBehind;
-      } else if (trustsLogs && watches.isLoggedSince(each.watch, sinceZxid)) {
+      } else if (trustsLogs && localOf(each.watch).isLoggedSince(sinceZxid)) {
         evident.add(null);
       } else if (nodes++ < pageSize.items()) {
         evident.add(missed(each, view.node(each.watch.path()), view.version()));
@@ -158,6 +158,11 @@ public final class Examination {
       }
     }
     return new Findings(trimmed, evident, isLost);
+  }
+
+  /** A connection that has closed has none left. */
+  private LocalSubscription localOf(Watch watch) {
+    return watches.subscriptions().getOrDefault(watch, new LocalSubscription());
   }
 
   private boolean mayHaveComeAndGone(Listed each, ReadView view) {
@@ -201,7 +206,7 @@ public final class Examination {
     for (Change evident : findings.evident) {
       Watch watch = listed.get(examined++).watch;
       long since = evident == null ? sinceZxid : Math.min(sinceZxid, evident.zxid() - 1);
-      boolean restored = watches.isRestoredSince(watch, sinceZxid);
+      boolean restored = localOf(watch).isRestoredSince(sinceZxid);
       if (watches.applySetWatches(watch, since)) {
         if (evident != null) {
           watches.add(evident);

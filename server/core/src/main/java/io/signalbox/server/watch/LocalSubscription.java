@@ -27,6 +27,9 @@ final class LocalSubscription {
   long armedAt;
   long firedAt;
 
+  /** A client that has had a reply with this zxid knows that the watch has fired or is removed. */
+  long goneAt;
+
   /** Its changes have been logged from this zxid on, if an earlier connection subscribed to it. */
   long loggedFrom = Long.MAX_VALUE;
 
@@ -53,12 +56,21 @@ final class LocalSubscription {
     return awaitsList() && armedAt == zxid && !withheld;
   }
 
+  /** Whether, besides, it has had its subscription for all that time. */
+  boolean isLoggedSince(long zxid) {
+    return loggedFrom <= zxid && isRestoredSince(zxid);
+  }
+
   boolean awaitsList() {
     return state != State.IDLE && state != State.ARMED;
   }
 
   boolean isHeld() {
     return state != State.IDLE && state != State.UNLISTED;
+  }
+
+  boolean mayBeHeldAt(long answeredZxid) {
+    return state != State.IDLE || withheld || goneAt > answeredZxid;
   }
 
   boolean isUnused(boolean sparesPresumed) {

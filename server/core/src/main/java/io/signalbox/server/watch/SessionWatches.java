@@ -56,6 +56,8 @@ public final class SessionWatches implements HeldWatches {
   private int heldCount;
   private long undeliveredBytes;
   private long answeredZxid;
+  private long lastZxidSeen;
+  private long progress;
   private final Fired fired = new Fired();
 
   /** The listener is to pass on what it is offered to {@link #offer}. */
@@ -159,6 +161,7 @@ public final class SessionWatches implements HeldWatches {
    * @param trimmedZxid how far the session's log has been trimmed
    */
   void restore(List<WatchTables.Subscription> subscriptions, long lastZxidSeen, long trimmedZxid) {
+    this.lastZxidSeen = lastZxidSeen;
     for (WatchTables.Subscription subscription : subscriptions) {
       Watch watch = subscription.watch();
       LocalSubscription local = addUnlisted(watch, lastZxidSeen);
@@ -245,11 +248,6 @@ public final class SessionWatches implements HeldWatches {
     return added;
   }
 
-  /** Returns the events of one-shot watches that have been sent since the previous call. */
-  List<Change> takeUnsaved() {
-    return byWatch.values().stream().flatMap(it -> it.takeUnsaved().stream()).distinct().toList();
-  }
-
   /** Returns, and forgets, subscriptions that have been of no use since the previous call. */
   List<Watch> dropUnused(boolean sparesPresumed) {
     List<Watch> dropped = new ArrayList<>();
@@ -274,9 +272,12 @@ public final class SessionWatches implements HeldWatches {
    * Returns the reply to send.
    */
   public Reply answer(Request request, long zxid, Reply reply) {
+    // An earlier reply may have had the same zxid.
+    long provenAt = Math.max(zxid, knownZxid() + 1);
     answeredZxid = zxid;
+    progress++;
     if (reply.isOk() && request instanceof Request.CheckWatches check) {
-      return check(check) ? reply : Reply.refusal(ErrorCode.NO_WATCHER);
+      return check(check, provenAt) ? reply : Reply.refusal(ErrorCode.NO_WATCHER);
     }
     if (reply.isOk() || (reply.error() == ErrorCode.NO_NODE && request instanceof Request.Exists)) {
       Watch.askedFor(request).ifPresent(watch -> arm(watch, zxid, reply.isOk()));
@@ -287,7 +288,7 @@ public final class SessionWatches implements HeldWatches {
   /**
    * The subscription of a removed watch stays until it is found unused, like that of a spent one.
    */
-  private boolean check(Request.CheckWatches request) {
+  private boolean check(Request.CheckWatches request, long provenAt) {
     boolean found = false;
     for (Watch watch : Watch.namedBy(request)) {
       if (byWatch.get(watch) instanceof LocalSubscription local && local.state != State.IDLE) {
@@ -295,6 +296,7 @@ public final class SessionWatches implements HeldWatches {
         if (request.remove()) {
           setState(local, State.IDLE);
           local.firedAt = answeredZxid;
+          local.goneAt = provenAt;
           local.withheld = false;
           // If the reply is lost, the client comes back with the watch.
           local.usedLately = true;
@@ -329,16 +331,9 @@ public final class SessionWatches implements HeldWatches {
     return true;
   }
 
-  /** Whether all that the watch has missed since the zxid was asked for when it was restored. */
-  boolean isRestoredSince(Watch watch, long zxid) {
-    return subscriptionTo(watch).isRestoredSince(zxid);
-  }
-
-  /** Whether, besides, the watch has had its subscription for all that time. */
-  boolean isLoggedSince(Watch watch, long zxid) {
-    return byWatch.get(watch) instanceof LocalSubscription local
-        && local.loggedFrom <= zxid
-        && local.isRestoredSince(zxid);
+  /** To look at. Every change goes through this class. */
+  Map<Watch, LocalSubscription> subscriptions() {
+    return byWatch;
   }
 
   /** Whether the client may yet list a watch whose events wait for that. */
@@ -352,11 +347,22 @@ public final class SessionWatches implements HeldWatches {
 
   /** Whether an event through the zxid may be owed to a watch that has not been listed. */
   public boolean awaitsListThrough(long zxid) {
-    return hasUnlisted()
-        && changes.stream()
-            .filter(change -> change.zxid() <= zxid)
-            .flatMap(change -> watchesFiredBy(change).stream())
-            .anyMatch(it -> byWatch.containsKey(it) && subscriptionTo(it).state == State.UNLISTED);
+    return hasUnlisted() && unlistedWithChanges(zxid).findAny().isPresent();
+  }
+
+  private Stream<LocalSubscription> unlistedWithChanges(long throughZxid) {
+    return changes.stream()
+        .filter(change -> change.zxid() <= throughZxid)
+        .flatMap(change -> watchesFiredBy(change).stream())
+        .flatMap(watch -> Stream.ofNullable(byWatch.get(watch)))
+        .filter(local -> local.state == State.UNLISTED);
+  }
+
+  /** Takes those for held that events wait for, and tells whether there were any. */
+  boolean presumeChanged() {
+    List<LocalSubscription> changed = unlistedWithChanges(Long.MAX_VALUE).toList();
+    changed.forEach(local -> setState(local, State.PRESUMED));
+    return !changed.isEmpty();
   }
 
   /** The client holds the watch, by a list that has not had its turn. */
@@ -382,9 +388,14 @@ public final class SessionWatches implements HeldWatches {
     }
   }
 
-  /** Whether changes may be logged for the session without its hearing of them. */
-  boolean ignoresAny() {
-    return byWatch.values().stream().anyMatch(local -> !local.listening);
+  /** Counts the replies and the spent watches. */
+  long progress() {
+    return progress;
+  }
+
+  /** The zxid that the client has once it has had all replies. */
+  long knownZxid() {
+    return Math.max(lastZxidSeen, answeredZxid);
   }
 
   long answeredZxid() {
@@ -481,6 +492,8 @@ public final class SessionWatches implements HeldWatches {
       local.withheld = !isSent && (local.withheld || local.state != State.IDLE);
       setState(local, State.IDLE);
       local.firedAt = change.zxid();
+      local.goneAt = Math.max(change.zxid(), knownZxid() + 1);
+      progress++;
       local.usedLately = true;
     }
   }

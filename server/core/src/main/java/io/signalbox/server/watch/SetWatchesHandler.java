@@ -8,6 +8,7 @@ import io.signalbox.runtime.Loop;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.txn.StoreContext;
+import io.signalbox.server.watch.ListProgress.Rest;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -21,23 +22,25 @@ import org.jspecify.annotations.Nullable;
  * pieces, late or never.
  *
  * <p>Java and C send every piece ahead of anything else, and kazoo sends none, so any other request
- * or a ping ends the list. No silence does, since the next piece may only be held up.
+ * or a ping ends the list. Silence alone does not, since the next piece may only be held up. But
+ * {@link ListProgress} can often tell at once that nothing more is to come.
  *
  * <p>Go and Node.js, known by their shorter handshake, may send requests before their list, and
  * Node.js even before its login. Both send the list before their first ping, and none if they hold
  * no watch. So a reply that an event may have to precede waits until the list can be seen behind
- * its request, or until that ping. Go sends a further piece only after a full one has been
- * answered. That cannot be waited for, so the watches that are left are then presumed to be held.
+ * its request, or until that ping. Go sends a further piece only when the last has been answered,
+ * so a request ahead of that cannot wait for it. If one may follow, the watches whose events would
+ * precede the reply are presumed to be held: to lose an event is worse than to repeat one.
  */
 public final class SetWatchesHandler {
-  /** Go cuts its list at 128 kB, so a shorter piece than this had room for any further path. */
-  private static final int FULL_PIECE_BYTES = 128 * 1024 - Paths.MAX_PATH_BYTES - Integer.BYTES;
-
   /** Java and C give their pieces this xid, and Go an ordinary one. */
   private static final int XID_OF_A_LIST_SENT_FIRST = -8;
 
   /** For so many timeouts a client may send nothing but pieces, before its events go anyway. */
   private static final int MAX_TIMEOUTS_OF_LISTING = 4;
+
+  /** How long to wait for a piece that could name only watches whose events have been sent. */
+  private static final Duration QUIET = Duration.ofMillis(250);
 
   /** What the handler needs to know of its connection. */
   public interface Client {
@@ -66,20 +69,27 @@ public final class SetWatchesHandler {
   private final CatchUp catchUp;
   private final long timeoutNanos;
   private final long welcomedNanos;
+  private final TallyKeeper tallies;
+  private final long lastZxidSeen;
 
-  /** A client that has never had a reply holds no watch. */
-  private final boolean hasHadReply;
+  /** Null unless some watch awaits the list. */
+  private @Nullable ListProgress progress;
+
+  /** For how long the client had been heard from when its last piece was answered. */
+  private long repliedNanos;
 
   private boolean mayListLate;
   private boolean hasListed;
-  private boolean wasFull;
   private boolean hasLookedAhead;
-  private boolean isPingOverdue;
+  private boolean isOverdue;
   private boolean owesReply;
+  private boolean wasQuiet;
   private Loop.@Nullable Timer patience;
+  private Loop.@Nullable Timer quiet;
 
   public SetWatchesHandler(
       StoreContext context,
+      TallyKeeper tallies,
       Client client,
       SessionWatches watches,
       CatchUp catchUp,
@@ -93,13 +103,26 @@ public final class SetWatchesHandler {
     this.mayListLate = !handshake.hasReadOnlyByte();
     this.timeoutNanos = timeoutNanos;
     this.welcomedNanos = loop.nowNanos();
-    this.hasHadReply = handshake.lastZxidSeen() > 0;
+    this.tallies = tallies;
+    this.lastZxidSeen = handshake.lastZxidSeen();
   }
 
   public void close() {
+    stopWaiting();
+    progress = null;
+  }
+
+  private void stopWaiting() {
     if (patience != null) {
       patience.cancel();
     }
+    if (quiet != null) {
+      quiet.cancel();
+    }
+    patience = null;
+    quiet = null;
+    isOverdue = false;
+    wasQuiet = false;
   }
 
   /** Whether events may have to wait for the list. */
@@ -116,7 +139,10 @@ public final class SetWatchesHandler {
   private void note(Call piece) {
     mayListLate &= piece.xid() != XID_OF_A_LIST_SENT_FIRST;
     hasListed = true;
-    wasFull = piece.sizeBytes() >= FULL_PIECE_BYTES;
+    if (progress != null && piece.request() instanceof SetWatches list) {
+      progress.note(piece, watchesOf(list));
+    }
+    stopWaiting();
   }
 
   /**
@@ -126,25 +152,74 @@ public final class SetWatchesHandler {
    */
   public boolean decide(@Nullable Request next) {
     if (!isOpen() && !watches.hasPresumed()) {
+      close();
       return false;
+    }
+    if (progress == null) {
+      progress = new ListProgress(tallies, watches);
+      tallies.read(client::wake);
     }
     if (next instanceof SetWatches || next instanceof Request.Proof) {
       return client.processedNanos() >= MAX_TIMEOUTS_OF_LISTING * timeoutNanos && presume();
     }
-    boolean hasForeseen = next != null && mayListLate && lookAhead();
-    if (mayListLate && wasFull) {
-      return ((next != null || client.processedNanos() >= timeoutNanos) && presume())
-          || hasForeseen;
+    if (!mayListLate) {
+      return (next != null || hasPinged() || isOver(progress.rest())) && end(false);
     }
-    if (hasPinged() || (next != null && (hasListed || !mayListLate || !hasHadReply))) {
-      watches.endList(false);
-      return true;
+    boolean hasForeseen = next != null && lookAhead();
+    return (hasListed ? decideAfterAPiece(progress, next) : decideWithoutAPiece(progress, next))
+        || hasForeseen;
+  }
+
+  private boolean decideWithoutAPiece(ListProgress list, @Nullable Request next) {
+    // A client that has never had a reply holds no watch.
+    if (hasPinged() || (next != null && lastZxidSeen <= 0) || list.rest() == Rest.NONE) {
+      return end(false);
     }
-    if (isOpen() && mayListLate && !hasListed && isPingOverdue()) {
-      watches.endList(client.hasLongQueue());
-      return true;
+    return isOpen() && isPingOverdue() && end(client.hasLongQueue());
+  }
+
+  private boolean decideAfterAPiece(ListProgress list, @Nullable Request next) {
+    if (!mayListLate) {
+      return end(false);
     }
-    return false;
+    if (!tallies.hasRead()) {
+      return false;
+    }
+    if (list.hasCutShort()) {
+      return (next != null || isPieceOverdue()) && presume();
+    }
+    Rest rest = list.rest();
+    if (rest != Rest.POSSIBLE && rest != Rest.LIKELY) {
+      return (next != null || hasPinged() || isOver(rest)) && end(false);
+    }
+    if (hasLookedAhead) {
+      return watches.presumeChanged();
+    }
+    return isPieceOverdue() && (rest == Rest.LIKELY ? presume() : end(false));
+  }
+
+  /** Whether that shows without a request or a ping. */
+  private boolean isOver(Rest rest) {
+    if (rest == Rest.ONLY_FIRED && quiet == null) {
+      quiet =
+          loop.schedule(
+              QUIET,
+              () -> {
+                wasQuiet = true;
+                client.wake();
+              });
+    }
+    return rest == Rest.NONE || (rest == Rest.ONLY_FIRED && wasQuiet);
+  }
+
+  private boolean end(boolean presumeHeld) {
+    watches.endList(presumeHeld);
+    return true;
+  }
+
+  /** A ping may have been sent before the last piece's reply came, and so shows nothing at once. */
+  private boolean isPieceOverdue() {
+    return isOverdueAfter(client.processedNanos() - repliedNanos >= timeoutNanos / 6);
   }
 
   /**
@@ -155,16 +230,20 @@ public final class SetWatchesHandler {
   private boolean isPingOverdue() {
     // The client's time to ping runs from its last ping, and not before it has its answer.
     long sinceNanos = loop.nowNanos() - client.pingedNanos().orElse(welcomedNanos);
-    if (patience == null && Math.min(sinceNanos, client.processedNanos()) >= timeoutNanos / 3) {
+    return isOverdueAfter(Math.min(sinceNanos, client.processedNanos()) >= timeoutNanos / 3);
+  }
+
+  private boolean isOverdueAfter(boolean isDue) {
+    if (patience == null && isDue) {
       patience =
           loop.schedule(
               Duration.ofNanos(timeoutNanos / 6),
               () -> {
-                isPingOverdue = true;
+                isOverdue = true;
                 client.wake();
               });
     }
-    return isPingOverdue;
+    return isOverdue;
   }
 
   /** A ping that fell due during a slow handshake may overtake a late list, as a request may. */
@@ -215,6 +294,7 @@ public final class SetWatchesHandler {
 
   public void noteReplied() {
     owesReply = false;
+    repliedNanos = client.processedNanos();
   }
 
   public static List<Watch> watchesOf(SetWatches piece) {

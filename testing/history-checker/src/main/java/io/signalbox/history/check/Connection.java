@@ -1,13 +1,19 @@
 package io.signalbox.history.check;
 
+import io.signalbox.history.ClientKind;
 import io.signalbox.history.Entry;
 import io.signalbox.history.Event;
+import io.signalbox.history.PersistentWatch;
+import io.signalbox.history.Request.WatchList;
+import io.signalbox.history.load.WireClient;
+import io.signalbox.protocol.OpCode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.zookeeper.proto.ConnectRequest;
 
 /** One connection's part of a history. */
@@ -42,6 +48,31 @@ final class Connection {
     return call != null && call.sentNanos == sentNanos && call.reply != null
         ? call.answeredNanos
         : Session.NEVER;
+  }
+
+  /**
+   * Whether a server must allow for a further piece of the watch list, and cannot wait for it. Go
+   * sends that only when the last is answered, which is after any request ahead of it. Its list has
+   * then been cut short, or the first piece is short enough for that and has been overtaken.
+   */
+  boolean mayHaveMoreToListAt(long nanos) {
+    List<Call> pieces =
+        calls.stream().filter(it -> it.request.watches() != null && it.sentNanos <= nanos).toList();
+    if (opened.kind() != ClientKind.GO || pieces.size() != 1) {
+      return opened.kind() == ClientKind.GO && pieces.size() > 1;
+    }
+    Call piece = pieces.getFirst();
+    WatchList list = piece.request.watches();
+    var lengths =
+        Stream.concat(
+                Stream.of(list.data(), list.exist(), list.children()).flatMap(List::stream),
+                list.persistent().stream().map(PersistentWatch::path))
+            .mapToInt(String::length)
+            .summaryStatistics();
+    return lengths.getSum() - lengths.getMax() < WireClient.SHORT_PIECE_CHARACTERS
+        && (piece.reply == null || nanos <= piece.answeredNanos)
+        && calls.subList(0, calls.indexOf(piece)).stream()
+            .anyMatch(it -> it.request.op() != OpCode.PING);
   }
 
   @Override

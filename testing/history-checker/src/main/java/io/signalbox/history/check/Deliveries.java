@@ -249,6 +249,10 @@ final class Deliveries {
   /** Most clients ignore it, but Go shows it, and the promise is about the wire. */
   private void onUnwantedEvent(Notice notice, boolean isRepeat) {
     boolean resumed = connection != session.connections.getFirst();
+    if (resumed && connection.mayHaveMoreToListAt(notice.nanos())) {
+      verdict.count("events for watches that a further piece might have listed");
+      return;
+    }
     Watch stray =
         Watch.firedBy(notice.event()).stream().filter(strays::containsKey).findAny().orElse(null);
     if (isRepeat || (stray == null && !notice.event().path().equals("/"))) {

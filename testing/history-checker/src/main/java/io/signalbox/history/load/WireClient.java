@@ -37,7 +37,10 @@ public final class WireClient implements Client {
   private static final int TICKS_PER_TIMEOUT = 12;
 
   /** Real clients split a watch list at 128 KiB. Small pieces reach the same code more often. */
-  private static final List<Integer> PIECE_CHARACTERS = List.of(128 * 1024, 128 * 1024, 100);
+  public static final int SHORT_PIECE_CHARACTERS = 100;
+
+  private static final List<Integer> PIECE_CHARACTERS =
+      List.of(128 * 1024, 128 * 1024, SHORT_PIECE_CHARACTERS);
 
   private static final int MAX_GO_LIST_DELAY_MILLIS = 10;
 
@@ -124,9 +127,7 @@ public final class WireClient implements Client {
   }
 
   private Deque<Request> watchListPieces() {
-    int drawn = PIECE_CHARACTERS.get(random.nextInt(PIECE_CHARACTERS.size()));
-    // Go sends requests between its pieces, so only a piece's size tells that it is the last.
-    int budget = kind == ClientKind.GO ? PIECE_CHARACTERS.getFirst() : drawn;
+    int budget = PIECE_CHARACTERS.get(random.nextInt(PIECE_CHARACTERS.size()));
     Deque<Request> pieces = new ArrayDeque<>();
     int characters = budget;
     for (Map.Entry<Watch, Boolean> entry : watches.entrySet()) {

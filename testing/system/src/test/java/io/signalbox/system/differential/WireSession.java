@@ -37,7 +37,6 @@ final class WireSession implements Session {
   private RawClient client;
   private long lastZxid;
   private int lastXid;
-  private boolean hasOnlyListed;
 
   WireSession(InetSocketAddress server) throws IOException {
     client = RawClient.connect(server);
@@ -51,7 +50,6 @@ final class WireSession implements Session {
 
   @Override
   public List<Observation> perform(List<Operation> operations) throws IOException {
-    hasOnlyListed = false;
     int xid = lastXid;
     var requests = new ArrayList<byte[]>();
     for (Operation operation : operations) {
@@ -75,11 +73,6 @@ final class WireSession implements Session {
 
   @Override
   public List<Observation> listen(int count) throws IOException {
-    if (hasOnlyListed) {
-      // As a stock client soon would. Nothing else shows that its list is over.
-      client.sendBytes(RawClient.request(Frame.PING_XID, OpCode.ping, new byte[0]));
-      hasOnlyListed = false;
-    }
     var seen = new ArrayList<Observation>();
     while (seen.size() < count) {
       Frame frame = receive();
@@ -101,7 +94,6 @@ final class WireSession implements Session {
     require(
         answer.filter(it -> it.getSessionId() == id()).isPresent(), "the session was not resumed");
     session = answer.orElseThrow();
-    hasOnlyListed = true;
     if (persistentWatches.size() + recursiveWatches.size() > 0) {
       var watches =
           new SetWatches2(
@@ -137,12 +129,9 @@ final class WireSession implements Session {
     client.close();
   }
 
-  /** The next frame, other than the reply to SetWatches or to a ping. */
+  /** The next frame, other than the reply to SetWatches. */
   private Frame receive() throws IOException {
     Frame frame = client.receive();
-    if (frame.xid() == Frame.PING_XID) {
-      return receive();
-    }
     if (frame.xid() != Frame.EVENT_XID && frame.zxid() > 0) {
       require(frame.zxid() >= lastZxid, "zxid " + lastZxid + " was followed by " + frame);
       lastZxid = frame.zxid();

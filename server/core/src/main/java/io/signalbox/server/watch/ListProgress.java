@@ -1,0 +1,97 @@
+package io.signalbox.server.watch;
+
+import io.signalbox.protocol.Call;
+import io.signalbox.server.schema.Paths;
+import io.signalbox.server.schema.Tally;
+import io.signalbox.server.schema.Watch;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Judges whether more of a reconnected client's list is to come, by the sizes of its pieces and by
+ * the {@link Tally} of its last connection.
+ */
+final class ListProgress {
+  /** Stock clients cut at 128 kB, so a shorter piece than this had room for any further path. */
+  private static final int FULL_PIECE_BYTES = 128 * 1024 - Paths.MAX_PATH_BYTES - Integer.BYTES;
+
+  /**
+   * The clients of {@code signalbox chaos} may cut at so many characters of paths. They send what
+   * is left over first, so that every later piece has at least as many.
+   */
+  private static final int SHORT_PIECE_CHARS = 100;
+
+  /** What is to come of the list. */
+  enum Rest {
+    NONE,
+    /** No known client would send more, and any other only if it has lost an event on its way. */
+    ONLY_FIRED,
+    /** No known client would send more, but there is no tally to go by for any other. */
+    UNKNOWN,
+    /** A known client may send more. */
+    POSSIBLE,
+    /** The last piece was full, or a watch that has not fired has not been named. */
+    LIKELY
+  }
+
+  private final TallyKeeper tallies;
+  private final Set<Watch> unnamed = new HashSet<>();
+  private long unnamedChars;
+  private long namedChars;
+  private int named;
+  private int lastXid;
+  private int pieces;
+  private boolean wasFull;
+  private boolean wasShort;
+  private boolean hasCutShort;
+
+  ListProgress(TallyKeeper tallies, SessionWatches watches) {
+    this.tallies = tallies;
+    watches.held().forEach(unnamed::add);
+    unnamedChars = unnamed.stream().mapToLong(watch -> watch.path().length()).sum();
+  }
+
+  /** Takes a piece, perhaps not for the first time. */
+  void note(Call piece, List<Watch> listed) {
+    hasCutShort |= pieces > 0 && !wasFull && piece.xid() != lastXid;
+    pieces++;
+    lastXid = piece.xid();
+    wasFull = piece.sizeBytes() >= FULL_PIECE_BYTES;
+    var lengths = listed.stream().mapToInt(watch -> watch.path().length()).summaryStatistics();
+    wasShort = listed.isEmpty() || lengths.getSum() - lengths.getMax() < SHORT_PIECE_CHARS;
+    for (Watch watch : listed) {
+      if (unnamed.remove(watch)) {
+        named++;
+        namedChars += watch.path().length();
+        unnamedChars -= watch.path().length();
+      }
+    }
+  }
+
+  /** Whether the client has shown that it cuts its list short, so that no piece looks the last. */
+  boolean hasCutShort() {
+    return hasCutShort && roomChars() > 0;
+  }
+
+  /** The most that the paths of further pieces can come to. */
+  private long roomChars() {
+    return tallies.inherited() instanceof Tally it ? it.mostChars() - namedChars : unnamedChars;
+  }
+
+  Rest rest() {
+    Tally tally = tallies.inherited();
+    long roomChars = roomChars();
+    boolean lacksSome = tally != null && named < tally.held();
+    if ((roomChars > 0 && wasFull) || (pieces > 0 && lacksSome && tallies.isInheritedFinal())) {
+      return Rest.LIKELY;
+    }
+    if ((roomChars > 0 && pieces == 0) || (roomChars >= SHORT_PIECE_CHARS && wasShort)) {
+      return Rest.POSSIBLE;
+    }
+    if (tally == null || lacksSome) {
+      return Rest.UNKNOWN;
+    }
+    return roomChars > 0 ? Rest.ONLY_FIRED : Rest.NONE;
+  }
+}

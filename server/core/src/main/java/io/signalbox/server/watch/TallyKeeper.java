@@ -1,0 +1,228 @@
+package io.signalbox.server.watch;
+
+import io.signalbox.protocol.Handshake;
+import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Release;
+import io.signalbox.server.schema.ChangeFeeds.Fence;
+import io.signalbox.server.schema.Tally;
+import io.signalbox.server.schema.Watch;
+import io.signalbox.server.tree.TreeTransaction;
+import io.signalbox.server.txn.ReadRunner;
+import io.signalbox.server.txn.StoreContext;
+import io.signalbox.server.txn.UnitOfWork;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the {@link Tally} of the session's last connection, and leaves one for its next, where the
+ * subscriptions alone would mislead it. It does so when this one ends, and, since a server that
+ * crashes cannot, when the client falls idle. A busy client needs none: its next request shows that
+ * its list is over.
+ */
+public final class TallyKeeper {
+  /** A client that is going to set a watch again has done so by then. */
+  private static final Duration IDLE = Duration.ofSeconds(1);
+
+  /** A tally only saves time, or settles a doubt, so it does not wait out an outage. */
+  private static final int MAX_ATTEMPTS = 3;
+
+  /** The last connection's server may learn of its end only from this one. The pause doubles. */
+  private static final Duration FIRST_PAUSE = Duration.ofMillis(50);
+
+  private static final Duration LAST_PAUSE = Duration.ofSeconds(5);
+
+  private final StoreContext context;
+  private final Fence connection;
+  private final long previousEpoch;
+  private final long lastZxidSeen;
+  private final SessionWatches watches;
+  private final boolean mayListLate;
+
+  /** So an idle client's tallies cost no more than its heartbeats. */
+  private final long minIntervalNanos;
+
+  private long notedChanges;
+  private long nextAllowedNanos;
+  private long version;
+  private Loop.@Nullable Timer timer;
+  private boolean isClosed;
+  private boolean hasRead;
+  private @Nullable Tally inherited;
+  private Loop.Timer nextReading = () -> {};
+
+  public TallyKeeper(
+      StoreContext context,
+      Fence connection,
+      long previousEpoch,
+      SessionWatches watches,
+      Handshake handshake,
+      long timeoutNanos) {
+    this.context = context;
+    this.connection = connection;
+    this.previousEpoch = previousEpoch;
+    this.lastZxidSeen = handshake.lastZxidSeen();
+    this.watches = watches;
+    this.mayListLate = !handshake.hasReadOnlyByte();
+    this.minIntervalNanos = timeoutNanos / 3;
+    this.nextAllowedNanos = context.loop().nowNanos();
+  }
+
+  /** Looks for what an earlier connection has left, and runs the task after each look. */
+  void read(Runnable wake) {
+    read(FIRST_PAUSE, wake);
+  }
+
+  private void read(Duration pause, Runnable wake) {
+    var row = context.tables().unconfirmed().tally(connection.session());
+    context
+        .readRunner()
+        .forHandshakes()
+        .read(
+            ReadRunner.FRESH,
+            () -> !isClosed,
+            view -> view.get(row).filter(it -> it.answeredZxid() == lastZxidSeen),
+            found -> {
+              hasRead = true;
+              inherited = found.filter(it -> it.epoch() <= previousEpoch).orElse(inherited);
+              if (!isClosed && !isInheritedFinal() && pause.compareTo(LAST_PAUSE) < 0) {
+                nextReading = context.loop().schedule(pause, () -> readAgain(pause, wake));
+              }
+              wake.run();
+            });
+  }
+
+  private void readAgain(Duration pause, Runnable wake) {
+    if (watches.hasUnlisted()) {
+      read(pause.multipliedBy(2), wake);
+    }
+  }
+
+  boolean hasRead() {
+    return hasRead;
+  }
+
+  /** Null if none has been found that holds for this client's zxid. */
+  @Nullable Tally inherited() {
+    return inherited;
+  }
+
+  /** Whether no watch has fired between that tally and this connection. */
+  boolean isInheritedFinal() {
+    return inherited != null && inherited.isFinal() && inherited.epoch() == previousEpoch;
+  }
+
+  /** The session has perhaps sent something, through the version. */
+  public void noteProgress(long throughVersion) {
+    version = throughVersion;
+    if (timer == null && !isClosed && watches.progress() != notedChanges && isOfUse(false)) {
+      notedChanges = watches.progress();
+      long waitNanos = Math.max(IDLE.toNanos(), nextAllowedNanos - context.loop().nowNanos());
+      timer = context.loop().schedule(Duration.ofNanos(waitNanos), this::writeIfIdle);
+    }
+  }
+
+  private void writeIfIdle() {
+    timer = null;
+    if (watches.progress() == notedChanges) {
+      nextAllowedNanos = context.loop().nowNanos() + minIntervalNanos;
+      write(false);
+    }
+    noteProgress(version);
+  }
+
+  /** The connection has ended. Only the first call counts. */
+  public void close(boolean mayComeBack) {
+    nextReading.cancel();
+    if (timer != null) {
+      timer.cancel();
+    }
+    if (!isClosed && mayComeBack) {
+      write(true);
+    }
+    isClosed = true;
+  }
+
+  /** A list leaves out the spent watches, and may come in pieces if there are several others. */
+  private boolean isOfUse(boolean isFinal) {
+    int held = watches.count();
+    boolean hasSpent = watches.subscriptions().size() > held;
+    return isFinal ? hasSpent || held > 1 : hasSpent && (held > 0 || mayListLate);
+  }
+
+  private void write(boolean isFinal) {
+    if (!isOfUse(isFinal) || context.tail().format() < Release.FORMAT_0_3) {
+      return;
+    }
+    long answered = watches.knownZxid();
+    long mostChars = 0;
+    int fired = 0;
+    boolean isListOpen = false;
+    Watch anchor = null;
+    for (var entry : watches.subscriptions().entrySet()) {
+      LocalSubscription local = entry.getValue();
+      isListOpen |= local.awaitsList();
+      fired += !local.isHeld() && local.firedAt > 0 ? 1 : 0;
+      mostChars += local.mayBeHeldAt(answered) ? entry.getKey().path().length() : 0;
+      anchor = local.stored && (anchor == null || local.isHeld()) ? entry.getKey() : anchor;
+    }
+    Tally tally = new Tally(connection.epoch(), isFinal, answered, watches.count(), mostChars);
+    if (isListOpen) {
+      if (inherited == null || answered != lastZxidSeen) {
+        return;
+      }
+      boolean isExact = isFinal && isInheritedFinal();
+      int held = inherited.held() - fired;
+      tally = new Tally(connection.epoch(), isExact, answered, held, inherited.mostChars());
+    }
+    if (anchor != null) {
+      context.transactionRunner().submit(new Writing(tally, anchor));
+    }
+  }
+
+  /**
+   * It must not write for a session that has gone, and must not be aborted by the reconnect that it
+   * is for. So it depends on one subscription.
+   */
+  private final class Writing implements UnitOfWork {
+    private final Tally tally;
+    private final Watch anchor;
+    private int attempts;
+
+    Writing(Tally tally, Watch anchor) {
+      this.tally = tally;
+      this.anchor = anchor;
+    }
+
+    @Override
+    public long minVersion() {
+      return version;
+    }
+
+    @Override
+    public void prefetch(TreeTransaction txn) {
+      txn.view().want(txn.tables().watchTables().isSubscribed(connection.session(), anchor));
+    }
+
+    @Override
+    public void apply(TreeTransaction txn) {
+      long session = connection.session();
+      if (txn.view().get(txn.tables().watchTables().isSubscribed(session, anchor))) {
+        txn.tables().watchTables().dependOnSubscription(session, anchor, txn.builder());
+        txn.tables().unconfirmed().noteTally(session, tally, txn.builder());
+      }
+    }
+
+    @Override
+    public void shrink() {
+      throw new IllegalStateException("a tally is always small");
+    }
+
+    @Override
+    public boolean shouldRetry() {
+      return ++attempts < MAX_ATTEMPTS;
+    }
+
+    @Override
+    public void done(long committed) {}
+  }
+}
