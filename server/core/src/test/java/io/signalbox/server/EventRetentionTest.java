@@ -159,18 +159,72 @@ class EventRetentionTest {
   }
 
   /** As on a link that loses all but the answers to pings. Nothing tells it from an idle client. */
-  @Test
-  @ExpectedToFail(
-      "No client confirms an event, and those of a persistent watch are not kept for ever")
-  void persistentEventsOutlastAnyTimeOnASlowLink() {
+  @ParameterizedTest
+  @CsvSource({"0, 1", "9, 1", "0, 2"})
+  void persistentEventsOutlastAnyTimeOnASlowLink(int others, int slowLinks) {
+    crowd(others, addWatch("/a", false));
     watcher.must(addWatch("/a", false));
+    for (int link = 0; link < slowLinks; link++) {
+      watcher.stopReading();
+      if (link == 0) {
+        writer.must(set("/a", "v"), set("/a", "w"), delete("/a"));
+      } else {
+        watcher.send(watcher.setPersistentWatches(List.of("/a"), NONE));
+      }
+      rig.runFor(ofSeconds(400));
+      watcher.cut();
+      assertThat(watcher.connect(2)).isTrue();
+    }
+
+    watcher.must(watcher.setPersistentWatches(List.of("/a"), NONE), exists("/", false));
+
+    assertThat(watcher.events())
+        .containsExactly("DATA_CHANGED /a", "DATA_CHANGED /a", "DELETED /a");
+  }
+
+  @Test
+  void aBusyPathDoesNotCrowdOutTheLastEventsOfOthers() {
+    watcher.must(addWatch("/", true));
     watcher.stopReading();
-    writer.must(set("/a", "v"));
+    writer.must(delete("/b"), create("/b", PERSISTENT));
+    writer.must(times(1000, _ -> set("/a", "v")));
+    writer.must(delete("/a"));
     rig.runFor(ofSeconds(300));
 
-    moveWith(watcher.setPersistentWatches(List.of("/a"), NONE));
+    moveWith(watcher.setPersistentWatches(NONE, List.of("/")));
 
-    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+    assertThat(watcher.events())
+        .startsWith("DELETED /b", "CREATED /b")
+        .endsWith("DATA_CHANGED /a", "DELETED /a");
+  }
+
+  @Test
+  @ExpectedToFail("No client confirms an event, and only so many are kept for ever")
+  void anyNumberOfPersistentEventsOutlastsAnyTimeOnASlowLink() {
+    watcher.must(addWatch("/", true));
+    watcher.stopReading();
+    writer.must(times(500, i -> create("/a/" + i, PERSISTENT)));
+    rig.runFor(ofSeconds(300));
+
+    moveWith(watcher.setPersistentWatches(NONE, List.of("/")));
+
+    assertThat(watcher.events()).hasSize(500);
+  }
+
+  /** A round takes up to 20 s, and what was sent in the last two stays in any case. */
+  @Test
+  void busyListenersKeepOnlySoMuchInTheStoreTogether() {
+    String path = "/a/" + "x".repeat(4000);
+    writer.must(create(path, PERSISTENT));
+    List<Client> listeners = IntStream.range(0, 8).mapToObj(_ -> rig.connect(1)).toList();
+    listeners.forEach(listener -> listener.must(addWatch("/a", true)));
+    for (int second = 0; second < 200; second++) {
+      writer.must(times(3, _ -> set(path, "v")));
+      rig.runFor(ofSeconds(1));
+    }
+
+    int kept = listeners.stream().mapToInt(listener -> logOf(listener).size()).sum();
+    assertThat(kept).as("of 4,800").isLessThan(2400);
   }
 
   @ParameterizedTest
@@ -296,6 +350,24 @@ class EventRetentionTest {
   @Test
   void spentWatchesGoEvenIfGoNeverStaysUntilItsFirstPing() {
     spentWatchesGoHoweverShortTheConnections(true, 2);
+  }
+
+  @Test
+  @ExpectedToFail("Without a tally, only its list or its first ping shows which watches it holds")
+  void spentWatchesGoEvenIfGoNeverStaysUntilItsFirstPingAfterACrash() {
+    watcher.likeGo = true;
+    watcher.outcomes(exists("/x", true), create("/x", PERSISTENT));
+    rig.server(1).kill();
+    watcher.cut();
+    watcher.connect(2);
+    for (int second = 1; second <= 100; second++) {
+      watcher.outcomes(exists("/lock-" + second, true), create("/lock-" + second, EPHEMERAL));
+      rig.runFor(ofSeconds(1));
+      watcher.cut();
+      watcher.connect(2);
+    }
+
+    assertThat(rig.keys(key -> key.startsWith("D/lock-"))).hasSizeLessThan(65);
   }
 
   @Test

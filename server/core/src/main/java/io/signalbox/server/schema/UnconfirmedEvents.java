@@ -7,19 +7,21 @@ import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Range;
 import io.signalbox.contract.Row;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * What is kept for a session when its log is trimmed, since no client confirms an event: the
- * changes that fired its one-shot watches, and marks that tell whether anything else is missing.
- * Beside them is the {@link Tally} of its last connection.
+ * changes that fired its one-shot watches, the last events of its persistent ones, and marks that
+ * tell whether anything else is missing. Beside them is the {@link Tally} of its last connection.
  *
  * <p>These keys lie behind every entry of the session's log, under its prefix. So trimming spares
  * them, and a server of any release removes them with the session. They are written only from
  * {@link io.signalbox.runtime.Release#FORMAT_0_3} on.
  */
 public final class UnconfirmedEvents {
+  private static final byte LAST_EVENTS = (byte) 0xfc;
   private static final byte TALLY = (byte) 0xfd;
   private static final byte EVENT = (byte) 0xfe;
   private static final byte MARK = (byte) 0xff;
@@ -74,6 +76,38 @@ public final class UnconfirmedEvents {
 
   public void noteSent(long session, long throughZxid, TransactionBuilder into) {
     mark(session, SENT, throughZxid, into);
+  }
+
+  /** Replaces the last events of the session's persistent watches. */
+  public void keepLast(long session, List<Change> events, TransactionBuilder into) {
+    Key key = Keyspace.log(session).append(LAST_EVENTS);
+    List<byte[]> values = events.stream().map(WatchTables::value).toList();
+    int size = values.stream().mapToInt(it -> Long.BYTES + 2 * Integer.BYTES + it.length).sum();
+    ByteBuffer all = ByteBuffer.allocate(size);
+    for (int i = 0; i < events.size(); i++) {
+      all.putLong(events.get(i).zxid()).putInt(events.get(i).ordinal());
+      all.putInt(values.get(i).length).put(values.get(i));
+    }
+    into.add(events.isEmpty() ? new Mutation.Clear(key) : new Mutation.Set(key, all.array()));
+  }
+
+  public RangeRead<List<Change>> last(long session) {
+    return new RangeRead<>(
+        Range.startingWith(Keyspace.log(session).append(LAST_EVENTS)),
+        1,
+        rows -> rows.isEmpty() ? List.of() : decodeLast(ByteBuffer.wrap(rows.getFirst().value())));
+  }
+
+  private static List<Change> decodeLast(ByteBuffer all) {
+    List<Change> events = new ArrayList<>();
+    while (all.hasRemaining()) {
+      long zxid = all.getLong();
+      int ordinal = all.getInt();
+      byte[] value = new byte[all.getInt()];
+      all.get(value);
+      events.add(WatchTables.decode(zxid, ordinal, "", value));
+    }
+    return events;
   }
 
   /** Notes that the change with this zxid was never sent, and is not kept. */

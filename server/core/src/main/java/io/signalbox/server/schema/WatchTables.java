@@ -270,11 +270,14 @@ public final class WatchTables {
 
   static Change decode(Row entry, int zxidAt, String pathPrefix, Versionstamps versionstamps) {
     ByteBuffer key = ByteBuffer.wrap(entry.key().bytes()).position(zxidAt);
-    byte[] value = entry.value();
+    return decode(versionstamps.get(key), key.getInt(), pathPrefix, entry.value());
+  }
+
+  static Change decode(long zxid, int ordinal, String pathPrefix, byte[] value) {
     int end = pathEnd(value);
     String path = pathPrefix.concat(new String(value, 1, end - 1, UTF_8));
     byte[] acl = end == value.length ? Acls.OPEN : Arrays.copyOfRange(value, end + 1, value.length);
-    return new Change(versionstamps.get(key), key.getInt(), EventType.ofCode(value[0]), path, acl);
+    return new Change(zxid, ordinal, EventType.ofCode(value[0]), path, acl);
   }
 
   private static int pathEnd(byte[] value) {

@@ -116,7 +116,7 @@ final class Session implements FeedReader.Listener {
     this.eventKeeper = new EventKeeper(context, fence(), connection::isOpen);
     this.subscriptionGc =
         new SubscriptionGc(
-            id, lease.timeoutNanos(), connection::processedNanos, watches, isResumed);
+            id, lease.timeoutNanos(), connection::processedNanos, watches, share, isResumed);
     feedReader.enrol(fence(), this);
     backgroundStep = steps.beginRestoring();
   }
@@ -350,7 +350,7 @@ final class Session implements FeedReader.Listener {
   private void noteReplayed() {
     beginBackgroundStep();
     eventKeeper.save(
-        EventKeeper.Update.sent(steps.cursor()), steps.cursor(), this::endBackgroundStep);
+        subscriptionGc.replayedThrough(steps.cursor()), steps.cursor(), this::endBackgroundStep);
   }
 
   private boolean collectSubscriptions() {
@@ -488,6 +488,7 @@ final class Session implements FeedReader.Listener {
     setWatchesHandler.close();
     tallyKeeper.close(true);
     watches.close();
+    share.keepEvents(0);
     abandoned.begin();
     feedReader.withdraw(fence());
   }

@@ -19,14 +19,11 @@ public final class EventKeeper {
    * What a round of garbage collection must record before anything is dropped.
    *
    * @param sentThrough zero if no persistent watch has fired
+   * @param lastSent the {@link LastEvents} through that zxid
    * @param forgetThrough the zxid of a reply that was sent long ago, or zero
    */
-  public record Update(List<Change> events, long sentThrough, long forgetThrough) {
-    /** Records only how far persistent watches have been sent their events. */
-    public static Update sent(long throughZxid) {
-      return new Update(List.of(), throughZxid, 0);
-    }
-
+  public record Update(
+      List<Change> events, long sentThrough, List<Change> lastSent, long forgetThrough) {
     boolean isEmpty() {
       return events.isEmpty() && sentThrough == 0 && forgetThrough == 0;
     }
@@ -74,6 +71,7 @@ public final class EventKeeper {
                   piece.forEach(change -> table.keep(session, change, into));
                   if (isLast && update.sentThrough > 0) {
                     table.noteSent(session, update.sentThrough, into);
+                    table.keepLast(session, update.lastSent, into);
                   }
                   if (isLast && update.forgetThrough > 0) {
                     table.forget(session, update.forgetThrough, into);

@@ -8,6 +8,7 @@ final class Fired {
   /** An event's frame, but for its path. */
   private static final int EVENT_BYTES = 32;
 
+  private final LastEvents lastEvents = new LastEvents();
   private long lastRestoredZxid;
   private long lastPersistentZxid;
   private long persistentBytes;
@@ -39,6 +40,13 @@ final class Fired {
     lastPersistentZxid = Math.max(lastPersistentZxid, change.zxid());
     persistentBytes += isSent ? EVENT_BYTES + change.path().length() : 0;
     hasReplayed |= isRestored;
+    if (isSent) {
+      lastEvents.add(change);
+    }
+  }
+
+  LastEvents lastEvents() {
+    return lastEvents;
   }
 
   long lastRestoredZxid() {

@@ -83,6 +83,11 @@ final class LocalSubscription {
     return isHeld() && change.zxid() > armedAt && (told == null || change.compareTo(told) > 0);
   }
 
+  /** Makes a restored persistent watch fire for what comes after the position. */
+  void replayFrom(LogPosition position) {
+    told = told == null ? null : position;
+  }
+
   List<Change> takeUnsaved() {
     List<Change> taken = unsaved;
     unsaved = List.of();

@@ -32,7 +32,11 @@ public final class Resubscription {
 
   /** Some subscriptions, and the version at which they were read. */
   public record Page(
-      List<Subscription> subscriptions, long trimmedZxid, boolean hasEvents, long version) {}
+      List<Subscription> subscriptions,
+      long trimmedZxid,
+      boolean hasEvents,
+      List<Change> lastEvents,
+      long version) {}
 
   /** Hears that all is done. */
   public interface Listener {
@@ -90,6 +94,7 @@ public final class Resubscription {
         view.get(tables.watchTables().trimmedThrough(session)),
         // A client that has had no reply holds no watch.
         lastZxidSeen > 0 && !view.get(events).isEmpty(),
+        view.get(tables.unconfirmed().last(session)),
         view.version());
   }
 
@@ -118,11 +123,25 @@ public final class Resubscription {
       var next =
           context.tables().watchTables().subscriptionsAfter(session, found.getLast(), pageRows);
       context.readRunner().read(version, wanted, at -> read(next, at), this::accept);
-    } else if (page.hasEvents) {
+      return;
+    }
+    restoreLast(page.lastEvents);
+    if (page.hasEvents) {
       readEvents(new LogPosition.EndOf(lastZxidSeen));
     } else {
       hasReadAll = true;
       finishIfDone();
+    }
+  }
+
+  /** They stand in for the part of the log that was trimmed while the client only listened. */
+  private void restoreLast(List<Change> events) {
+    List<Change> owed =
+        events.stream().filter(it -> it.zxid() > lastZxidSeen && it.zxid() <= trimmedZxid).toList();
+    if (!owed.isEmpty()) {
+      owed.forEach(watches::add);
+      LogPosition before = new LogPosition.EndOf(owed.getFirst().zxid() - 1);
+      watches.subscriptions().values().forEach(local -> local.replayFrom(before));
     }
   }
 

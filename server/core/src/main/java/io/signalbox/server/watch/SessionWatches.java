@@ -331,7 +331,7 @@ public final class SessionWatches implements HeldWatches {
     return true;
   }
 
-  /** To look at. Every change goes through this class. */
+  /** Only this class may add to them, or change their states. */
   Map<Watch, LocalSubscription> subscriptions() {
     return byWatch;
   }

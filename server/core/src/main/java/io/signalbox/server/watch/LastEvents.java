@@ -1,0 +1,62 @@
+package io.signalbox.server.watch;
+
+import io.signalbox.protocol.EventType;
+import io.signalbox.server.schema.Acls;
+import io.signalbox.server.schema.Change;
+import io.signalbox.server.schema.LongAcls;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The last events that a session's persistent watches were sent. A client that only listens never
+ * shows that it has had them, so they outlast its log. When they grow too many, each path keeps its
+ * last event of each type, which is enough to show what has become of it.
+ */
+final class LastEvents {
+  /** About a hundred events. Thousands of listeners may each have a copy of the same ones. */
+  private static final int MAX_BYTES = 4096;
+
+  private static final int EVENT_BYTES = 16;
+
+  private record Kind(EventType type, String path) {}
+
+  private List<Change> events = new ArrayList<>(0);
+  private int bytes;
+
+  void add(Change sent) {
+    // The client has been let see it, so a long ACL is not worth its room.
+    Change event = sent.acl().length > LongAcls.MAX_INLINE_BYTES ? sent.withAcl(Acls.OPEN) : sent;
+    events.add(event);
+    bytes += sizeOf(event);
+    if (bytes > MAX_BYTES) {
+      thinOut();
+    }
+  }
+
+  /** Leaves some room, so that this is not done for each event. */
+  private void thinOut() {
+    List<Change> kept = new ArrayList<>();
+    Set<Kind> kinds = new HashSet<>();
+    bytes = 0;
+    for (Change event : events.reversed()) {
+      if (bytes < MAX_BYTES * 3 / 4 && kinds.add(new Kind(event.type(), event.path()))) {
+        kept.add(event);
+        bytes += sizeOf(event);
+      }
+    }
+    events = new ArrayList<>(kept.reversed());
+  }
+
+  /** Those after a reply. A client that lacks the earlier ones is known by its zxid. */
+  List<Change> after(long answeredZxid) {
+    events.removeIf(event -> event.zxid() <= answeredZxid);
+    bytes = events.stream().mapToInt(LastEvents::sizeOf).sum();
+    return List.copyOf(events);
+  }
+
+  private static int sizeOf(Change event) {
+    return EVENT_BYTES + event.path().length() + event.acl().length;
+  }
+}
