@@ -188,6 +188,21 @@ class WatchListTest {
   }
 
   @Test
+  void aListThatComesAfterTheFirstPingLeavesNoHoleInAPersistentWatch() {
+    watcher.likeGo = true;
+    watcher.must(Client.addWatch("/a", false));
+    watcher.cut();
+    watcher.connect(2);
+    rig.runFor(ofSeconds(4));
+    writer.must(delete("/a"));
+    watcher.must(watcher.setPersistentWatches(List.of("/a"), NONE));
+    writer.must(create("/a", PERSISTENT));
+    watcher.must(exists("/", false));
+
+    assertThat(watcher.events()).containsExactly("DELETED /a", "CREATED /a");
+  }
+
+  @Test
   void aListThatWaitsLongBehindOtherRequestsDoesNotFireItsWatchAgain() {
     watcher.likeGo = true;
     watcher.must(get("/a", true));

@@ -8,11 +8,15 @@ final class Fired {
   /** An event's frame, but for its path. */
   private static final int EVENT_BYTES = 32;
 
+  /** So many spent watches from earlier connections are worth a round of their own. */
+  private static final int MANY_LEFT_OVER = 32;
+
   private final LastEvents lastEvents = new LastEvents();
   private long lastRestoredZxid;
   private long lastPersistentZxid;
   private long persistentBytes;
   private boolean hasReplayed;
+  private boolean isListMissing;
   private int leftOver;
   private boolean hasPersistentLeftOver;
 
@@ -22,13 +26,17 @@ final class Fired {
     hasPersistentLeftOver |= watch.isPersistent();
   }
 
-  int leftOver() {
-    return leftOver;
+  /** The client has been taken to have no list, which is a guess. */
+  void noteListMissing() {
+    isListMissing = true;
   }
 
-  /** While its subscription stays, its changes could be taken for events that were never sent. */
-  boolean hasPersistentLeftOver() {
-    return hasPersistentLeftOver;
+  /**
+   * Whether the left-over watches should go at once. The changes of a persistent one could be taken
+   * for events that were never sent. But if its list is only late, it would miss some for good.
+   */
+  boolean hasMuchLeftOver() {
+    return hasPersistentLeftOver ? !isListMissing : leftOver >= MANY_LEFT_OVER;
   }
 
   /** An earlier connection has saved this event. */

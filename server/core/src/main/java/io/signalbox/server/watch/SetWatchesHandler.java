@@ -6,6 +6,7 @@ import io.signalbox.protocol.Request;
 import io.signalbox.protocol.Request.SetWatches;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.schema.Paths;
+import io.signalbox.server.schema.Tally;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.watch.ListProgress.Rest;
@@ -172,10 +173,17 @@ public final class SetWatchesHandler {
 
   private boolean decideWithoutAPiece(ListProgress list, @Nullable Request next) {
     // A client that has never had a reply holds no watch.
-    if (hasPinged() || (next != null && lastZxidSeen <= 0) || list.rest() == Rest.NONE) {
+    if ((next != null && lastZxidSeen <= 0) || list.rest() == Rest.NONE) {
       return end(false);
     }
-    return isOpen() && isPingOverdue() && end(client.hasLongQueue());
+    // A client that has stalled may send its ping just ahead of its list.
+    boolean holdsSome = tallies.inherited() instanceof Tally it && it.held() > 0;
+    boolean hasPinged = hasPinged() && (!holdsSome || isOverdueAfter(true));
+    if (hasPinged || (isOpen() && isPingOverdue())) {
+      watches.fired().noteListMissing();
+      return end(!hasPinged && client.hasLongQueue());
+    }
+    return false;
   }
 
   private boolean decideAfterAPiece(ListProgress list, @Nullable Request next) {

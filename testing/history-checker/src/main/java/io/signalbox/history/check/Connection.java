@@ -53,9 +53,11 @@ final class Connection {
   /**
    * Whether a server must allow for a further piece of the watch list, and cannot wait for it. Go
    * sends that only when the last is answered, which is after any request ahead of it. Its list has
-   * then been cut short, or the first piece is short enough for that and has been overtaken.
+   * then been cut short, or the first piece is short enough for that and has been overtaken. A
+   * persistent watch that is then presumed to be held stays so for a while.
    */
-  boolean mayHaveMoreToListAt(long nanos) {
+  boolean mayHaveMoreToListAt(Notice notice) {
+    long nanos = notice.nanos();
     List<Call> pieces =
         calls.stream().filter(it -> it.request.watches() != null && it.sentNanos <= nanos).toList();
     if (opened.kind() != ClientKind.GO || pieces.size() != 1) {
@@ -70,9 +72,16 @@ final class Connection {
             .mapToInt(String::length)
             .summaryStatistics();
     return lengths.getSum() - lengths.getMax() < WireClient.SHORT_PIECE_CHARACTERS
-        && (piece.reply == null || nanos <= piece.answeredNanos)
+        && (piece.reply == null || nanos <= piece.answeredNanos || hasHadPersistentWatchFor(notice.event()))
         && calls.subList(0, calls.indexOf(piece)).stream()
             .anyMatch(it -> it.request.op() != OpCode.PING);
+  }
+
+  private boolean hasHadPersistentWatchFor(Event event) {
+    return session.connections.stream()
+        .flatMap(it -> it.calls.stream())
+        .filter(it -> it.request.op() == OpCode.ADD_WATCH)
+        .anyMatch(it -> PersistentWatch.of(it.request).isFiredBy(event.type(), event.path()));
   }
 
   @Override

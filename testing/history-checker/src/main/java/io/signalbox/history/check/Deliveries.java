@@ -249,7 +249,7 @@ final class Deliveries {
   /** Most clients ignore it, but Go shows it, and the promise is about the wire. */
   private void onUnwantedEvent(Notice notice, boolean isRepeat) {
     boolean resumed = connection != session.connections.getFirst();
-    if (resumed && connection.mayHaveMoreToListAt(notice.nanos())) {
+    if (resumed && connection.mayHaveMoreToListAt(notice)) {
       verdict.count("events for watches that a further piece might have listed");
       return;
     }

@@ -244,6 +244,8 @@ public final class WireClient implements Client {
         return;
       }
       welcomed = true;
+      // Go starts its timer for pings only now.
+      lastPingNanos = loop.nowNanos();
       sessionId = welcome.getSessionId();
       password = welcome.getPasswd();
       timeout = Duration.ofMillis(welcome.getTimeOut());
