@@ -188,6 +188,7 @@ class WatchTest {
     watcher.connect(0);
     watcher.must(watcher.setWatches(List.of("/c"), NONE, NONE));
     watcher.must(watcher.setWatches(List.of("/b"), NONE, NONE));
+    watcher.ping();
     rig.runFor(ofSeconds(1));
 
     assertThat(watcher.events())

@@ -125,7 +125,6 @@ public final class SessionWatches implements HeldWatches {
     return local.listening;
   }
 
-  /** Hangs up, in a later task. */
   void giveUp() {
     feedReader.giveUpOn(listener);
   }
@@ -374,9 +373,10 @@ public final class SessionWatches implements HeldWatches {
   }
 
   /** Stops waiting for the client's list, and takes the rest for held or for not held. */
-  void endList(boolean presumeHeld) {
+  void endList(Predicate<Watch> isPresumed) {
     for (var entry : byWatch.entrySet()) {
       LocalSubscription local = entry.getValue();
+      boolean presumeHeld = isPresumed.test(entry.getKey());
       if (local.state == State.UNLISTED && presumeHeld) {
         setState(local, State.PRESUMED);
       } else if (!presumeHeld && (local.state == State.UNLISTED || local.state == State.PRESUMED)) {

@@ -84,6 +84,7 @@ public final class SetWatchesHandler {
   private boolean hasLookedAhead;
   private boolean isOverdue;
   private boolean owesReply;
+  private boolean hasGuessed;
   private boolean wasQuiet;
   private Loop.@Nullable Timer patience;
   private Loop.@Nullable Timer quiet;
@@ -203,7 +204,23 @@ public final class SetWatchesHandler {
     if (hasLookedAhead) {
       return watches.presumeChanged();
     }
-    return isPieceOverdue() && (rest == Rest.LIKELY ? presume() : end(false));
+    return isPieceOverdue() && (rest == Rest.LIKELY ? presume() : guessTheEnd());
+  }
+
+  /**
+   * The last piece's reply may only have been held up. A persistent watch would then lose events
+   * for good, and stock Go has none, so those are presumed to be held.
+   */
+  private boolean guessTheEnd() {
+    if (hasGuessed) {
+      return false;
+    }
+    hasGuessed = true;
+    for (LocalSubscription local : watches.subscriptions().values()) {
+      local.goneAt = local.awaitsList() ? Long.MAX_VALUE : local.goneAt;
+    }
+    watches.endList(Watch::isPersistent);
+    return true;
   }
 
   /** Whether that shows without a request or a ping. */
@@ -221,7 +238,7 @@ public final class SetWatchesHandler {
   }
 
   private boolean end(boolean presumeHeld) {
-    watches.endList(presumeHeld);
+    watches.endList(_ -> presumeHeld);
     return true;
   }
 
@@ -276,7 +293,7 @@ public final class SetWatchesHandler {
   private boolean presume() {
     boolean wasOpen = isOpen();
     if (wasOpen) {
-      watches.endList(true);
+      watches.endList(_ -> true);
     }
     return wasOpen;
   }

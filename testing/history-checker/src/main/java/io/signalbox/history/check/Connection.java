@@ -54,7 +54,7 @@ final class Connection {
    * Whether a server must allow for a further piece of the watch list, and cannot wait for it. Go
    * sends that only when the last is answered, which is after any request ahead of it. Its list has
    * then been cut short, or the first piece is short enough for that and has been overtaken. A
-   * persistent watch that is then presumed to be held stays so for a while.
+   * persistent watch stays presumed after any such piece.
    */
   boolean mayHaveMoreToListAt(Notice notice) {
     long nanos = notice.nanos();
@@ -71,10 +71,12 @@ final class Connection {
                 list.persistent().stream().map(PersistentWatch::path))
             .mapToInt(String::length)
             .summaryStatistics();
+    boolean isBehindARequest =
+        (piece.reply == null || nanos <= piece.answeredNanos)
+            && calls.subList(0, calls.indexOf(piece)).stream()
+                .anyMatch(it -> it.request.op() != OpCode.PING);
     return lengths.getSum() - lengths.getMax() < WireClient.SHORT_PIECE_CHARACTERS
-        && (piece.reply == null || nanos <= piece.answeredNanos || hasHadPersistentWatchFor(notice.event()))
-        && calls.subList(0, calls.indexOf(piece)).stream()
-            .anyMatch(it -> it.request.op() != OpCode.PING);
+        && (isBehindARequest || hasHadPersistentWatchFor(notice.event()));
   }
 
   private boolean hasHadPersistentWatchFor(Event event) {
