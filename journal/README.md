@@ -273,7 +273,7 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A flood of sessions with a few watches each filled the store](bug-a-flood-of-small-sessions-filled-the-store.md)
 - [Listeners that were owed nothing were told that they had expired](bug-live-listeners-were-told-expired.md)
 - [Events that were kept for a slow link filled the store](bug-kept-events-filled-the-store.md)
-- [A request that overtakes short pieces of a watch list precedes their events](bug-short-pieces-behind-a-request.md)
+- [A request that overtook short pieces of a watch list preceded their events](bug-short-pieces-behind-a-request.md)
 - [Backdating a heartbeat expired a live session](bug-backdating-expired-a-live-session.md)
 - [A wiped node replayed more than its heap held](bug-a-replay-overfilled-a-small-heap.md)
 - [Locks were late when a server died as they fell due](bug-locks-were-late-when-a-server-died.md)
@@ -289,3 +289,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [Writes paused for over a second, because a new leader was cold](bug-a-new-leader-was-cold.md)
 - [A store that refused a third of its commits slowed the clock](bug-refused-commits-slowed-the-clock.md)
 - [A large cleanup overflows a small resolver](bug-a-large-cleanup-overflows-a-small-resolver.md)
+- [Events after a reconnect waited for a ping](bug-events-waited-for-a-ping.md)

@@ -17,8 +17,9 @@ A watch that was set again saves only creates and deletes, so a herd writes noth
 minutes, where they were kept for 3 T and 83 s, and as much may be repeated to it.
 
 **What is left.** A client with a persistent watch that only pings sends the same bytes whether its events arrive or not, for any length of time. To keep them all has no bound, and to end its session would end
-every idle one. So after four minutes they are taken as received. `EventRetentionTest.persistentEventsOutlastAnyTimeOnASlowLink` is expected to fail.
+every idle one. So the last 4 kB of them are kept until a reply follows (`LastEvents`), and are sent again at each reconnect. When they overflow, each path keeps its last event of each type.
+Older ones are taken as received after four minutes. `EventRetentionTest.manyPersistentEventsOutlastAnyTimeOnASlowLink` is expected to fail.
 
 **The tests.** `EventRetentionTest`, from `oneShotEventsOutlastAnyTimeOnASlowLink` to `aClientThatHasMissedAReplyForTooLongIsToldThatItHasExpired`.
 
-**Attempts to break it.** [The longer retention fills a store](bug-kept-events-filled-the-store.md) under a load that it used to take, and [a session that was given up was told too soon](bug-live-listeners-were-told-expired.md).
+**Attempts to break it.** [The longer retention filled a store](bug-kept-events-filled-the-store.md) under a load that it used to take, and [a session that was given up was told too soon](bug-live-listeners-were-told-expired.md).

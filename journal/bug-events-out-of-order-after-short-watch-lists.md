@@ -8,7 +8,7 @@
 
 **The fix.** No silence does. A list ends at a request or a ping, or as soon as every watch has been named.
 
-**The cost.** If a spent watch has a change since the client's last reply, an idle client's later events wait for its first ping, which is up to T/3. Tests that had relied on the silence now send that ping.
+**The cost.** If a spent watch had a change since the client's last reply, an idle client's later events waited for its first ping, which is up to T/3. [That is now rare](bug-events-waited-for-a-ping.md).
 
 **The test.** `WatchListTest.noPauseBetweenShortPiecesEndsTheList`.
 

@@ -7,19 +7,19 @@
 **The cause.** Go may send requests before its list, so its first request made the server presume every subscription to be held.
 
 **The fix.** A reply waits only if a watch that has not been listed has a change before it. It waits until the list is seen behind the request, or until the first ping shows that there is none.
-A piece that had room for another path is the last. The checker's excuses are gone, and the imitation of Go now cuts its list where Go does.
+[The sizes of the pieces and a tally](bug-short-pieces-behind-a-request.md) tell whether another may follow. The checker excuses only what is left below.
 
 A first attempt gave up waiting after half a timeout by the clock. Seed 56 stalled the link for that long, and events came for a removed watch. Now only a client that goes on sending is given up on.
 Two more seeds had one that sent a few requests and no ping. So its watches are presumed held only if enough waits to hide a list on a slow link, and never if it has not had a reply.
 
-**The cost.** A Go or Node.js client that holds no watch, but has spent one whose node has changed since its last reply, waits up to T/3 for its first reply, and T/2 if it never pings.
+**The cost.** A Go or Node.js client that holds no watch, but has spent one whose node has changed since its last reply, waits up to T/3 for its first reply unless the tally shows that, and T/2 if it never pings.
 
-**What is left.** Go sends a further piece only when the last is answered, and replies keep their order. So after a full piece of 128 kB a request cannot wait for the rest. A client that had the event and one
+**What is left.** Go sends a further piece only when the last is answered, and replies keep their order. So a request ahead of a full piece of 128 kB cannot wait for the rest, nor can one ahead of a piece that may have been cut at 100 characters. One between two pieces now does. A client that had the event and one
 that lost it have then sent the same bytes, and the second is owed it before the reply. Both are sent it. `WatchListTest.goWithALongListIsNotSentAgainTheEventOfASpentWatch` is expected to fail.
 
 **The tests.** `WatchListTest.goIsNotSentAgainTheEventOfASpentWatch`. The stock client does it in `ToursTest`.
 
-**Attempts to break it.** [A client that imitates Go with short pieces now gets events late](bug-short-pieces-behind-a-request.md). The remainder is inherent only while replies keep their order: Go matches them by xid, so a full piece could be answered ahead of the request. That was not tried.
+**Attempts to break it.** [A client that imitates Go with short pieces got events late](bug-short-pieces-behind-a-request.md). The remainder is inherent only while replies keep their order: Go matches them by xid, so a full piece could be answered ahead of the request. That was not done, since it would break the promise that replies keep their order.
 
 **A bug in the fix.** `ResizingChaosTest` once saw a repeat. A handshake had waited 2.5 s for the store, which counted as time in which the client should have pinged. So its ping seemed overdue half a second
 after the answer, and its watches were presumed held. That time now runs from the answer or the last ping (`WatchListTest.theWaitForAHandshakesAnswerDoesNotMakeAPingOverdue`).

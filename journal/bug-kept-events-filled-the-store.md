@@ -9,7 +9,9 @@
 **The fix.** For an hour after the store was full, events that a reply has followed wait for only one round. That reply's zxid is noted, so a client that lacks it is given up, and nothing is lost in silence.
 Caches read after each event, so their logs are then as short as they were.
 
-**The cost that stays.** The store must have been full once, for up to a round. And the events of a client that only listens, as those eight did, are kept as long as ever. To drop them would either lose them on a slow link,
-or end the session of every such client at its next reconnect. A refused write is the least harm, and [the guide to sizing](../docs/sizing.md) has the room that they need.
+That alone did nothing for clients that only listen, as those eight did, and the store had to fill first. So a server's sessions may now together keep 4 MB of events for longer than a round, which is about 15 MB in the store.
+Past that, or after the store was full, a session that keeps over 16 kB waits for only one round, as in 0.2. Its [last events](bug-event-lost-on-a-slow-link.md) are kept in any case.
 
-**The tests.** `EventRetentionTest.aStoreThatHasBeenFullKeepsNoEventsThatAReplyHasFollowed` and the one after it.
+**The cost.** A busy listener on such a server that is over 1.5 T behind when its link breaks gets only those. To end its session in place of that would end the session of every such listener at its next reconnect.
+
+**The tests.** `EventRetentionTest.busyListenersKeepOnlySoMuchInTheStoreTogether`, and `aStoreThatHasBeenFullKeepsNoEventsThatAReplyHasFollowed` and the one after it.

@@ -13,7 +13,9 @@
 **The fix.** A persistent watch that is left over makes the first round due at once. A replay is recorded by itself. Nobody is given up before the upgrade is confirmed.
 A handshake for a session that has been given up waits until the store shows it expired, so "expired" is again never said early.
 
-**What is left.** A listener that removed a busy persistent watch, and whose connections then all end before their first ping for five minutes, is still given up. It has never shown that it does not hold that watch.
-`aRemovedWatchCostsNoSessionEvenIfNoConnectionLastsUntilAPing` is expected to fail.
+A listener whose connections all ended before their first ping never showed that its list would not name a watch that it had removed. [The tally](bug-short-pieces-behind-a-request.md) now shows that.
+
+**What is left.** If its server crashes before it has left a tally, such a listener is still given up after five minutes: its list may have been cut short each time.
+`aRemovedWatchCostsNoSessionEvenIfNoConnectionLastsUntilAPingAfterACrash` is expected to fail.
 
 **The tests.** `EventRetentionTest`, from `anIdleSessionIsNotTakenToHaveLostTheEventsOfAWatchThatItRemoved` to `nobodyIsGivenUpForWhatAServerOfTheLastReleaseHasTrimmed`, and `aClientThatHasMissedAReplyForTooLongIsToldThatItHasExpired`.

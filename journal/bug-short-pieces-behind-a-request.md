@@ -1,18 +1,22 @@
-# A request that overtakes short pieces of a watch list precedes their events
+# A request that overtook short pieces of a watch list preceded their events
 
 2027-01-05 · current
 
-**How it shows.** The `chaos --upgrade-to` of 0.2 fails against 0.3, with thousands of events after later replies. Its imitation of Go cuts its list at 100 characters, sends a piece when the last is answered,
-and lets requests overtake. If the connection breaks again before the last piece, such a reply has moved the client's zxid past an event, which is then lost or replaced by a later one. 0.2 served that client rightly.
+**How it showed.** The `chaos --upgrade-to` of 0.2 failed against 0.3, with thousands of events after later replies. Its imitation of Go cuts its list at 100 characters, sends a piece when the last is answered,
+and lets requests overtake. If the connection broke again before the last piece, such a reply had moved the client's zxid past an event. 0.2 served that client rightly.
 
-**The cause.** [So that stock Go gets no event again](bug-go-client-gets-events-again.md), a piece that had room for another path is taken for the last. The imitation in this release was changed to match, which hid this.
+**The cause.** [So that stock Go gets no event again](bug-go-client-gets-events-again.md), a piece that had room for another path was taken for the last. The imitation in this release was changed to match, which hid this.
 
-**Why it is open.** Take a read, and behind it a short piece that leaves out a watch whose node has changed. From stock Go that means that the watch is spent, and its event must not be sent.
-From this client it means that the watch is in the next piece, and its event must precede the read's reply. The bytes are the same, and the next piece comes only after that reply. So one of the two is wronged.
+**The fix.** The two clients send the same bytes, so the server needs to know more. A connection now leaves a *tally* in the store (`TallyKeeper`): how many watches have not fired, and how long the paths of all
+that the client may hold are together. `ListProgress` compares the pieces with it. More may follow if a watch that has not fired is missing, if the piece was full, or if it is as short as the imitation's first and 100
+characters are left for another. A request ahead of such a piece gets the events that may be owed, since to lose one is worse than to repeat one. A request behind it waits for the next. After a second short piece all is presumed held.
 
-**Considered.**
-- To presume the watch held, as 0.2 did, gives stock Go its repeats back whenever it holds any watch. That is the lesser harm, but it is done to a client that people use.
-- To answer the piece ahead of the read would suit stock Go, which matches replies by xid. The imitation hangs up at a reply out of turn.
-- To presume only after a piece that has just reached 100 characters would mend the rehearsal and no other such client, and stock Go with two lock paths would get repeats.
+**The cost.** A new key, from format 3 on, one read at a reconnect, and one small commit when a connection with several watches or a spent one ends. Stock Go [can get a repeat](bug-go-client-gets-events-again.md) in a few more cases, in which
+a later request can also wait for half a timeout. The checker excuses an unwanted event to Go only where the history shows such pieces.
 
-**The test.** `WatchListTest.aRequestThatOvertakesShortPiecesStillFollowsTheirEvents` is expected to fail.
+**Failed attempts.** When no piece had come for half a timeout, the list was taken to be over. In seed 220 the piece's reply had only been held up, and a persistent watch was dropped. Those are now presumed held.
+A ping that a stalled client sent just ahead of its list did the same, so such a watch now stays for a whole round.
+
+**Not chosen.** To answer the piece ahead of the request would suit stock Go, which matches replies by xid, but the imitation hangs up at that.
+
+**The tests.** `WatchListTest.aRequestThatOvertakesShortPiecesStillFollowsTheirEvents` and the two after it. The imitation cuts short pieces again.

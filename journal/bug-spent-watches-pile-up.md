@@ -10,7 +10,7 @@
 
 **The cost.** One commit at such a reconnect, ahead of the first request.
 
-**What is left.** Go and Node.js send no list if they hold no watch, and only their first ping shows that. To guess sooner could drop a watch whose list is late, and lose its event.
-So a client that never lists and never stays for T/3 sheds nothing. `spentWatchesGoEvenIfGoNeverStaysUntilItsFirstPing` is expected to fail.
+**What is left.** Go and Node.js send no list if they hold no watch, which [the tally](bug-short-pieces-behind-a-request.md) of their last connection shows. If a crash has left none, only their first ping does. To guess sooner could drop a watch whose list is late, and lose its event.
+So a client that then never lists and never stays for T/3 sheds nothing. `spentWatchesGoEvenIfGoNeverStaysUntilItsFirstPingAfterACrash` is expected to fail.
 
-**The test.** `EventRetentionTest.spentWatchesGoHoweverShortTheConnections`.
+**The test.** `EventRetentionTest.spentWatchesGoHoweverShortTheConnections` and the one after it.

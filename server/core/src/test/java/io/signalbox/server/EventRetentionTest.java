@@ -199,12 +199,21 @@ class EventRetentionTest {
   }
 
   @Test
+  void manyPersistentEventsOutlastMinutesOnASlowLink() {
+    assertManyEventsOutlast(ofSeconds(230));
+  }
+
+  @Test
   @ExpectedToFail("No client confirms an event, and only so many are kept for ever")
-  void anyNumberOfPersistentEventsOutlastsAnyTimeOnASlowLink() {
+  void manyPersistentEventsOutlastAnyTimeOnASlowLink() {
+    assertManyEventsOutlast(ofSeconds(300));
+  }
+
+  private void assertManyEventsOutlast(Duration lag) {
     watcher.must(addWatch("/", true));
     watcher.stopReading();
     writer.must(times(500, i -> create("/a/" + i, PERSISTENT)));
-    rig.runFor(ofSeconds(300));
+    rig.runFor(lag);
 
     moveWith(watcher.setPersistentWatches(NONE, List.of("/")));
 
@@ -283,6 +292,15 @@ class EventRetentionTest {
   @Test
   void aRemovedWatchCostsNoSessionEvenIfNoConnectionLastsUntilAPing() {
     watcher.must(addWatch("/a", false), addWatch("/b", false), removeWatches("/b"));
+
+    listenWhileChanging("/b", ofSeconds(3));
+  }
+
+  @Test
+  @ExpectedToFail("Without a tally, only a request or a ping shows that its list is over")
+  void aRemovedWatchCostsNoSessionEvenIfNoConnectionLastsUntilAPingAfterACrash() {
+    watcher.must(addWatch("/a", false), addWatch("/b", false), removeWatches("/b"));
+    rig.server(1).kill();
 
     listenWhileChanging("/b", ofSeconds(3));
   }

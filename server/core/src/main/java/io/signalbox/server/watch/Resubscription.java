@@ -16,6 +16,7 @@ import io.signalbox.server.txn.UnitOfWork;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * Moves a session's subscriptions to this server after a reconnect. It reads them a page at a time,
@@ -89,12 +90,16 @@ public final class Resubscription {
   private Page read(RangeRead<List<Subscription>> subscriptions, ReadView view) {
     Tables tables = context.tables();
     var events = tables.unconfirmed().after(session, new LogPosition.EndOf(lastZxidSeen), 1);
+    List<Subscription> found = view.get(subscriptions);
+    boolean hasPersistent =
+        Stream.concat(all.stream(), found.stream().map(Subscription::watch))
+            .anyMatch(Watch::isPersistent);
     return new Page(
-        view.get(subscriptions),
+        found,
         view.get(tables.watchTables().trimmedThrough(session)),
         // A client that has had no reply holds no watch.
         lastZxidSeen > 0 && !view.get(events).isEmpty(),
-        view.get(tables.unconfirmed().last(session)),
+        found.size() < pageRows && hasPersistent ? view.get(tables.unconfirmed().last(session)) : List.of(),
         view.version());
   }
 
