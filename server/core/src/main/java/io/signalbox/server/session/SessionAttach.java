@@ -44,7 +44,12 @@ final class SessionAttach implements UnitOfWork {
       String host,
       Arrival arrival) {}
 
-  record Grant(byte[] password, long epoch, long previousEpoch, FirstBeat heartbeat, WriteGate.Doubt doubt) {}
+  record Grant(
+      byte[] password,
+      long epoch,
+      long previousEpoch,
+      FirstBeat heartbeat,
+      WriteGate.Doubt doubt) {}
 
   /**
    * An attach is a heartbeat.
@@ -149,7 +154,8 @@ final class SessionAttach implements UnitOfWork {
       int resumedAtXid = resumes ? state.resumedAtXid() : firstXid;
       var attached =
           new SessionState(true, epoch, claim.timeoutMillis, claim.feed, passwords, resumedAtXid);
-      grant = new Grant(password(secret, epoch), epoch, state.epoch(), beat(state, epoch, txn), doubt);
+      grant =
+          new Grant(password(secret, epoch), epoch, state.epoch(), beat(state, epoch, txn), doubt);
       pauseDetector.guard(txn.builder());
       tables.importLock().dependOn(txn.builder());
       tables.sessions().dependOnEntry(claim.session, txn.builder());

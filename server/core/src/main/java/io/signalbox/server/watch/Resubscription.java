@@ -99,7 +99,9 @@ public final class Resubscription {
         view.get(tables.watchTables().trimmedThrough(session)),
         // A client that has had no reply holds no watch.
         lastZxidSeen > 0 && !view.get(events).isEmpty(),
-        found.size() < pageRows && hasPersistent ? view.get(tables.unconfirmed().last(session)) : List.of(),
+        found.size() < pageRows && hasPersistent
+            ? view.get(tables.unconfirmed().last(session))
+            : List.of(),
         view.version());
   }
 
