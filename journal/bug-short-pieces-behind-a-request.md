@@ -12,7 +12,8 @@ that the client may hold are together. `ListProgress` compares the pieces with i
 characters are left for another. A request ahead of such a piece gets the events that may be owed, since to lose one is worse than to repeat one. A request behind it waits for the next. After a second short piece all is presumed held.
 
 **The cost.** A new key, from format 3 on, one read at a reconnect, and one small commit when a connection with several watches or a spent one ends. Stock Go [can get a repeat](bug-go-client-gets-events-again.md) in a few more cases, in which
-a later request can also wait for half a timeout. The checker excuses an unwanted event to Go only where the history shows such pieces.
+a later request can also wait for half a timeout. The checker excuses an unwanted event to Go only where the history shows such pieces, or a lost reply that set a watch:
+if that had the zxid of the reply before it, the tally counts a watch that the client never had (seed 456).
 
 **Failed attempts.** When no piece had come for half a timeout, the list was taken to be over. In seed 220 the piece's reply had only been held up, and a persistent watch was dropped. Those are now presumed held.
 A ping that a stalled client sent just ahead of its list did the same, so such a watch now stays for a whole round.

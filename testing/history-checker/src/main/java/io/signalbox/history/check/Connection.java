@@ -5,6 +5,7 @@ import io.signalbox.history.Entry;
 import io.signalbox.history.Event;
 import io.signalbox.history.PersistentWatch;
 import io.signalbox.history.Request.WatchList;
+import io.signalbox.history.Watch;
 import io.signalbox.history.load.WireClient;
 import io.signalbox.protocol.OpCode;
 import java.util.ArrayDeque;
@@ -63,6 +64,9 @@ final class Connection {
     if (opened.kind() != ClientKind.GO || pieces.size() != 1) {
       return opened.kind() == ClientKind.GO && pieces.size() > 1;
     }
+    if (hasLostAReplyThatSetAWatch()) {
+      return true;
+    }
     Call piece = pieces.getFirst();
     WatchList list = piece.request.watches();
     var lengths =
@@ -77,6 +81,19 @@ final class Connection {
                 .anyMatch(it -> it.request.op() != OpCode.PING);
     return lengths.getSum() - lengths.getMax() < WireClient.SHORT_PIECE_CHARACTERS
         && (isBehindARequest || hasHadPersistentWatchFor(notice.event()));
+  }
+
+  /** If that had the zxid of the reply before it, a whole list seems to lack the watch. */
+  private boolean hasLostAReplyThatSetAWatch() {
+    return session.connections.subList(0, session.connections.indexOf(this)).reversed().stream()
+        .filter(it -> it.calls.stream().anyMatch(Call::isPlaced))
+        .limit(1)
+        .flatMap(it -> it.calls.stream())
+        .anyMatch(
+            it ->
+                it.reply == null
+                    && (Watch.askedBy(it.request).isPresent()
+                        || it.request.op() == OpCode.ADD_WATCH));
   }
 
   private boolean hasHadPersistentWatchFor(Event event) {
