@@ -4,36 +4,58 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 
 /**
- * Shares out the process's file descriptors. A store node that cannot open a file must stop, so no
- * port may take them all. The limit is read each time, since it can be changed from outside.
+ * Shares out the process's file descriptors. A store node that cannot open a file must stop, and a
+ * server that cannot open a socket loses its store. So every port has a share, and the shares of
+ * all the ports that a process can have leave some spare. The limit is read each time, since it can
+ * be changed from outside.
  */
-final class Descriptors {
+public final class Descriptors {
   /** Each may hold tens of kilobytes for TLS. */
   private static final int MAX_STRANGERS = 1024;
 
-  /** Strangers on one port get no more than one descriptor in so many. */
-  private static final int STRANGERS_SHARE = 8;
+  /** The store's and the peers', both of which {@code dev} has. */
+  private static final int PORTS_FOR_NODES = 2;
+
+  /**
+   * Past its share the HTTP port turns even a probe away, so this is more than tools leave open.
+   */
+  private static final int MAX_FOR_HTTP = 2048;
+
+  /** A port that is not for clients gets no more than one descriptor in so many. */
+  private static final int SIDE_SHARE = 16;
 
   /** For the files and the links to other nodes that are opened later. */
-  private static final int SPARE = 256;
+  private static final int MAX_SPARE = 256;
 
   private Descriptors() {}
 
   /** How many sockets a port for nodes may have that have yet to send a frame. */
   static int forStrangers() {
-    return Math.clamp(limit() / STRANGERS_SHARE, 1, MAX_STRANGERS);
+    return sideShare(limit(), MAX_STRANGERS);
+  }
+
+  /** How many sockets the HTTP port may have. */
+  public static int forHttp() {
+    return sideShare(limit(), MAX_FOR_HTTP);
   }
 
   /** How many sockets the port for clients may have, if so many were open before it. */
   static long forClients(long openBefore) {
     long limit = limit();
-    return Math.max(limit / 2, limit - openBefore - SPARE);
+    long others =
+        PORTS_FOR_NODES * sideShare(limit, MAX_STRANGERS) + sideShare(limit, MAX_FOR_HTTP);
+    long left = limit - openBefore - others;
+    return Math.max(1, left - Math.min(MAX_SPARE, left / 4));
   }
 
   static long open() {
     return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
         ? unix.getOpenFileDescriptorCount()
         : 0;
+  }
+
+  private static int sideShare(long limit, int max) {
+    return Math.clamp(limit / SIDE_SHARE, 1, max);
   }
 
   private static long limit() {

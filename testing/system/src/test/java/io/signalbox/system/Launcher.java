@@ -3,8 +3,6 @@ package io.signalbox.system;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 
 /** Runs {@code bin/signalbox} as a user would. */
 public final class Launcher {
@@ -42,11 +40,21 @@ public final class Launcher {
 
   /** Starts a command. The caller reads its output, which includes its errors, and ends it. */
   public static Process start(Object... arguments) {
-    List<String> command = new ArrayList<>(List.of(SCRIPT.toString()));
+    return start(new ProcessBuilder(SCRIPT.toString()), arguments);
+  }
+
+  /** Starts a command that may have only so many files open. The caller ends it. */
+  public static Process startWithDescriptors(int limit, Path output, Object... arguments) {
+    String limited = "ulimit -n " + limit + " && exec \"$0\" \"$@\"";
+    var shell = new ProcessBuilder("bash", "-c", limited, SCRIPT.toString());
+    return start(shell.redirectOutput(output.toFile()), arguments);
+  }
+
+  private static Process start(ProcessBuilder process, Object[] arguments) {
     for (Object argument : arguments) {
-      command.add(argument.toString());
+      process.command().add(argument.toString());
     }
-    ProcessBuilder process = new ProcessBuilder(command).redirectErrorStream(true);
+    process.redirectErrorStream(true);
     process.environment().putIfAbsent("SIGNALBOX_JAVA_OPTS", JAVA_OPTIONS);
     try {
       return process.start();

@@ -16,6 +16,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.common.Version;
+import io.signalbox.netty.Descriptors;
 import io.signalbox.runtime.Address;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -38,12 +39,6 @@ import javax.net.ssl.SSLContext;
 public final class HttpPort {
   /** A loop that has no turn for this long is stuck, not busy. */
   private static final Duration MAX_WAIT = Duration.ofSeconds(5);
-
-  /**
-   * Past this many the JDK's server turns even a probe away, so it is far more than any tool leaves
-   * open by mistake. Others must not use up the descriptors that clients need.
-   */
-  private static final int MAX_CONNECTIONS = 2048;
 
   /** A connection that has not sent a whole request by then is closed. */
   private static final int MAX_REQUEST_SECONDS = 3;
@@ -85,7 +80,7 @@ public final class HttpPort {
         .register(meters);
     meters.getPrometheusRegistry().register(port::collect);
     // The JDK's server takes its limits in no other way.
-    System.setProperty("jdk.httpserver.maxConnections", Integer.toString(MAX_CONNECTIONS));
+    System.setProperty("jdk.httpserver.maxConnections", Integer.toString(Descriptors.forHttp()));
     System.setProperty("sun.net.httpserver.maxReqTime", Integer.toString(MAX_REQUEST_SECONDS));
     System.setProperty("sun.net.httpserver.clockTick", "1000");
     System.setProperty("sun.net.httpserver.maxRspTime", Integer.toString(MAX_EXCHANGE_SECONDS));
