@@ -441,8 +441,10 @@ final class NettyLink implements Link {
       boolean mayGoOn = loop.events().noteRead(input.readableBytes());
       loop.runGuarded(() -> read(input));
       input.release();
+      // What a closed link's peer still sends may be as long as any frame.
       boolean mustWait =
-          reader.missingBytes() > LONG_FRAME_BYTES && !loop.events().hasRoomForLongFrames();
+          (closed || reader.missingBytes() > LONG_FRAME_BYTES)
+              && !loop.events().hasRoomForLongFrames();
       if ((mustWait || !mayGoOn) && socket().config().isAutoRead()) {
         // That ends Netty's run of reads from this socket.
         socket().config().setAutoRead(false);

@@ -219,8 +219,8 @@ public final class NettyNetwork implements Network {
       NettyLoop loop = (NettyLoop) acceptor.loop();
       NettyLink link = new NettyLink(loop, peer, maxFrameBytes, words);
       link.setFirstFrameListener(
-          strangers.add(socket, remote.getAddress(), () -> loop.execute(link::abort)));
-      loop.execute(
+          strangers.add(socket, remote.getAddress(), () -> loop.executeForNewSocket(link::abort)));
+      loop.executeForNewSocket(
           () -> {
             link.setReceiver(acceptor.accept().apply(link));
             if (tls != null) {

@@ -35,7 +35,6 @@ import org.apache.zookeeper.data.Id;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No request, and no flood of requests, may take all of a loop or of its links. */
 class BoundedWorkTest {
@@ -51,7 +50,6 @@ class BoundedWorkTest {
    * stand for it. To decode one of these lists takes some 12 MB.
    */
   @Test
-  @ExpectedToFail("A loop decodes every request that has arrived, however large, before it serves")
   void aSmallRequestWaitsForTheDecodingOfOnlyAFewHugeOnes() {
     List<Client> greedy = clients(30);
     Op list = owner.setWatches(Collections.nCopies(200_000, "/"), List.of(), List.of());

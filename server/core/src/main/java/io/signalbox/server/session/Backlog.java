@@ -12,7 +12,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The frames of one connection that have no room in its inbox yet, packed and not decoded.
+ * The frames of one connection that have no room in its inbox yet, or wait for their {@linkplain
+ * DecodingTurns turn}, packed and not decoded.
  *
  * <p>They cannot be left in the socket. A frame that lies there may be of any age, so reading it
  * would not show that the client is alive, and not reading would hide that it is. So the link is
@@ -95,6 +96,10 @@ final class Backlog {
 
   long oldestArrivalNanos() {
     return chunks.getFirst().getLong(chunks.getFirst().position());
+  }
+
+  int oldestBytes() {
+    return chunks.getFirst().getInt(chunks.getFirst().position() + Long.BYTES);
   }
 
   long heldBytes() {

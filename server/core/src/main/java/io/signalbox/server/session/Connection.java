@@ -36,11 +36,6 @@ import org.jspecify.annotations.Nullable;
  * in the end expires.
  */
 final class Connection implements Link.Receiver {
-  /** Twice the deepest pipeline that known applications keep. */
-  private static final int MAX_WAITING_CALLS = 2048;
-
-  private static final int MAX_WAITING_BYTES = 4 * Call.DEFAULT_MAX_FRAME_BYTES;
-
   private enum State {
     NEW,
     GREETED,
@@ -129,7 +124,7 @@ final class Connection implements Link.Receiver {
       pingedNanos = OptionalLong.of(heardNanos());
     } else if (retiring) {
       // It is dropped, but still renews the lease that the answers ahead of it need.
-    } else if (backlog.isEmpty() && hasRoom()) {
+    } else if (backlog.isEmpty() && hasRoom(frame.remaining())) {
       enter(frame, heardNanos());
     } else {
       backlog.add(frame, heardNanos());
@@ -142,15 +137,13 @@ final class Connection implements Link.Receiver {
     }
   }
 
-  private boolean hasRoom() {
-    return inbox.isEmpty()
-        || (inbox.size() < MAX_WAITING_CALLS
-            && waitingBytes < MAX_WAITING_BYTES
-            && registry.hasRoomInInbox(waitingBytes));
+  private boolean hasRoom(int frameBytes) {
+    return (inbox.isEmpty() || registry.hasRoomInInbox(inbox.size(), waitingBytes))
+        && registry.decoding().admits(this, frameBytes);
   }
 
   private void enter(ByteBuffer frame, long sinceNanos) {
-    Call.decode(frame).ifPresentOrElse(call -> enter(call, sinceNanos), this::close);
+    registry.decoding().decode(frame).ifPresentOrElse(call -> enter(call, sinceNanos), this::close);
   }
 
   private void enter(Call call, long sinceNanos) {
@@ -375,7 +368,7 @@ final class Connection implements Link.Receiver {
     if (hasEnded || (retiring && inbox.isEmpty() && !outbox.hasReply())) {
       close();
     }
-    while (!backlog.isEmpty() && hasRoom()) {
+    while (!backlog.isEmpty() && hasRoom(backlog.oldestBytes())) {
       long sinceNanos = backlog.oldestArrivalNanos();
       enter(backlog.remove(), sinceNanos);
     }

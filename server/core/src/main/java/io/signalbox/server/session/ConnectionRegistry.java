@@ -1,6 +1,7 @@
 package io.signalbox.server.session;
 
 import io.micrometer.core.instrument.Counter;
+import io.signalbox.protocol.Call;
 import io.signalbox.protocol.Request;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
@@ -59,6 +60,11 @@ public final class ConnectionRegistry {
    */
   private static final int MIN_INBOX_BYTES = 8 * 1024;
 
+  /** Twice the deepest pipeline that known applications keep. */
+  private static final int MAX_INBOX_CALLS = 2048;
+
+  private static final int MAX_INBOX_BYTES = 4 * Call.DEFAULT_MAX_FRAME_BYTES;
+
   private static final int MIN_HUGE_CALL_BYTES = 1 << 20;
 
   /** Each of {@link Liveness}'s probes keeps a loop and its network busy for some milliseconds. */
@@ -76,6 +82,7 @@ public final class ConnectionRegistry {
   private final int maxSilent;
   private final BufferBudget buffers;
   private final ClientWork work;
+  private final DecodingTurns decoding;
   private final WatchBudget watchBudget;
   private final ProbeAllowance strangersProbes;
   private final Counter tooLong;
@@ -106,6 +113,7 @@ public final class ConnectionRegistry {
             server.backpressure(),
             context.meters());
     this.work = new ClientWork(context, buffers, server);
+    this.decoding = new DecodingTurns(loop);
     this.watchBudget = server.watches();
     this.strangersProbes = server.strangersProbes();
     this.backpressure = server.backpressure();
@@ -146,6 +154,7 @@ public final class ConnectionRegistry {
   void remove(Connection connection) {
     silent.remove(connection);
     connections.remove(connection);
+    decoding.leave(connection);
     ClientStats.Client last = connection.describe();
     receivedByClosed += last.received();
     sentByClosed += last.sent();
@@ -188,10 +197,16 @@ public final class ConnectionRegistry {
     return lastVerdict.isVisible;
   }
 
-  /** Whether an inbox of this weight may take another call. */
-  boolean hasRoomInInbox(long weightBytes) {
-    return weightBytes < MIN_INBOX_BYTES
-        || FairShare.admits(weightBytes, waitingBytes, INBOX_POOL_BYTES);
+  DecodingTurns decoding() {
+    return decoding;
+  }
+
+  /** Whether an inbox with so many calls, of this weight, may take another. */
+  boolean hasRoomInInbox(int calls, long weightBytes) {
+    return calls < MAX_INBOX_CALLS
+        && weightBytes < MAX_INBOX_BYTES
+        && (weightBytes < MIN_INBOX_BYTES
+            || FairShare.admits(weightBytes, waitingBytes, INBOX_POOL_BYTES));
   }
 
   /** Calls have begun to wait, or with a negative weight have ceased to. */

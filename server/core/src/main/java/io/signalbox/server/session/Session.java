@@ -163,7 +163,7 @@ final class Session implements FeedReader.Listener {
       return;
     }
     tallyKeeper.noteProgress(steps.cursor());
-    if (steps.awaitsList() && setWatchesHandler.decide(nextRequest())) {
+    if (steps.awaitsList() && decideOnList()) {
       steps.noteListEnded();
       return;
     }
@@ -220,7 +220,7 @@ final class Session implements FeedReader.Listener {
       connection.answer(knownZxid(), Reply.EMPTY);
       setWatchesHandler.noteReplied();
       steps.finish();
-    } else if (setWatchesHandler.decide(nextRequest())) {
+    } else if (decideOnList()) {
       steps.finish();
     } else if (!watches.hasUndeliveredThrough(steps.cursor()) && subscriptionGc.takeReplay()) {
       noteReplayed();
@@ -229,6 +229,12 @@ final class Session implements FeedReader.Listener {
         && !awaitsList(call.request())) {
       serve(call);
     }
+  }
+
+  /** A ping does not end the list while a frame from before it has yet to be decoded. */
+  private boolean decideOnList() {
+    Request next = nextRequest();
+    return (next != null || !connection.hasCalls()) && setWatchesHandler.decide(next);
   }
 
   private @Nullable Request nextRequest() {
