@@ -24,6 +24,12 @@ public interface Link {
    */
   void send(ByteBuffer frame);
 
+  /** Sends both as one frame. A real link makes no copy of a long body in the heap for that. */
+  default void send(ByteBuffer head, ByteBuffer body) {
+    ByteBuffer frame = ByteBuffer.allocate(head.remaining() + body.remaining());
+    send(frame.put(head.duplicate()).put(body.duplicate()).flip());
+  }
+
   /** Whether the peer is keeping up. {@link #send} never refuses: bounding it is up to senders. */
   boolean isWritable();
 

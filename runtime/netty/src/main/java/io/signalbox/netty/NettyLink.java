@@ -22,8 +22,6 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletionStage;
@@ -43,9 +41,6 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // A socket that fails says so through Events.
 final class NettyLink implements Link {
   private static final Logger LOG = LoggerFactory.getLogger(NettyLink.class);
-
-  /** Frames share a buffer up to this size, which the allocator still serves from its pool. */
-  static final int MAX_BATCH_BYTES = 64 * 1024;
 
   /** A frame that lacks more than this needs more than one read. */
   private static final int LONG_FRAME_BYTES = 64 * 1024;
@@ -74,9 +69,7 @@ final class NettyLink implements Link {
   private @Nullable Socket bare;
 
   /** Null while there are none, so that an idle link leaves the collector nothing young to keep. */
-  private @Nullable List<ByteBuffer> queued;
-
-  private long queuedBytes;
+  private @Nullable FrameWriter queued;
 
   /** What is queued, and what Netty has been given and has yet to send. */
   private long unsentBytes;
@@ -156,17 +149,20 @@ final class NettyLink implements Link {
 
   @Override
   public void send(ByteBuffer frame) {
+    send(frame, FrameWriter.NO_BODY);
+  }
+
+  @Override
+  public void send(ByteBuffer head, ByteBuffer body) {
     Invariant.check(loop.isCurrent(), "a link is used only by its loop");
     if (closed) {
       return;
     }
     if (queued == null) {
-      queued = new ArrayList<>(2);
+      queued = new FrameWriter();
       loop.execute(this::flush);
     }
-    queued.add(frame.duplicate());
-    queuedBytes += Integer.BYTES + frame.remaining();
-    unsentBytes += Integer.BYTES + frame.remaining();
+    unsentBytes += queued.add(head, body);
     writable &= unsentBytes < MAX_UNSENT_BYTES;
   }
 
@@ -243,15 +239,14 @@ final class NettyLink implements Link {
     if (queued == null || socket == null || !socket.isActive()) {
       return;
     }
-    List<ByteBuffer> frames = queued;
-    boolean nothingAhead = queuedBytes == unsentBytes;
-    long bytes = queuedBytes;
+    FrameWriter frames = queued;
+    boolean nothingAhead = frames.bytes() == unsentBytes;
     queued = null;
-    queuedBytes = 0;
-    if (bare != null && nothingAhead && unsentBytes <= MAX_BATCH_BYTES) {
+    if (bare != null && nothingAhead && unsentBytes <= FrameWriter.MAX_BATCH_BYTES) {
       sendBare(bare, frames);
     } else {
-      sendInBatches(frames, bytes);
+      frames.writeInBatches(socket.alloc(), this::write);
+      socket().flush();
     }
   }
 
@@ -259,11 +254,9 @@ final class NettyLink implements Link {
    * Goes past Netty, whose dozen objects for this socket have long left the processor's cache. It
    * gets only what the kernel has no room for.
    */
-  private void sendBare(Socket bare, List<ByteBuffer> frames) {
+  private void sendBare(Socket bare, FrameWriter frames) {
     ByteBuffer out = loop.emptySendBuffer();
-    for (ByteBuffer frame : frames) {
-      out.putInt(frame.remaining()).put(frame);
-    }
+    frames.writeTo(out);
     try {
       int sent = bare.send(out, 0, out.position());
       if (out.flip().position(sent).hasRemaining()) {
@@ -274,34 +267,6 @@ final class NettyLink implements Link {
     } catch (IOException failure) {
       abort(failure);
     }
-  }
-
-  /** A large frame is cut up too, so that its memory is freed, and counted, as it leaves. */
-  private void sendInBatches(List<ByteBuffer> frames, long totalBytes) {
-    long leftBytes = totalBytes;
-    ByteBuf batch = null;
-    for (ByteBuffer frame : frames) {
-      for (boolean isBegun = false; !isBegun || frame.hasRemaining(); isBegun = true) {
-        if (batch == null) {
-          batch = socket().alloc().directBuffer((int) Math.min(leftBytes, MAX_BATCH_BYTES));
-        }
-        if (!isBegun) {
-          batch.writeInt(frame.remaining());
-        }
-        int length = Math.min(frame.remaining(), batch.writableBytes());
-        batch.writeBytes(frame.slice(frame.position(), length));
-        frame.position(frame.position() + length);
-        if (batch.writableBytes() < Integer.BYTES) {
-          leftBytes -= batch.readableBytes();
-          write(batch);
-          batch = null;
-        }
-      }
-    }
-    if (batch != null) {
-      write(batch);
-    }
-    socket().flush();
   }
 
   private void write(ByteBuf batch) {

@@ -20,12 +20,13 @@ final class Encoder implements OutputArchive {
   private ByteBuffer out = ByteBuffer.allocate(128);
 
   byte[] toBytes() {
-    return Arrays.copyOf(out.array(), out.position());
+    return out.hasRemaining() ? Arrays.copyOf(out.array(), out.position()) : out.array();
   }
 
+  /** If it begins with a node's data, and a Stat follows, the buffer fits and needs no copy. */
   private ByteBuffer room(int bytes) {
     if (out.remaining() < bytes) {
-      out = ByteBuffer.allocate(2 * out.position() + bytes + 128).put(out.flip());
+      out = ByteBuffer.allocate(2 * out.position() + bytes + Reply.STAT_BYTES).put(out.flip());
     }
     return out;
   }

@@ -16,6 +16,11 @@ public final class Frames {
     return frame(xid, zxid, reply.error(), reply.body());
   }
 
+  /** What goes before the reply's body. */
+  public static ByteBuffer replyHeader(int xid, long zxid, Reply reply) {
+    return frame(xid, zxid, reply.error(), Reply.EMPTY.body());
+  }
+
   public static ByteBuffer pong(long zxid) {
     return reply(PING_XID, zxid, Reply.EMPTY);
   }

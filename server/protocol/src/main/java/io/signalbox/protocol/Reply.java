@@ -13,7 +13,7 @@ import org.apache.jute.Record;
  */
 public record Reply(ErrorCode error, byte[] body, int[] statOffsets) {
   private static final int[] NO_STATS = {};
-  private static final int STAT_BYTES = 68;
+  static final int STAT_BYTES = 68;
 
   /** Where czxid, mzxid and pzxid lie in a Stat. */
   private static final int[] ZXID_OFFSETS = {0, 8, 60};

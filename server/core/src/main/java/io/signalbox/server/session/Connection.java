@@ -327,7 +327,7 @@ final class Connection implements Link.Receiver {
     registry.noteAnswered(answered.call.request(), answered.sinceNanos);
     liveness.noteAnswered(answered.call.request(), reply);
     account.noteReply(reply.body().length);
-    outbox.addReply(Frames.reply(answered.call.xid(), zxid, reply), answered.arrivedNanos, zxid);
+    outbox.addReply(answered.call.xid(), zxid, reply, answered.arrivedNanos);
   }
 
   /** The highest zxid of its replies, or zero. */
