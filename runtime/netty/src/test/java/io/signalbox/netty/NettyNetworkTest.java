@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
@@ -11,6 +12,7 @@ import io.signalbox.runtime.Network;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -22,9 +24,12 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -257,6 +262,81 @@ class NettyNetworkTest {
         assertThat(server.heard.take()).isEqualTo(frame);
       }
     }
+  }
+
+  @Test
+  void aHeadAndABodyOfAnyLengthArriveAsOneFrame() throws Exception {
+    End client = dial(listener.address(), _ -> {});
+    End server = accepted.take();
+    for (int length : List.of(0, 1, 3, 65_515, 65_516, 65_517, 65_520, 500_000)) {
+      byte[] whole = new byte[16 + length];
+      new Random(length).nextBytes(whole);
+      ByteBuffer head = ByteBuffer.wrap(whole, 0, 16);
+      ByteBuffer body = ByteBuffer.wrap(whole, 16, length);
+      for (int copies = 1; copies <= 2; copies++) {
+        int count = copies;
+        onLoop(() -> IntStream.range(0, count).forEach(_ -> client.link.send(head, body)));
+        for (int copy = 0; copy < copies; copy++) {
+          assertThat(server.heard.take()).isEqualTo(ByteBuffer.wrap(whole));
+        }
+      }
+    }
+  }
+
+  @Test
+  void aLongBodyIsNotCopiedInTheHeap() throws Exception {
+    End client = dial(listener.address(), _ -> {});
+    ByteBuffer body = ByteBuffer.allocate(MAX_FRAME_BYTES - 16);
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+
+    onLoop(
+        () -> {
+          long before = threads.getCurrentThreadAllocatedBytes();
+          client.link.send(ByteBuffer.allocate(16), body);
+          assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(body.limit());
+        });
+  }
+
+  @Test
+  void aFloodOfNewSocketsIsNotAheadOfALaterTask() throws Exception {
+    int flood = 200;
+    CountDownLatch dealt = new CountDownLatch(flood);
+    AtomicInteger takenIn = new AtomicInteger();
+    Loop witness = host.newLoop("witness");
+    // Sockets are dealt out in turn, so the witness shows how many the other loop has been given.
+    List<Network.Acceptor> acceptors =
+        List.of(acceptor(loop, takenIn::incrementAndGet), acceptor(witness, dealt::countDown));
+    int port = host.network().listen(new Address("127.0.0.1", 0), 1, acceptors).address().port();
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    loop.execute(release::join);
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (int number = 0; number < 2 * flood; number++) {
+        sockets.add(new Socket("127.0.0.1", port));
+      }
+      dealt.await();
+      CompletableFuture<Integer> ahead = CompletableFuture.supplyAsync(takenIn::get, loop);
+      release.complete(null);
+
+      assertThat(ahead.join()).isLessThan(flood * 3 / 4);
+      while (takenIn.get() < flood) {
+        Thread.sleep(1);
+      }
+    } finally {
+      release.complete(null);
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  private static Network.Acceptor acceptor(Loop loop, Runnable onLink) {
+    return new Network.Acceptor(
+        loop,
+        _ -> {
+          onLink.run();
+          return new End();
+        });
   }
 
   @Test

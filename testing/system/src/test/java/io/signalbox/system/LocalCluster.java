@@ -81,6 +81,13 @@ public final class LocalCluster implements AutoCloseable {
     return new InetSocketAddress(hostAndPort[0], Integer.parseInt(hostAndPort[1]));
   }
 
+  /** The ports of the store's nodes, with commas between. */
+  public String storeNodes() {
+    String key = "store.nodes=";
+    String line = read(configuration()).lines().filter(it -> it.startsWith(key)).findFirst().orElseThrow();
+    return line.substring(key.length());
+  }
+
   /** The directory that is a store node's disk. */
   public Path disk(String node) {
     return directory.resolve(node);

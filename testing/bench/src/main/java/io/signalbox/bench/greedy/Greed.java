@@ -56,22 +56,30 @@ final class Greed {
     PERSISTENT_WATCHES,
     /** Each request lists one watch 208,000 times. */
     WATCH_LISTS,
-    /** They open session after session, and in each have two multis of a megabyte refused. */
+    /**
+     * They open session after session, and in each have two multis of a megabyte refused. Their
+     * user's name is as long as can be, for the sake of an audit log.
+     */
     REFUSED_MULTIS,
     /** Each request has an ACL with an x509 name of a million digits. */
     LONG_NAMES,
     /** They ask {@code srvr} and {@code cons}, on thousands of connections. */
     WORDS,
+    /** Each multi checks 750 nodes with long ACLs, and creates under a contended parent. */
+    CONTENDED_MULTIS,
+    /** They hold thousands of connections to each port that they know, and say nothing. */
+    IDLE_CONNECTIONS,
     /** They create nodes of a megabyte until the store is full. */
     FILL;
 
     /** Whether their sessions leave much to clean up, which is then part of the stage. */
-    boolean leavesWatches() {
-      return this == LONG_WATCHES || this == PERSISTENT_WATCHES;
+    boolean leavesMuch() {
+      return this == LONG_WATCHES || this == PERSISTENT_WATCHES || this == CONTENDED_MULTIS;
     }
   }
 
   private static final int MEGABYTE = 1_000_000;
+  private static final int EPHEMERAL_SEQUENTIAL = 3;
   private static final List<ACL> OPEN = List.of(new ACL(0x1f, new Id("world", "anyone")));
   private static final Duration PING_GAP = Duration.ofSeconds(1);
 
@@ -107,6 +115,8 @@ final class Greed {
       case REFUSED_MULTIS -> refusedMultis();
       case LONG_NAMES -> longNames();
       case WORDS -> words();
+      case CONTENDED_MULTIS -> contendedMultis();
+      case IDLE_CONNECTIONS -> mob.addToEveryPort(2500, RawSession::awaitHangUp);
       case FILL -> fill();
     }
   }
@@ -178,6 +188,7 @@ final class Greed {
         12,
         client -> {
           client.openSession();
+          client.call(logIn("\1".repeat(4000) + ":x"));
           client.call(frame);
           client.call(frame);
           mob.refusals.add(2);
@@ -196,6 +207,30 @@ final class Greed {
           client -> {
             client.ask(word);
             mob.answers.increment();
+          });
+    }
+  }
+
+  /** The children are ephemeral, so that the parents can be deleted afterwards. */
+  private void contendedMultis() throws IOException {
+    int parents = 60;
+    int checks = 750;
+    pantry.createAll(checks, i -> "checked-" + i, 0, Greed::longAcl);
+    pantry.createAll(parents, i -> "contended-" + i, 0, _ -> OPEN);
+    for (int parent = 0; parent < parents; parent++) {
+      String child = pantry.path("contended-" + parent + "/x");
+      Op create = new Op(OpCode.CREATE, new CreateRequest(child, new byte[0], OPEN, EPHEMERAL_SEQUENTIAL));
+      IntFunction<Op> step = i -> i == 0 ? create : check(pantry.path("checked-" + (i - 1)));
+      byte[] multi = RawSession.frame(Op.multi(OpCode.MULTI, 1 + checks, step));
+      mob.add(
+          2,
+          client -> {
+            client.openSession();
+            // These conflict, and so get the parent an owner loop.
+            for (int i = 0; i < 10; i++) {
+              client.call(create);
+            }
+            mob.repeat(client, multi);
           });
     }
   }
@@ -222,8 +257,7 @@ final class Greed {
           client -> {
             client.openSession();
             for (int id = 0; id < 115; id++) {
-              byte[] secret = (":" + id).getBytes(UTF_8);
-              client.call(new Op(OpCode.AUTH, new AuthPacket(0, "digest", secret)));
+              client.call(logIn(":" + id));
             }
             mob.repeat(client, RawSession.frame(request));
           });
@@ -345,6 +379,10 @@ final class Greed {
     }
     acl.addAll(OPEN);
     return acl;
+  }
+
+  private static Op logIn(String secret) {
+    return new Op(OpCode.AUTH, new AuthPacket(0, "digest", secret.getBytes(UTF_8)));
   }
 
   private static Op get(String path) {

@@ -2,12 +2,15 @@ package io.signalbox.bench.greedy;
 
 import io.signalbox.bench.client.Session;
 import io.signalbox.bench.report.Stage;
+import io.signalbox.bench.run.CommonOptions.ToAddress;
 import io.signalbox.bench.run.NodeSet;
 import io.signalbox.bench.run.Rates;
 import io.signalbox.bench.run.Run;
 import io.signalbox.bench.run.Team;
 import io.signalbox.bench.run.Workload;
+import io.signalbox.runtime.Address;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine.Command;
@@ -26,7 +29,7 @@ public final class GreedyCommand extends Workload {
 
   private static final int HONEST_SESSIONS = 200;
 
-  /** For sessions to expire, and for their watches to be cleaned up. */
+  /** For sessions to expire, and for their watches and ephemerals to be cleaned up. */
   private static final int CLEANUP_SECONDS = (int) RawSession.TIMEOUT.toSeconds() + 10;
 
   private static final int MAX_CLEARING_SECONDS = 60;
@@ -41,6 +44,20 @@ public final class GreedyCommand extends Workload {
   @Option(names = "--only-together", description = "Leave out the stages of single kinds.")
   private boolean onlyTogether;
 
+  @Option(names = "--only-apart", description = "Leave out the stage of all kinds together.")
+  private boolean onlyApart;
+
+  @Option(
+      names = "--other-ports",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      converter = ToAddress.class,
+      description = "Ports for nodes and for HTTP, which idle-connections floods too.")
+  private List<Address> otherPorts = List.of();
+
+  @Option(names = "--max-wait-seconds", description = "The most that an honest request may wait.")
+  private int maxWaitSeconds = 3;
+
   @Option(names = "--seconds", description = "How long each kind goes on.")
   private int seconds = 15;
 
@@ -53,6 +70,7 @@ public final class GreedyCommand extends Workload {
   @Override
   protected int plan() {
     require(seconds > 0 && children > 0 && fillMegabytes > 0, "Sizes must be positive");
+    require(!onlyApart || !onlyTogether, "Give --only-apart or --only-together, and not both");
     return 1;
   }
 
@@ -65,7 +83,10 @@ public final class GreedyCommand extends Workload {
         new Pantry(
             run.servers().getFirst(), run.create("greedy", 1, NodeSet.Contents.EMPTY).path(0));
     Team<HonestClients> honest =
-        run.aside("opening honest sessions", shard -> new HonestClients(shard, own, large.path(0)));
+        run.aside(
+            "opening honest sessions",
+            shard ->
+                new HonestClients(shard, own, large.path(0), Duration.ofSeconds(maxWaitSeconds)));
     honest.tell(HonestClients::start);
     try {
       perform(run, "alone", List.of(), pantry);
@@ -74,7 +95,7 @@ public final class GreedyCommand extends Workload {
       for (Greed.Kind kind : onlyTogether ? List.<Greed.Kind>of() : others) {
         perform(run, kind.name().toLowerCase(Locale.ROOT).replace('_', '-'), List.of(kind), pantry);
       }
-      if (others.size() > 1 || onlyTogether) {
+      if ((others.size() > 1 && !onlyApart) || onlyTogether) {
         perform(run, "together", others, pantry);
       }
       if (kinds.contains(Greed.Kind.FILL)) {
@@ -108,7 +129,7 @@ public final class GreedyCommand extends Workload {
 
   private void perform(Run run, String name, List<Greed.Kind> present, Pantry pantry)
       throws IOException, InterruptedException {
-    Mob mob = new Mob(run.servers());
+    Mob mob = new Mob(run.servers(), otherPorts);
     Stage stage = run.stage(name);
     Rates rates;
     try {
@@ -122,7 +143,7 @@ public final class GreedyCommand extends Workload {
     } finally {
       mob.disperse();
     }
-    if (present.stream().anyMatch(Greed.Kind::leavesWatches)) {
+    if (present.stream().anyMatch(Greed.Kind::leavesMuch)) {
       run.measure(stage, CLEANUP_SECONDS);
     }
     pantry.empty();

@@ -22,7 +22,6 @@ final class HonestClients {
   static final String REFUSED = "honest writes refused";
   static final int LARGE_NODE_BYTES = 500_000;
 
-  private static final Duration MAX_WAIT = Duration.ofSeconds(3);
   private static final Duration PAUSE = Duration.ofMillis(100);
   private static final int PIPELINE_DEPTH = 200;
 
@@ -32,11 +31,13 @@ final class HonestClients {
   private final Shard shard;
   private final NodeSet nodes;
   private final String largeNode;
+  private final Duration maxWait;
   private final List<Session> sessions;
   private boolean stopped;
 
   /** There is a node for each session. */
-  HonestClients(Shard shard, NodeSet nodes, String largeNode) {
+  HonestClients(Shard shard, NodeSet nodes, String largeNode, Duration maxWait) {
+    this.maxWait = maxWait;
     this.shard = shard;
     this.nodes = nodes;
     this.largeNode = largeNode;
@@ -98,7 +99,7 @@ final class HonestClients {
         reply -> {
           long tookNanos = shard.nowNanos() - sentNanos;
           shard.tally().time(kind, tookNanos);
-          if (tookNanos > MAX_WAIT.toNanos()) {
+          if (tookNanos > maxWait.toNanos()) {
             wrong(session, "waited %,d ms for %s".formatted(tookNanos / 1_000_000, request.path()));
           } else if (request.isWrite() && reply.is(ErrorCode.QUOTA_EXCEEDED)) {
             shard.tally().count(REFUSED);

@@ -26,10 +26,12 @@ final class Mob {
   final LongAdder wronged = new LongAdder();
 
   private final List<Address> servers;
+  private final List<Address> otherPorts;
   private final List<Thread> threads = new ArrayList<>();
 
-  Mob(List<Address> servers) {
+  Mob(List<Address> servers, List<Address> otherPorts) {
     this.servers = servers;
+    this.otherPorts = otherPorts;
   }
 
   /** They all go to the first server, which is the hardest case for it. */
@@ -39,6 +41,12 @@ final class Mob {
 
   void addToEveryServer(int clients, Conduct conduct) {
     servers.forEach(server -> add(clients, server, conduct));
+  }
+
+  /** To the first server, and to each of the ports that are not for clients. */
+  void addToEveryPort(int clients, Conduct conduct) {
+    add(clients, conduct);
+    otherPorts.forEach(port -> add(clients, port, conduct));
   }
 
   /** Makes a request again and again, each time as soon as it is answered. */

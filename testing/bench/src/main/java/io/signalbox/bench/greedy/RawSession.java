@@ -61,6 +61,10 @@ final class RawSession implements AutoCloseable {
   /** Sends a four-letter word in place of a handshake, and reads to the end of the answer. */
   void ask(String word) throws IOException {
     send(word.getBytes(StandardCharsets.US_ASCII));
+    awaitHangUp();
+  }
+
+  void awaitHangUp() throws IOException {
     in.transferTo(OutputStream.nullOutputStream());
   }
 

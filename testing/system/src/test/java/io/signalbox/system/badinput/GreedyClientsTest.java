@@ -27,4 +27,29 @@ class GreedyClientsTest {
       assertThat(cluster.log("server-1")).contains("Connections closed");
     }
   }
+
+  /**
+   * Other tests take the cores, so how long a request waits here says little, and only one that is
+   * starved counts. {@code bin/nightly} holds all kinds to 3 s, apart and together.
+   */
+  @Test
+  @Timeout(value = 900, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void noKindStopsANodeOrCostsAnHonestClientItsConnection(@TempDir Path directory) {
+    try (LocalCluster cluster = LocalCluster.up(directory, 1, 1)) {
+      Launcher.run(
+              "bench",
+              "greedy",
+              "--connect=" + cluster.connectString(),
+              "--other-ports=" + cluster.storeNodes(),
+              "--only-apart",
+              "--seconds=2",
+              "--children=20000",
+              "--fill-mb=100",
+              "--timeout-ms=40000",
+              "--max-wait-seconds=40")
+          .orThrow();
+
+      assertThat(cluster.status()).doesNotContain("stopped");
+    }
+  }
 }
