@@ -13,7 +13,7 @@ jobs:
     strategy:
       fail-fast: false
       matrix:
-        stage: [applications, seeds, chaos, fuzz, defects]
+        stage: [applications, seeds, chaos, greedy, fuzz, defects]
     runs-on: ubuntu-24.04
     timeout-minutes: 350
     steps:

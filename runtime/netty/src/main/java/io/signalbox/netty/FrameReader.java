@@ -12,11 +12,11 @@ import org.jspecify.annotations.Nullable;
  * Cuts a stream of bytes into frames. It holds at most twice the bytes that have arrived, whatever
  * length the peer declares, and nothing between frames.
  *
- * <p>Only the start of an unfinished frame is in the heap. Thousands of clients that each send most
+ * <p>A long frame is not in the heap until it has ended. Thousands of clients that each send most
  * of a long one, and are hung up on, would otherwise make garbage faster than it is collected.
  */
 final class FrameReader {
-  /** The most that is in the heap, and the size of each piece of the rest. */
+  /** A longer frame is kept in pieces, of at most this size. */
   private static final int PIECE_BYTES = 64 * 1024;
 
   private final int maxFrameBytes;
@@ -25,6 +25,7 @@ final class FrameReader {
   private int lengthBytesRead;
   private byte @Nullable [] body;
   private int bodyBytesRead;
+  private int pieceBytes;
 
   FrameReader(int maxFrameBytes) {
     this.maxFrameBytes = maxFrameBytes;
@@ -41,17 +42,14 @@ final class FrameReader {
     }
     int arrived = Math.min(length - bodyBytesRead, input.readableBytes());
     int needed = bodyBytesRead + arrived;
-    if (needed < length && needed > PIECE_BYTES) {
+    if (needed < length && length > PIECE_BYTES) {
       setAside(input, arrived);
       return null;
     }
     if (body == null) {
       body = new byte[needed];
     } else if (body.length < needed) {
-      body =
-          Arrays.copyOf(
-              body,
-              needed == length ? length : Math.min(PIECE_BYTES, Math.min(length, 2 * needed)));
+      body = Arrays.copyOf(body, Math.min(length, 2 * needed));
     }
     takeBack(body);
     input.readBytes(body, bodyBytesRead, arrived);
@@ -70,7 +68,9 @@ final class FrameReader {
   private void setAside(ByteBuf input, int bytes) {
     for (int left = bytes; left > 0; ) {
       if (pieces.isEmpty() || !pieces.getLast().isWritable()) {
-        pieces.add(input.alloc().directBuffer(PIECE_BYTES, PIECE_BYTES));
+        int size = Math.min(PIECE_BYTES, bodyBytesRead + bytes);
+        pieces.add(input.alloc().directBuffer(size, size));
+        pieceBytes += size;
       }
       int taken = Math.min(left, pieces.getLast().writableBytes());
       pieces.getLast().writeBytes(input, taken);
@@ -79,9 +79,9 @@ final class FrameReader {
     bodyBytesRead += bytes;
   }
 
-  /** The pieces are the last of what has been read. */
   private void takeBack(byte[] whole) {
     int end = bodyBytesRead;
+    pieceBytes = 0;
     while (!pieces.isEmpty()) {
       ByteBuf piece = pieces.removeLast();
       end -= piece.readableBytes();
@@ -91,7 +91,7 @@ final class FrameReader {
 
   /** What it holds of a frame that has not ended. */
   int heldBytes() {
-    return (body == null ? 0 : body.length) + PIECE_BYTES * pieces.size();
+    return (body == null ? 0 : body.length) + pieceBytes;
   }
 
   /** What has yet to arrive of a frame that has not ended. */
@@ -103,6 +103,7 @@ final class FrameReader {
   void discard() {
     pieces.forEach(ByteBuf::release);
     pieces.clear();
+    pieceBytes = 0;
     body = null;
   }
 

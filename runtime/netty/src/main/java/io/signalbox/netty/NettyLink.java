@@ -1,10 +1,10 @@
 package io.signalbox.netty;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
@@ -383,7 +383,7 @@ final class NettyLink implements Link {
   /** The text is null if it could not be had. */
   private void sayAndClose(@Nullable String text) {
     if (text != null && !closed) {
-      socket().writeAndFlush(Unpooled.copiedBuffer(text, UTF_8));
+      socket().writeAndFlush(ByteBufUtil.writeUtf8(socket().alloc(), text));
     }
     close();
   }

@@ -18,6 +18,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.wireclient.Op;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -54,6 +55,24 @@ class WatchListTest {
     watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
 
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "DATA_CHANGED /b");
+  }
+
+  @Test
+  void aPingDoesNotEndAListThatWaitsForItsTurnToBeDecoded() {
+    watcher.must(get("/a", true));
+    watcher.cut();
+    writer.must(set("/a", "v"));
+    watcher.connect(2);
+    List<Client> greedy = Stream.generate(() -> rig.connect(2)).limit(30).toList();
+    Op ahead = writer.setWatches(Collections.nCopies(100_000, "/"), NONE, NONE);
+
+    greedy.forEach(client -> client.send(ahead));
+    rig.runFor(ofMillis(5));
+    int list = watcher.send(watcher.setWatches(Collections.nCopies(50_000, "/a"), NONE, NONE));
+    watcher.ping();
+    watcher.reply(list);
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
   }
 
   /** It reads again after each event, so no watch that it has spent has a change waiting. */

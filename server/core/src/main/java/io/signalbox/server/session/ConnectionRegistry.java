@@ -113,7 +113,7 @@ public final class ConnectionRegistry {
             server.backpressure(),
             context.meters());
     this.work = new ClientWork(context, buffers, server);
-    this.decoding = new DecodingTurns(loop);
+    this.decoding = new DecodingTurns(loop, server.backpressure());
     this.watchBudget = server.watches();
     this.strangersProbes = server.strangersProbes();
     this.backpressure = server.backpressure();

@@ -2,6 +2,7 @@ package io.signalbox.server.session;
 
 import io.signalbox.protocol.Call;
 import io.signalbox.runtime.Loop;
+import io.signalbox.server.limits.Backpressure;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -25,10 +26,12 @@ final class DecodingTurns {
   private static final Duration MAX_REST = Duration.ofMillis(250);
 
   private final Loop loop;
+  private final Backpressure backpressure;
   private final SequencedSet<Connection> waiting = new LinkedHashSet<>();
   private boolean isResting;
 
-  DecodingTurns(Loop loop) {
+  DecodingTurns(Loop loop, Backpressure backpressure) {
+    this.backpressure = backpressure;
     this.loop = loop;
   }
 
@@ -37,6 +40,7 @@ final class DecodingTurns {
     boolean mustWait = frameBytes >= MIN_HUGE_BYTES && isResting;
     if (mustWait) {
       waiting.add(connection);
+      backpressure.note();
     }
     return !mustWait;
   }

@@ -219,7 +219,8 @@ final class Greed {
     pantry.createAll(parents, i -> "contended-" + i, 0, _ -> OPEN);
     for (int parent = 0; parent < parents; parent++) {
       String child = pantry.path("contended-" + parent + "/x");
-      Op create = new Op(OpCode.CREATE, new CreateRequest(child, new byte[0], OPEN, EPHEMERAL_SEQUENTIAL));
+      Op create =
+          new Op(OpCode.CREATE, new CreateRequest(child, new byte[0], OPEN, EPHEMERAL_SEQUENTIAL));
       IntFunction<Op> step = i -> i == 0 ? create : check(pantry.path("checked-" + (i - 1)));
       byte[] multi = RawSession.frame(Op.multi(OpCode.MULTI, 1 + checks, step));
       mob.add(
