@@ -84,7 +84,8 @@ public final class LocalCluster implements AutoCloseable {
   /** The ports of the store's nodes, with commas between. */
   public String storeNodes() {
     String key = "store.nodes=";
-    String line = read(configuration()).lines().filter(it -> it.startsWith(key)).findFirst().orElseThrow();
+    String line =
+        read(configuration()).lines().filter(it -> it.startsWith(key)).findFirst().orElseThrow();
     return line.substring(key.length());
   }
 
