@@ -67,6 +67,30 @@ class BoundedWorkTest {
   }
 
   @Test
+  void hugeRequestsThatWaitDoNotCutAModestPipelineShort() {
+    owner.must(create("/own", PERSISTENT));
+    Op huge = multi(times(40_000, i -> check("/" + i, -1)));
+    List<Client> greedy = clients(6);
+    rig.store.setMaxDelay(ofMillis(20));
+    greedy.forEach(client -> client.send(huge));
+    rig.runFor(ofMillis(300));
+
+    rig.server(0).process().pause();
+    List<Integer> xids =
+        IntStream.range(0, 90).mapToObj(_ -> owner.send(set("/own", "v".repeat(1000)))).toList();
+    rig.runFor(ofMillis(100));
+    rig.server(0).process().resume();
+
+    // The writes of one commit have consecutive zxids.
+    long commits =
+        IntStream.range(0, 90)
+            .mapToLong(i -> owner.reply(xids.get(i)).zxid() - i)
+            .distinct()
+            .count();
+    assertThat(commits).isLessThan(8);
+  }
+
+  @Test
   void aDozenHugeMultiReadsNeverReachTheStoreAtOnce() {
     Op huge = multiRead(times(40_000, i -> get("/" + i, false)));
 

@@ -59,20 +59,25 @@ class WatchListTest {
 
   @Test
   void aPingDoesNotEndAListThatWaitsForItsTurnToBeDecoded() {
+    watcher.reply(watcher.send(exists("/c", true)));
     watcher.must(get("/a", true));
     watcher.cut();
-    writer.must(set("/a", "v"));
-    watcher.connect(2);
+    writer.must(create("/c", PERSISTENT), delete("/c"), set("/a", "v"));
     List<Client> greedy = Stream.generate(() -> rig.connect(2)).limit(30).toList();
-    Op ahead = writer.setWatches(Collections.nCopies(100_000, "/"), NONE, NONE);
+    Op ahead = writer.setWatches(Collections.nCopies(200_000, "/"), NONE, NONE);
+    watcher.connect(2);
+    watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
 
+    rig.server(2).process().pause();
     greedy.forEach(client -> client.send(ahead));
-    rig.runFor(ofMillis(5));
-    int list = watcher.send(watcher.setWatches(Collections.nCopies(50_000, "/a"), NONE, NONE));
+    rig.runFor(ofMillis(100));
+    int list = watcher.send(watcher.setWatches(NONE, Collections.nCopies(50_000, "/c"), NONE));
     watcher.ping();
+    rig.runFor(ofMillis(100));
+    rig.server(2).process().resume();
     watcher.reply(list);
 
-    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+    assertThat(watcher.events()).containsExactly("CREATED /c", "DATA_CHANGED /a");
   }
 
   /** It reads again after each event, so no watch that it has spent has a change waiting. */

@@ -469,7 +469,7 @@ final class Connection implements Link.Receiver {
       liveness.close();
       backlog.clear();
       registry.remove(this);
-      registry.noteWaiting(-waitingBytes);
+      inbox.forEach(waiting -> registry.noteWaiting(-waiting.call.weightBytes()));
       inbox.forEach(waiting -> audit().abandoned(waiting.call));
       account.close();
       if (link.unsentBytes() <= 2 * Link.MAX_UNSENT_BYTES || owesLastReply) {

@@ -60,6 +60,12 @@ public final class ConnectionRegistry {
    */
   private static final int MIN_INBOX_BYTES = 8 * 1024;
 
+  /**
+   * An inbox of up to this weight competes only with small calls. Every connection may have one
+   * large call decoded, so a dozen would fill the pool, and cut everybody's pipelines to the least.
+   */
+  private static final int MAX_MODEST_INBOX_BYTES = 256 * 1024;
+
   /** Twice the deepest pipeline that known applications keep. */
   private static final int MAX_INBOX_CALLS = 2048;
 
@@ -93,6 +99,7 @@ public final class ConnectionRegistry {
   private int probes;
   private Verdict lastVerdict = new Verdict(Acls.OPEN, Credentials.NONE, true);
   private long waitingBytes;
+  private long smallCallBytes;
   private long nextComplaintNanos;
   private long receivedByClosed;
   private long answeredCalls;
@@ -203,15 +210,17 @@ public final class ConnectionRegistry {
 
   /** Whether an inbox with so many calls, of this weight, may take another. */
   boolean hasRoomInInbox(int calls, long weightBytes) {
+    long usedBytes = weightBytes < MAX_MODEST_INBOX_BYTES ? smallCallBytes : waitingBytes;
     return calls < MAX_INBOX_CALLS
         && weightBytes < MAX_INBOX_BYTES
         && (weightBytes < MIN_INBOX_BYTES
-            || FairShare.admits(weightBytes, waitingBytes, INBOX_POOL_BYTES));
+            || FairShare.admits(weightBytes, usedBytes, INBOX_POOL_BYTES));
   }
 
-  /** Calls have begun to wait, or with a negative weight have ceased to. */
+  /** A call has begun to wait, or with a negative weight has ceased to. */
   void noteWaiting(long weightBytes) {
     waitingBytes += weightBytes;
+    smallCallBytes += Math.abs(weightBytes) < MIN_INBOX_BYTES ? weightBytes : 0;
     if (weightBytes > MIN_HUGE_CALL_BYTES && waitingBytes > INBOX_POOL_BYTES / 2) {
       // Their decoding makes the loop lag, even if no budget is exceeded.
       backpressure.note();
