@@ -290,3 +290,5 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A store that refused a third of its commits slowed the clock](bug-refused-commits-slowed-the-clock.md)
 - [A large cleanup overflows a small resolver](bug-a-large-cleanup-overflows-a-small-resolver.md)
 - [Events after a reconnect waited for a ping](bug-events-waited-for-a-ping.md)
+- [An overload outlasted its cause](bug-overload-outlasts-its-cause.md)
+- [A contended node's writes stalled after a zone was cut off](bug-contended-writes-stalled-after-a-zone-cut.md)
