@@ -2,26 +2,35 @@
 
 2027-01-05 · current
 
-**How it showed.** `bench greedy --only-together` failed on a server of 2 GB. Collections left its heap full, its loops waited for memory, and honest requests for over 3 s.
+**How it showed.** `bench greedy` failed with all kinds together, on a server of 2 GB. Collections left its heap full, a loop stalled for 5 s, and honest requests waited up to 15 s, where 3 are allowed.
 
-**Cause,** in part. Thousands of unfinished frames grew in the heap by doubling, up to the whole budget for buffers, and became garbage each time that their senders were hung up on.
+**Causes.** We traced each loop's turns and tasks, its time on and off a core, the collector, and the heap. No one task was long. A request needs several turns and a pipeline several commits, and four things multiplied.
 
-**Fix.** Only the first 64 kB of an unfinished frame are in the heap. The rest is in pooled pieces outside it, which count against the same budget and are freed at once.
+| cause | fix |
+|---|---|
+| Every new socket was taken in at once. Its tasks, 1,000 to 1,900 for a loop, were ahead of each answer from the store, and got a millisecond a turn. | A turn takes in 32 sockets. While any wait, the tasks get twice as long as the sockets had (`EventLoop`). |
+| A loop decoded every huge frame that had arrived. | They wait in their backlogs, and the loop rests after each (`DecodingTurns`). A ping is still heard meanwhile, but does not end a list of watches. |
+| A dozen huge requests filled the pool for inboxes, which cut an honest pipeline of 200 into a dozen commits. | A modest inbox competes only with small calls (`ConnectionRegistry`). |
+| Garbage came at up to 700 MB a second, and lived long enough to grow old. A dump had about 630 MB live while 1,800 were used. | A reply's body is no longer copied for each client, and an unfinished long frame is wholly outside the heap. |
 
-| | collections that left the heap 95% full | each loop waited for memory | longest honest wait |
+**Results.** The longest honest wait with all kinds together. The bench, a store and two servers shared the cores. It has 11 kinds in the first row, 15 in the second and 17 in the others.
+
+| code | cores | machine | longest wait, s |
 |---|---|---|---|
-| before | 4 | 3.5 s | 5.0 s |
-| after | 0 | 1.1 s | 8.5 s |
+| 0.2 | 4, 8 | idle | 3.2 to 6.6, and 4.1 to 4.4 |
+| unfinished frames mostly off the heap | 4 | crowded | 6.3 to 15 |
+| all fixes but the inboxes' | 4, 8 | idle | 4.0 to 6.9, and 4.8 to 5.8 |
+| all fixes | 16 | crowded | 1.8 |
+| all fixes, the whole of `bench greedy --seed 9301` | 12 | crowded | 2.4, and it passed |
 
-**Still open.** The stage failed both times. Each is one run, in which the bench, two servers and a store shared four cores of a machine whose load was 100 before and up to 190 after. So the waits say little,
-and it has not been shown that the stage passes on a quiet machine. Large replies are still copied in the heap.
+The last two rows are one run each.
 
-**Attempts to break it.** Two more runs on four crowded cores failed too, with longest waits of 7 and 15 s. In the first, one collection left the heap 95% full, and each loop waited 1.2 s for memory.
-Another cause is that a loop decodes every request that has arrived before it serves any. With `watch-lists` alone the longest wait was 1.7, 3.0 and 4.5 s in three runs, and in the last no loop waited for memory.
-With `refused-multis`, `long-names` and `words` beside it, each of which passes alone, it was 2.3 and 6.7 s.
-Huge frames should take turns at being decoded. That was not tried, since a watch list that waits undecoded must not be overtaken by the ping that ends a list.
+**Failed attempts.** Moving unfinished frames off the heap did not shorten the wait. Decoding was thought to be the main cause, and was a twentieth of the loops' time. With turns for sockets and frames alone the wait was still 12 s on four crowded cores.
 
-**Cost.** A server can now use up to a quarter of its heap's size more outside the heap.
+**Still open.** The stage has not been shown to pass on few cores. And the more quickly greedy clients are served, the more garbage they make: in the run that passed, 32 collections left the heap 95% full, and each loop waited 9 s for memory in all.
+Only a bound on the bytes served in a second would end that. The wait depends on the collector and the machine, so no test of it would fail every time.
 
-**Tests.** `FrameReaderTest.anUnfinishedFrameIsCountedButKeptOutOfTheHeap`. `BoundedWorkTest.aSmallRequestWaitsForTheDecodingOfOnlyAFewHugeOnes` is expected to fail.
-It shows only that one cause. The wait itself depends on the collector and on the machine, so no test of it would fail every time.
+**Cost.** A server can use up to a quarter of its heap's size more outside the heap. A loop decodes at most 250 MB of huge requests a second. During a flood of connections an honest new one waits in the same line, and its handshake is dated when it is read.
+
+**Tests.** `NettyNetworkTest.aFloodOfNewSocketsIsNotAheadOfALaterTask` and `aLongBodyIsNotCopiedInTheHeap`, `BoundedWorkTest.aSmallRequestWaitsForTheDecodingOfOnlyAFewHugeOnes` and `hugeRequestsThatWaitDoNotCutAModestPipelineShort`,
+`WatchListTest.aPingDoesNotEndAListThatWaitsForItsTurnToBeDecoded`, and `FrameReaderTest`. `GreedyClientsTest` runs each kind, and `bin/nightly` the whole.

@@ -83,7 +83,7 @@ The second round's bugs are told in its own entries, under their wrong guesses. 
 - A zone that is lost in the second or two when [it has two of four voters](closing-review-of-the-store.md#what-is-left) stops the store until one of those is back.
 - A tail of a log that has had [over 1,000 markers](closing-review-of-the-store.md#a-last-reading) can miss some after others are cleared. The servers write only a handful.
 - After all power is lost the store can be [slow to come back](closing-fault-check.md#what-was-not-checked): 71 s once, on small machines, for replaying about 200 s of a light load. Java clients give their sessions up meanwhile.
-- **`bench greedy` fails** on a machine of 8 cores, in its stage with [all kinds at once](closing-fault-check.md#all-greedy-clients-at-once). Honest requests waited up to 6.4 s, where the aim is 3 s, though no session was lost. The cause is not known.
+- **`bench greedy` fails** on a machine of 8 cores, in its stage with [all kinds at once](closing-fault-check.md#all-greedy-clients-at-once). Honest requests waited up to 6.4 s, where the aim is 3 s, though no session was lost. It has since been [traced](bug-greedy-clients-together-filled-the-heap.md).
 - On FoundationDB, a light `fleet` costs the servers [5% more CPU than in 0.1, and its events' p99 is a few milliseconds higher](foundationdb.md#is-the-second-design-slower-here).
 - Pipelined deletes, checks and small sets of nodes that hold 8 to 16 kB take [up to four times as long](byte-limits.md#a-loan-for-heavy-pipelines) in virtual time as before their reads were bounded in bytes. With ACLs of tens of kB they are still served a few at a time.
 - On one machine, `fleet` takes [more CPU than in 0.1, and at half load its writes took 2 ms longer](cpu-of-a-write.md#the-last-run), of which [0.4 have been won back](cpu-of-a-write.md#pushing-before-applying). A lost rack's last node goes later too.
