@@ -20,14 +20,15 @@
 | 0.2 | 4, 8 | idle | 3.2 to 6.6, and 4.1 to 4.4 |
 | unfinished frames mostly off the heap | 4 | crowded | 6.3 to 15 |
 | all fixes but the inboxes' | 4, 8 | idle | 4.0 to 6.9, and 4.8 to 5.8 |
+| all fixes | 4 | crowded | 4.9, which fails |
 | all fixes | 16 | crowded | 1.8 |
 | all fixes, the whole of `bench greedy --seed 9301` | 12 | crowded | 2.4, and it passed |
 
-The last two rows are one run each.
+The last three rows are one run each.
 
 **Failed attempts.** Moving unfinished frames off the heap did not shorten the wait. Decoding was thought to be the main cause, and was a twentieth of the loops' time. With turns for sockets and frames alone the wait was still 12 s on four crowded cores.
 
-**Still open.** The stage has not been shown to pass on few cores. And the more quickly greedy clients are served, the more garbage they make: in the run that passed, 32 collections left the heap 95% full, and each loop waited 9 s for memory in all.
+**Still open.** The stage still fails when the bench and all three nodes share four cores. And the more quickly greedy clients are served, the more garbage they make: in the run that passed, 32 collections left the heap 95% full, and each loop waited 9 s for memory in all.
 Only a bound on the bytes served in a second would end that. The wait depends on the collector and the machine, so no test of it would fail every time.
 
 **Cost.** A server can use up to a quarter of its heap's size more outside the heap. A loop decodes at most 250 MB of huge requests a second. During a flood of connections an honest new one waits in the same line, and its handshake is dated when it is read.

@@ -42,8 +42,7 @@ public final class Descriptors {
   /** How many sockets the port for clients may have, if so many were open before it. */
   static long forClients(long openBefore) {
     long limit = limit();
-    long others =
-        PORTS_FOR_NODES * sideShare(limit, MAX_STRANGERS) + sideShare(limit, MAX_FOR_HTTP);
+    int others = PORTS_FOR_NODES * sideShare(limit, MAX_STRANGERS) + sideShare(limit, MAX_FOR_HTTP);
     long left = limit - openBefore - others;
     return Math.max(1, left - Math.min(MAX_SPARE, left / 4));
   }
