@@ -7,6 +7,9 @@ import picocli.CommandLine.TypeConversionException;
 
 /** A zxid that an operator gives. */
 public final class Zxid implements ITypeConverter<Long> {
+  /** Four years' worth on FoundationDB, whose zxids rise the fastest. */
+  private static final long ENOUGH_ZXIDS = 1L << 60;
+
   @Override
   public Long convert(String text) {
     long zxid = Long.decode(text);
@@ -17,11 +20,12 @@ public final class Zxid implements ITypeConverter<Long> {
   }
 
   /**
-   * The zxid above which data of this one go on, given an {@code --above}. That may take only half
-   * of the zxids from which a backup can still be restored, since none is ever given back.
+   * The zxid above which data of this one go on, given an {@code --above}. None is ever given back,
+   * so that must leave enough of those from which a backup can be restored, or half of them.
    */
   public static long above(long zxid, long above) {
-    long highest = zxid + Math.max(0, Limits.MAX_SKIPPED_VERSIONSTAMP - zxid) / 2;
+    long left = Math.max(0, Limits.MAX_SKIPPED_VERSIONSTAMP - zxid);
+    long highest = zxid + Math.max(left / 2, left - ENOUGH_ZXIDS);
     if (above > highest) {
       throw new CommandFailure("--above must be at most 0x%x".formatted(highest));
     }
