@@ -292,3 +292,5 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [Events after a reconnect waited for a ping](bug-events-waited-for-a-ping.md)
 - [An overload outlasted its cause](bug-overload-outlasts-its-cause.md)
 - [A contended node's writes stalled after a zone was cut off](bug-contended-writes-stalled-after-a-zone-cut.md)
+- [A full FoundationDB stopped for good](bug-a-full-foundationdb-stopped-for-good.md)
+- [A raised knob of FoundationDB stopped every server](bug-a-raised-knob-stopped-every-server.md)

@@ -1,6 +1,6 @@
 # Packing FoundationDB's versionstamps into zxids
 
-2027-01-04 · current, but for imports, which [no longer move a shared cluster's version](restoring-beside-a-neighbour.md)
+2027-01-04 · current, but for imports, which [no longer move a shared cluster's version](restoring-beside-a-neighbour.md), and a bound that is [raised under running servers](bug-a-raised-knob-stopped-every-server.md)
 
 ## Problem
 

@@ -2,6 +2,7 @@ package io.signalbox.foundationdb;
 
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -13,6 +14,7 @@ import java.util.regex.Pattern;
  * more than 400 for any transaction.
  */
 final class BatchKnobs {
+  private static final String COMMAND = "command_line";
   private static final String BYTES = "commit_transaction_batch_bytes_max";
   private static final String COUNT = "commit_transaction_batch_count_max";
   private static final double DEFAULT_BYTES = 100_000;
@@ -24,9 +26,7 @@ final class BatchKnobs {
   static void check(JsonObject processes) {
     for (Map.Entry<String, JsonElement> entry : processes.entrySet()) {
       JsonObject process = entry.getValue().getAsJsonObject();
-      String command = process.has("command_line") ? process.get("command_line").getAsString() : "";
-      if (knob(command, BYTES, DEFAULT_BYTES) > DEFAULT_BYTES
-          && knob(command, COUNT, DEFAULT_COUNT) > VersionstampMapping.MAX_BATCH) {
+      if (process.has(COMMAND) && !isBounded(process)) {
         throw new FoundationDbException(
             "FoundationDB's process %s has %s raised, so zxids could overflow: also give it"
                     .formatted(process.get("address").getAsString(), BYTES)
@@ -35,13 +35,31 @@ final class BatchKnobs {
     }
   }
 
+  /** Whether the status shows the processes that now make the batches, and all of them are safe. */
+  static boolean boundEveryProxy(JsonObject processes) {
+    List<JsonObject> proxies =
+        processes.asMap().values().stream()
+            .map(JsonElement::getAsJsonObject)
+            .filter(process -> StatusMonitor.roles("commit_proxy", process).findAny().isPresent())
+            .toList();
+    return !proxies.isEmpty() && proxies.stream().allMatch(it -> it.has(COMMAND) && isBounded(it));
+  }
+
+  private static boolean isBounded(JsonObject process) {
+    String command = process.get(COMMAND).getAsString();
+    return knob(command, BYTES, DEFAULT_BYTES) <= DEFAULT_BYTES
+        || knob(command, COUNT, DEFAULT_COUNT) <= VersionstampMapping.MAX_BATCH;
+  }
+
+  /** FoundationDB reads more spellings than we do, such as hexadecimal. Those may be anything. */
   private static double knob(String command, String name, double byDefault) {
     Matcher given =
-        Pattern.compile("knob_" + name + "[= ]+([0-9]+(\\.[0-9]+)?(e[0-9]+)?)")
+        Pattern.compile("knob_" + name + "[= ]+(\\S+)")
             .matcher(command.toLowerCase(Locale.ROOT).replace('-', '_'));
     double value = byDefault;
     while (given.find()) {
-      value = Double.parseDouble(given.group(1));
+      boolean isPlain = given.group(1).matches("[1-9][0-9]*(\\.[0-9]+)?(e[0-9]+)?");
+      value = isPlain ? Double.parseDouble(given.group(1)) : Double.POSITIVE_INFINITY;
     }
     return value;
   }

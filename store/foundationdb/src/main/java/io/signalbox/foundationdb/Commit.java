@@ -15,9 +15,13 @@ import java.util.function.Consumer;
 
 /** One commit. It is sent at most once, and called aborted only if FoundationDB guarantees that. */
 final class Commit {
+  /** The option first_in_batch, for which the binding has no method. */
+  private static final int FIRST_IN_BATCH = 710;
+
   private final Context context;
   private final Prefix prefix;
   private final FreshVersions versions;
+  private final FreshVersions checkedVersions;
   private final Transaction transaction;
   private final Consumer<Outcome> done;
 
@@ -27,27 +31,43 @@ final class Commit {
    */
   private boolean sweeping;
 
-  Commit(Context context, FreshVersions versions, Transaction transaction, Consumer<Outcome> done) {
+  Commit(
+      Context context,
+      FreshVersions versions,
+      FreshVersions checkedVersions,
+      Transaction transaction,
+      Consumer<Outcome> done) {
     this.context = context;
     this.prefix = context.prefix();
     this.versions = versions;
+    this.checkedVersions = checkedVersions;
     this.transaction = transaction;
     this.done = done;
   }
 
   void run() {
+    if (context.status().room().refusalOf(transaction).orElse(null) instanceof Outcome refusal) {
+      context.afterPause(() -> done.accept(refusal));
+      return;
+    }
     if (!transaction.isBlind()) {
       send(transaction.readVersion());
       return;
     }
     // An old version would do, but FoundationDB throttles by withholding fresh ones. If ticks got
     // past that, sessions would grow older while their clients could not reconnect.
-    versions.get(
+    checkedVersions.get(
         version -> version.ifPresentOrElse(this::send, () -> done.accept(Outcome.Aborted.REFUSED)));
   }
 
   private void send(long readVersion) {
     com.apple.foundationdb.Transaction sent = context.beginAt(readVersion);
+    if (!context.status().areBatchesBounded(context.mapping().versionOf(readVersion))) {
+      // That makes the cluster slower, but a place too late in a batch could not be taken back.
+      sent.options().getOptionConsumer().setOption(FIRST_IN_BATCH, null);
+    }
+    // It was checked with the reads that this rests on, or else with its fresh version.
+    sent.addReadConflictKey(prefix.header());
     for (Key key : transaction.readKeys()) {
       sent.addReadConflictKey(prefix.wrap(key));
     }
@@ -55,7 +75,7 @@ final class Commit {
       sent.addReadConflictRange(prefix.wrap(range.begin()), prefix.wrap(range.end()));
     }
     if (sweeping) {
-      sent.addWriteConflictRange(prefix.everything().begin, prefix.everything().end);
+      sent.addWriteConflictRange(prefix.data().begin, prefix.data().end);
     }
     for (Mutation mutation : transaction.mutations()) {
       if (sweeping) {

@@ -11,7 +11,12 @@ import java.util.function.Supplier;
 
 /** What the parts of one handle share, and their one way from a future back to the loop. */
 record Context(
-    Loop loop, Supplier<Database> databases, Prefix prefix, VersionstampMapping mapping) {
+    Loop loop,
+    Supplier<Database> databases,
+    Prefix prefix,
+    VersionstampMapping mapping,
+    HeaderCheck header,
+    StatusMonitor status) {
   /** Before "not now" is said, so that callers who try again at once do not spin. */
   private static final Duration PAUSE = Duration.ofMillis(20);
 

@@ -21,10 +21,12 @@ final class Errors {
         : failure;
   }
 
-  /** FoundationDB's error, if that is what the failure is. Anything else is a bug, and thrown. */
+  /** FoundationDB's error, if that is what the failure is. Anything else is thrown. */
   static FDBException of(Throwable failure) {
     if (cause(failure) instanceof FDBException error) {
       return error;
+    } else if (cause(failure) instanceof FoundationDbException ours) {
+      throw ours;
     }
     throw new IllegalStateException("a call to FoundationDB failed: " + cause(failure), failure);
   }

@@ -22,12 +22,17 @@ public final class FoundationDb implements AutoCloseable {
   private final List<Database> databases;
   private final Prefix prefix;
   private final VersionstampMapping mapping;
+  private final HeaderCheck header;
+  private final StatusMonitor status;
   private final AtomicInteger turns = new AtomicInteger();
 
-  private FoundationDb(List<Database> databases, Prefix prefix, VersionstampMapping mapping) {
+  private FoundationDb(
+      List<Database> databases, Prefix prefix, VersionstampMapping mapping, StatusMonitor status) {
     this.databases = databases;
     this.prefix = prefix;
     this.mapping = mapping;
+    this.header = new HeaderCheck(prefix, mapping);
+    this.status = status;
   }
 
   /** Returns once the cluster has served, or throws {@link FoundationDbException}. */
@@ -42,8 +47,10 @@ public final class FoundationDb implements AutoCloseable {
         databases.add(connect(client, settings));
       }
       Prefix prefix = new Prefix(settings.prefix());
-      VersionstampMapping mapping = new StartupChecks(databases.getFirst(), settings, prefix).run();
-      return new FoundationDb(databases, prefix, mapping);
+      StatusMonitor status = new StatusMonitor();
+      VersionstampMapping mapping =
+          new StartupChecks(databases.getFirst(), settings, prefix).run(status);
+      return new FoundationDb(databases, prefix, mapping, status);
     } catch (FoundationDbException failure) {
       databases.forEach(Database::close);
       throw failure;
@@ -52,7 +59,15 @@ public final class FoundationDb implements AutoCloseable {
 
   /** A handle that belongs to the loop. */
   public Store newStore(Loop loop) {
-    return new FoundationDbStore(new Context(loop, this::nextDatabase, prefix, mapping));
+    return new FoundationDbStore(contextOf(loop));
+  }
+
+  /**
+   * Gives it a loop on which to follow the cluster's status. That should have no other work, since
+   * a large cluster's status takes a while to parse.
+   */
+  public void followStatus(Loop loop) {
+    loop.execute(() -> status.follow(contextOf(loop)));
   }
 
   /**
@@ -70,6 +85,10 @@ public final class FoundationDb implements AutoCloseable {
   @Override
   public void close() {
     databases.forEach(Database::close);
+  }
+
+  private Context contextOf(Loop loop) {
+    return new Context(loop, this::nextDatabase, prefix, mapping, header, status);
   }
 
   /** By turns, so that a loop that owns a busy node is not held to what one thread can do. */

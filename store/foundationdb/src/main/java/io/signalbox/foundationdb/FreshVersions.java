@@ -4,16 +4,20 @@ import com.apple.foundationdb.Transaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** One handle's fresh versions. All who ask in one turn of the loop share a question. */
 final class FreshVersions {
   private final Context context;
+  private final boolean checksHeader;
   private List<Consumer<OptionalLong>> asking = new ArrayList<>();
   private long newest;
 
-  FreshVersions(Context context) {
+  /** The {@link HeaderCheck} takes one more trip, and is for callers who will read nothing. */
+  FreshVersions(Context context, boolean checksHeader) {
     this.context = context;
+    this.checksHeader = checksHeader;
   }
 
   void get(Consumer<OptionalLong> done) {
@@ -43,10 +47,9 @@ final class FreshVersions {
     long newestBefore = newest;
     Transaction transaction = context.begin();
     context.when(
-        transaction.getReadVersion(),
-        readVersion -> {
+        versionOf(transaction),
+        version -> {
           transaction.close();
-          long version = context.mapping().through(readVersion);
           learn(version, newestBefore);
           waiting.forEach(done -> done.accept(OptionalLong.of(version)));
         },
@@ -54,5 +57,14 @@ final class FreshVersions {
           transaction.close();
           context.afterPause(() -> waiting.forEach(done -> done.accept(OptionalLong.empty())));
         });
+  }
+
+  private CompletableFuture<Long> versionOf(Transaction transaction) {
+    CompletableFuture<Long> fresh =
+        transaction.getReadVersion().thenApply(context.mapping()::through);
+    return checksHeader
+        ? fresh.thenCompose(
+            version -> context.header().at(version, transaction).thenApply(_ -> version))
+        : fresh;
   }
 }

@@ -28,6 +28,11 @@ final class Prefix {
     return Range.startsWith(Tuple.from(name).pack());
   }
 
+  /** All but the header. */
+  Range data() {
+    return Range.startsWith(data);
+  }
+
   byte[] header() {
     return Tuple.from(name, 0).pack();
   }

@@ -33,7 +33,9 @@ final class Read {
   void run(List<Query> queries, Consumer<ReadResult> done) {
     List<CompletableFuture<Page>> pages = queries.stream().map(this::ask).toList();
     context.when(
-        CompletableFuture.allOf(pages.toArray(CompletableFuture<?>[]::new)),
+        CompletableFuture.allOf(
+            context.header().at(version, transaction),
+            CompletableFuture.allOf(pages.toArray(CompletableFuture<?>[]::new))),
         _ -> {
           transaction.close();
           done.accept(

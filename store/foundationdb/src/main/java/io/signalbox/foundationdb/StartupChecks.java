@@ -1,14 +1,13 @@
 package io.signalbox.foundationdb;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.signalbox.foundationdb.StatusMonitor.STATUS;
+import static io.signalbox.foundationdb.StatusMonitor.parse;
 
 import com.apple.foundationdb.Database;
 import com.apple.foundationdb.FDBException;
 import com.apple.foundationdb.Transaction;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
-import com.google.gson.JsonParser;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -29,8 +28,6 @@ final class StartupChecks {
    */
   private static final long MAX_INHERITED_ORIGIN = 1L << 60;
 
-  private static final byte[] STATUS = "\u00ff\u00ff/status/json".getBytes(ISO_8859_1);
-
   private final Database database;
   private final FoundationDbSettings settings;
   private final Prefix prefix;
@@ -41,16 +38,19 @@ final class StartupChecks {
     this.prefix = prefix;
   }
 
-  VersionstampMapping run() {
+  /** The monitor is told the first status. */
+  VersionstampMapping run(StatusMonitor monitor) {
     VersionstampMapping mapping = patiently(this::readOrClaim);
-    mapping.through(patiently(transaction -> transaction.getReadVersion().join()));
+    long version = patiently(transaction -> transaction.getReadVersion().join());
+    mapping.through(version);
     JsonObject cluster =
         parse(patiently(transaction -> transaction.get(STATUS).join())).getAsJsonObject("cluster");
     if (cluster != null && cluster.has("processes")) {
       BatchKnobs.check(cluster.getAsJsonObject("processes"));
+      monitor.note(version, cluster);
     } else {
       // A cluster in trouble may have no status, and that is when servers are restarted.
-      LOG.warn("FoundationDB gave no status, so its knobs are unchecked. Each commit still is.");
+      LOG.warn("FoundationDB gave no status, so its knobs and its free space are not known yet");
     }
     return mapping;
   }
@@ -129,9 +129,5 @@ final class StartupChecks {
     return reached
         ? "it answers, but did not serve" + waited + ". See 'fdbcli --exec status'"
         : "no coordinator answered" + waited + ". Is it running, at the client library's version?";
-  }
-
-  private static JsonObject parse(byte[] json) {
-    return JsonParser.parseString(new String(json, UTF_8)).getAsJsonObject();
   }
 }

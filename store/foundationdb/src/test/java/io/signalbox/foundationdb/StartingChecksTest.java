@@ -17,6 +17,8 @@ class StartingChecksTest {
     "--knob_X_bytes_max=100000, false",
     "--knob_X_bytes_max=100001, true",
     "--knob-X-bytes-max 1e6, true",
+    "--knob_X_bytes_max=0x100000, true",
+    "--knob_X_bytes_max=+1000000, true",
     "--knob_X_BYTES_MAX=1000000 --knob_X_count_max=257, true",
     "--knob_X_bytes_max=1000000 --knob_X_count_max=256, false"
   })

@@ -54,17 +54,26 @@ public final class LocalFoundationDb implements AutoCloseable {
 
   /** Makes a new database with a port for each process, and gives each process the options. */
   public static LocalFoundationDb up(Path directory, int firstPort, int count, String... options) {
+    return up(directory, firstPort, count, "ssd", List.of(options));
+  }
+
+  /** One process whose storage has so many MiB, whatever the disk has. */
+  public static LocalFoundationDb upInMemory(Path directory, int port, int mebibytes) {
+    return up(directory, port, 1, "memory", List.of("--storage-memory", mebibytes + "MiB"));
+  }
+
+  private static LocalFoundationDb up(
+      Path directory, int firstPort, int count, String engine, List<String> options) {
     if (!isInstalled()) {
       throw new FoundationDbException("FoundationDB's fdbserver is not on the PATH");
     }
-    LocalFoundationDb cluster =
-        new LocalFoundationDb(directory, firstPort, count, List.of(options));
+    LocalFoundationDb cluster = new LocalFoundationDb(directory, firstPort, count, options);
     Runtime.getRuntime().addShutdownHook(cluster.stopOnExit);
     try {
       boolean redundant = count >= COORDINATORS;
       cluster.writeClusterFile(redundant ? COORDINATORS : 1);
       cluster.names.forEach(cluster::start);
-      cluster.command("configure new " + (redundant ? "double" : "single") + " ssd");
+      cluster.command("configure new " + (redundant ? "double " : "single ") + engine);
       return cluster;
     } catch (RuntimeException failure) {
       cluster.close();

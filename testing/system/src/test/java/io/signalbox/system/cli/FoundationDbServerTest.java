@@ -2,8 +2,11 @@ package io.signalbox.system.cli;
 
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.signalbox.localfdb.LocalFoundationDb;
+import io.signalbox.system.Eventually;
 import io.signalbox.system.Launcher;
 import io.signalbox.system.LocalCluster;
 import io.signalbox.system.NeedsFoundationDb;
@@ -14,9 +17,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooDefs.OpCode;
+import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.proto.ConnectResponse;
 import org.apache.zookeeper.proto.CreateRequest;
 import org.apache.zookeeper.proto.ExistsRequest;
@@ -74,6 +80,46 @@ class FoundationDbServerTest {
 
       assertThat(Clients.exists(cluster.connectString(), "/kept")).isTrue();
     }
+  }
+
+  @Test
+  @SuppressWarnings("try") // ZooKeeper's close can be interrupted.
+  void aClusterThatFillsRefusesGrowthAndGoesOnWithAllElse() throws Exception {
+    try (PortBlock ports = PortBlock.reserve();
+        var store = LocalFoundationDb.upInMemory(directory.resolve("store"), ports.first(), 300);
+        var cluster =
+            LocalCluster.up(
+                directory.resolve("servers"), 0, 1, "--foundationdb=" + store.clusterFile());
+        ZooKeeper client = Clients.connect(cluster.connectString())) {
+      var holder = new LockHolder(List.of(cluster.address(1)), 0, "/lock", TIMEOUT);
+      List<String> filling = new ArrayList<>();
+      assertThatThrownBy(
+              () -> {
+                while (true) {
+                  filling.add(createMegabyte(client));
+                }
+              })
+          .isInstanceOf(KeeperException.QuotaExceededException.class);
+      // FoundationDB keeps 100 MB for itself, and we a tenth.
+      assertThat(filling).hasSizeBetween(150, 214);
+      Probes probes = new Probes(cluster);
+      Eventually.holds(
+          () ->
+              assertThat(probes.metrics("server-1")).containsEntry("signalbox_store_full", "1.0"));
+
+      holder.die();
+      Eventually.holds(() -> assertThat(client.exists("/lock", false)).isNull());
+      for (String path : filling) {
+        client.delete(path, -1);
+      }
+
+      Eventually.holds(() -> assertThatNoException().isThrownBy(() -> createMegabyte(client)));
+    }
+  }
+
+  private static String createMegabyte(ZooKeeper client) throws Exception {
+    return client.create(
+        "/fill", new byte[1_000_000], OPEN_ACL_UNSAFE, CreateMode.PERSISTENT_SEQUENTIAL);
   }
 
   /** The more copies of the library, the longer an exit takes to destroy their globals. */

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Outcome;
+import io.signalbox.contract.Query;
 import io.signalbox.contract.Range;
+import io.signalbox.contract.ReadResult;
 import io.signalbox.contract.Store;
 import io.signalbox.contract.Transaction;
 import io.signalbox.foundationdb.FoundationDbException;
@@ -22,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -31,6 +34,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What is peculiar to FoundationDB, and so not in the contract's suite. */
 @NeedsFoundationDb
@@ -101,7 +106,7 @@ class FoundationDbTrapsTest {
   }
 
   @Test
-  void knobsThatAllowLargerBatchesAreRefusedAtTheStartAndCaughtAtACommit() {
+  void knobsThatAllowLargerBatchesAreRefusedAtTheStartAndDoNoHarmLater() {
     up();
     try (var store = new HostedFoundationDb(cluster, "p")) {
       cluster.kill(NODE);
@@ -115,9 +120,38 @@ class FoundationDbTrapsTest {
 
       Client client = store.connect();
       freshVersion(client);
-      flood(client);
+      CompletableFuture<?>[] outcomes = flood(client).toArray(CompletableFuture<?>[]::new);
+      CompletableFuture.allOf(outcomes).orTimeout(60, TimeUnit.SECONDS).join();
 
-      assertThat(store.awaitStop()).hasMessageContaining("more than 256 transactions");
+      assertThat(Stream.of(outcomes).<Object>map(CompletableFuture::join))
+          .filteredOn(Outcome.Committed.class::isInstance)
+          .hasSizeGreaterThan(256)
+          .doesNotHaveDuplicates();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aHandleNeitherReadsNorWritesAPrefixThatWasCleared(boolean isClaimedAgain, boolean writes) {
+    up();
+    cluster.awaitSettled();
+    try (var store = new HostedFoundationDb(cluster, "p")) {
+      Client client = store.connect();
+      write(client, new Mutation.Set(key("old"), new byte[1]));
+      cluster.command("writemode on; clearrange \\x02p\\x00 \\x02p\\x01");
+      if (isClaimedAgain) {
+        new HostedFoundationDb(cluster, "p").close();
+      }
+
+      CompletableFuture<?> answer =
+          writes
+              ? commit(client, Transaction.blind(List.of(new Mutation.Add(key("stray"), 1))))
+              : FoundationDbTrapsTest.<ReadResult>call(
+                  client, (s, done) -> s.readFresh(List.of(new Query.Get(key("old"))), done));
+
+      assertThat(store.awaitStop()).hasMessageContaining("cleared or replaced");
+      assertThat(answer).isNotDone();
+      assertThat(cluster.command("getrange \"\" \\xff")).doesNotContain("stray");
     }
   }
 

@@ -36,6 +36,7 @@ final class HostedFoundationDb extends InRealTime {
               failures.add(failure);
               firstFailure.complete(failure);
             });
+    connections.followStatus(host.newLoop("status"));
   }
 
   @Override
