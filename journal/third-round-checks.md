@@ -190,3 +190,49 @@ The rehearsal of an upgrade with 0.2's `chaos`, which broke P25 and P44 and is k
   In *slow*, an unanswered write took effect on a server that was being drained. But its client had already reconnected and read half a second after the signal, so the connection had probably been shed before it, which the script does not tell apart.
 
 *restarts* was run once more on that commit, at a load of under 30. Writes paused for 0.91 s after the leader's kill, and for 1.04 s after its freeze. So a crowded machine does not explain **P28**.
+
+## The second session, from `1f382d4a` to `6b9c7486`
+
+A third person who wrote none of the code ran the scripts while further fixes were landing, with no limit or seed changed. A part was run again only on a newer commit, or because a new script was at fault.
+
+**We found no lost write, no stale read, no live session that expired and no node that stopped by itself.** Seven promises were broken: P11, P12, P19, P28, P38, P56, and P7 by the known repeats to persistent watches.
+P54 was not checked. Seed 881201 and *whole* were not run. The limits in the table above still apply, except where these new scripts reach:
+
+| Script | What it does |
+|---|---|
+| saved | New processes resume with a session's first password, write at once and never ping, four times running. |
+| drains | 300 writers that never pause, on slow disks. Servers are drained while they shed to one that has just come back. |
+| edge | 300 clients come back between T - 0.5 and T + 3 s, while servers are paused again and again. |
+| reaping | TTL nodes are set, and containers get a child, just as they fall due, while nodes are killed and paused. |
+| acls | The ACLs of dead clients' nodes are set without pause. A stranger must hear of a delete exactly if the last was open. |
+| overfull | A full store, in which 22,000 watched nodes are deleted under a parent with a long ACL. |
+| failing | Writes fail on a follower's, the leader's and a lone node's disk. A lone node has a flipped bit. Servers with an audit log crash. |
+
+| Commit | Run | Load | Result |
+|---|---|---|---|
+| `1f382d4a` | migrate, backup, abandoned, security | 50 to 100 | Held. |
+| `1f382d4a` | greedy | 50 to 125 | **P56:** an honest request waited 16 s. |
+| `1f382d4a` | restarts | 90 to 150 | **P28:** no write for 0.78 s after the leader's kill, 0.62 s after its freeze and 1.07 s after its cut. |
+| `ab0163ac` | saved | 95 to 120 | **P19:** see below. |
+| `ab0163ac` | full, twice | 115 to 165 | First the added writers failed, since the script made their nodes when the store was full, and the rest held. Then all held. |
+| `ab0163ac` | acls, overfull, edge, reaping, failing | 120 to 220 | Held. |
+| `ab0163ac` | drains | 120 to 150 | **P38:** see below. |
+| `ab0163ac` | slow | 145 to 220 | **P11:** one lock of 266 at T + 5.3 s, with syncs of up to 500 ms and a server killed as it fell due. |
+| `02ece904` | seed 881202, disks, layout, upgrade, network | 130 to 200 | Held. The seed got through 11 faults. |
+| `1432cbf3` | restarts | 165 to 65 | **P28:** 0.81 s after the kill and 0.57 s after the freeze, though the fix for it was in. The recorder's own longest pause was 0.28 s. |
+| `1432cbf3` | dying | 140 to 95 | **P11:** up to T + 5.6 s with writes of 1.5 s, when *pieces* shared its cores for a while. Held with writes of 1.2 s. |
+| `1432cbf3` | abandoned | 125 to 100 | Held. |
+| `9b7d74c4` | pieces, crowds | 75 to 115 | Held. |
+| `9b7d74c4` | rack | 65 to 75 | **P12:** T + 5.5 s. One run cannot tell whether that is worse than at `afeabfa5`. |
+| `9b7d74c4` | `chaos --upgrade-to --seed 881203`, from `8548b163` | 65 to 180 | No verdict when this was written. It shared its four cores with another run of itself, and had gone forward, back and forward and been confirmed. |
+| `6b9c7486` | slow, edge | 90 to 175 | Held. The latest lock went at T + 4.5 s. |
+| `6b9c7486` | greedy | 90 to 180 | **P56:** 6.9 s. **P11:** one lock of 550 just past T + 5 s, after a handshake that the attacked server left unanswered for over 3 s. |
+
+- **P38 is new.** A connection closed 0.7 s after SIGTERM with two writes unanswered. Both took effect, and the server logged that it had answered every request. By reading, a connection that is being shed is closed after a second even if a drain has begun meanwhile.
+- **P19.** From its second resume on, a client with its first password gets `CONNECTIONLOSS` for every write if it shows an outdated zxid, or shows none and writes before the handshake's answer. With its last zxid, or with none and after the answer, it is served.
+
+**Both checks that were in doubt were wrong,** and have been replaced.
+
+- A full store does refuse the first writes of a batch and take the next: *overfull* recorded four refusals and then two writes at the next two versions. A writer now knows its node's data and version after each reply, so a refused write that took effect would show too.
+- The old check of P38 blamed a drain for connections that had closed before the signal. *drains* recorded 15 such with a write that took effect, while the server was shedding. The new one judges every connection that closes after the signal.
+  The server of the old run was shedding too, by its log. But the time of that one close was not kept, so it may have been the breach above.
