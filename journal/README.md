@@ -294,3 +294,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A contended node's writes stalled after a zone was cut off](bug-contended-writes-stalled-after-a-zone-cut.md)
 - [A full FoundationDB stopped for good](bug-a-full-foundationdb-stopped-for-good.md)
 - [A raised knob of FoundationDB stopped every server](bug-a-raised-knob-stopped-every-server.md)
+- [A drain cut off writes, and said that it had answered all](bug-a-drain-cut-off-a-write.md)

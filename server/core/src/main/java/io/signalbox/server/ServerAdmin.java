@@ -212,9 +212,10 @@ public final class ServerAdmin implements PeerPort.Reporter {
                 }
               };
           loop.schedule(time.plus(MAX_FINISHING), () -> drain.end(false));
-          askAll(
-              (registry, answer) -> registry.shed(time, () -> answer.accept(true)),
-              _ -> drain.end(true));
+          this.<Boolean>askAll(
+              (registry, answer) ->
+                  registry.shed(time, () -> answer.accept(registry.hasDrainCutOffCalls())),
+              cutOff -> drain.end(!cutOff.contains(true)));
         });
   }
 

@@ -73,6 +73,19 @@ class DrainTest {
   }
 
   @Test
+  void aServerThatLosesTheStoreAndHangsUpDoesNotSayThatAllWasAnswered() {
+    Client client = rig.connect(0);
+    rig.server(0).setCut(true);
+    client.send(create("/a", PERSISTENT));
+    rig.runFor(ofSeconds(2));
+
+    CompletableFuture<Boolean> clean = drain(ofSeconds(5));
+    rig.await(clean::isDone);
+
+    assertThat(clean).isCompletedWithValue(false);
+  }
+
+  @Test
   void aClientIsStillHeardWhileALongPipelineIsAnsweredToItsEnd() {
     Client holder = new Client(rig, 4000);
     holder.connect(0);

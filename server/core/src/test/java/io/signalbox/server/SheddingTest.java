@@ -14,11 +14,15 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.ModelStore;
+import io.signalbox.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Sessions leave a server that has too many, is starved, or has lost the store. */
@@ -99,6 +103,29 @@ class SheddingTest {
 
     assertThat(oldest.moves).isPositive();
     assertThat(rig.count("sessions.expired")).isZero();
+  }
+
+  @Test
+  void aDrainAnswersTheWritesOfAConnectionThatWasBeingShed() {
+    connect(0, 1, true);
+    Client oldest = roamers.getFirst().client;
+    oldest.must(create("/a", PERSISTENT));
+    connect(0, 600, true);
+    AtomicBoolean isSlow = new AtomicBoolean(true);
+    List<ModelStore.Hold> attempts =
+        Stream.generate(() -> rig.store.holdNext(Rig.touching("/a/b").and(_ -> isSlow.get())))
+            .limit(50)
+            .toList();
+    int xid = oldest.send(create("/a/b", PERSISTENT));
+    rig.await(() -> rig.count("connections.shed") > 0);
+
+    rig.server(0).admin().drain(ofSeconds(3), _ -> {});
+    rig.runFor(ofMillis(1200));
+    assertThat(oldest.hasReply(xid)).isFalse();
+    isSlow.set(false);
+    attempts.stream().filter(ModelStore.Hold::hasCaught).forEach(ModelStore.Hold::release);
+
+    assertThat(oldest.reply(xid).error()).isEqualTo(ErrorCode.OK);
   }
 
   @Test

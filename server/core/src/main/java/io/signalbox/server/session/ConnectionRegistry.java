@@ -105,6 +105,7 @@ public final class ConnectionRegistry {
   private long answeredCalls;
   private long waitedNanos;
   private long sentByClosed;
+  private boolean hasDrainCutOffCalls;
 
   /** Null unless it is shedding. */
   private @Nullable SequencedSet<Connection> toShed;
@@ -289,6 +290,19 @@ public final class ConnectionRegistry {
   public void shed(Duration time, Runnable done) {
     toShed = new LinkedHashSet<>(connections);
     shedSome(toShed, loop.nowNanos() + time.toNanos(), done);
+  }
+
+  boolean isDraining() {
+    return toShed != null;
+  }
+
+  void noteCallsCutOff() {
+    hasDrainCutOffCalls |= isDraining();
+  }
+
+  /** Whether it has hung up on unanswered calls since it began to {@link #shed}. */
+  public boolean hasDrainCutOffCalls() {
+    return hasDrainCutOffCalls;
   }
 
   private void shedSome(SequencedSet<Connection> toShed, long endNanos, Runnable whenEmpty) {

@@ -110,6 +110,9 @@ public final class LoadShedder {
     if (isolated) {
       List<Connection> all = registry.greetedConnections();
       shedCounter.increment(all.size());
+      if (all.stream().anyMatch(Connection::owesAnswer)) {
+        registry.noteCallsCutOff();
+      }
       all.forEach(Connection::close);
     }
   }
@@ -137,6 +140,13 @@ public final class LoadShedder {
             });
   }
 
+  /** A drain has promised to answer all that was taken, and has a deadline of its own. */
+  private void cutOff(Connection retiring) {
+    if (!registry.isDraining()) {
+      retiring.close();
+    }
+  }
+
   private void look(int looksLeft) {
     if (candidates.isEmpty()) {
       registry.greetedConnections().stream().filter(Connection::isServing).forEach(candidates::add);
@@ -160,7 +170,7 @@ public final class LoadShedder {
                 shed++;
                 shedCounter.increment();
                 candidate.retire();
-                loop().schedule(MAX_RETIRING, candidate::close);
+                loop().schedule(MAX_RETIRING, () -> cutOff(candidate));
               }
             });
   }
