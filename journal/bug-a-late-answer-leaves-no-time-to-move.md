@@ -18,4 +18,8 @@ At first a frame drew that heartbeat however late it came. Every heartbeat lasts
 **Cost.** A rare event waits for one more commit, or for up to half a second until an upgrade from 0.2 is confirmed. kazoo and Node.js get a second less of a long batch between their pauses. A pong that is over T/3 + 0.5 s late on a store
 that is usually quick is not sent, and its client moves.
 
+**Attempts to break it.** With T = 4 s and syncs of about 500 ms, eight sound writers hung up 7 times in five minutes, and never before the fix. A write that came 0.9 s after a heartbeat got none of its own, and its reply missed the shortened lease.
+The heartbeat that it then drew came too late to release it, and the next ping's waited behind that one. So a lease is now renewed early enough to leave a reply 1.5 s, and none hung up.
+That costs a busy session up to three heartbeats a second at T = 4 s, and nothing more from T = 6 s on. With commits of over 1.5 s such a session loses its connection now and then, as it did before.
+
 **Tests.** `AbsenceTest.aServerThatStallsTwiceLeavesItsClientTimeToMove`; `TimeToMoveTest`.

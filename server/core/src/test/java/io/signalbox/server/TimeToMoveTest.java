@@ -135,6 +135,25 @@ class TimeToMoveTest {
     assertIsNotLeftInSilence(idle, timeoutMillis, ofSeconds(30));
   }
 
+  /** A reply that missed its lease would wait for a heartbeat, and the next ping's behind that. */
+  @Test
+  void onSlowDisksAWriteTakesOneCommitWheneverItComesInAShortLease() {
+    Client busy = new Client(rig, 4000);
+    busy.pinging = false;
+    busy.connect(0);
+    busy.must(create("/route", PERSISTENT));
+    for (int millis = 0; millis < 1300; millis += 10) {
+      rig.store.setSyncTime(Duration.ZERO);
+      rig.runFor(ofMillis(1100));
+      busy.ping();
+      rig.runFor(ofMillis(millis));
+      rig.store.setSyncTime(ofMillis(500));
+      busy.must(set("/route", "x"));
+
+      assertThat(rig.now().minus(busy.lastSent)).isLessThan(ofMillis(1100));
+    }
+  }
+
   private void assertIsNotLeftInSilence(Client idle, int timeoutMillis, Duration time) {
     assertThat(
             rig.simulation.runUntil(
