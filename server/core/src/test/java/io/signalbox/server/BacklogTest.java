@@ -200,6 +200,17 @@ class BacklogTest {
   }
 
   @Test
+  void soDoSeveralThatSendOnlyMultis() {
+    assertSeveralCClientsGetTheirBatches(Client.multi(set("/", "v")));
+  }
+
+  @Test
+  @ExpectedToFail("They cannot be told from strangers, who share one probe a second")
+  void andSeveralThatChangeNothing() {
+    assertSeveralCClientsGetTheirBatches(set("/absent", "v"));
+  }
+
+  @Test
   void paddingOnASlowLinkEndsWithTheLastReply() {
     Client client = silentClient(10_000, FIRST_XID_OF_C);
     rig.network.setDelay(ofMillis(20), ofMillis(20));
@@ -282,6 +293,22 @@ class BacklogTest {
         .map(i -> owner.send(i % 2 == 0 ? own : exists("/", false)))
         .max()
         .orElseThrow();
+  }
+
+  private void assertSeveralCClientsGetTheirBatches(Op write) {
+    List<Client> clients = Stream.generate(() -> new Client(rig, 4000)).limit(4).toList();
+    for (Client client : clients) {
+      client.xids = FIRST_XID_OF_C;
+      client.pinging = false;
+      client.connect(0);
+    }
+    rig.store.setSyncTime(ofMillis(70));
+    for (Client client : clients) {
+      IntStream.range(0, 200)
+          .forEach(i -> client.send(i % 2 == 0 ? write : Client.list("/", false)));
+    }
+
+    clients.forEach(client -> client.reply(client.xids));
   }
 
   private Client outdatedStranger() {

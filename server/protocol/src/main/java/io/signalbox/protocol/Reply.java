@@ -103,6 +103,11 @@ public record Reply(ErrorCode error, byte[] body, int[] statOffsets) {
     return error == ErrorCode.OK;
   }
 
+  /** Whether this answer to a multi has an error for every step, or has no step. */
+  public boolean isFailedMulti() {
+    return !isOk() || ByteBuffer.wrap(body).getInt() == OpCode.ERROR;
+  }
+
   /** The czxid in the Stat with this index. */
   public long czxid(int stat) {
     return ByteBuffer.wrap(body).getLong(statOffsets[stat]);
