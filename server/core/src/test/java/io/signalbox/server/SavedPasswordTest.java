@@ -92,6 +92,49 @@ class SavedPasswordTest {
     assertThat(heir.reply(xid).error()).isEqualTo(ErrorCode.OK);
   }
 
+  @Test
+  void aFullStoreTakesThatXid() {
+    rig.store.setFull(true);
+    rig.store.setOverfull(true);
+
+    resume(1, 0, 1).must(get("/route", false), Client.delete("/route"));
+  }
+
+  /** Another session may have read that it did not. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300, 5000})
+  void norAfterAReconnectOnWhichNothingWasAsked(int laterMillis) {
+    resume(1, 0, 1);
+    observer.must(set("/route", "new"));
+
+    Client abandoned = resume(2, 0, 0);
+    rig.runFor(ofMillis(laterMillis));
+    abandoned.send(set("/route", "old"));
+    rig.runFor(ofSeconds(8));
+
+    assertThat(observer.call(get("/route", false)).text()).isEqualTo("new");
+  }
+
+  @Test
+  void aNewProcessThatIsTakenForSuchAWriteGetsThroughAtItsNextTry() {
+    resume(1, 0, 0);
+    resume(2, 0, 0).call(set("/route", "held"));
+
+    resume(0, 0, 0).must(set("/route", "new"));
+  }
+
+  /** Frame for frame, it is a client that resumes twice and must write at once. */
+  @Test
+  @ExpectedToFail("The xids of two processes say nothing of their order")
+  void aWriteThatAnEarlierProcessGaveUpDoesNotHappenEither() {
+    resume(1, 0, 0).must(set("/route", "new"));
+
+    resume(2, 0, 0).send(set("/route", "old"));
+    rig.runFor(ofSeconds(8));
+
+    assertThat(observer.call(get("/route", false)).text()).isEqualTo("new");
+  }
+
   private Client resume(int server, long lastZxid, int lastXid) {
     Client client = new Client(rig, 10_000);
     client.session = first.session;

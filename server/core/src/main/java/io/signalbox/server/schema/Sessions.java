@@ -32,6 +32,9 @@ public final class Sessions {
   /** New in the format 0.3. The origin follows the feed. */
   private static final int HAS_ORIGIN = 8;
 
+  /** New in the format 0.3. */
+  private static final int AWAITS_XID = 16;
+
   private final Versionstamps versionstamps;
 
   Sessions(Versionstamps versionstamps) {
@@ -72,6 +75,7 @@ public final class Sessions {
     boolean hasXid = state.resumedAtXid() > 0;
     boolean hasOrigin = state.origin() != 0;
     int flags = (state.live() ? LIVE : 0) | (hasXid ? HAS_XID : 0) | (hasOrigin ? HAS_ORIGIN : 0);
+    flags |= state.awaitsXid() ? AWAITS_XID : 0;
     ByteBuffer value =
         ByteBuffer.allocate(
             (hasXid ? 19 : 15) + (hasOrigin ? Integer.BYTES : 0) + state.password().length);
@@ -183,7 +187,9 @@ public final class Sessions {
     int xid = (flags & HAS_XID) == 0 ? 0 : value.getInt();
     byte[] password = new byte[value.remaining()];
     value.get(password);
-    return new SessionState((flags & LIVE) != 0, epoch, timeoutMillis, feed, password, xid, origin);
+    boolean awaitsXid = (flags & AWAITS_XID) != 0;
+    return new SessionState(
+        (flags & LIVE) != 0, epoch, timeoutMillis, feed, password, xid, awaitsXid, origin);
   }
 
   private Versionstamped decodeReceipt(List<Row> chunks) {

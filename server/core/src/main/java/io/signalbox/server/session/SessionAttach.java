@@ -154,6 +154,9 @@ final class SessionAttach implements UnitOfWork {
       int resumedAtXid = resumes ? state.resumedAtXid() : firstXid;
       var attached =
           new SessionState(true, epoch, claim.timeoutMillis, claim.feed, passwords, resumedAtXid);
+      if (state.awaitsXid() || doubt.resumedAtXid() > 0) {
+        attached = attached.awaitingXid();
+      }
       grant =
           new Grant(password(secret, epoch), epoch, state.epoch(), beat(state, epoch, txn), doubt);
       pauseDetector.guard(txn.builder());
@@ -227,7 +230,8 @@ final class SessionAttach implements UnitOfWork {
   private WriteGate.Doubt doubt(SessionState state) {
     return new WriteGate.Doubt(
         knowsNothingOf(state.epoch()) && !Passwords.isNewest(state, claim.password),
-        claim.lastZxidSeen <= 0 ? state.resumedAtXid() : 0);
+        claim.lastZxidSeen <= 0 ? state.resumedAtXid() : 0,
+        state.awaitsXid());
   }
 
   /** Whether the client had had no reply from the connection, if any, that got this epoch. */

@@ -20,6 +20,7 @@ import java.util.function.LongConsumer;
  * ping. A client that gives up on such a handshake shows no zxid until it has had a reply, and goes
  * on counting its xids. So each connection that showed none notes its first xid in the session's
  * state before it answers anything, and only a connection that begins below that can be an old one.
+ * Until it has, any may be.
  */
 final class WriteGate {
   /** A client that is still sending requests after this long is too busy ever to ping. */
@@ -29,9 +30,10 @@ final class WriteGate {
 
   /**
    * @param resumedAtXid as in the session's state if the handshake showed no zxid, and else zero
+   * @param awaitedXid as in the state that the handshake found
    */
-  record Doubt(boolean isSuspect, int resumedAtXid) {
-    static final Doubt NONE = new Doubt(false, 0);
+  record Doubt(boolean isSuspect, int resumedAtXid, boolean awaitedXid) {
+    static final Doubt NONE = new Doubt(false, 0, false);
   }
 
   private final StoreContext context;
@@ -39,8 +41,11 @@ final class WriteGate {
   private final Liveness liveness;
   private final int resumedAtXid;
 
-  /** Calls behind the handshake might be those of a process that has left. */
-  private final boolean hasEarlyCalls;
+  /**
+   * It is not if there is no xid to compare with, or if calls came behind the handshake, which
+   * might be those of a process that has left.
+   */
+  private final boolean isJudgedByXid;
 
   private boolean isSuspect;
   private boolean awaitsFirstXid;
@@ -52,7 +57,7 @@ final class WriteGate {
     this.connection = connection;
     this.liveness = connection.liveness();
     this.resumedAtXid = doubt.resumedAtXid;
-    this.hasEarlyCalls = connection.hasCalls();
+    this.isJudgedByXid = !doubt.awaitedXid && !connection.hasCalls();
     this.isSuspect = doubt.isSuspect;
     this.awaitsFirstXid = resumedAtXid > 0;
   }
@@ -63,8 +68,8 @@ final class WriteGate {
       return false;
     }
     awaitsFirstXid = false;
-    isSuspect &= hasEarlyCalls || Math.max(xid, FIRST_XID) < resumedAtXid;
-    return xid > resumedAtXid;
+    isSuspect &= !isJudgedByXid || Math.max(xid, FIRST_XID) < resumedAtXid;
+    return true;
   }
 
   void save(Fence fence, int xid, long version, LongConsumer done) {

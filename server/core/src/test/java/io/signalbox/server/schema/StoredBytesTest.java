@@ -179,6 +179,9 @@ class StoredBytesTest {
     show(
         "A session that a client with no zxid resumed at xid 9, from 0.3 on",
         into -> tables.sessions().write(SESSION, shown, into));
+    show(
+        "The same, resumed again by one that has asked nothing",
+        into -> tables.sessions().write(SESSION, shown.awaitingXid(), into));
     show("A heartbeat", into -> tables.expiry().writeHeartbeat(SESSION, 30_000, OLD_ZXID, into));
     for (long least : List.of(0L, OLD_ZXID + 1)) {
       long row = least == 0 ? ExpiryIndex.SHARED_ROW : OLD_ZXID + 2;
