@@ -295,3 +295,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A full FoundationDB stopped for good](bug-a-full-foundationdb-stopped-for-good.md)
 - [A raised knob of FoundationDB stopped every server](bug-a-raised-knob-stopped-every-server.md)
 - [A drain cut off writes, and said that it had answered all](bug-a-drain-cut-off-a-write.md)
+- [A hard limit read outside the budget](bug-a-hard-limit-read-outside-the-budget.md)

@@ -10,7 +10,7 @@
 `/zookeeper/quota` had been reserved, but a stranger can reserve an open node for itself.
 
 Everybody administers an open node, such as the parents that Curator creates, and a limit on it stopped a protected subtree below. So to set or lower a hard limit also takes ADMIN, CREATE or WRITE on each node that it covers.
-One transaction can look at some 2,000 nodes or 8 levels. A larger subtree takes ADMIN on `/` as well.
+One transaction can look at some 2,000 nodes, 4 MB or 8 levels. A larger subtree takes ADMIN on `/` as well.
 
 **The cost.** An operator who has no rights on a part of a tenant's subtree must now be a super user to limit it. Setting a hard limit takes up to 17 more rounds of reads.
 
@@ -19,3 +19,5 @@ One transaction can look at some 2,000 nodes or 8 levels. A larger subtree takes
 **Still open.** While `/` is open too, a stranger can hide the protected subtree behind thousands of nodes (`QuotaTest.aHardLimitDoesNotStopAProtectedSubtreeBehindThousandsOfOpenNodes`, expected to fail).
 To refuse every large subtree would take quotas from all who use no ACLs. To accept the limit and exempt protected nodes would let any tenant escape by closing a child: an operator who has not logged in sends the very requests of a stranger.
 An index of the nodes that are not open would close it, at the price of a new table that every such create writes.
+
+**Attempts to break it.** The look through the subtree [escaped the budget for reads](bug-a-hard-limit-read-outside-the-budget.md).

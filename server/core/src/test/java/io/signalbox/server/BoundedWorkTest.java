@@ -14,6 +14,7 @@ import static io.signalbox.server.Client.multiRead;
 import static io.signalbox.server.Client.set;
 import static io.signalbox.server.Client.setAcl;
 import static io.signalbox.server.Client.times;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -183,6 +184,41 @@ class BoundedWorkTest {
     assertThat(rig.mostBytesUnderWay(0, () -> greedy.stream().allMatch(it -> it.hasReply(1))))
         .isLessThan(SMALL.limits().memory().readBytes() / 3);
     assertThat(greedy).allMatch(client -> client.reply(1).error() == OK);
+  }
+
+  @Test
+  void hardLimitsOnHeavySubtreesTakeTurns() {
+    List<Op> limits = List.of(hardLimitsOnHeavySubtrees());
+    List<Client> greedy = clients(limits.size());
+    IntStream.range(0, limits.size()).forEach(i -> greedy.get(i).send(limits.get(i)));
+
+    assertThat(rig.mostBytesUnderWay(0, () -> greedy.stream().allMatch(it -> it.hasReply(1))))
+        .isLessThan(8 << 20);
+    assertThat(greedy).allMatch(client -> client.reply(1).error() == OK);
+  }
+
+  @Test
+  void aMultiOfThemReadsNoMoreThanAnyOther() {
+    Op limits = multi(hardLimitsOnHeavySubtrees());
+    long before = rig.store.scannedBytes();
+
+    owner.call(limits);
+
+    assertThat(rig.store.scannedBytes() - before)
+        .isLessThan(SMALL.limits().memory().readBytes() / 2);
+  }
+
+  /** Tiny requests. Who may make each depends on the 2 MB of nodes that it covers. */
+  private Op[] hardLimitsOnHeavySubtrees() {
+    byte[] hard = "countHardLimit=999".getBytes(UTF_8);
+    return times(
+        20,
+        number -> {
+          String top = "/" + number;
+          owner.must(create(top, PERSISTENT), create("/zookeeper/quota" + top, PERSISTENT));
+          owner.must(times(120, i -> create(top + "/" + i, new byte[16_000], PERSISTENT)));
+          return create("/zookeeper/quota" + top + "/zookeeper_limits", hard, PERSISTENT);
+        });
   }
 
   @Test

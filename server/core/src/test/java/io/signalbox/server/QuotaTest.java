@@ -333,6 +333,16 @@ class QuotaTest {
   }
 
   @Test
+  void aSubtreeThatIsTooHeavyToLookThroughCanStillBeLimited() {
+    client.must(Client.times(2000, i -> create("/q/" + i, new byte[16_000], PERSISTENT)));
+
+    setQuota("countHardLimit=1");
+
+    rig.runFor(ROUND);
+    assertThat(other.call(create("/q/last", PERSISTENT)).error()).isEqualTo(QUOTA_EXCEEDED);
+  }
+
+  @Test
   @ExpectedToFail("everybody administers an open root")
   void aHardLimitDoesNotStopAProtectedSubtreeBehindThousandsOfOpenNodes() {
     plant(6, 500);

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one transaction does to the usage of quotas, and whether their hard limits allow it.
@@ -104,6 +105,16 @@ public final class QuotaLedger {
               return quota.isHard()
                   && !(before.exists() && Quota.of(limited, before).hard().equals(quota.hard()));
             });
+  }
+
+  /** The path on which a node with this data would set a hard limit, if any. */
+  public static Optional<String> hardLimitedBy(String path, byte @Nullable [] data) {
+    return Quotas.limitedBy(path)
+        .filter(
+            limited ->
+                data != null
+                    && data.length <= Quotas.MAX_LIMITS_BYTES
+                    && Quota.parse(limited, new String(data, UTF_8)).isHard());
   }
 
   /** Whether such a change lowers a hard limit, or sets one where there was none. */

@@ -32,9 +32,9 @@ public final class Quotas {
   private static final int STRIPES = 8;
 
   /** Twice what the four limits can take. Longer data set none. */
-  private static final int MAX_LIMITS_BYTES = 256;
+  public static final int MAX_LIMITS_BYTES = 256;
 
-  private static final String TREE = "/zookeeper/quota";
+  public static final String TREE = "/zookeeper/quota";
   private static final String LIMITS = "/zookeeper_limits";
   private static final String STATS = "/zookeeper_stats";
 

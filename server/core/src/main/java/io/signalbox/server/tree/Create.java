@@ -24,6 +24,7 @@ record Create(Request.Create request) implements Operation {
   public void prefetch(TreeTransaction txn) {
     String parent = Paths.parent(request.path());
     txn.quotas().prefetch(request.path());
+    QuotaRights.prefetch(txn, request.path(), request.data());
     if (request.isSequential()) {
       txn.wantNumbered(parent, request.path());
     } else {

@@ -5,8 +5,12 @@ import io.signalbox.server.auth.Permission;
 import io.signalbox.server.quota.QuotaLedger;
 import io.signalbox.server.quota.SubtreeCount;
 import io.signalbox.server.schema.Node;
+import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Nodes.Aspect;
 import io.signalbox.server.schema.Paths;
+import io.signalbox.server.schema.ReadView;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says who may set a hard limit. It stops others' writes, and the nodes that hold it are open by
@@ -18,10 +22,21 @@ final class QuotaRights {
   /** Steps in which a subtree's ACLs are looked at: some 2,000 nodes, or 8 levels. */
   private static final int MAX_STEPS = 17;
 
+  /**
+   * No step follows so much of ACLs and data, so that one limit fits a server's budget for reads.
+   */
+  private static final int MAX_BYTES = 4 << 20;
+
   /** What a node that is looked at counts as, so that one multi can look at 8,192. */
   private static final long NODE_EFFORT = Caller.MAX_EFFORT / 8192;
 
   private QuotaRights() {}
+
+  /** Asks for what {@link #allow} may look at, so that it is weighed with the request's reads. */
+  static void prefetch(TreeTransaction txn, String path, byte @Nullable [] data) {
+    QuotaLedger.hardLimitedBy(path, data)
+        .ifPresent(subtree -> lookThrough(txn.view(), subtree, _ -> false));
+  }
 
   /** Whether the caller may put this node at a path, as far as quotas go. It may miss. */
   static boolean allow(TreeTransaction txn, String path, Node node, Caller caller) {
@@ -37,14 +52,30 @@ final class QuotaRights {
 
   /** A subtree that is too large to look through is left to whoever administers the whole tree. */
   private static boolean hasRightsThroughout(TreeTransaction txn, String subtree, Caller caller) {
-    SubtreeCount closed = new SubtreeCount(subtree, node -> isClosedTo(caller, node));
-    for (int steps = 0; steps < MAX_STEPS && !closed.isDone(); steps++) {
-      if (!closed.step(txn.view())) {
-        // This attempt is thrown away. It goes on, to find what else it will have to read.
-        return true;
-      }
+    long misses = txn.view().misses();
+    SubtreeCount closed = lookThrough(txn.view(), subtree, node -> isClosedTo(caller, node));
+    // An attempt with misses is thrown away. It goes on, to find what else it will have to read.
+    return txn.view().misses() != misses
+        || (closed.total().nodes() == 0 && (closed.isDone() || administers(txn, "/", caller)));
+  }
+
+  /** Counts nodes up to the first miss, or until it has seen too many. */
+  private static SubtreeCount lookThrough(
+      ReadView view, String subtree, Predicate<Node> isCounted) {
+    long[] bytes = {0};
+    SubtreeCount count =
+        new SubtreeCount(
+            subtree,
+            node -> {
+              int length = node.content().length();
+              bytes[0] += node.identity().acl().length + (Nodes.isBig(length) ? 0 : length);
+              return isCounted.test(node);
+            });
+    int steps = 0;
+    while (steps < MAX_STEPS && bytes[0] < MAX_BYTES && !count.isDone() && count.step(view)) {
+      steps++;
     }
-    return closed.total().nodes() == 0 && (closed.isDone() || administers(txn, "/", caller));
+    return count;
   }
 
   private static boolean isClosedTo(Caller caller, Node node) {

@@ -20,6 +20,7 @@ record SetData(Request.SetData request) implements Operation {
   @Override
   public void prefetch(TreeTransaction txn) {
     txn.quotas().prefetch(request.path());
+    QuotaRights.prefetch(txn, request.path(), request.data());
     txn.want(request.path(), EventType.DATA_CHANGED);
   }
 

@@ -5,6 +5,7 @@ import io.signalbox.protocol.Request;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Paths;
+import io.signalbox.server.schema.Quotas;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -97,6 +98,16 @@ record NodeAccess(int call, String path, Role role, int version) {
       }
     }
     return !written.isEmpty() && later.stream().anyMatch(access -> written.contains(access.path));
+  }
+
+  /** Whether they may set a hard limit, which reads the nodes that it covers round by round. */
+  static boolean concernQuotas(List<NodeAccess> accesses) {
+    for (NodeAccess access : accesses) {
+      if (access.path.startsWith(Quotas.TREE)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether they hardly ever conflict, however busy their nodes are. */
