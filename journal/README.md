@@ -296,3 +296,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A raised knob of FoundationDB stopped every server](bug-a-raised-knob-stopped-every-server.md)
 - [A drain cut off writes, and said that it had answered all](bug-a-drain-cut-off-a-write.md)
 - [A hard limit read outside the budget](bug-a-hard-limit-read-outside-the-budget.md)
+- [An import refused the sound files of a ZooKeeper with another character set](bug-import-refused-another-character-set.md)

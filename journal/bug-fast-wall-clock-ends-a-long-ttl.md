@@ -19,3 +19,5 @@ comes back a day later looks just like one that comes back at once with a fast c
 
 **Still open.** An error within the roughness is not noticed unless a live server's clock still shows it (`ReapingTest.norAJumpOfAFewSeconds`, expected to fail). To go by the store's clock alone would make every long TTL
 up to 2% late, with the best of clocks. A node that was last set before a load, or before the ages were kept, has only its `mtime`.
+
+**Attempts to break it.** In virtual time, TTLs of 3 to 40 minutes ended at most 1.3 s late through some twenty kills of one server of two, or of the only one. With both replaced each time, and their clocks an hour further ahead, none was early, and the longest was 28 s late.

@@ -19,3 +19,6 @@ Without digests it refuses a version, or a count of children, that skips one.
 
 **Still open.** If nothing later depends on the missing file, what is left is byte for byte what a server writes that never had those writes (`ReplayTest.aMissingLastLogOfAnEarlierEpochIsFoundThoughNothingLaterDependsOnIt`, expected to fail).
 With digests that takes a file that changed no node, since they leave sessions out, or one after which nothing was logged. A node that is missing is not taken as a sign, since a snapshot that is taken under load gives the same.
+
+**Attempts to break it.** Ensembles of 3.4.14, 3.5.10, 3.6.4, 3.7.2, 3.8.4 and 3.9.4 (with and without digests), and one that was upgraded from the first to the last, went through 9 to 20 epochs under multis, failed writes, quotas, TTLs, containers and reconfigs.
+From each of their 2,739 snapshots, none was refused for its digests or versions. One was refused for a real gap within an epoch in a follower's log. [Another character set](bug-import-refused-another-character-set.md) did break it.

@@ -9,9 +9,11 @@ import org.jspecify.annotations.Nullable;
  * does not show how far the last one went, but its transactions were made for the whole tree.
  *
  * <p>From 3.6 on each has a digest of that tree. Ours may differ for harmless reasons: while the
- * writes that went on during a snapshot are applied again, or by a constant if ZooKeeper had
- * another character set. So only a difference counts that comes with an election, and never goes.
- * Without digests, a node's version or count of children may show that it has skipped a change.
+ * writes that went on during a snapshot are applied again. So only a difference counts that comes
+ * with an election, and never goes. If ZooKeeper had another character set, the difference moves
+ * with each write to a path outside ASCII, so beside such paths digests count only once they have
+ * agreed. Without digests, a node's version or count of children may show that it has skipped a
+ * change.
  */
 final class EpochEnds {
   private final ObservedTree tree;
@@ -23,11 +25,13 @@ final class EpochEnds {
   private @Nullable String open;
 
   private boolean isContradicted;
+  private boolean hasSameCharset;
 
   /** For a tree that has just been loaded. */
   EpochEnds(ObservedTree tree) {
     this.tree = tree;
     difference = tree.snapshotDigest().map(this::differenceFrom).orElse(0L);
+    tree.snapshotDigest().ifPresent(this::learnCharset);
   }
 
   /** Call it before an epoch's first transaction is applied. */
@@ -38,7 +42,7 @@ final class EpochEnds {
   /** Call it after each transaction. */
   void onApplied(@Nullable TxnDigest digest) {
     boolean hasSkipped = tree.takeSkip();
-    if (digest == null || digest.getVersion() != ObservedTree.DIGEST_VERSION) {
+    if (digest == null || !isComparable(digest)) {
       isContradicted |= open != null && hasSkipped;
       return;
     }
@@ -53,6 +57,18 @@ final class EpochEnds {
   /** The first of the gaps in which writes must be missing, if any are. */
   Optional<String> gap() {
     return Optional.ofNullable(isContradicted ? open : null);
+  }
+
+  private boolean isComparable(TxnDigest digest) {
+    if (digest.getVersion() != ObservedTree.DIGEST_VERSION) {
+      return false;
+    }
+    learnCharset(digest.getTreeDigest());
+    return hasSameCharset || !tree.hasNonAsciiPaths();
+  }
+
+  private void learnCharset(long digest) {
+    hasSameCharset |= tree.hasNonAsciiPaths() && differenceFrom(digest) == 0;
   }
 
   private long differenceFrom(long digest) {

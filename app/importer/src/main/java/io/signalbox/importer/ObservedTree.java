@@ -1,8 +1,12 @@
 package io.signalbox.importer;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.jute.InputArchive;
 import org.apache.zookeeper.KeeperException.NoNodeException;
@@ -27,6 +31,7 @@ final class ObservedTree extends DataTree {
 
   private Optional<Long> snapshotDigest = Optional.empty();
   private boolean hasSkipped;
+  private final Set<String> nonAsciiPaths = new HashSet<>();
 
   /** The digest that came with the snapshot, if nothing was written while that was taken. */
   Optional<Long> snapshotDigest() {
@@ -38,6 +43,28 @@ final class ObservedTree extends DataTree {
     boolean had = hasSkipped;
     hasSkipped = false;
     return had;
+  }
+
+  /** Whether its digest depends on the character set, in whose bytes each path is summed. */
+  boolean hasNonAsciiPaths() {
+    return !nonAsciiPaths.isEmpty();
+  }
+
+  @Override
+  public void deserialize(InputArchive in, String tag) throws IOException {
+    super.deserialize(in, tag);
+    Deque<String> left = new ArrayDeque<>(List.of(""));
+    while (left.poll() instanceof String path) {
+      notePath(path);
+      getNode(path).getChildren().forEach(child -> left.push(path + "/" + child));
+    }
+  }
+
+  /** The digest leaves out ZooKeeper's own nodes. */
+  private void notePath(String path) {
+    if (!path.startsWith("/zookeeper/") && path.chars().anyMatch(c -> c > 0x7f)) {
+      nonAsciiPaths.add(path);
+    }
   }
 
   /** Another optional part may stand in this one's place, so no checksum is asked for. */
@@ -74,12 +101,14 @@ final class ObservedTree extends DataTree {
       hasSkipped |= parentCversion - parent.stat.getCversion() > 1;
     }
     super.createNode(path, data, acl, owner, parentCversion, zxid, time, created);
+    notePath(path);
   }
 
   @Override
   public void deleteNode(String path, long zxid) throws NoNodeException {
     announceWithParent(path);
     super.deleteNode(path, zxid);
+    nonAsciiPaths.remove(path);
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.jute.OutputArchive;
 import org.apache.jute.Record;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.server.DataTree;
@@ -182,6 +183,21 @@ class ReplayTest {
     checkIsTaken();
   }
 
+  /** Before Java 18, a server with no locale sums a question mark for each such character. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesAnotherCharacterSet(boolean isInSnapshot) throws Exception {
+    Leader leader = new Leader(true, 77);
+    leader.create(3, "/é", 3);
+    if (isInSnapshot) {
+      new FileSnap(folder.toFile())
+          .serialize(leader.tree, Map.of(), folder.resolve("snapshot.3").toFile(), false);
+    }
+    leader.digestOffset = 78;
+    leader.set(0x1_0000_0001L, "/é", 1);
+    checkIsTaken();
+  }
+
   @Test
   void norDoesASnapshotThatWasUnderWayDuringOne() throws Exception {
     Leader leader = new Leader(true, 0);
@@ -190,6 +206,20 @@ class ReplayTest {
     new FileSnap(folder.toFile())
         .serialize(leader.tree, Map.of(), folder.resolve("snapshot.2").toFile(), false);
     checkIsTaken();
+  }
+
+  @Test
+  void digestsThatHaveAgreedOnAPathOutsideAsciiStillShowAGap() throws Exception {
+    Leader leader = new Leader(true, 0);
+    leader.create(3, "/é", 3);
+    log.rollLog();
+    leader.set(4, "/1", 1);
+    log.rollLog();
+    leader.set(0x1_0000_0001L, "/2", 1);
+
+    Files.delete(folder.resolve("log.4"));
+
+    checkIsRefused("gap between the zxids 0x3 and 0x100000001");
   }
 
   /** The files that are left are those of a history in which that write never came. */
@@ -312,9 +342,15 @@ class ReplayTest {
 
   /** Goes on from the first two transactions in a new file, with what a real leader would log. */
   private final class Leader {
-    private final DataTree tree = new DataTree();
     private final boolean hasDigests;
-    private final long digestOffset;
+    private long digestOffset;
+    private final DataTree tree =
+        new DataTree() {
+          @Override
+          public boolean serializeZxidDigest(OutputArchive out) throws IOException {
+            return digestOffset == 0 && super.serializeZxidDigest(out);
+          }
+        };
 
     Leader(boolean hasDigests, long digestOffset) throws Exception {
       this.hasDigests = hasDigests;
@@ -330,7 +366,11 @@ class ReplayTest {
     }
 
     void create(long zxid, int children) throws IOException {
-      var create = new CreateTxn("/" + zxid, null, ZooDefs.Ids.OPEN_ACL_UNSAFE, false, children);
+      create(zxid, "/" + zxid, children);
+    }
+
+    void create(long zxid, String path, int children) throws IOException {
+      var create = new CreateTxn(path, null, ZooDefs.Ids.OPEN_ACL_UNSAFE, false, children);
       commit(zxid, ZooDefs.OpCode.create, create);
     }
 
