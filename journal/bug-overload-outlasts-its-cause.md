@@ -16,5 +16,5 @@ Each run offered 28,900 to a cold cluster, and killed the leader after 48 s. The
 
 No session expired, and no answer was wrong. With a backlog of many seconds the cluster still did more than the ramp's peak, so these runs show no collapse. At 90% of the peak, each second that is lost takes about nine to make up.
 
-**Not settled.** No run of 0.3 had caught up within the 50 s that were left after the leader's loss, and in one the backlog hardly shrank. Two of three did on 0.2. The runs were too short and too few to tell whether that is a cost of 0.3's fixes.
+**Not settled.** No run of 0.3 had caught up within the 50 s that were left after the leader's loss, and in one the backlog hardly shrank. Two of three did on 0.2. It may well be a cost of 0.3's fixes, which [lower the peak by about 7%](third-round-costs.md): at 90% of the old peak, that leaves a third of the room for catching up.
 Nothing was changed, and no test shows it, since virtual time charges nothing for work. Until it is settled, [size](../docs/sizing.md) a cluster for its rate with a store node missing.

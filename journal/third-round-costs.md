@@ -26,3 +26,21 @@ Each cell has three runs, in their order. In the first run of 0.2 the machine wa
 | `rack-loss`: bystanders' write p99, ms | 338, 281, 213 | 210, 235, 174 |
 
 The servers need about 4% more processor time for the main job. Every other median is within 0.2's range, or just better.
+
+## With the remainders mended
+
+The same, on another such machine, with a last step of `fleet` that offers 100,000 writes a second. That is more than either version takes. No run waited over 48 core-seconds for its host.
+
+| | `8548b163` | `6b9c7486` |
+|---|---|---|
+| `fleet` at 25,000/s: write p99, ms | 19, 16, 12 | 18, 22, 16 |
+| `fleet` at 50,000/s: write p99, ms | 81, 42, 31 | 48, 106, 41 |
+| `fleet` at 50,000/s: read p99, ms | 64, 32, 23 | 36, 78, 30 |
+| `fleet` at 50,000/s: the servers' cores | 11.0, 11.0, 11.3 | 11.8, 11.7, 11.7 |
+| `fleet`, overloaded: thousands of writes a second | 85, 89, 79 | 80, 77, 79 |
+| `storm`: thousands of sequential creates a second | 80, 78, 73 | 78, 77, 76 |
+| `hot-keys`: thousands of sets a second | 433, 450, 388 | 423, 435, 442 |
+| `rack-loss`: seconds from the timeout to the last delete | 3.7, 3.1, 3.2 | 3.6, 3.5, 3.7 |
+| `rack-loss`: bystanders' write p99, ms | 170, 206, 206 | 285, 285, 257 |
+
+The servers need about 6% more processor time for the main job, and its peak is about 7% lower. Bystanders of a lost rack wait about a third longer.
