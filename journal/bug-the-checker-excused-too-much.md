@@ -26,8 +26,13 @@ a disk or the recorder, and the history cannot tell that from a hung server. A c
 The same goes for timing a cleanup by unrelated requests, which found T + 4.0 s in a run with two clusters on four cores. The simulator is always strict. `service` goes by the writes that the same server acknowledged meanwhile, and so needs no such switch.
 
 **Fifteen seconds for the store to recover on slow hardware.** We first allowed 3 s everywhere, and seed 104 failed: a lone node whose syncs took 411 ms needed 7.8 s to restart. That is an outage.
+The allowance is wider than that reason. It follows any fault of the store, even of one node in three, that ends during any fault with no `Reach`, and those include slow links, watch churn and repeated batches.
+It only excuses time in which no write was acknowledged, but a hang of up to 15 s there passes. To narrow it, a history must say which faults slow the disks.
 
 ## Faults that meet
 
 `simulate --pile-ups` and `chaos --pile-ups` make unequal slow disks, backlogs, reconnects and lost racks come together. The simulator adds single connections that are stuck or narrow, and timeouts of up to 20 s.
 They are options so that a seed without them draws what it always did.
+
+**Attempts to break it.** In sixteen real histories with CI's schedules, at loads of up to 230, `service` was far from a false alarm. No request waited over 2.6 s of the 10 that it allows. Of some 850 expired sessions,
+none had turned to a working server before its timeout was up, let alone half a second before.
