@@ -236,3 +236,18 @@ P54 was not checked. Seed 881201 and *whole* were not run. The limits in the tab
 - A full store does refuse the first writes of a batch and take the next: *overfull* recorded four refusals and then two writes at the next two versions. A writer now knows its node's data and version after each reply, so a refused write that took effect would show too.
 - The old check of P38 blamed a drain for connections that had closed before the signal. *drains* recorded 15 such with a write that took effect, while the server was shedding. The new one judges every connection that closes after the signal.
   The server of the old run was shedding too, by its log. But the time of that one close was not kept, so it may have been the breach above.
+
+## On FoundationDB
+
+None of this round's fixes had run on FoundationDB. These runs used 7.3.79, compiled with little optimisation, at a load of 65 to 250. Whoever ran them also wrote the adapter's fixes.
+
+| Code | Run | Result |
+|---|---|---|
+| `2d0edcc4`, with a draft of those fixes | every test that needs FoundationDB | **4 of 175 failed.** One showed [a regression in `--above`](bug-no-backup-after-the-highest-restore.md). The draft let [a burst fill the store](bug-a-full-foundationdb-stopped-for-good.md), and failed two by [reading the header before each commit](bug-servers-go-on-in-a-cleared-tree.md). |
+| later drafts | those tests, and a script that fills the store | The fullest batch's test **failed** in two runs of its class, and passed alone. The script showed that entry's two failed attempts. |
+| `2d0edcc4` | the new tests, as a control | All six cases **failed**. |
+| `1f382d4a`, with the fixes | every test that needs FoundationDB | 176 passed, and one of the console's was skipped. They include chaos, an upgrade, and the check that nothing is written outside the prefix. |
+| `903ccf73` | `chaos --foundationdb --seconds 60`: seeds 1 and 3, and 2 with `--all-faults --backups` | Held. |
+| `903ccf73` | twelve of the scripts that first showed this round's bugs, on one process of FoundationDB | Eleven passed. **P11:** beside 6 and 24 MB of long paths, a dead client's lock went at T + 10.1 and 7.2 s. |
+
+So **P54** held, except for that late cleanup, which has not been traced. FoundationDB, the server and the client shared four cores at a load of 250. The scripts for slow disks and for floods were not run, and no link to FoundationDB was cut.
