@@ -250,4 +250,4 @@ None of this round's fixes had run on FoundationDB. These runs used 7.3.79, comp
 | `903ccf73` | `chaos --foundationdb --seconds 60`: seeds 1 and 3, and 2 with `--all-faults --backups` | Held. |
 | `903ccf73` | twelve of the scripts that first showed this round's bugs, on one process of FoundationDB | Eleven passed. **P11:** beside 6 and 24 MB of long paths, a dead client's lock went at T + 10.1 and 7.2 s. |
 
-So **P54** held, except for that late cleanup, which has not been traced. FoundationDB, the server and the client shared four cores at a load of 250. The scripts for slow disks and for floods were not run, and no link to FoundationDB was cut.
+So **P54** held, except for that late cleanup, which has not been traced. FoundationDB, the server and the client shared four cores at a load of 250. A second run, at a load of 140, **failed** too, with T + 6.3 and 6.7 s. We have no run on a quiet machine. The scripts for slow disks and for floods were not run, and no link to FoundationDB was cut.
