@@ -13,4 +13,6 @@
 **Failed attempt.** Giving up partitions that have checkpoints too left a node that had been living above the limit unable to come back from a restart. So those go only once the node has fetched a fifth of its high-water mark from peers, which such a node has not.
 A node whose own disk has more than its whole heap holds still cannot start. It needs a larger heap, or to be wiped.
 
+**Attempts to break it.** That fifth was counted from the node's start. So a node above its limit that had run for long gave up all its data after a cut of five seconds, and could not copy it back. The count now begins again whenever the node keeps up: `soItDoesWhenItIsCutOffLater`.
+
 **Tests.** `RoomToMoveTest.aNodeStopsReplayingBeforeItsHeapRunsOut`, `soDoesOneThatHasCheckpoints` and `aNodeThatRestartsWithMoreThanItsLimitKeepsWhatItHas`.

@@ -15,3 +15,13 @@
 **Attempts to break it.** It came back once a node copied only after a denial. The peers still had their sections, whose answers of 4 MB never got through, so the empty node waited for five minutes.
 A node that began empty and has never been up to date now copies after 3 s, as it did before: `CatchingUpTest.anEmptyNodeWhosePeersDoNotAnswerCopiesInstead`.
 One with an old disk went on waiting. So a node now asks for few sections at first, doubles that with each prompt answer, and goes back to one when an answer is overdue: `anOldDiskCatchesUpOverANarrowLinkWithoutFloodingIt`.
+That fix had two faults. No answer is prompt at a round trip of over 200 ms, so such a node fetched one section a trip, and never caught up. Now an answer that is no slower than the last counts as prompt: `aReplicaFarFromItsPeersFetchesManyWritesAtATime`.
+And values of 90 kB still flooded the link, since the second peer was asked the same after 200 ms, and a late answer was taken for that to the latest question. Now one peer is asked at a time, for as long as its `Timeout` says.
+So a peer that has been slow and then hangs is waited for 2 s. These are seconds to catch up, in virtual time:
+
+| Link, and what was missed | At first | Few at first | Now |
+|---|---|---|---|
+| 260 ms round trip, 3,000 small writes | 3 | over 120 | 5 |
+| 600 ms, the same | 6 | over 120 | 12 |
+| 200 kB/s, 300 values of 20 kB | over 120 | 51 | 32 |
+| 200 kB/s, 60 values of 90 kB | over 120 | over 120 | 36 |

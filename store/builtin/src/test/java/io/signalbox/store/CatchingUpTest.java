@@ -6,6 +6,7 @@ import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Outcome;
 import io.signalbox.contract.ReadResult;
 import io.signalbox.contract.Transaction;
+import io.signalbox.runtime.SlowSender;
 import io.signalbox.store.protocol.StoreTuning;
 import java.time.Duration;
 import java.util.List;
@@ -176,8 +177,9 @@ class CatchingUpTest {
   }
 
   /** Its peers still have all the sections, and would send four megabytes at a time. */
-  @Test
-  void anOldDiskCatchesUpOverANarrowLinkWithoutFloodingIt() {
+  @ParameterizedTest
+  @ValueSource(ints = {20_000, 90_000})
+  void anOldDiskCatchesUpOverANarrowLinkWithoutFloodingIt(int valueBytes) {
     int dataBytes = 6_000_000;
     int bytesPerSecond = 200_000;
     Story story =
@@ -185,8 +187,9 @@ class CatchingUpTest {
     int behind = (story.leader() + 1) % 3;
     story.write(5);
     story.cluster.losePower(behind);
-    for (int i = 0; i < dataBytes / 20_000; i++) {
-      story.commit(Transaction.blind(List.of(new Mutation.Set(Story.key(-1), new byte[20_000]))));
+    for (int i = 0; i < dataBytes / valueBytes; i++) {
+      var set = new Mutation.Set(Story.key(-1), new byte[valueBytes]);
+      story.commit(Transaction.blind(List.of(set)));
     }
     story.cluster.bottleneck().narrow(behind, bytesPerSecond);
     story.cluster.start(behind);
@@ -194,6 +197,22 @@ class CatchingUpTest {
 
     assertThat(story.status().describe(behind)).isEqualTo("serving");
     assertThat(story.cluster.bottleneck().carriedBytes()).isLessThan(2L * dataBytes);
+  }
+
+  /** No answer is prompt, however little it holds. */
+  @ParameterizedTest
+  @ValueSource(ints = {260, 600})
+  void aReplicaFarFromItsPeersFetchesManyWritesAtATime(int delayMillis) {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    int behind = (story.leader() + 1) % 3;
+    story.cluster.losePower(behind);
+    story.write(3000);
+    story.cluster.network.setSlowSender(
+        SimulatedCluster.host(behind), new SlowSender(Duration.ofMillis(delayMillis), 0));
+    story.cluster.start(behind);
+    story.letPass(40 * delayMillis);
+
+    assertThat(story.status().describe(behind)).isEqualTo("serving");
   }
 
   /** So that a peer knows of committed writes for a while before it can fetch them. */

@@ -147,6 +147,35 @@ class RoomToMoveTest {
     assertThat(story.view().data(2).obstacle()).isEmpty();
   }
 
+  /** What it fetched long ago says nothing of what a replay now brings. */
+  @Test
+  void soItDoesWhenItIsCutOffLater() {
+    StoreTuning large = SimulatedCluster.TINY.withCheckpointBytes(64 << 10);
+    Story story = new Story(3, large);
+    fill(story, 0.1);
+    restart(story, 2, large.withHighWaterMarks(MARK_BYTES / 50, 0));
+    story.cluster.network.cut("client-1", SimulatedCluster.host(2));
+    overwrite(story, 3 * VALUE_BYTES);
+    story.letPass(1000);
+
+    story.cluster.cut(2);
+    overwrite(story, 1);
+    story.letPass(5000);
+    story.cluster.network.healAll();
+    story.cluster.bottleneck().narrow(2, 300);
+    story.letPass(2000);
+    story.cluster.bottleneck().narrow(2, Long.MAX_VALUE);
+    story.letPass(5000);
+
+    assertThat(story.view().data(2).obstacle()).isEmpty();
+  }
+
+  private static void overwrite(Story story, int bytes) {
+    var set = new Mutation.Set(Story.key(-1), new byte[bytes]);
+    assertThat(story.commit(Transaction.blind(List.of(set)).asEssential()))
+        .isInstanceOf(Outcome.Committed.class);
+  }
+
   private static String objectionToRemoving(Story story, int node) {
     GossipView view = story.view();
     return view.capacities().objectionToRemoving(view.layout(), node).orElse("none");

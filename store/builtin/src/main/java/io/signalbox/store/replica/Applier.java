@@ -221,7 +221,10 @@ final class Applier {
         blocker.filter(part -> !isInterrupted(part, view)).isPresent() ? askedTicks + 1 : 0;
     witnesses.tick(view);
     blocker.ifPresent(part -> unblock(part, view));
-    hasCaughtUp |= !loading && applied.round() >= view.requiredRound();
+    if (!loading && applied.round() >= view.requiredRound()) {
+      hasCaughtUp = true;
+      fetcher.onKeptUp();
+    }
     isNew &= view.requiredRound() == 0 || applied.round() < view.requiredRound();
     forced &= handedOn().round() < view.requiredRound() || blocker.isPresent();
     advance();

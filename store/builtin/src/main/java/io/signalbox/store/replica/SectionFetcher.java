@@ -41,10 +41,13 @@ final class SectionFetcher {
 
   private final Set<Integer> denied = new HashSet<>();
 
-  /** When each peer was asked a question that it has yet to answer. */
-  private final Map<Integer, Long> askedTicks = new HashMap<>();
+  /** The last question to each peer, if it has yet to answer that. */
+  private final Map<Integer, Asked> unanswered = new HashMap<>();
 
   private final Map<Integer, Timeout> timeouts = new HashMap<>();
+
+  /** How long each peer's last answer took. */
+  private final Map<Integer, Long> tookTicks = new HashMap<>();
 
   private Optional<SectionId> first = Optional.empty();
   private Optional<GossipView> view = Optional.empty();
@@ -60,6 +63,8 @@ final class SectionFetcher {
   private long fetchedBytes;
   private int silentTicks;
   private long ticks;
+
+  private record Asked(long question, long ticks) {}
 
   private enum State {
     IDLE,
@@ -93,9 +98,13 @@ final class SectionFetcher {
     return first.equals(Optional.of(part.id)) && !denied.isEmpty();
   }
 
-  /** How much it has had from peers since the node started. */
+  /** How much it has had from peers since the node started, or last kept up. */
   long fetchedBytes() {
     return fetchedBytes;
+  }
+
+  void onKeptUp() {
+    fetchedBytes = 0;
   }
 
   /** Starts a search soon, if anything is lacking. */
@@ -111,8 +120,9 @@ final class SectionFetcher {
     ticks++;
     // What a peer said before it went quiet may not be true of the process that comes back.
     denied.removeIf(newView::isSilent);
-    askedTicks.keySet().removeIf(newView::isSilent);
-    if (state == State.ASKING && ++silentTicks > PATIENCE_TICKS) {
+    unanswered.keySet().removeIf(newView::isSilent);
+    // A second peer's answer would only queue up behind the first on a narrow link.
+    if (state == State.ASKING && ++silentTicks > PATIENCE_TICKS && !mayBeAnswering(peer)) {
       search();
     }
   }
@@ -122,10 +132,10 @@ final class SectionFetcher {
     List<Section> wanted = found.stream().filter(lookahead::offer).toList();
     wanted.forEach(sections::add);
     fetchedBytes += wanted.stream().mapToLong(Section::sizeBytes).sum();
-    if (askedTicks.remove(node) instanceof Long since) {
-      timeoutOf(node).onAnswered(ticks - since);
-      boolean isPrompt = ticks - since <= PATIENCE_TICKS;
-      mostIds = Math.clamp(isPrompt ? 2L * mostIds : mostIds / 2, 1, MAX_IDS);
+    if (unanswered.get(node) instanceof Asked last && last.question == answered) {
+      unanswered.remove(node);
+      timeoutOf(node).onAnswered(ticks - last.ticks);
+      adjustMostIds(node, ticks - last.ticks);
     }
     if (state == State.ASKING && answered == question) {
       // An answer that has only what a late one brought first says nothing of the rest.
@@ -139,6 +149,13 @@ final class SectionFetcher {
     } else {
       onFound.run();
     }
+  }
+
+  /** An answer that is no slower than the last is late for its distance, and not for its size. */
+  private void adjustMostIds(int node, long took) {
+    boolean isPrompt = took <= Math.max(PATIENCE_TICKS, tookTicks.getOrDefault(node, 0L) + 1);
+    tookTicks.put(node, took);
+    mostIds = Math.clamp(isPrompt ? 2L * mostIds : mostIds / 2, 1, MAX_IDS);
   }
 
   private void search() {
@@ -182,7 +199,7 @@ final class SectionFetcher {
     }
     peer = next.get();
     asked.add(peer);
-    if (askedTicks.put(peer, ticks) != null) {
+    if (unanswered.put(peer, new Asked(question, ticks)) != null) {
       timeoutOf(peer).onExpired();
       mostIds = 1;
     }
@@ -197,7 +214,8 @@ final class SectionFetcher {
   }
 
   private boolean mayBeAnswering(int node) {
-    return askedTicks.get(node) instanceof Long since && ticks - since <= timeoutOf(node).ticks();
+    return unanswered.get(node) instanceof Asked last
+        && ticks - last.ticks <= timeoutOf(node).ticks();
   }
 
   private Timeout timeoutOf(int node) {
