@@ -12,4 +12,7 @@
 
 **Tests.** `OperatorTest.aNodeThatIsCutOffWithTheOperatorDoesNotSpeakForTheStore`, and `StatusTest`.
 
+**Attempts to break it.** A zone that is cut off often loses its routes or its name server too. A link then fails at once, which was taken for a refusal. Links now tell the two apart: `OperatorTest.norDoesOneWhoseZoneHasLostItsRoutes` and `NettyNetworkTest.oneThatHasNoRouteSaysSoFirst`.
+A firewall that answers with a refusal still looks like a node that is not running.
+
 **Not explained.** Once, at a load of 200 on 32 cores, `status` did not exit with 0 for 60 s after an empty disk. Its output and the nodes' logs were not kept, and the same seed passed later.

@@ -79,6 +79,9 @@ public interface Link {
     /** The peer declared a length that is negative or over the limit. The link closes next. */
     default void onFrameRefused(int length) {}
 
+    /** It could not connect, and not because the peer's machine refused. The link closes next. */
+    default void onUnreachable() {}
+
     /** Called once and last, whoever closed the link, and also if it never connected. */
     void onClosed();
   }

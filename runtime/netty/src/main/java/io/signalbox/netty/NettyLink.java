@@ -18,6 +18,7 @@ import io.signalbox.runtime.Invariant;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -137,6 +138,9 @@ final class NettyLink implements Link {
         .addListener(
             connected -> {
               if (!connected.isSuccess()) {
+                if (!closed && !(connected.cause() instanceof ConnectException)) {
+                  loop.runGuarded(receiver()::onUnreachable);
+                }
                 abort(connected.cause());
               } else if (remote.equals(fresh.localAddress())) {
                 // TCP allows this when nobody listens on a local port in the ephemeral range.

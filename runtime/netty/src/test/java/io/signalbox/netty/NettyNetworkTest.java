@@ -43,6 +43,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class NettyNetworkTest {
   private static final int MAX_FRAME_BYTES = 1 << 20;
   private static final String CLOSED = "closed";
+  private static final String UNREACHABLE = "unreachable";
   private static final String WRITABLE = "writable";
 
   private final BlockingQueue<Throwable> broken = new LinkedBlockingQueue<>();
@@ -110,6 +111,14 @@ class NettyNetworkTest {
   void aLinkThatCannotConnectIsClosed() throws Exception {
     listener.close();
     assertThat(dial(new Address("127.0.0.1", 1), _ -> {}).heard.take()).isEqualTo(CLOSED);
+  }
+
+  /** TCP has no route to a multicast address, so nothing is sent. */
+  @Test
+  void oneThatHasNoRouteSaysSoFirst() throws Exception {
+    End end = dial(new Address("224.0.0.1", 1), _ -> {});
+    assertThat(end.heard.take()).isEqualTo(UNREACHABLE);
+    assertThat(end.heard.take()).isEqualTo(CLOSED);
   }
 
   @Test
@@ -416,6 +425,11 @@ class NettyNetworkTest {
     @Override
     public void onWritable() {
       heard.add(WRITABLE);
+    }
+
+    @Override
+    public void onUnreachable() {
+      heard.add(UNREACHABLE);
     }
 
     @Override

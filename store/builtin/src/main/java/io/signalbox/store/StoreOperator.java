@@ -76,7 +76,7 @@ public record StoreOperator(Loop loop, Network network, String cluster, List<Add
     private final Set<Address> open = new HashSet<>();
 
     /** Those that neither answered in time nor refused. */
-    private final Set<Address> late = new HashSet<>();
+    private final Set<Address> unheard = new HashSet<>();
 
     Asking(StoreOperator operator, Message.FromOperator request, Consumer<StoreStatus> done) {
       this.operator = operator;
@@ -107,6 +107,11 @@ public record StoreOperator(Loop loop, Network network, String cluster, List<Add
             }
 
             @Override
+            public void onUnreachable() {
+              unheard.add(address);
+            }
+
+            @Override
             public void onClosed() {
               open.remove(address);
               if (open.isEmpty()) {
@@ -121,7 +126,7 @@ public record StoreOperator(Loop loop, Network network, String cluster, List<Add
           TIMEOUT,
           () -> {
             if (open.contains(address)) {
-              late.add(address);
+              unheard.add(address);
               link.close();
             }
           });
@@ -165,7 +170,7 @@ public record StoreOperator(Loop loop, Network network, String cluster, List<Add
               operator.seeds,
               answers.stream().map(Message.Status::report).toList(),
               capacities,
-              Set.copyOf(late)));
+              Set.copyOf(unheard)));
     }
   }
 }

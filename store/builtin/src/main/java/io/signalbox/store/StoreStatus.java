@@ -27,7 +27,7 @@ public final class StoreStatus {
   private final List<Report> all;
 
   /** The addresses at which a question was neither answered nor refused. */
-  private final Set<Address> late;
+  private final Set<Address> unheard;
 
   /** Empty if no node that answers belongs to a store. */
   private final Optional<GossipView> view;
@@ -47,11 +47,11 @@ public final class StoreStatus {
       List<Address> seeds,
       List<Report> reports,
       List<Message.Capacity> heard,
-      Set<Address> late) {
+      Set<Address> unheard) {
     this.clusterId = clusterId;
     this.seeds = seeds;
     this.all = reports;
-    this.late = late;
+    this.unheard = unheard;
     Map<Integer, Report> members = new TreeMap<>();
     for (Report report : reports) {
       if (report.clusterId() == clusterId
@@ -110,7 +110,7 @@ public final class StoreStatus {
             .isQuorum(
                 node ->
                     view.get().isSilent(node)
-                        && late.contains(layout().member(node).orElseThrow().address()));
+                        && unheard.contains(layout().member(node).orElseThrow().address()));
   }
 
   /** How many more nodes may fail, whichever they are. Negative if it does not serve now. */

@@ -5,9 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.signalbox.contract.ReadResult;
 import io.signalbox.fakes.SimulatedDisk;
+import io.signalbox.runtime.Address;
 import io.signalbox.runtime.DiskException;
+import io.signalbox.runtime.Link;
+import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Network;
 import io.signalbox.store.StoreStatus.Health;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -33,6 +39,38 @@ class OperatorTest {
     story.cluster.losePower(1);
     story.cluster.losePower(2);
     assertThat(story.status().mayServeUnseen()).isFalse();
+  }
+
+  /** Without a route or a name server, a link fails as quickly as one that is refused. */
+  @Test
+  void norDoesOneWhoseZoneHasLostItsRoutes() {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    story.cluster.cut(0);
+    story.letPass(2000);
+    Network zone = story.cluster.network.host("operator");
+    Network routeless =
+        new Network() {
+          @Override
+          public Listener listen(Address address, int maxFrameBytes, List<Acceptor> acceptors) {
+            throw new UnsupportedOperationException();
+          }
+
+          @Override
+          public Link connect(Loop loop, Address to, int maxFrameBytes, Link.Receiver receiver) {
+            if (to.equals(SimulatedCluster.address(0))) {
+              return zone.connect(loop, to, maxFrameBytes, receiver);
+            }
+            loop.execute(receiver::onUnreachable);
+            return zone.connect(loop, new Address(to.host(), 1), maxFrameBytes, receiver);
+          }
+        };
+    Loop loop = story.cluster.simulation.newProcess().newLoop();
+    List<StoreStatus> answers = new ArrayList<>();
+
+    new StoreOperator(loop, routeless, "test", story.cluster.seeds).status(answers::add);
+    story.letPass(1000);
+
+    assertThat(answers).singleElement().matches(StoreStatus::mayServeUnseen);
   }
 
   @Test
