@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes that were given up by force stay so, even if the node that has them is not wiped. */
 class ForcedSkipTest {
@@ -100,6 +101,29 @@ class ForcedSkipTest {
     cluster.start(2);
     story.letPass(3000);
     cluster.network.healAll();
+    story.letPass(10_000);
+
+    assertAllAnswerAlike(story, 2);
+  }
+
+  @Test
+  @ExpectedToFail("the forfeit names only the nodes that were silent")
+  void aForcedNodeThatIsLaterGivenAnOlderDiskAnswersAsItsPeersDo() {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    SimulatedCluster cluster = story.cluster;
+    story.write(30);
+    story.letPass(1000);
+    cluster.losePower(2);
+    SimulatedDisk old = cluster.disks[1].copy();
+    loseSectionsAndForce(story, 0, 1);
+    story.write(30);
+    cluster.wipe(2);
+    cluster.start(2);
+    story.letPass(10_000);
+
+    cluster.losePower(1);
+    cluster.disks[1] = old;
+    cluster.start(1);
     story.letPass(10_000);
 
     assertAllAnswerAlike(story, 2);
