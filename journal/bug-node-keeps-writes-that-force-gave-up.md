@@ -17,8 +17,12 @@ A node that returns loses its copy of the writes that were given up, so whoever 
 So a node that is not level with a leader gives sections and copies only to a peer that has rejoined the order log, and thereby has the entry.
 To refuse every peer that had not rejoined delayed a new node's first fetch, which `FullOrderLogTest` caught.
 
+**Attempts to break it.** A node that returned within 100 ms of the entry, and that only the follower heard, split the replicas for good. The follower had denied having the section, and then fetched it, while the leader skipped on that denial.
+Now a replica asks again once its peers know of the entry, and skips only on those denials. An answer from a node that has forfeited the section meanwhile is dropped: `aNodeThatReturnsInTheMomentOfTheForceSplitsNoReplicas`.
+
 **What is left.** The entry names only the nodes that were silent. A forced node that is later given an older disk of its own, which still has the write, is not told to drop it: `aForcedNodeThatIsLaterGivenAnOlderDiskAnswersAsItsPeersDo` is expected to fail.
-Nor, by reading, is one that fetches it in the moment in which the entry is on its way. The entry cannot name the forced nodes too, since theirs are the copies that count. Each would have to tell a checkpoint that it made after its skip from one that has the write.
+The entry cannot name the forced nodes too, since theirs are the copies that count. Each would have to tell a checkpoint that it made after its skip from one that has the write.
+A node of 0.2 knows nothing of the entry. And by reading, a copy from the returning node that is under way when the entry comes is still used. We could not bring that about, since the node that can be copied from soon takes the leadership.
 
 **Not chosen.** A note on the nodes that skipped does not reach those that copy from them. Trimming the order log takes up to 50 s. A placement without the node would miss the broadcast partition, and not stop the fetching.
 

@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.signalbox.contract.Page;
 import io.signalbox.contract.ReadResult;
 import io.signalbox.fakes.SimulatedDisk;
+import io.signalbox.runtime.SlowSender;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes that were given up by force stay so, even if the node that has them is not wiped. */
@@ -106,6 +110,35 @@ class ForcedSkipTest {
     assertAllAnswerAlike(story, 2);
   }
 
+  /** Only the follower hears it, and takes the writes from it as the leader gives them up. */
+  @ParameterizedTest
+  @ValueSource(ints = {1200, 1250, 1300, 1350, 1400, 1450, 1500})
+  void aNodeThatReturnsInTheMomentOfTheForceSplitsNoReplicas(int millis) {
+      Story story = new Story(3, Story.NO_CHECKPOINTS);
+      SimulatedCluster cluster = story.cluster;
+      story.write(3);
+      story.letPass(1000);
+      cluster.process(2).pause();
+      loseSections(story, 0, 1);
+      story.letPass(2000);
+      story.storeOperator().forceRejoin(_ -> {});
+      story.letPass(millis);
+
+      int leader = leaderAsKnownTo(story, 0);
+      cluster.network.cut(SimulatedCluster.host(leader), SimulatedCluster.host(2));
+      cluster.network.setSlowSender(
+          SimulatedCluster.host(1 - leader), new SlowSender(Duration.ofMillis(100), 0));
+      cluster.process(2).resume();
+      story.letPass(3000);
+      cluster.network.healAll();
+      story.letPass(5000);
+      story.awaitCaughtUp();
+
+      assertThat(answersOf(story, 0, 2))
+          .isEqualTo(answersOf(story, 1, 3))
+          .isEqualTo(answersOf(story, 2, 4));
+  }
+
   @Test
   @ExpectedToFail("the forfeit names only the nodes that were silent")
   void aForcedNodeThatIsLaterGivenAnOlderDiskAnswersAsItsPeersDo() {
@@ -156,16 +189,27 @@ class ForcedSkipTest {
     }
   }
 
+  private static int leaderAsKnownTo(Story story, int node) {
+    CompletableFuture<StoreStatus> status = new CompletableFuture<>();
+    story.cluster.node(node).status(status::complete);
+    story.cluster.runUntil(status, Duration.ofSeconds(1));
+    return status.join().leader().orElse(node);
+  }
+
   private static void loseSectionsAndForce(Story story, int... nodes) {
+    loseSections(story, nodes);
+    story.letPass(2000);
+    story.forceRejoin();
+    story.letPass(10_000);
+  }
+
+  private static void loseSections(Story story, int... nodes) {
     IntStream.of(nodes).forEach(story.cluster::losePower);
     for (int node : nodes) {
       SimulatedDisk disk = story.cluster.disks[node];
       disk.list().stream().filter(name -> name.startsWith("sections")).forEach(disk::delete);
       story.cluster.start(node);
     }
-    story.letPass(2000);
-    story.forceRejoin();
-    story.letPass(10_000);
   }
 
   /** Whether each key is there, for a new client that reaches only this node. */

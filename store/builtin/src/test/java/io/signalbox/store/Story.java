@@ -156,7 +156,7 @@ final class Story {
     return stopped;
   }
 
-  private StoreOperator storeOperator() {
+  StoreOperator storeOperator() {
     return new StoreOperator(
         operator, cluster.network.host("operator"), "test", cluster.addresses());
   }

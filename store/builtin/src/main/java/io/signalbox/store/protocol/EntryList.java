@@ -104,6 +104,11 @@ public final class EntryList {
     return forfeitRound(forfeit -> forfeit.nodes().contains(node));
   }
 
+  /** The same for any node. */
+  public long forfeitRound() {
+    return forfeitRound(_ -> true);
+  }
+
   /** Whether each of its nodes forfeits each of its partitions between these rounds. */
   public boolean hasForfeit(Forfeit forfeit, long afterRound, long throughRound) {
     return forfeit.nodes().stream()

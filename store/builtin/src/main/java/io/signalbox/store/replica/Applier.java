@@ -453,7 +453,8 @@ final class Applier {
   }
 
   private void skip(ApplyStep.Part part, List<Integer> waiting, GossipView view) {
-    if (forfeits.obtain(waiting, part.step().round(), commitRound, view)) {
+    long through = Math.min(commitRound, fetcher.knownForfeitRound());
+    if (forfeits.obtain(waiting, part.step().round(), through, view)) {
       LOG.warn("Forced to do without the writes of {}", part.id);
       lookahead.skip(part);
       stuckTicks = DENIED_TICKS;

@@ -8,6 +8,7 @@ import io.signalbox.store.protocol.OrderMessage;
 import io.signalbox.store.protocol.Report;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /** What the {@link Forfeit}s in the order log mean for a replica. It belongs to the data loop. */
 final class Forfeits {
@@ -22,21 +23,27 @@ final class Forfeits {
   }
 
   /**
-   * Whether it is committed that the silent members forfeit these partitions after the round. If
-   * not, it asks the leader for that. A leader of version 0.2 cannot do it, and they must be wiped.
+   * Whether the silent members forfeit these partitions between these rounds. If not, it asks the
+   * leader for that. A leader of version 0.2 cannot do it, and they must be wiped.
    */
-  boolean obtain(List<Integer> partitions, long round, long commitRound, GossipView view) {
+  boolean obtain(List<Integer> partitions, long round, long throughRound, GossipView view) {
     List<Integer> silent = view.layout().ids().stream().filter(view::isSilent).toList();
     Forfeit forfeit = new Forfeit(silent, partitions);
     if (view.leader()
             .flatMap(view::report)
             .filter(it -> it.release().newestFormat() < Release.FORMAT_0_3)
             .isPresent()
-        || log.hasForfeit(forfeit, round, commitRound)) {
+        || log.hasForfeit(forfeit, round, throughRound)) {
       return true;
     }
     view.leader().ifPresent(it -> toLeader.accept(it, new OrderMessage.AskForfeit(round, forfeit)));
     return false;
+  }
+
+  /** The round of the last forfeit, if all these peers know that it is committed, or else zero. */
+  long roundKnownTo(Stream<Integer> peers, GossipView view) {
+    long round = log.forfeitRound();
+    return peers.allMatch(it -> view.order(it).committed().round() >= round) ? round : 0;
   }
 
   /** Whether this node's partition is to go at this round or a later one. */

@@ -141,6 +141,10 @@ final class Lookahead {
         .takeWhile(part -> bytes < MAX_BYTES || part.step() == incomplete.getFirst());
   }
 
+  Optional<ApplyStep.Part> lacking(SectionId id) {
+    return Optional.ofNullable(lacking.get(id));
+  }
+
   /** The section that stands between the node and a committed entry, if one does. */
   Optional<ApplyStep.Part> blocker(long commitRound) {
     return complete.isEmpty()

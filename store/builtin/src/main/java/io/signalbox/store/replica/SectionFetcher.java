@@ -57,6 +57,9 @@ final class SectionFetcher {
   /** The same for as long as the first lacking section is, so that a slow denial counts too. */
   private long question;
 
+  /** The peers had the forfeits through this round before the question was first asked. */
+  private long knownForfeitRound;
+
   /** It grows only with prompt answers: one of megabytes may never get through a narrow link. */
   private int mostIds = FIRST_IDS;
 
@@ -98,6 +101,11 @@ final class SectionFetcher {
     return first.equals(Optional.of(part.id)) && !denied.isEmpty();
   }
 
+  /** A denial is final only as to these forfeits: before, its sender could still fetch from them. */
+  long knownForfeitRound() {
+    return knownForfeitRound;
+  }
+
   /** How much it has had from peers since the node started, or last kept up. */
   long fetchedBytes() {
     return fetchedBytes;
@@ -129,7 +137,8 @@ final class SectionFetcher {
 
   /** An answer that comes late is as good as any. */
   void onSections(int node, long answered, List<Section> found) {
-    List<Section> wanted = found.stream().filter(lookahead::offer).toList();
+    List<Section> wanted =
+        found.stream().filter(it -> mayTake(node, it) && lookahead.offer(it)).toList();
     wanted.forEach(sections::add);
     fetchedBytes += wanted.stream().mapToLong(Section::sizeBytes).sum();
     if (unanswered.get(node) instanceof Asked last && last.question == answered) {
@@ -151,6 +160,11 @@ final class SectionFetcher {
     }
   }
 
+  /** The peer may have forfeited it since it was asked. */
+  private boolean mayTake(int node, Section section) {
+    return lookahead.lacking(section.id()).filter(it -> forfeits.mayAsk(node, it)).isPresent();
+  }
+
   /** An answer that is no slower than the last is late for its distance, and not for its size. */
   private void adjustMostIds(int node, long took) {
     boolean isPrompt = took <= Math.max(PATIENCE_TICKS, tookTicks.getOrDefault(node, 0L) + 1);
@@ -165,8 +179,10 @@ final class SectionFetcher {
       return;
     }
     ApplyStep.Part head = parts.getFirst();
-    if (!first.equals(Optional.of(head.id))) {
+    long known = view.map(it -> forfeits.roundKnownTo(peers(head), it)).orElse(0L);
+    if (!first.equals(Optional.of(head.id)) || known != knownForfeitRound) {
       first = Optional.of(head.id);
+      knownForfeitRound = known;
       question = context.random().nextLong();
       asked.clear();
       denied.clear();
