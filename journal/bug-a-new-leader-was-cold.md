@@ -28,3 +28,5 @@ And a starting process runs three imaginary order logs through an election and s
 
 **Tests.** `FailoverTest.aNewLeaderHasItsTablesAlready`, which counts the bytes that a failover allocates, and `theRehearsalGetsAsFarAsOrderingBundles`. No test times real processes, since on a shared machine it would fail by chance.
 A machine that has no processor to spare can still take longer than half a second.
+
+**Attempts to break it.** The tables that a node keeps between its terms held, by reading: what stays in them is from no later than any read version that the new term accepts.

@@ -114,29 +114,29 @@ class ForcedSkipTest {
   @ParameterizedTest
   @ValueSource(ints = {1200, 1250, 1300, 1350, 1400, 1450, 1500})
   void aNodeThatReturnsInTheMomentOfTheForceSplitsNoReplicas(int millis) {
-      Story story = new Story(3, Story.NO_CHECKPOINTS);
-      SimulatedCluster cluster = story.cluster;
-      story.write(3);
-      story.letPass(1000);
-      cluster.process(2).pause();
-      loseSections(story, 0, 1);
-      story.letPass(2000);
-      story.storeOperator().forceRejoin(_ -> {});
-      story.letPass(millis);
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    SimulatedCluster cluster = story.cluster;
+    story.write(3);
+    story.letPass(1000);
+    cluster.process(2).pause();
+    loseSections(story, 0, 1);
+    story.letPass(2000);
+    story.storeOperator().forceRejoin(_ -> {});
+    story.letPass(millis);
 
-      int leader = leaderAsKnownTo(story, 0);
-      cluster.network.cut(SimulatedCluster.host(leader), SimulatedCluster.host(2));
-      cluster.network.setSlowSender(
-          SimulatedCluster.host(1 - leader), new SlowSender(Duration.ofMillis(100), 0));
-      cluster.process(2).resume();
-      story.letPass(3000);
-      cluster.network.healAll();
-      story.letPass(5000);
-      story.awaitCaughtUp();
+    int leader = leaderAsKnownTo(story, 0);
+    cluster.network.cut(SimulatedCluster.host(leader), SimulatedCluster.host(2));
+    cluster.network.setSlowSender(
+        SimulatedCluster.host(1 - leader), new SlowSender(Duration.ofMillis(100), 0));
+    cluster.process(2).resume();
+    story.letPass(3000);
+    cluster.network.healAll();
+    story.letPass(5000);
+    story.awaitCaughtUp();
 
-      assertThat(answersOf(story, 0, 2))
-          .isEqualTo(answersOf(story, 1, 3))
-          .isEqualTo(answersOf(story, 2, 4));
+    assertThat(answersOf(story, 0, 2))
+        .isEqualTo(answersOf(story, 1, 3))
+        .isEqualTo(answersOf(story, 2, 4));
   }
 
   @Test

@@ -101,7 +101,9 @@ final class SectionFetcher {
     return first.equals(Optional.of(part.id)) && !denied.isEmpty();
   }
 
-  /** A denial is final only as to these forfeits: before, its sender could still fetch from them. */
+  /**
+   * A denial is final only as to these forfeits: before, its sender could still fetch from them.
+   */
   long knownForfeitRound() {
     return knownForfeitRound;
   }
