@@ -201,6 +201,24 @@ class WatchPromisesTest {
   }
 
   @Test
+  void aListInPiecesExcusesOneEventForEachWatchThatGoOnceHad() {
+    for (String stray : List.of("/n", "/never")) {
+      assertCaught(
+          RESUMABLE,
+          (script, lie) -> {
+            Peer watcher = heardThenReconnected(script, ClientKind.GO);
+            script.open().create("/never", "a", 3);
+            watcher.listWatches(1, "/x");
+            watcher.listWatches(1, "/y");
+            watcher.hears(CREATED, "/n", 2);
+            if (lie) {
+              watcher.hears(CREATED, stray, stray.equals("/n") ? 2 : 3);
+            }
+          });
+    }
+  }
+
+  @Test
   void theOfficialClientHearsAnEventAgainOnlyIfItStillListsTheWatch() {
     assertCaught(
         RESUMABLE,

@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.zookeeper.proto.ConnectRequest;
 
@@ -64,11 +65,11 @@ final class Connection {
     if (opened.kind() != ClientKind.GO || pieces.size() != 1) {
       return opened.kind() == ClientKind.GO && pieces.size() > 1;
     }
-    if (hasLostAReplyThatSetAWatch()) {
-      return true;
-    }
     Call piece = pieces.getFirst();
     WatchList list = piece.request.watches();
+    if (hasLostAReplyThatSetAWatchNotIn(list)) {
+      return true;
+    }
     var lengths =
         Stream.concat(
                 Stream.of(list.data(), list.exist(), list.children()).flatMap(List::stream),
@@ -84,21 +85,37 @@ final class Connection {
   }
 
   /** If that had the zxid of the reply before it, a whole list seems to lack the watch. */
-  private boolean hasLostAReplyThatSetAWatch() {
+  private boolean hasLostAReplyThatSetAWatchNotIn(WatchList list) {
     return session.connections.subList(0, session.connections.indexOf(this)).reversed().stream()
         .filter(it -> it.calls.stream().anyMatch(Call::isPlaced))
         .limit(1)
         .flatMap(it -> it.calls.stream())
+        .filter(it -> it.reply == null)
         .anyMatch(
             it ->
-                it.reply == null
-                    && (Watch.askedBy(it.request).isPresent()
-                        || it.request.op() == OpCode.ADD_WATCH));
+                it.request.op() == OpCode.ADD_WATCH
+                    ? !list.persistent().contains(PersistentWatch.of(it.request))
+                    : Watch.askedBy(it.request).filter(asked -> !names(list, asked)).isPresent());
   }
 
-  private boolean hasHadPersistentWatchFor(Event event) {
+  private static boolean names(WatchList list, Watch watch) {
+    return watch.onChildren()
+        ? list.children().contains(watch.path())
+        : list.data().contains(watch.path()) || list.exist().contains(watch.path());
+  }
+
+  private Stream<Call> earlierCalls() {
     return session.connections.stream()
-        .flatMap(it -> it.calls.stream())
+        .takeWhile(it -> it != this)
+        .flatMap(it -> it.calls.stream());
+  }
+
+  boolean wasAskedForBefore(Watch watch) {
+    return earlierCalls().anyMatch(it -> Watch.askedBy(it.request).equals(Optional.of(watch)));
+  }
+
+  boolean hasHadPersistentWatchFor(Event event) {
+    return earlierCalls()
         .filter(it -> it.request.op() == OpCode.ADD_WATCH)
         .anyMatch(it -> PersistentWatch.of(it.request).isFiredBy(event.type(), event.path()));
   }
