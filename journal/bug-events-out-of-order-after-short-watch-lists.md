@@ -10,6 +10,10 @@
 
 **The cost.** If a spent watch had a change since the client's last reply, an idle client's later events waited for its first ping, which is up to T/3. [That is now rare](bug-events-waited-for-a-ping.md).
 
+**What is left.** The tally brought a silence back, where a further piece could name only watches whose events were sent. If such an event was lost on its way, a client that cuts its list short has 250 ms for its next piece,
+or half a timeout if that can have 100 characters. A stock client that had the event has sent the same bytes, and would otherwise wait for its first ping.
+`WatchListTest.noPauseBetweenTinyPiecesEndsTheListIfAnEventWasLostOnItsWay` and `aRequestBehindAShortPieceFollowsALostEventHoweverLongTheLinkStalls` are expected to fail.
+
 **The test.** `WatchListTest.noPauseBetweenShortPiecesEndsTheList`.
 
 **Attempts to break it.** Order held, so the question was whether the wait can be shorter. It takes a watch that the client no longer holds, whose node has changed since the client's last reply.

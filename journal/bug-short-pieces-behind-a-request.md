@@ -21,3 +21,7 @@ A ping that a stalled client sent just ahead of its list did the same, so such a
 **Not chosen.** To answer the piece ahead of the request would suit stock Go, which matches replies by xid, but the imitation hangs up at that.
 
 **The tests.** `WatchListTest.aRequestThatOvertakesShortPiecesStillFollowsTheirEvents` and the two after it. The imitation cuts short pieces again.
+
+**Attempts to break it.** The checker's excuse let any event through on such a connection. It now takes only those after the client's zxid, for a watch that an earlier connection asked for, and one for each one-shot watch.
+A lost reply counts only if the list lacks its watch. It is still wider than what no server could know: the last connection knew which watches were spent for certain, and the tally keeps only sums.
+A tally that named those would spare seed 456 its event (`WatchListTest.goIsNotSentTheEventOfASpentWatchIfAReplyThatSetAnotherWasLost` is expected to fail).

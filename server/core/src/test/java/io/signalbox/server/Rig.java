@@ -125,6 +125,20 @@ final class Rig {
     return rig;
   }
 
+  static ServerSettings withMinTimeout(Duration least) {
+    ServerSettings usual = ServerSettings.DEFAULTS;
+    return new ServerSettings(
+        least,
+        usual.maxSessionTimeout(),
+        usual.containerGrace(),
+        usual.secrets(),
+        usual.limits(),
+        usual.tuning(),
+        usual.audit(),
+        usual.migration(),
+        usual.rebalance());
+  }
+
   /** The usual settings, but for these two. */
   static ServerSettings tuned(int readBudgetBytes, Duration feedRetention) {
     ServerSettings usual = ServerSettings.DEFAULTS;

@@ -57,6 +57,24 @@ class WatchListTest {
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "DATA_CHANGED /b");
   }
 
+  /** Its first piece is the whole list of a client that has had the event, and is owed the next. */
+  @Test
+  @ExpectedToFail("Only a ping would tell, and all other listeners would have to wait for one")
+  void noPauseBetweenTinyPiecesEndsTheListIfAnEventWasLostOnItsWay() {
+    watcher.must(get("/a", true), get("/b", true));
+    watcher.stopReading();
+    writer.must(set("/a", "v"));
+    loseTheConnection(false);
+    writer.must(set("/b", "v"));
+
+    watcher.connect(2);
+    watcher.must(watcher.setWatches(List.of("/b"), NONE, NONE));
+    rig.runFor(ofMillis(400));
+    watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "DATA_CHANGED /b");
+  }
+
   @Test
   void aPingDoesNotEndAListThatWaitsForItsTurnToBeDecoded() {
     watcher.reply(watcher.send(exists("/c", true)));
@@ -200,6 +218,35 @@ class WatchListTest {
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
   }
 
+  /** With a longer timeout, the server would hang up first. */
+  @Test
+  void aStallAfterASlowHandshakeDoesNotShowThatNoListFollows() {
+    Rig quick = new Rig(1, 3, Rig.withMinTimeout(ofSeconds(1)));
+    Client other = quick.connect(0);
+    other.must(create("/a", PERSISTENT));
+    Client go = new Client(quick, 1500);
+    go.likeGo = true;
+    go.pinging = false;
+    go.connect(1);
+    go.must(get("/a", true));
+    go.cut();
+    other.must(set("/a", "v"));
+    quick.store.setOutage(true);
+    go.beginToConnect(2);
+    quick.runFor(ofMillis(600));
+    quick.store.setOutage(false);
+    quick.await(go::wasAnswered);
+
+    Op list = go.setWatches(List.of("/a"), NONE, NONE);
+    int read = go.send(get("/a", false));
+    quick.runFor(ofMillis(510));
+    other.must(set("/a", "w"));
+    quick.runFor(ofMillis(280));
+    go.must(list);
+
+    assertThat(go.transcript()).containsSequence("DATA_CHANGED /a", "reply " + read);
+  }
+
   @Test
   void aPingRightAfterTheHandshakeDoesNotShowThatNoListFollows() {
     Op list = missAProtectedChange();
@@ -301,6 +348,52 @@ class WatchListTest {
 
     assertThat(watcher.events()).hasSize(1);
     assertThat(watcher.transcript()).containsSequence("CREATED " + path, "reply " + read);
+  }
+
+  /** Stock Go sends the same if it has had the event, and its request cannot wait for ever. */
+  @Test
+  @ExpectedToFail("After half a timeout, a short piece is taken for the last")
+  void aRequestBehindAShortPieceFollowsALostEventHoweverLongTheLinkStalls() {
+    String path = "/" + "x".repeat(100);
+    watcher.likeGo = true;
+    watcher.outcomes(exists(path, true), get("/b", true));
+    watcher.stopReading();
+    writer.must(create(path, PERSISTENT));
+    loseTheConnection(false);
+
+    watcher.connect(2);
+    Op secondPiece = watcher.setWatches(NONE, List.of(path), NONE);
+    watcher.stopReading();
+    int firstPiece = watcher.send(watcher.setWatches(List.of("/b"), NONE, NONE));
+    rig.runFor(ofMillis(100));
+    int read = watcher.send(exists(path, false));
+    rig.runFor(ofSeconds(6));
+    watcher.resumeReading();
+    watcher.reply(firstPiece);
+    watcher.must(secondPiece);
+
+    assertThat(watcher.transcript()).containsSequence("CREATED " + path, "reply " + read);
+  }
+
+  /** The two reads have one zxid, so the tally counts a watch that the list seems to lack. */
+  @Test
+  @ExpectedToFail("A tally tells how many watches are held, and not which")
+  void goIsNotSentTheEventOfASpentWatchIfAReplyThatSetAnotherWasLost() {
+    watcher.likeGo = true;
+    watcher.must(get("/a", true), get("/b", true), list("/", true));
+    watcher.must(set("/a", "v"), create("/c", PERSISTENT));
+    watcher.must(set("/c", "v"), get("/c", false));
+    watcher.stopReading();
+    watcher.send(list("/", true));
+    rig.runFor(ofMillis(10));
+    watcher.cut();
+    writer.must(set("/a", "w"));
+    rig.runFor(ofMillis(100));
+
+    watcher.connect(2);
+    watcher.must(get("/a", false), watcher.setWatches(List.of("/b"), NONE, NONE));
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "CHILDREN_CHANGED /");
   }
 
   @ParameterizedTest

@@ -18,6 +18,11 @@ record ListingClient(Connection connection) implements SetWatchesHandler.Client 
   }
 
   @Override
+  public long heardNanos() {
+    return connection.heardNanos();
+  }
+
+  @Override
   public long processedNanos() {
     return connection.processedNanos();
   }

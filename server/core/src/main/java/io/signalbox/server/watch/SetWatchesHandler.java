@@ -48,6 +48,9 @@ public final class SetWatchesHandler {
     /** When its last ping came. */
     OptionalLong pingedNanos();
 
+    /** When its last frame came. */
+    long heardNanos();
+
     /** For how long it has been heard from. */
     long processedNanos();
 
@@ -255,7 +258,8 @@ public final class SetWatchesHandler {
   private boolean isPingOverdue() {
     // The client's time to ping runs from its last ping, and not before it has its answer.
     long sinceNanos = loop.nowNanos() - client.pingedNanos().orElse(welcomedNanos);
-    return isOverdueAfter(Math.min(sinceNanos, client.processedNanos()) >= timeoutNanos / 3);
+    long talkedNanos = Math.min(client.processedNanos(), client.heardNanos() - welcomedNanos);
+    return isOverdueAfter(Math.min(sinceNanos, talkedNanos) >= timeoutNanos / 3);
   }
 
   private boolean isOverdueAfter(boolean isDue) {
