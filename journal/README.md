@@ -297,3 +297,5 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A drain cut off writes, and said that it had answered all](bug-a-drain-cut-off-a-write.md)
 - [A hard limit read outside the budget](bug-a-hard-limit-read-outside-the-budget.md)
 - [An import refused the sound files of a ZooKeeper with another character set](bug-import-refused-another-character-set.md)
+- [Old events came again at every reconnect](bug-old-events-came-again-at-every-reconnect.md)
+- [A stall after a slow handshake ended a list of watches](bug-a-stall-after-a-slow-handshake-ended-a-list.md)

@@ -23,3 +23,5 @@ In virtual time, with the tuning that a real node of that heap gets, one session
 - Send fewer steps at once after a conflict. That wastes less, but each wave takes a commit, and there is time for two at most.
 
 **The test.** `LostRackTest.aSessionWithManyEphemeralsGoesInTimeOnASmallHeap` is the first row at a quarter of its size. It is expected to fail.
+
+**In the simulator.** One seed had a cleanup 1 s late, with syncs of 433 and then 145 ms and a resolver of 32 buckets. Nine in ten conflicts were false, and most heartbeats failed. With an exact table from that fault on, the seed passed.

@@ -17,8 +17,10 @@ A watch that was set again saves only creates and deletes, so a herd writes noth
 minutes, where they were kept for 3 T and 83 s, and as much may be repeated to it.
 
 **What is left.** A client with a persistent watch that only pings sends the same bytes whether its events arrive or not, for any length of time. To keep them all has no bound, and to end its session would end
-every idle one. So the last 4 kB of them are kept until a reply follows (`LastEvents`), and are sent again at each reconnect. When they overflow, each path keeps its last event of each type.
+every idle one. So the last 4 kB of them are kept until a reply follows (`LastEvents`), or until a link of 1 kB a second would have carried all that was ahead of them, and four minutes more. When they overflow, each path keeps its last event of each type.
 Older ones are taken as received after four minutes. `EventRetentionTest.manyPersistentEventsOutlastAnyTimeOnASlowLink` is expected to fail.
+
+At first [they were kept without a limit of time](bug-old-events-came-again-at-every-reconnect.md).
 
 **The tests.** `EventRetentionTest`, from `oneShotEventsOutlastAnyTimeOnASlowLink` to `aClientThatHasMissedAReplyForTooLongIsToldThatItHasExpired`.
 

@@ -158,12 +158,13 @@ class EventRetentionTest {
     rig.runFor(ofSeconds(1));
   }
 
-  /** As on a link that loses all but the answers to pings. Nothing tells it from an idle client. */
+  /** A client hangs up if it hears nothing, so an event can be that late only behind much else. */
   @ParameterizedTest
   @CsvSource({"0, 1", "9, 1", "0, 2"})
-  void persistentEventsOutlastAnyTimeOnASlowLink(int others, int slowLinks) {
+  void persistentEventsOutlastWhatIsAheadOfThemOnASlowLink(int others, int slowLinks) {
     crowd(others, addWatch("/a", false));
     watcher.must(addWatch("/a", false));
+    readMuch();
     for (int link = 0; link < slowLinks; link++) {
       watcher.stopReading();
       if (link == 0) {
@@ -171,7 +172,7 @@ class EventRetentionTest {
       } else {
         watcher.send(watcher.setPersistentWatches(List.of("/a"), NONE));
       }
-      rig.runFor(ofSeconds(400));
+      rig.runFor(ofSeconds(link == 0 ? 400 : 230));
       watcher.cut();
       assertThat(watcher.connect(2)).isTrue();
     }
@@ -182,9 +183,17 @@ class EventRetentionTest {
         .containsExactly("DATA_CHANGED /a", "DATA_CHANGED /a", "DELETED /a");
   }
 
+  /** The server cannot tell that this has not taken five minutes. */
+  private void readMuch() {
+    writer.must(set("/b", "v".repeat(300_000)));
+    watcher.must(get("/b", false));
+    watcher.frames.clear();
+  }
+
   @Test
   void aBusyPathDoesNotCrowdOutTheLastEventsOfOthers() {
     watcher.must(addWatch("/", true));
+    readMuch();
     watcher.stopReading();
     writer.must(delete("/b"), create("/b", PERSISTENT));
     writer.must(times(1000, _ -> set("/a", "v")));
@@ -218,6 +227,40 @@ class EventRetentionTest {
     moveWith(watcher.setPersistentWatches(NONE, List.of("/")));
 
     assertThat(watcher.events()).hasSize(500);
+  }
+
+  /** Four minutes of these events are a little more than their server keeps. */
+  @Test
+  void busyListenersAreKeptAsMuchAsThereIsRoomFor() {
+    assertBusyListenersLoseNothingAfter(ofSeconds(140));
+  }
+
+  @Test
+  @ExpectedToFail("A server's sessions together keep only so many events in the store")
+  void busyListenersAreKeptMinutesOfEventsHoweverMany() {
+    assertBusyListenersLoseNothingAfter(ofSeconds(230));
+  }
+
+  private void assertBusyListenersLoseNothingAfter(Duration lag) {
+    String path = "/a/" + "x".repeat(700);
+    writer.must(create(path, PERSISTENT));
+    List<Client> listeners = IntStream.range(0, 32).mapToObj(_ -> rig.connect(1)).toList();
+    listeners.forEach(listener -> listener.must(addWatch("/a", true)));
+    for (long left = 300; left > 0; left--) {
+      if (left == lag.toSeconds()) {
+        listeners.forEach(Client::stopReading);
+      }
+      writer.must(set(path, "v"));
+      rig.runFor(ofSeconds(1));
+    }
+
+    listeners.forEach(Client::cut);
+    listeners.forEach(listener -> listener.connect(2));
+    for (Client listener : listeners) {
+      listener.must(listener.setPersistentWatches(NONE, List.of("/a")), exists("/", false));
+      var events = listener.frames.stream().filter(Client.Frame::isEvent);
+      assertThat(events.map(Client.Frame::zxid).distinct().count()).isEqualTo(300);
+    }
   }
 
   /** A round takes up to 20 s, and what was sent in the last two stays in any case. */

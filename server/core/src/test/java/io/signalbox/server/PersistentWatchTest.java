@@ -205,19 +205,34 @@ class PersistentWatchTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 20})
-  void anIdleClientIsToldAgainOnlyTheLastOfWhatItHadLongAgo(int others) {
+  void anIdleClientIsNotToldAgainWhatItHadLongAgo(int others) {
     crowd(others, "/a");
     watcher.must(addWatch("/a", true));
-    writer.must(Client.times(1000, _ -> set("/a/b", "old")));
+    writer.must(set("/a/b", "old"));
     rig.runFor(ofSeconds(285));
     watcher.cut();
-    watcher.frames.clear();
     writer.must(delete("/a/b"));
 
     watcher.connect(2);
     watcher.must(watcher.setPersistentWatches(List.of(), List.of("/a")), exists("/", false));
 
-    assertThat(watcher.events()).hasSizeLessThan(210).endsWith("DATA_CHANGED /a/b", "DELETED /a/b");
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a/b", "DELETED /a/b");
+  }
+
+  @Test
+  void aListenerThatGetsAnEventNowAndThenIsToldAgainOnlyThoseOfTheLastMinutes() {
+    watcher.must(addWatch("/a", true));
+    for (int minute = 0; minute < 7; minute++) {
+      writer.must(set("/a/b", "v"));
+      rig.runFor(ofSeconds(60));
+    }
+    watcher.cut();
+    watcher.frames.clear();
+
+    watcher.connect(2);
+    watcher.must(watcher.setPersistentWatches(List.of(), List.of("/a")), exists("/", false));
+
+    assertThat(watcher.events()).hasSize(4);
   }
 
   /**

@@ -54,6 +54,7 @@ public final class WatchBudget {
   private final Map<Long, Remnant> remnants = new ConcurrentHashMap<>();
   private final AtomicLong remnantBytes = new AtomicLong();
   private final AtomicLong keptEventBytes = new AtomicLong();
+  private final AtomicLong eventKeepers = new AtomicLong();
   private final Counter refused;
 
   /** A small share that a session's connection of this epoch has left in the store. */
@@ -139,11 +140,15 @@ public final class WatchBudget {
       return alarm.wasRaisedLately();
     }
 
-    /** Notes how much of such events it keeps, and tells whether all sessions' are too much. */
+    /**
+     * Notes how much of such events it keeps, and tells whether that is too much: all sessions'
+     * are, and it has more than an equal part.
+     */
     public boolean keepEvents(long frameBytes) {
       long all = keptEventBytes.addAndGet(frameBytes - eventBytes);
+      long keepers = eventKeepers.addAndGet(Long.signum(frameBytes) - Long.signum(eventBytes));
       eventBytes = frameBytes;
-      return all > MAX_KEPT_EVENT_BYTES;
+      return all > MAX_KEPT_EVENT_BYTES && frameBytes * keepers > MAX_KEPT_EVENT_BYTES;
     }
 
     public void set(long watches, long pathChars) {

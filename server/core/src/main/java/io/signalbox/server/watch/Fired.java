@@ -1,5 +1,6 @@
 package io.signalbox.server.watch;
 
+import io.signalbox.protocol.Reply;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.Watch;
 
@@ -15,6 +16,7 @@ final class Fired {
   private long lastRestoredZxid;
   private long lastPersistentZxid;
   private long persistentBytes;
+  private long replyBytes;
   private boolean hasReplayed;
   private boolean isListMissing;
   private int leftOver;
@@ -51,6 +53,15 @@ final class Fired {
     if (isSent) {
       lastEvents.add(change);
     }
+  }
+
+  void noteReply(Reply reply) {
+    replyBytes += EVENT_BYTES + reply.body().length;
+  }
+
+  /** About how much has been sent that could hold up a later event. */
+  long sentBytes() {
+    return replyBytes + persistentBytes;
   }
 
   LastEvents lastEvents() {

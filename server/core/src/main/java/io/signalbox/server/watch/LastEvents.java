@@ -11,8 +11,9 @@ import java.util.Set;
 
 /**
  * The last events that a session's persistent watches were sent. A client that only listens never
- * shows that it has had them, so they outlast its log. When they grow too many, each path keeps its
- * last event of each type, which is enough to show what has become of it.
+ * shows that it has had them, so they outlast its log for as long as they could be on their way.
+ * When they grow too many, each path keeps its last event of each type, which is enough to show
+ * what has become of it.
  */
 final class LastEvents {
   /** About a hundred events. Thousands of listeners may each have a copy of the same ones. */
@@ -22,13 +23,16 @@ final class LastEvents {
 
   private record Kind(EventType type, String path) {}
 
-  private List<Change> events = new ArrayList<>(0);
+  /** The time is {@link Long#MAX_VALUE} until the next round. */
+  private record Sent(Change event, long arrivedByNanos) {}
+
+  private List<Sent> events = new ArrayList<>(0);
   private int bytes;
 
   void add(Change sent) {
     // The client has been let see it, so a long ACL is not worth its room.
     Change event = sent.acl().length > LongAcls.MAX_INLINE_BYTES ? sent.withAcl(Acls.OPEN) : sent;
-    events.add(event);
+    events.add(new Sent(event, Long.MAX_VALUE));
     bytes += sizeOf(event);
     if (bytes > MAX_BYTES) {
       thinOut();
@@ -37,23 +41,34 @@ final class LastEvents {
 
   /** Leaves some room, so that this is not done for each event. */
   private void thinOut() {
-    List<Change> kept = new ArrayList<>();
+    List<Sent> kept = new ArrayList<>();
     Set<Kind> kinds = new HashSet<>();
     bytes = 0;
-    for (Change event : events.reversed()) {
+    for (Sent sent : events.reversed()) {
+      Change event = sent.event;
       if (bytes < MAX_BYTES * 3 / 4 && kinds.add(new Kind(event.type(), event.path()))) {
-        kept.add(event);
+        kept.add(sent);
         bytes += sizeOf(event);
       }
     }
     events = new ArrayList<>(kept.reversed());
   }
 
+  /** All that have been sent so far will have come by then. */
+  void expectArrivalBy(long nanos) {
+    events.replaceAll(it -> it.arrivedByNanos > nanos ? new Sent(it.event, nanos) : it);
+  }
+
+  /** Tells whether there were any. */
+  boolean dropArrived(long nowNanos) {
+    return events.removeIf(it -> it.arrivedByNanos <= nowNanos);
+  }
+
   /** Those after a reply. A client that lacks the earlier ones is known by its zxid. */
   List<Change> after(long answeredZxid) {
-    events.removeIf(event -> event.zxid() <= answeredZxid);
-    bytes = events.stream().mapToInt(LastEvents::sizeOf).sum();
-    return List.copyOf(events);
+    events.removeIf(it -> it.event.zxid() <= answeredZxid);
+    bytes = events.stream().mapToInt(it -> sizeOf(it.event)).sum();
+    return events.stream().map(Sent::event).toList();
   }
 
   private static int sizeOf(Change event) {

@@ -192,10 +192,8 @@ public final class SessionWatches implements HeldWatches {
   }
 
   private LocalSubscription add(Watch watch) {
-    LocalSubscription local = new LocalSubscription();
-    byWatch.put(watch, local);
     pathChars += watch.path().length();
-    return local;
+    return byWatch.compute(watch, (_, _) -> new LocalSubscription());
   }
 
   /** Why they cannot all be subscribed to, or OK. One that is new counts each time it is named. */
@@ -274,6 +272,7 @@ public final class SessionWatches implements HeldWatches {
     // An earlier reply may have had the same zxid.
     long provenAt = Math.max(zxid, knownZxid() + 1);
     answeredZxid = zxid;
+    fired.noteReply(reply);
     progress++;
     if (reply.isOk() && request instanceof Request.CheckWatches check) {
       return check(check, provenAt) ? reply : Reply.refusal(ErrorCode.NO_WATCHER);
