@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lost rack on three servers and three nodes of the built-in store, whose disks are slow. */
 class LostRackTest {
@@ -57,7 +56,6 @@ class LostRackTest {
   }
 
   @Test
-  @ExpectedToFail("Its steps overflow the resolver's table, and abort each other")
   void aSessionWithManyEphemeralsGoesInTimeOnASmallHeap() {
     int nodes = 25_000;
     start(StoreTuning.forHeap(64 << 20));

@@ -13,20 +13,23 @@ import java.util.List;
  * uses one, and its verdicts go into the log, so it needs no checkpoint: a new leader calls every
  * read version from before its last entry too old.
  *
- * <p>Its table is one array. Each bucket of eight longs holds the latest eight writes whose hashes
- * fall in it, newest first, each as a round and a few more bits of the hash. A write that was
- * pushed out is no newer than the oldest that remains.
+ * <p>Its table is one array. Each bucket holds the latest writes whose hashes fall in it, newest
+ * first, each as a round and a few more bits of the hash. A write that was pushed out is no newer
+ * than the oldest that remains.
  *
- * <p>The largest table has buckets of sixteen. A lost rack makes half a million writes at once,
- * which would overflow buckets of eight under one in thirty of its own transactions.
+ * <p>A lost rack makes half a million writes at once, and any bucket that they overflow aborts its
+ * later transactions. The largest table takes them in buckets of sixteen. A smaller one has wider
+ * buckets, which are slower to search but fill so evenly that half of its room can be used.
  */
 final class Resolver {
-  private static final int BUCKET_LONGS = 8;
+  private static final int LINE_LONGS = 8;
+  private static final int USUAL_BUCKET_LONGS = 16;
+  private static final int MAX_BUCKET_LONGS = 64;
   private static final int TAG_BITS = 18;
   private static final long TAG_MASK = (1L << TAG_BITS) - 1;
 
   /** A large array begins a page with a header of two longs, so each bucket begins a cache line. */
-  private static final int FIRST_BUCKET = BUCKET_LONGS - 2;
+  private static final int FIRST_BUCKET = LINE_LONGS - 2;
 
   /** Changes only the tag, so that a group's sweeps lie in the same cache line as its writes. */
   private static final long SWEEP_MARK = 1;
@@ -36,8 +39,11 @@ final class Resolver {
 
   private final long[] table;
 
-  /** For each write in the table, its footprint's fine byte. Zero is equal to any. */
-  private final byte[] fineBytes;
+  /**
+   * For each write in the table, the top byte of its hash, which a small table does not index by.
+   * Below that is its footprint's fine byte, of which zero is equal to any.
+   */
+  private final char[] extraBits;
 
   private final int bucketLongs;
   private final int bucketMask;
@@ -54,10 +60,15 @@ final class Resolver {
    * @param oldestKnownRound it will be shown every write after this round
    */
   Resolver(int buckets, long oldestKnownRound) {
-    this.bucketLongs = buckets < StoreTuning.MAX_CONFLICT_BUCKETS ? BUCKET_LONGS : 2 * BUCKET_LONGS;
-    this.table = new long[FIRST_BUCKET + buckets * bucketLongs];
-    this.fineBytes = new byte[table.length];
-    this.bucketMask = buckets - 1;
+    // A test's table is meant to overflow.
+    boolean isTiny = buckets <= StoreTuning.MIN_CONFLICT_BUCKETS;
+    int longs = buckets * (isTiny ? LINE_LONGS : USUAL_BUCKET_LONGS);
+    int widening = StoreTuning.MAX_CONFLICT_BUCKETS / buckets;
+    this.bucketLongs =
+        isTiny ? LINE_LONGS : Math.min(MAX_BUCKET_LONGS, USUAL_BUCKET_LONGS * widening);
+    this.table = new long[FIRST_BUCKET + longs];
+    this.extraBits = new char[table.length];
+    this.bucketMask = longs / bucketLongs - 1;
     this.oldestKnownRound = oldestKnownRound;
     this.counts = new RecentCounts(Math.max(1 << 12, 2 * buckets));
   }
@@ -85,7 +96,7 @@ final class Resolver {
     for (int count = 0; count < MAX_PREFETCHED_BUCKETS && headers.next(); ) {
       for (int i = 0; i < headers.footprintCount() && count++ < MAX_PREFETCHED_BUCKETS; i++) {
         int bucket = bucketOf(headers.footprint(i) >>> TransactionHeaders.USE_BITS);
-        sum += table[bucket] + fineBytes[bucket];
+        sum += table[bucket] + extraBits[bucket];
       }
     }
     sink = sum;
@@ -166,12 +177,13 @@ final class Resolver {
 
   private boolean mayBeWrittenAfter(long hash, byte fine, long readRound) {
     int bucket = bucketOf(hash);
+    char extra = extraBitsOf(hash, fine);
     for (int slot = bucket; slot < bucket + bucketLongs; slot++) {
       if (table[slot] >>> TAG_BITS <= readRound) {
         return false;
       }
       if (hasTag(table[slot], hash)
-          && (fine == 0 || fineBytes[slot] == 0 || fineBytes[slot] == fine)) {
+          && (covers(extra, extraBits[slot]) || covers(extraBits[slot], extra))) {
         return true;
       }
     }
@@ -182,18 +194,29 @@ final class Resolver {
   private void remember(long hash, byte fine, long round) {
     int bucket = bucketOf(hash);
     long moved = (round << TAG_BITS) | (hash & TAG_MASK);
-    byte movedFine = fine;
+    char extra = extraBitsOf(hash, fine);
+    char movedExtra = extra;
     for (int slot = bucket; slot < bucket + bucketLongs; slot++) {
       long displaced = table[slot];
-      byte displacedFine = fineBytes[slot];
+      char displacedExtra = extraBits[slot];
       table[slot] = moved;
-      fineBytes[slot] = movedFine;
-      if (hasTag(displaced, hash) && (fine == 0 || displacedFine == fine)) {
+      extraBits[slot] = movedExtra;
+      if (hasTag(displaced, hash) && covers(extra, displacedExtra)) {
         return;
       }
       moved = displaced;
-      movedFine = displacedFine;
+      movedExtra = displacedExtra;
     }
+  }
+
+  private static char extraBitsOf(long hash, byte fine) {
+    return (char)
+        (hash >>> (TransactionHeaders.HASH_BITS - Byte.SIZE) << Byte.SIZE | (fine & 0xff));
+  }
+
+  /** Whether any key that has the other's extra bits has the one's. */
+  private static boolean covers(char one, char other) {
+    return one == other || one == (other & 0xff00);
   }
 
   private static boolean hasTag(long write, long hash) {

@@ -4,7 +4,8 @@ package io.signalbox.store.protocol;
  * The sizes that a store node works to. Nodes may differ in them.
  *
  * @param partitions how many a store has for good, if this node founds it
- * @param conflictBuckets the size of the resolver's table, in buckets; a power of two
+ * @param conflictBuckets the size of the resolver's table, in buckets of the usual width; a power
+ *     of two
  * @param segmentBytes when a write-ahead log starts a new file. Logs are trimmed by whole files.
  * @param checkpointBytes the least log between checkpoints; more, if the data is larger than this
  * @param keptLogBytes how much log is kept for a peer that is behind, which must then copy instead
@@ -26,6 +27,9 @@ public record StoreTuning(
   /** A header holds only enough of each hash to tell this many apart. */
   public static final int MAX_CONFLICT_BUCKETS = 1 << 18;
 
+  /** Only a test has so few, or fewer. */
+  public static final int MIN_CONFLICT_BUCKETS = 1 << 12;
+
   /** The order log is all in memory, so it gets this much less room than the sections on disk. */
   private static final int LOG_BYTES_PER_ORDER_BYTE = 16;
 
@@ -41,7 +45,7 @@ public record StoreTuning(
   public static StoreTuning forHeap(long heapBytes) {
     return new StoreTuning(
         96,
-        Math.clamp(Long.highestOneBit(heapBytes >> 12), 1 << 12, MAX_CONFLICT_BUCKETS),
+        Math.clamp(Long.highestOneBit(heapBytes >> 12), MIN_CONFLICT_BUCKETS, MAX_CONFLICT_BUCKETS),
         64L << 20,
         Math.min(256L << 20, heapBytes / 4),
         Math.min(2L << 30, heapBytes),

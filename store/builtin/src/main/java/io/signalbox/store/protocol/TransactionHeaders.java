@@ -39,7 +39,7 @@ public final class TransactionHeaders {
   public static final int SWEEP = 8;
   public static final int USE_BITS = 4;
 
-  private static final int HASH_BITS = 36;
+  public static final int HASH_BITS = 36;
   private static final int FOOTPRINT_BYTES = (HASH_BITS + USE_BITS) / Byte.SIZE;
   private static final int COUNT_BYTES = 3 * Long.BYTES;
 

@@ -47,11 +47,12 @@ class ResolverTest {
   }
 
   /** All were read before the first commits. With 36 bits of each hash, three would collide. */
-  @Test
-  void theCleanupsOfALostRackDoNotConflictWithEachOther() {
-    Resolver resolver = new Resolver(StoreTuning.forHeap(1L << 30).conflictBuckets(), 0);
+  @ParameterizedTest
+  @CsvSource({"1024, 3000", "512, 1500", "256, 1500"})
+  void theCleanupsOfALostRackDoNotConflictWithEachOther(long heapMegabytes, int sessions) {
+    Resolver resolver = new Resolver(StoreTuning.forHeap(heapMegabytes << 20).conflictBuckets(), 0);
     int conflicts = 0;
-    for (int session = 0; session < 3000; session++) {
+    for (int session = 0; session < sessions; session++) {
       List<Key> keys =
           IntStream.range(160 * session, 160 * (session + 1)).mapToObj(ResolverTest::key).toList();
       List<Mutation> clears = keys.stream().<Mutation>map(Mutation.Clear::new).toList();
@@ -60,6 +61,20 @@ class ResolverTest {
       conflicts += verdict == OrderedBundle.Verdict.COMMITTED ? 0 : 1;
     }
     assertThat(conflicts).isZero();
+  }
+
+  @Test
+  void wideBucketsThatOverflowMissNoWrite() {
+    Resolver resolver = new Resolver(StoreTuning.forHeap(32 << 20).conflictBuckets(), 0);
+    int writes = 200_000;
+    for (int i = 0; i < writes; i++) {
+      var write = Transaction.blind(List.of(new Mutation.Clear(key(i))));
+      resolver.judge(headerOf(write), 101 + i / 100, new ArrayList<>());
+    }
+    for (int i = 0; i < writes; i++) {
+      assertThat(judge(resolver, key(i), key(i), 100 + i / 100, 3000))
+          .isEqualTo(OrderedBundle.Verdict.CONFLICT);
+    }
   }
 
   /** Clients hear of a new format one by one. */
