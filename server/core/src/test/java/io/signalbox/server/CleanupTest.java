@@ -196,6 +196,24 @@ class CleanupTest {
     assertThat(rig.keys(key -> key.startsWith("c/locks"))).isEmpty();
   }
 
+  /** Each delete brings another node into the first step, whose ACL must then be held too. */
+  @Test
+  void norDoNewAclsBesideAStreamOfDeletes() {
+    Client setter = rig.connect(1);
+    dead.must(many(5000, i -> create("/locks/" + (10_000 + i), EPHEMERAL)));
+    dead.cut();
+    rig.store.setSyncTime(ofMillis(20));
+    rig.runFor(TIMEOUT);
+
+    for (int i = 0; rig.now().compareTo(dead.lastSent.plus(PROMISED)) < 0; i++) {
+      setter.send(setAcl("/locks/11900"));
+      rival.send(delete("/locks/" + (10_000 + i)));
+      rig.runFor(ofMillis(20));
+    }
+
+    assertThat(rig.keys(key -> key.startsWith("c/locks")).size()).isZero();
+  }
+
   @Test
   void theHoldOfAServerThatHasDiedLapses() {
     dieHolding(1);

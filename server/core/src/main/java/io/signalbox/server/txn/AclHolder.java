@@ -25,6 +25,10 @@ public final class AclHolder {
     return paths.containsAll(wanted);
   }
 
+  boolean holdsNothing() {
+    return paths.isEmpty();
+  }
+
   /** Holds these in place of any others, unless the commit fails, and then goes on. */
   void hold(Collection<String> wanted, Runnable then) {
     TransactionBuilder builder = releasing();

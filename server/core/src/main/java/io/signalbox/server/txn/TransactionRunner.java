@@ -296,7 +296,10 @@ public final class TransactionRunner {
       } else if (group.transaction() == null) {
         split(group);
       } else if (!aclHolder.holds(group.txn().aclsToHold())) {
-        group.works().forEach(UnitOfWork::putOff);
+        // Work that needs other paths at each run is being disturbed, and must count that.
+        if (aclHolder.holdsNothing()) {
+          group.works().forEach(UnitOfWork::putOff);
+        }
         aclHolder.hold(group.txn().aclsToHold(), this::retry);
       } else if (key == null && group.works().size() == 1) {
         group.works().getFirst().whenDue(() -> send(group, null));
