@@ -299,3 +299,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [An import refused the sound files of a ZooKeeper with another character set](bug-import-refused-another-character-set.md)
 - [Old events came again at every reconnect](bug-old-events-came-again-at-every-reconnect.md)
 - [A stall after a slow handshake ended a list of watches](bug-a-stall-after-a-slow-handshake-ended-a-list.md)
+- [Sessions that keep ending starve the writes to their nodes' parent](bug-ending-sessions-starve-a-parents-writes.md)

@@ -19,3 +19,5 @@ Servers of 0.2 ignore holds, so the first fix applies until the upgrade is confi
 and `aStreamOfNewAclsAbortsACleanupOnlyAFewTimesHoweverManyStepsItTakes`.
 
 **Attempts to break it.** One new ACL that aborted two parallel steps of a large cleanup counted as two, so the second could be missed already. Each now counts once (`AclRacesTest`).
+The holds brought a new way to keep locks. Beside a stream of `setACL`, each delete of one of a large session's nodes drew another into its first step, which then held its paths anew for ever: 5,000 nodes were there at T + 30 s.
+Only a step's first hold is now free, and the others count as attempts (`CleanupTest.norDoNewAclsBesideAStreamOfDeletes`). Holds that overlap can also [starve a parent's `setACL`](bug-ending-sessions-starve-a-parents-writes.md), which is open.

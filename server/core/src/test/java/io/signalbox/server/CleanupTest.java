@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** <i>Prompt-cleanup</i> holds whatever the dead leave behind, and whatever the living do. */
 class CleanupTest {
@@ -232,6 +233,35 @@ class CleanupTest {
 
     assertThat(rig.now().minus(died)).isBetween(ofSeconds(3), ofSeconds(7));
     assertThat(rig.keys(key -> key.startsWith("h"))).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Cleanups abort it, and do not go to the node's owner")
+  void aStreamOfClosesStarvesNoSetAclOfTheParent() {
+    assertThat(isAnsweredAmongCloses(setAcl("/locks"))).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("Cleanups abort it, and do not go to the node's owner")
+  void norItsSetData() {
+    assertThat(isAnsweredAmongCloses(Client.set("/locks", "v"))).isTrue();
+  }
+
+  /** Whether that takes under three seconds, on disks where a commit takes up to 100 ms. */
+  private boolean isAnsweredAmongCloses(Op write) {
+    int count = 400;
+    List<Client> owners = IntStream.range(0, count).mapToObj(i -> rig.connect(i % 2)).toList();
+    for (int i = 0; i < count; i++) {
+      owners.get(i).must(create("/locks/" + i, EPHEMERAL), get("/locks/" + i, true));
+    }
+    rig.store.setSyncTime(ofMillis(50));
+    int xid = 0;
+    for (int i = 0; i < count; i++) {
+      owners.get(i).send(close());
+      rig.runFor(ofMillis(10));
+      xid = i == count / 4 ? rival.send(write) : xid;
+    }
+    return rival.hasReply(xid);
   }
 
   /** The lock's ACL is opened or closed during the attempt that follows those which are aborted. */
