@@ -28,6 +28,6 @@ By calculation a rack now meets such a conflict once in over a hundred times. No
 
 It makes headers up to a fifth longer, and the leader's table 4 MB larger. A write moves one more cache line. We have not measured that.
 
-**The tests.** `ResolverTest.theCleanupsOfALostRackDoNotConflictWithEachOther` and `footprintsOfBothFormatsConflict`. `CleanupDeadlineTest.aCleanupThatMeetsAConflictGoesInTime` shows that two commits of a second do fit.
+**The tests.** `ResolverTest.theCleanupsOfALostRackDoNotConflictWithEachOther` and `footprintsOfBothFormatsConflict`. `CleanupDeadlineTest.aCleanupThatMeetsAConflictGoesInTime` shows that two commits of a second do fit, and `evenOnTheSlowestDisks` is expected to fail.
 
 **Attempts to break it.** By reading, the fine byte hides no true conflict: a write replaces an earlier one only if it is equal to all that the earlier one was, and only the leader judges, so versions cannot disagree.

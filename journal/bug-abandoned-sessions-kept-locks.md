@@ -23,4 +23,7 @@ To put first the locks that somebody waits on would not do, since a stranger can
 
 It costs four bytes a session, in the format 0.3, and one more read for each owner that expires. Until that format is confirmed, only the paths count.
 
-**The tests.** `CleanupDeadlineTest.aLockDoesNotWaitForAbandonedSessions`, `evenIfEachOfThemOwnsANode` and `evenIfAStrangerPutsThoseBesideTheLocks`.
+**Not traced.** In five more runs of the first flood, with five nodes on two to four busy cores, 119 locks of 120 went by T + 3 s. One went at T + 6.8 s, behind 296,000 empty sessions, and no node logged anything.
+In an earlier run on four cores a server stopped accepting connections during the flood. Its log was lost, and that has not happened again.
+
+**The tests.** `CleanupDeadlineTest.aLockDoesNotWaitForAbandonedSessions`, `evenIfEachOfThemOwnsANode` and `evenIfAStrangerPutsThoseBesideTheLocks`. `evenIfThatStrangerIsOnTheHoldersHost` is expected to fail.

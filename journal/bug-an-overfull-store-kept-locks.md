@@ -21,4 +21,6 @@ To take them anyway would let whoever may create double the store's data. A high
 **Cost.** Three new forms, all of the format 0.3. Until that is confirmed, only the first fix applies. Each catch-up reads one more key, and after a store has been that full it reads the shared feed of that time.
 To delete a node that has had children, or to replace its ACL, takes one more trip to the store if that ACL has over 128 bytes. If every node of such a store is deleted at once, its data can reach two thirds of the heap.
 
+**Attempts to break it.** Twelve random runs of 350 steps mixed frugal and ordinary deletes with new ACLs, parents that were deleted and made again, and trimming. A connected watcher and one that kept being away each got exactly the events that the ACLs allowed, and no stored ACL was left over.
+
 **Tests.** `OverfullStoreTest`, above all `aDeadClientsLockGoesUnderTheLongestAcl`, `everyDeleteIsTakenAndLeavesLessThanItFrees` and `aLentAclStillJudgesAWatcherThatWasAway`.

@@ -13,7 +13,9 @@ The lock now goes 1.6 to 3.4 s after its timeout.
 To count a failed tick's time in full would have been simpler, but would let short outages of a part of the store add up.
 
 **Attempts to break it.** Sixty clients with timeouts of 4 s lost no session in 200 s, with 33%, 45% or 60% of the commits refused, in four seeds each.
+With 48% of unknown outcome, 21 of 1,200 such sessions did expire, in 3 seeds of 20. None did at 33%, nor in three seeds with the hurrying switched off. **That is open.** A heartbeat's attempts follow one another, so a dozen can fail in a row while hurried ticks keep the clock going.
+To send a failed heartbeat again after 20 ms, and not at the next tick, left 1 of the 21. To call 42% an outage left 6. Both only make it rarer. To hurry heartbeats too should end it, but a connection may have only one under way, and to abort the others aborts whole batches.
 
 **The cost.** Up to nine more attempts for each tick that fails.
 
-**The test.** `ExpiryClockTest.aStoreThatFailsAThirdOfItsCommitsIsNotOut`.
+**The tests.** `ExpiryClockTest.aStoreThatFailsAThirdOfItsCommitsIsNotOut`. `norIsOneThatFailsAThirdOfItsReads` and `theLivingOutlastAStoreThatFailsAlmostHalfOfItsCommits` are expected to fail.

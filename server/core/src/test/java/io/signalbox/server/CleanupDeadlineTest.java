@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Locks go in time on slow disks, whatever else is to be cleared up. And the rest goes too. */
 class CleanupDeadlineTest {
@@ -129,13 +130,28 @@ class CleanupDeadlineTest {
   /** The promise holds for commits of up to a second, even if a cleanup needs two. */
   @Test
   void aCleanupThatMeetsAConflictGoesInTime() {
+    assertThatALockGoesInTimeAfterAConflict(ofMillis(500));
+  }
+
+  /** With syncs of 500 ms, a commit of the built-in store takes this long during a lost rack. */
+  @Test
+  @ExpectedToFail("Two commits of 1.7 s do not fit in what is left after the slack")
+  void evenOnTheSlowestDisks() {
+    // One seed in three is just in time.
+    for (int seed = 0; seed < 20; seed++) {
+      rig = new Rig(seed, servers);
+      assertThatALockGoesInTimeAfterAConflict(ofMillis(850));
+    }
+  }
+
+  private void assertThatALockGoesInTimeAfterAConflict(Duration sync) {
     List<Client> holders = owners("/locks", 1, 1);
-    rig.store.setSyncTime(ofMillis(500));
+    rig.store.setSyncTime(sync);
     Duration died = die(holders);
     ModelStore.Hold cleanup = rig.store.holdNext(Rig.touching("/locks"));
     rig.await(cleanup::hasCaught);
     // The two syncs that a held commit skips.
-    rig.runFor(ofMillis(1000));
+    rig.runFor(sync.multipliedBy(2));
 
     double conflicts = rig.count("commit.conflicts");
     rig.store.setProbability(ModelStore.Fault.FALSE_CONFLICT, 1);
@@ -211,9 +227,20 @@ class CleanupDeadlineTest {
   /** With this budget only a few hundred go in each commit, so the rest wait for that too. */
   @Test
   void evenIfAStrangerPutsThoseBesideTheLocks() {
+    assertThatLocksGoInTimeBesideAFloodFrom("stranger");
+  }
+
+  @Test
+  @ExpectedToFail(
+      "Nothing tells them from the holders, so all go in the order in which they are due")
+  void evenIfThatStrangerIsOnTheHoldersHost() {
+    assertThatLocksGoInTimeBesideAFloodFrom(host);
+  }
+
+  private void assertThatLocksGoInTimeBesideAFloodFrom(String floodsHost) {
     rig = new Rig(1, 1, Rig.tuned(4 << 20, ServerTuning.DEFAULTS.feedRetention()));
     List<Client> holders = owners("/locks", 16, 1);
-    host = "stranger";
+    host = floodsHost;
     List<Client> abandoned = connect(3000);
     abandoned.forEach(
         client -> client.send(create("/locks/x" + client.session, new byte[10_000], EPHEMERAL)));

@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sessions age while the store is slow, and do not while any part that they need is out. */
 class ExpiryClockTest {
@@ -85,6 +86,45 @@ class ExpiryClockTest {
     assertThat(rig.keys(key -> key.startsWith("n/lock"))).isEmpty();
     rig.store.setProbability(fault, 0);
     assertThat(living).allMatch(client -> client.connect(0));
+  }
+
+  /** Every other seed is in time by chance. */
+  @Test
+  @ExpectedToFail("A tick makes two reads, so over half of them fail, as in an outage")
+  void norIsOneThatFailsAThirdOfItsReads() {
+    for (int seed = 0; seed < 30; seed++) {
+      Rig rig = new Rig(seed, 1);
+      Client owner = new Client(rig, 40_000);
+      owner.connect(0);
+      owner.must(create("/lock", EPHEMERAL));
+      owner.cut();
+
+      rig.store.setProbability(ModelStore.Fault.FAILED_READ, 1 / 3.0);
+      rig.runFor(ofSeconds(45));
+
+      assertThat(rig.keys(key -> key.startsWith("n/lock"))).isEmpty();
+    }
+  }
+
+  /** One seed in seven loses a session. */
+  @Test
+  @ExpectedToFail("Ticks that fail are hurried, but heartbeats that fail are not")
+  void theLivingOutlastAStoreThatFailsAlmostHalfOfItsCommits() {
+    for (int seed = 0; seed < 150; seed++) {
+      Rig rig = new Rig(seed, 1);
+      List<Client> living = IntStream.range(0, 60).mapToObj(_ -> new Client(rig, 4000)).toList();
+      for (Client client : living) {
+        client.connect(0);
+        rig.runFor(ofMillis(22));
+      }
+
+      rig.store.setProbability(ModelStore.Fault.UNKNOWN_AND_LOST, 0.48);
+      for (int tenth = 0; tenth < 2000; tenth++) {
+        rig.runFor(ofMillis(100));
+        living.stream().filter(it -> !it.isConnected()).forEach(it -> it.beginToConnect(0));
+        assertThat(rig.count("sessions.expired")).isZero();
+      }
+    }
   }
 
   @Test
