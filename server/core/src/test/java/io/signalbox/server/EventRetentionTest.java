@@ -183,6 +183,22 @@ class EventRetentionTest {
         .containsExactly("DATA_CHANGED /a", "DATA_CHANGED /a", "DELETED /a");
   }
 
+  /** Those are 200 kB, which take a link of 1 kB a second over three minutes. */
+  @Test
+  void soTheyDoIfThatIsTheEventsOfOneShotWatches() {
+    String prefix = "/b/" + "x".repeat(2000);
+    watcher.must(addWatch("/a", false));
+    watcher.outcomes(times(100, i -> exists(prefix + i, true)));
+    watcher.stopReading();
+    writer.must(times(100, i -> create(prefix + i, PERSISTENT)));
+    writer.must(set("/a", "v"));
+    rig.runFor(ofSeconds(330));
+
+    moveWith(watcher.setPersistentWatches(List.of("/a"), NONE));
+
+    assertThat(watcher.events()).contains("DATA_CHANGED /a");
+  }
+
   /** The server cannot tell that this has not taken five minutes. */
   private void readMuch() {
     writer.must(set("/b", "v".repeat(300_000)));

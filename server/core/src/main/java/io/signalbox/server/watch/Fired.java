@@ -16,7 +16,7 @@ final class Fired {
   private long lastRestoredZxid;
   private long lastPersistentZxid;
   private long persistentBytes;
-  private long replyBytes;
+  private long otherBytes;
   private boolean hasReplayed;
   private boolean isListMissing;
   private int leftOver;
@@ -56,12 +56,16 @@ final class Fired {
   }
 
   void noteReply(Reply reply) {
-    replyBytes += EVENT_BYTES + reply.body().length;
+    otherBytes += EVENT_BYTES + reply.body().length;
+  }
+
+  void noteOneShot(Change change) {
+    otherBytes += EVENT_BYTES + change.path().length();
   }
 
   /** About how much has been sent that could hold up a later event. */
   long sentBytes() {
-    return replyBytes + persistentBytes;
+    return otherBytes + persistentBytes;
   }
 
   LastEvents lastEvents() {

@@ -487,6 +487,7 @@ public final class SessionWatches implements HeldWatches {
     } else {
       if (local.state != State.IDLE && isSent) {
         local.noteSent(change);
+        fired.noteOneShot(change);
       }
       local.withheld = !isSent && (local.withheld || local.state != State.IDLE);
       setState(local, State.IDLE);
