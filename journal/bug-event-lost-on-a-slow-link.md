@@ -18,10 +18,11 @@ minutes, where they were kept for 3 T and 83 s, and as much may be repeated to i
 
 **What is left.** A client with a persistent watch that only pings sends the same bytes whether its events arrive or not, for any length of time. To keep them all has no bound, and to end its session would end
 every idle one. So the last 4 kB of them are kept until a reply follows (`LastEvents`), or until a link of 1 kB a second would have carried all that was ahead of them, and four minutes more. When they overflow, each path keeps its last event of each type.
-Older ones are taken as received after four minutes. `EventRetentionTest.manyPersistentEventsOutlastAnyTimeOnASlowLink` is expected to fail.
+Older ones are taken as received after four minutes. `EventRetentionTest.manyPersistentEventsOutlastAnyTimeOnASlowLink` and `soTheyDoWithNothingAheadOfThem` are expected to fail.
 
 At first [they were kept without a limit of time](bug-old-events-came-again-at-every-reconnect.md).
 
 **The tests.** `EventRetentionTest`, from `oneShotEventsOutlastAnyTimeOnASlowLink` to `aClientThatHasMissedAReplyForTooLongIsToldThatItHasExpired`.
 
 **Attempts to break it.** [The longer retention filled a store](bug-kept-events-filled-the-store.md) under a load that it used to take, and [a session that was given up was told too soon](bug-live-listeners-were-told-expired.md).
+The count of what was ahead at first left out one-shot events, so a persistent event behind 200 kB of those was lost after 330 s (`persistentEventsOutlastTheOneShotEventsAheadOfThem`).

@@ -165,6 +165,18 @@ class EventRetentionTest {
     crowd(others, addWatch("/a", false));
     watcher.must(addWatch("/a", false));
     readMuch();
+    assertNothingIsLostOnSlowLinks(slowLinks, ofSeconds(230));
+  }
+
+  /** As on a link that loses all but the answers to pings. */
+  @Test
+  @ExpectedToFail("Nothing tells this from an idle client, which must not get old events again")
+  void soTheyDoWithNothingAheadOfThem() {
+    watcher.must(addWatch("/a", false));
+    assertNothingIsLostOnSlowLinks(1, ofSeconds(400));
+  }
+
+  private void assertNothingIsLostOnSlowLinks(int slowLinks, Duration laterLag) {
     for (int link = 0; link < slowLinks; link++) {
       watcher.stopReading();
       if (link == 0) {
@@ -172,7 +184,7 @@ class EventRetentionTest {
       } else {
         watcher.send(watcher.setPersistentWatches(List.of("/a"), NONE));
       }
-      rig.runFor(ofSeconds(link == 0 ? 400 : 230));
+      rig.runFor(link == 0 ? ofSeconds(400) : laterLag);
       watcher.cut();
       assertThat(watcher.connect(2)).isTrue();
     }
@@ -185,7 +197,7 @@ class EventRetentionTest {
 
   /** Those are 200 kB, which take a link of 1 kB a second over three minutes. */
   @Test
-  void soTheyDoIfThatIsTheEventsOfOneShotWatches() {
+  void persistentEventsOutlastTheOneShotEventsAheadOfThem() {
     String prefix = "/b/" + "x".repeat(2000);
     watcher.must(addWatch("/a", false));
     watcher.outcomes(times(100, i -> exists(prefix + i, true)));
