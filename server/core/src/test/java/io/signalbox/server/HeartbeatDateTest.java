@@ -10,7 +10,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.fakes.ModelStore;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -257,5 +260,54 @@ class HeartbeatDateTest {
     copy.password = owner.password;
     copy.lastZxid = owner.lastZxid;
     return copy;
+  }
+
+  @Test
+  void renewingAShortLeaseEarlyKeepsNoLockLongerOnSlowDisks() {
+    assertThat(latestCleanupOfShortSessions(_ -> {})).isLessThan(ofSeconds(4));
+  }
+
+  @Test
+  @ExpectedToFail("Taking over a dead server's slices needs commits for which there is no time")
+  void locksGoInTimeOnSlowDisksThoughTheirExpirerDiesAsTheyFallDue() {
+    for (int millis = 1750; millis <= 3250; millis += 250) {
+      Duration overdue = ofMillis(millis);
+      Consumer<Rig> kill =
+          cluster -> {
+            cluster.runFor(overdue);
+            cluster.server(2).kill();
+          };
+      assertThat(latestCleanupOfShortSessions(kill)).isLessThanOrEqualTo(ofSeconds(5));
+    }
+  }
+
+  /** How long after their timeout the locks of clients that died after two requests were gone. */
+  private static Duration latestCleanupOfShortSessions(Consumer<Rig> atTimeout) {
+    Duration timeout = ofSeconds(4);
+    List<Duration> delays = new ArrayList<>();
+    for (int phase = 0; phase < 500; phase += 100) {
+      for (int gap : new int[] {350, 1020}) {
+        Rig cluster = new Rig(1, 3);
+        List<Client> holders = new ArrayList<>();
+        for (int i = 0; i < 24; i++) {
+          Client holder = new Client(cluster, (int) timeout.toMillis());
+          holder.pinging = false;
+          holder.connect(i % 2);
+          holder.must(create("/lock" + i, EPHEMERAL));
+          holders.add(holder);
+        }
+        cluster.store.setSyncTime(ofMillis(500));
+        for (int pause : new int[] {1100 + phase, gap}) {
+          cluster.runFor(ofMillis(pause));
+          holders.forEach(holder -> holder.send(exists("/", false)));
+        }
+        Duration due = cluster.now().plus(timeout);
+        cluster.runFor(timeout);
+        atTimeout.accept(cluster);
+        cluster.await(() -> cluster.keys(key -> key.startsWith("n/lock")).isEmpty());
+        delays.add(cluster.now().minus(due));
+      }
+    }
+    return Collections.max(delays);
   }
 }
