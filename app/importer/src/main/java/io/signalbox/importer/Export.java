@@ -145,6 +145,12 @@ final class Export implements Backup.Sink {
           public boolean serializeZxidDigest(OutputArchive out) {
             return false;
           }
+
+          // This follows the digest, so a reader would take it for one.
+          @Override
+          public boolean serializeLastProcessedZxid(OutputArchive out) {
+            return false;
+          }
         };
     for (Item.Node node : nodes) {
       plant(node, tree);

@@ -8,7 +8,12 @@ import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.transfer.Item;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.ZooKeeperServer;
+import org.apache.zookeeper.server.persistence.FileSnap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,6 +49,22 @@ class ExportedSessionsTest {
   @Test
   void unlessZooKeeperWillRefuseItsPassword() throws IOException {
     assertThat(exported(new Item.Session(ID, true, 4000, new byte[16], 100, true))).contains(ID);
+  }
+
+  @Test
+  void aSnapshotCanBeReadHoweverZooKeepersLibraryWasSetUp() throws IOException {
+    Nodes.builtInPaths().forEach(path -> export.add(Item.Node.builtIn(path)));
+    export.add(new Item.Session(ID, true, 4000, ZooKeeperPasswords.of(ID)));
+    Map<Long, Integer> sessions = new HashMap<>();
+    ZooKeeperServer.setSerializeLastProcessedZxidEnabled(true);
+    try {
+      export.write(100, folder);
+      new FileSnap(folder.toFile()).deserialize(new DataTree(), sessions);
+    } finally {
+      ZooKeeperLibrary.configure();
+    }
+
+    assertThat(sessions).containsOnlyKeys(ID);
   }
 
   private Set<Long> exported(Item.Session session) throws IOException {
