@@ -300,3 +300,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [Old events came again at every reconnect](bug-old-events-came-again-at-every-reconnect.md)
 - [A stall after a slow handshake ended a list of watches](bug-a-stall-after-a-slow-handshake-ended-a-list.md)
 - [Sessions that keep ending starve the writes to their nodes' parent](bug-ending-sessions-starve-a-parents-writes.md)
+- [An export depended on the settings of ZooKeeper's library](bug-an-export-depended-on-the-librarys-settings.md)

@@ -10,3 +10,6 @@ A server that lost the store during its drain also hung up on everybody, and the
 **Fix.** The shedder's deadline does nothing once a drain has begun, which has its own. A server that has lost the store must still let its clients go, so its drain now ends with the warning that requests were left unanswered.
 
 **Tests.** `SheddingTest.aDrainAnswersTheWritesOfAConnectionThatWasBeingShed`; `DrainTest.aServerThatLosesTheStoreAndHangsUpDoesNotSayThatAllWasAnswered`.
+
+**What is left.** On real processes, one connection of 28 was then still cut off with writes that took effect. Its client saw that 13 ms after the signal was sent, so the shedder's second probably ran out before the server had heard of it.
+Only a shedder that never cuts off a write would end that. We have not tried one.

@@ -23,3 +23,6 @@ The heartbeat that it then drew came too late to release it, and the next ping's
 That costs a busy session up to three heartbeats a second at T = 4 s, and nothing more from T = 6 s on. With commits of over 1.5 s such a session loses its connection now and then, as it did before.
 
 **Tests.** `AbsenceTest.aServerThatStallsTwiceLeavesItsClientTimeToMove`; `TimeToMoveTest`.
+
+A short lease's early renewal was at first dated from when it was sent, which kept dead clients' locks up to 0.7 s longer. It now counts from its frame, which leaves 0.3 s of that
+(`HeartbeatDateTest.renewingAShortLeaseEarlyKeepsNoLockLongerOnSlowDisks`).

@@ -30,3 +30,5 @@ And a starting process runs three imaginary order logs through an election and s
 A machine that has no processor to spare can still take longer than half a second.
 
 **Attempts to break it.** The tables that a node keeps between its terms held, by reading: what stays in them is from no later than any read version that the new term accepts.
+
+**Still open.** Two later runs of the independent check, with six nodes and their clients on four cores, had pauses of 0.81 and 0.87 s after the leader's kill. They have not been traced.

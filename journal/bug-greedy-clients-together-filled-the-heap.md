@@ -35,3 +35,7 @@ Only a bound on the bytes served in a second would end that. The wait depends on
 
 **Tests.** `NettyNetworkTest.aFloodOfNewSocketsIsNotAheadOfALaterTask` and `aLongBodyIsNotCopiedInTheHeap`, `BoundedWorkTest.aSmallRequestWaitsForTheDecodingOfOnlyAFewHugeOnes` and `hugeRequestsThatWaitDoNotCutAModestPipelineShort`,
 `WatchListTest.aPingDoesNotEndAListThatWaitsForItsTurnToBeDecoded`, and `FrameReaderTest`. `GreedyClientsTest` runs each kind, and `bin/nightly` the whole.
+
+**Later runs,** with three store nodes and three servers on four cores, had waits of 6.9, 3.7 and 3.8 s. In the last two, 61 and 41 listers of the huge directory lost their connections. The second of those runs told lost listings from wrong ones, and none was wrong.
+They went all at once, about a timeout after the stage began, so probably their replies were later than their leases, which only a ping renews. In each of the three runs a dead client's lock was late, by up to 2.8 s, after a handshake that the attacked server had left unanswered.
+By reading, that is the cost above. To date a handshake from when its socket was accepted has not been tried.

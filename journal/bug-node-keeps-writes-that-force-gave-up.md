@@ -27,3 +27,6 @@ A node of 0.2 knows nothing of the entry. And by reading, a copy from the return
 **Not chosen.** A note on the nodes that skipped does not reach those that copy from them. Trimming the order log takes up to 50 s. A placement without the node would miss the broadcast partition, and not stop the fetching.
 
 **Tests.** `ForcedSkipTest`, and `OperatorTest.aNodeThatComesBackWithSectionsThatWereGivenUpByForceAnswersAsItsPeersDo`.
+
+**Not settled.** Under random faults with `force-rejoin`, a fifth of the runs did not recover. In the four that we traced, three nodes or more had old or empty disks, apparently every replica of some partition.
+One was still skipping lost writes, about three a second. We did not compare that with 0.2, and it has no test.

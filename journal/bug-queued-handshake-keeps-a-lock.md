@@ -36,3 +36,6 @@ The first commit counts because a date rests on a tick, which other servers see 
 
 **Tests.** In `AbsenceTest`: `aDeadClientsHandshakeThatIsHeldUpCountsFromItsArrival`, `aHandshakeThatIsHeldUpDoesNotShortenTheLeaseOfTheConnectionBeforeIt` and `aClientThatGivesUpOnEveryHandshakeKeepsItsSession`.
 In `HeartbeatDateTest`: `wheneverInASyncItDies` and `aLockOutlastsItsTimeoutOnlyByTheSlackAndTwoCommits`.
+
+**With a server's death.** With T = 4 s and syncs of 500 ms, a lock goes at T + 3.8 s, but at up to T + 5.7 s if the server that was to remove it is killed just then. No fix has been tried,
+and `HeartbeatDateTest.locksGoInTimeOnSlowDisksThoughTheirExpirerDiesAsTheyFallDue` is expected to fail.

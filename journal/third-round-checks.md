@@ -191,7 +191,7 @@ The rehearsal of an upgrade with 0.2's `chaos`, which broke P25 and P44 and is k
 
 *restarts* was run once more on that commit, at a load of under 30. Writes paused for 0.91 s after the leader's kill, and for 1.04 s after its freeze. So a crowded machine does not explain **P28**.
 
-## The second session, from `1f382d4a` to `6b9c7486`
+## The third check, from `1f382d4a` to `6b9c7486`
 
 A third person who wrote none of the code ran the scripts while further fixes were landing, with no limit or seed changed. A part was run again only on a newer commit, or because a new script was at fault.
 
@@ -236,6 +236,24 @@ P54 was not checked. Seed 881201 and *whole* were not run. The limits in the tab
 - A full store does refuse the first writes of a batch and take the next: *overfull* recorded four refusals and then two writes at the next two versions. A writer now knows its node's data and version after each reply, so a refused write that took effect would show too.
 - The old check of P38 blamed a drain for connections that had closed before the signal. *drains* recorded 15 such with a write that took effect, while the server was shedding. The new one judges every connection that closes after the signal.
   The server of the old run was shedding too, by its log. But the time of that one close was not kept, so it may have been the breach above.
+
+## The repeat at `118de50a`
+
+The same scripts ran once more, unchanged, with nothing else on the machine. Each part had four cores, or eight, and together they made a load of up to 166. Three small fixes came later.
+
+**We found no lost write, no stale read, no live session that expired and no node that stopped by itself.** Six promises were broken, and P54 was not checked.
+
+| Part | Result |
+|---|---|
+| `chaos --upgrade-to --seed 881203`, from `8548b163` | Held, through 29 faults. |
+| seed 881202, rack, dying, crowds, network, disks, layout, upgrade, backup, migrate, full, overfull, security, abandoned, pieces, edge, acls, reaping, failing | Held, but for the known repeats to persistent watches (**P7**). |
+| slow | **P11:** one lock of 227 just past T + 5 s. |
+| greedy | **P56:** 3.7 s. **P11:** one lock of 374 at T + 5.5 s. A second run, to tell lost listings from wrong ones, had 3.8 s and T + 7.8 s. |
+| restarts | **P28:** 0.87 s after the leader's kill. Its freeze cost 0.48 s, and its cut 0.27. |
+| drains | **P38:** one connection of 28, cut off 13 ms after the signal. |
+| saved | **P19:** the known refusals to a client with its first password that never pings. |
+
+Kafka and SolrCloud passed at `26a54fa9`.
 
 ## On FoundationDB
 
