@@ -39,3 +39,6 @@ In `HeartbeatDateTest`: `wheneverInASyncItDies` and `aLockOutlastsItsTimeoutOnly
 
 **With a server's death.** With T = 4 s and syncs of 500 ms, a lock goes at T + 3.8 s, but at up to T + 5.7 s if the server that was to remove it is killed just then. No fix has been tried,
 and `HeartbeatDateTest.locksGoInTimeOnSlowDisksThoughTheirExpirerDiesAsTheyFallDue` is expected to fail.
+
+**In the simulator.** A sweep from seed 7100000, cut short after some hundreds, found two in which a lock was 0.1 and 0.3 s late with no server's death: 7100068 and 7100324. Both have two spells of syncs of 330 to 400 ms at once, on the model store.
+Neither has been traced. `SeedsTest.cleanupsAreInTimeWhileSlowSyncsOverlap` runs the second, and is expected to fail.

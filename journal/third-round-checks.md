@@ -255,6 +255,9 @@ The same scripts ran once more, unchanged, with nothing else on the machine. Eac
 
 Kafka and SolrCloud passed at `26a54fa9`.
 
+The cases that first showed this round's bugs then ran again, beside two test suites. Three that should pass did not. [An export's test](bug-an-export-depended-on-the-librarys-settings.md) has been mended. All greedy clients together kept an honest request waiting for 3.1 s.
+And with a leader that loses large packets, one server answered no read for 7.2 s, where 6 are allowed. To look for a regression we ran that three times more on this commit and three times on `afeabfa5`. No server then went 2 s without a read. The first run has not been traced.
+
 ## On FoundationDB
 
 None of this round's fixes had run on FoundationDB. These runs used 7.3.79, compiled with little optimisation, at a load of 65 to 250. Whoever ran them also wrote the adapter's fixes.
