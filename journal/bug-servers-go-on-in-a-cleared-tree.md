@@ -15,6 +15,10 @@ And by reading, a server kept the old tree's way of making zxids if the clearing
 That covers `backup`, `restore` and `import` too. Reading the header before every commit failed: 3,000 blind commits made as many reads, and some came too late.
 
 **Cost.** One new key, from the format of 0.3 on. On FoundationDB, up to one more key is read with each read, a blind commit takes one more trip, and all reads need the header's shard.
-`fdbrestore` puts the old header back, so that is not noticed by a server that slept through it. The guide now says not to use it.
+
+**What is left.** `fdbrestore` puts every key back as it was, the header too, and the cluster's version goes on rising. So a server that starts afterwards sees the same keys and the same version in two runs:
+one in which a restore undid a client's lock, and one with no restore, in which it only read. The client's handshake is the same as well, since a read also gives it a new zxid. It must be told "expired" in the first run, and must keep its session in the second.
+A key that every commit writes would warn only the servers that slept through it. The guide says to use `signalbox restore`, which leaves a record of itself.
+`StoredFormatTest.aClientIsNotLeftBelievingInALockThatWentWhenTheKeysWereSetBack` is expected to fail.
 
 **Tests.** `StoredFormatTest.aServerWhoseTreeIsClearedUnderItStopsAndAnswersNothing`; `FoundationDbTrapsTest.aHandleNeitherReadsNorWritesAPrefixThatWasCleared`.
