@@ -41,4 +41,5 @@ In `HeartbeatDateTest`: `wheneverInASyncItDies` and `aLockOutlastsItsTimeoutOnly
 and `HeartbeatDateTest.locksGoInTimeOnSlowDisksThoughTheirExpirerDiesAsTheyFallDue` is expected to fail.
 
 **In the simulator.** A sweep from seed 7100000, cut short after some hundreds, found two in which a lock was 0.1 and 0.3 s late with no server's death: 7100068 and 7100324. Both have two spells of syncs of 330 to 400 ms at once, on the model store.
-Neither has been traced. `SeedsTest.cleanupsAreInTimeWhileSlowSyncsOverlap` runs the second, and is expected to fail.
+The second was five commits in a row, two of them holds on ACLs. A test that ran that seed would have flipped at any change of timing, so
+`CleanupDeadlineTest.aCleanupOfSeveralStepsGoesInTimeBesideNewAcls` now shows the same directly.

@@ -163,6 +163,23 @@ class CleanupDeadlineTest {
     assertThat(rig.now().minus(died)).isLessThanOrEqualTo(PROMISED);
   }
 
+  @Test
+  @ExpectedToFail("Each step waits for a hold of its own, which makes five commits in a row")
+  void aCleanupOfSeveralStepsGoesInTimeBesideNewAcls() {
+    List<Client> owner = owners("/locks", 1, 5000);
+    Client setter = rig.connect(0);
+    setter.must(Client.addWatch("/locks", false));
+    rig.store.setSyncTime(ofMillis(500));
+    Duration promised = die(owner).plus(PROMISED);
+
+    while (rig.now().compareTo(promised) < 0) {
+      setter.send(Client.setAcl("/locks"));
+      rig.runFor(ofMillis(20));
+    }
+
+    assertThat(children("/locks")).isZero();
+  }
+
   /** Each step takes two reads in a row, and only so many steps read at once. */
   @Test
   void aRackIsReadBeforeItIsDue() {
