@@ -75,6 +75,7 @@ sixteen had little lag, but up to 16,000 requests waiting each. So a server now 
 
 In the same run 39 live sessions expired, nearly all about a timeout after some server had begun to shed. A connection that is being shed hears no pings while its last requests are answered, and those had a backlog of over 10 s.
 It is now closed after a second at the latest. In the next such run, of `858db11`, no session expired.
+That second [cut off writes](bug-a-drain-cut-off-a-write.md), and went again once such a connection heard pings.
 
 ## Wrong guesses
 

@@ -96,13 +96,36 @@ class SheddingTest {
     connect(0, 1, true);
     Roamer oldest = roamers.getFirst();
     oldest.client.must(create("/a", PERSISTENT));
-    IntStream.range(0, 50).forEach(_ -> rig.store.holdNext(Rig.touching("/a")));
-    oldest.client.send(create("/a/b", PERSISTENT));
+    Runnable release = holdUpWritesTo("/a");
+    int xid = oldest.client.send(create("/a/b", PERSISTENT));
     connect(0, 600, true);
     run(ofSeconds(50));
+    release.run();
+    assertThat(oldest.client.reply(xid).error()).isEqualTo(ErrorCode.OK);
+    run(ofSeconds(1));
 
     assertThat(oldest.moves).isPositive();
     assertThat(rig.count("sessions.expired")).isZero();
+  }
+
+  /** So it does not matter whether the server has yet heard of a signal to stop. */
+  @Test
+  void sheddingWaitsForAWriteHoweverLongItTakesAndLaterOnesHaveNoEffect() {
+    connect(0, 1, true);
+    Client oldest = roamers.getFirst().client;
+    oldest.must(create("/a", PERSISTENT));
+    connect(0, 600, true);
+    Runnable release = holdUpWritesTo("/a/b");
+    int taken = oldest.send(create("/a/b", PERSISTENT));
+    rig.await(() -> rig.count("connections.shed") > 0);
+    oldest.send(create("/a/late", PERSISTENT));
+    run(ofSeconds(8));
+    assertThat(oldest.hasReply(taken)).isFalse();
+    release.run();
+
+    assertThat(oldest.reply(taken).error()).isEqualTo(ErrorCode.OK);
+    rig.await(() -> !oldest.isConnected());
+    assertThat(rig.connect(1).call(Client.list("/a", false)).children()).containsExactly("b");
   }
 
   @Test
@@ -111,19 +134,14 @@ class SheddingTest {
     Client oldest = roamers.getFirst().client;
     oldest.must(create("/a", PERSISTENT));
     connect(0, 600, true);
-    AtomicBoolean isSlow = new AtomicBoolean(true);
-    List<ModelStore.Hold> attempts =
-        Stream.generate(() -> rig.store.holdNext(Rig.touching("/a/b").and(_ -> isSlow.get())))
-            .limit(50)
-            .toList();
+    Runnable release = holdUpWritesTo("/a/b");
     int xid = oldest.send(create("/a/b", PERSISTENT));
     rig.await(() -> rig.count("connections.shed") > 0);
 
     rig.server(0).admin().drain(ofSeconds(3), _ -> {});
     rig.runFor(ofMillis(1200));
     assertThat(oldest.hasReply(xid)).isFalse();
-    isSlow.set(false);
-    attempts.stream().filter(ModelStore.Hold::hasCaught).forEach(ModelStore.Hold::release);
+    release.run();
 
     assertThat(oldest.reply(xid).error()).isEqualTo(ErrorCode.OK);
   }
@@ -312,6 +330,19 @@ class SheddingTest {
     run(ofSeconds(5));
 
     assertThat(moves()).isZero();
+  }
+
+  /** Returns what ends that. */
+  private Runnable holdUpWritesTo(String path) {
+    AtomicBoolean isSlow = new AtomicBoolean(true);
+    List<ModelStore.Hold> attempts =
+        Stream.generate(() -> rig.store.holdNext(Rig.touching(path).and(_ -> isSlow.get())))
+            .limit(50)
+            .toList();
+    return () -> {
+      isSlow.set(false);
+      attempts.stream().filter(ModelStore.Hold::hasCaught).forEach(ModelStore.Hold::release);
+    };
   }
 
   /** Its serving loop runs for a moment in every 130 ms, as under a quota of CPU. */

@@ -235,6 +235,10 @@ final class Connection implements Link.Receiver {
     return state == State.SERVING;
   }
 
+  boolean takesCalls() {
+    return isServing() && !retiring;
+  }
+
   /** Whether all that was queued has gone out, and the client is keeping up. */
   boolean isReady() {
     return state == State.SERVING && outbox.isEmpty() && link.isWritable();

@@ -292,12 +292,8 @@ public final class ConnectionRegistry {
     shedSome(toShed, loop.nowNanos() + time.toNanos(), done);
   }
 
-  boolean isDraining() {
-    return toShed != null;
-  }
-
   void noteCallsCutOff() {
-    hasDrainCutOffCalls |= isDraining();
+    hasDrainCutOffCalls |= toShed != null;
   }
 
   /** Whether it has hung up on unanswered calls since it began to {@link #shed}. */

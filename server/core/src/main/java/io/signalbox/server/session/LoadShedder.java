@@ -30,9 +30,6 @@ public final class LoadShedder {
   /** A session with this many ephemerals is taken to have a lock among them. */
   private static final int MAX_EPHEMERALS = 32;
 
-  /** An overloaded server may take long over the last calls, while it drops the later ones. */
-  private static final Duration MAX_RETIRING = Duration.ofSeconds(1);
-
   /** How many sessions are looked at to find one that can be shed. */
   private static final int MAX_LOOKS = 4;
 
@@ -95,9 +92,9 @@ public final class LoadShedder {
   }
 
   /**
-   * Closes one connection, once its requests have been answered or have had a second. It spares
-   * sessions with a sequential ephemeral: they hold or await a lock, and Curator suspends a lock at
-   * each disconnect.
+   * Closes one connection, once its requests have been answered, however long that takes: a move is
+   * not worth a write whose outcome is unknown. It spares sessions with a sequential ephemeral:
+   * they hold or await a lock, and Curator suspends a lock at each disconnect.
    */
   public void shedOne() {
     idleReports = 0;
@@ -140,16 +137,11 @@ public final class LoadShedder {
             });
   }
 
-  /** A drain has promised to answer all that was taken, and has a deadline of its own. */
-  private void cutOff(Connection retiring) {
-    if (!registry.isDraining()) {
-      retiring.close();
-    }
-  }
-
   private void look(int looksLeft) {
     if (candidates.isEmpty()) {
-      registry.greetedConnections().stream().filter(Connection::isServing).forEach(candidates::add);
+      registry.greetedConnections().stream()
+          .filter(Connection::takesCalls)
+          .forEach(candidates::add);
     }
     if (looksLeft == 0 || candidates.isEmpty()) {
       return;
@@ -161,7 +153,7 @@ public final class LoadShedder {
         .readRunner()
         .read(
             ReadRunner.FRESH,
-            candidate::isServing,
+            candidate::takesCalls,
             view -> view.get(owned),
             paths -> {
               if (paths.size() == MAX_EPHEMERALS || paths.stream().anyMatch(Paths::looksNumbered)) {
@@ -170,7 +162,6 @@ public final class LoadShedder {
                 shed++;
                 shedCounter.increment();
                 candidate.retire();
-                loop().schedule(MAX_RETIRING, () -> cutOff(candidate));
               }
             });
   }
