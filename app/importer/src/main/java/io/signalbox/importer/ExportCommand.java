@@ -50,6 +50,11 @@ public final class ExportCommand implements Runnable {
           "With --backup, start above the last zxid of the lost cluster, and end its sessions.")
   private long aboveZxid;
 
+  /**
+   * Gets an export where ZooKeeper cannot hold everything. It is off because a counter then wraps,
+   * or sessions end. Give it if you can do without what the refusal names. Nothing was measured.
+   * See journal/bug-export-wraps-a-sequential-counter.md.
+   */
   @Option(
       names = "--force",
       description =

@@ -43,12 +43,23 @@ public final class ImportCommand implements Runnable {
       description = "Its dataLogDir, if it has one.")
   private @Nullable Path logDirectory;
 
+  /**
+   * Saves what is left of damaged files. It is off because acknowledged writes may be missing. Give
+   * it if no member has whole files. Nothing was measured. See
+   * journal/closing-review-of-migration.md.
+   */
   @Option(
       names = "--incomplete",
       description =
           "Take what is there even if the log is missing, damaged or has gaps. Writes may be lost.")
   private boolean mayBeIncomplete;
 
+  /**
+   * Keeps sessions through the move: with 3 million nodes it served 0.17 s after ZooKeeper had
+   * stopped, where a plain import took 26 s. It is off because it runs until the operator cuts
+   * over. Give it if a plain import would outlast a session's timeout. See
+   * journal/following-zookeeper.md.
+   */
   @Option(
       names = "--follow",
       description =

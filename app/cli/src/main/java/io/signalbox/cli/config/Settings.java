@@ -13,6 +13,11 @@ import java.util.Optional;
 
 /** Every key of the configuration. To add one, declare it here. */
 public final class Settings {
+  /**
+   * Tells who changed what. It is off because it needs room on a disk, about 180 bytes a line, and
+   * servers otherwise keep nothing. Turn it on if you must account for changes. Its cost in speed
+   * was not measured. See journal/audit-log.md.
+   */
   public static final Setting<Optional<Path>> AUDIT_DIR =
       new Setting<>(
           "audit.dir",
@@ -27,6 +32,10 @@ public final class Settings {
           "10000",
           "How much a server keeps of its audit log, in ten files. The oldest is then deleted.");
 
+  /**
+   * Lets an operator mend an ACL that locks all out. Off, since all would know a default. Set it
+   * before you use ACLs. Not measured. The nearest entry is journal/access-control.md.
+   */
   public static final Setting<Optional<String>> AUTH_SUPER_DIGEST =
       new Setting<>(
           "auth.super-digest",
@@ -35,6 +44,10 @@ public final class Settings {
           "super:BASE64, as ZooKeeper's superDigest. Whoever knows its password passes every ACL.",
           true);
 
+  /**
+   * Lets clients prove {@code sasl:} ids. It is off because only a site can supply the users or the
+   * keytab. Set it if ACLs name such ids. Nothing was measured. See journal/kerberos.md.
+   */
   public static final Setting<Optional<String>> AUTH_JAAS_FILE =
       new Setting<>(
           "auth.jaas-file",
@@ -43,6 +56,11 @@ public final class Settings {
           "A JAAS file, as ZooKeeper's. Its section Server names a Kerberos keytab, the users of SASL"
               + " DIGEST-MD5, or both.");
 
+  /**
+   * Lets one ACL cover a service on all its hosts. It is off, as in ZooKeeper, because those hosts
+   * then share their rights. Turn it on if your ACLs name users without hosts. Nothing was
+   * measured. See journal/kerberos.md.
+   */
   public static final Setting<Boolean> AUTH_KERBEROS_REMOVE_HOST =
       new Setting<>(
           "auth.kerberos.remove-host",
@@ -50,6 +68,11 @@ public final class Settings {
           "false",
           "Makes kafka/host@REALM the user kafka@REALM, as ZooKeeper's removeHostFromPrincipal.");
 
+  /**
+   * Lets ACLs name users by their short names. It is off, as in ZooKeeper, because ACLs with whole
+   * names then match nobody. Turn it on if your ZooKeeper had it on. Nothing was measured. See
+   * journal/kerberos.md.
+   */
   public static final Setting<Boolean> AUTH_KERBEROS_REMOVE_REALM =
       new Setting<>(
           "auth.kerberos.remove-realm",
@@ -58,6 +81,7 @@ public final class Settings {
           "Makes ann@REALM the user ann, as ZooKeeper's removeRealmFromPrincipal. Principals of"
               + " other realms than the server's keep their whole names.");
 
+  /** As {@link #AUTH_SUPER_DIGEST} in all respects. Set it if operators log in by SASL. */
   public static final Setting<List<String>> AUTH_SUPER_USERS =
       new Setting<>(
           "auth.super-users",
@@ -65,6 +89,11 @@ public final class Settings {
           "",
           "SASL users that pass every ACL, with commas between, as ZooKeeper's superUser.");
 
+  /**
+   * Keeps a client from taking, in an empty tree, a lock that another holds in ZooKeeper. It is off
+   * because a cluster that is never loaded would never serve. Turn it on for a migration or a
+   * restore. Nothing was measured. See journal/awaiting-an-import.md.
+   */
   public static final Setting<Boolean> CLUSTER_AWAIT_IMPORT =
       new Setting<>(
           "cluster.await-import",
@@ -80,6 +109,11 @@ public final class Settings {
           "signalbox",
           "Nodes refuse those of a cluster with another name.");
 
+  /**
+   * Keeps strangers off the nodes' own ports, which bypass every ACL. It is off because it needs
+   * certificates, and a cluster on loopback does not. Turn it on for more than one machine. TLS on
+   * every link took 20 to 24% off the peak rate of writes. See journal/tls.md.
+   */
   public static final Setting<Optional<String>> CLUSTER_TLS_DIR =
       new Setting<>(
           "cluster.tls-dir",
@@ -88,6 +122,11 @@ public final class Settings {
           "A directory with tls.crt, tls.key and ca.crt, for mutual TLS between nodes. 'signalbox"
               + " certificates' makes one.");
 
+  /**
+   * Saves certificates, and TLS's cost: 20 to 24% of the peak rate of writes, which was measured
+   * only together with the clients' TLS. It is off because those ports bypass every ACL. Turn it on
+   * only in a network that you trust with all the data. See journal/tls.md.
+   */
   public static final Setting<Boolean> CLUSTER_ALLOW_PLAINTEXT =
       new Setting<>(
           "cluster.allow-plaintext",
@@ -115,6 +154,10 @@ public final class Settings {
           "Where a store node listens and the others reach it, as host:port. By default it is the"
               + " one of store.nodes that is on this machine.");
 
+  /**
+   * Lets the store outlive a zone. Off, since a node cannot find out its own. Set it if you have
+   * three or more. journal/layout.md has the figures of a lost zone.
+   */
   public static final Setting<String> STORE_ZONE =
       new Setting<>(
           "store.zone",
@@ -139,6 +182,12 @@ public final class Settings {
           "With false, a new store node takes no partitions, and is preferred as a voter of the"
               + " order log.");
 
+  /**
+   * Lets a lone node become a cluster without a backup and a restore. It is off because such a node
+   * cannot tell itself from an outgrown image of its disk, and so needs the operator at each start.
+   * Turn it on if more nodes will follow soon. Nothing was measured. See
+   * journal/bug-a-restored-founder-served-alone.md.
+   */
   public static final Setting<Boolean> STORE_MAY_GROW =
       new Setting<>(
           "store.may-grow",
@@ -161,6 +210,10 @@ public final class Settings {
           "4",
           "Threads of a store node that hold data.");
 
+  /**
+   * Saves running store nodes. Off, since the built-in store needs nothing installed. Set it if you
+   * already run FoundationDB. No gain in speed was measured. See journal/foundationdb.md.
+   */
   public static final Setting<Optional<Path>> FOUNDATIONDB_CLUSTER_FILE =
       new Setting<>(
           "foundationdb.cluster-file",
@@ -203,6 +256,10 @@ public final class Settings {
           "127.0.0.1",
           "The address on which a server listens. 0.0.0.0 means all of them.");
 
+  /**
+   * Keeps reads from crossing zones, a gain that was not measured. Off, since a server cannot find
+   * out its zone. Set it if the store nodes have zones. See journal/layout.md.
+   */
   public static final Setting<String> SERVER_ZONE =
       new Setting<>(
           "server.zone",
@@ -218,6 +275,11 @@ public final class Settings {
           "2181",
           "The port for ZooKeeper clients. 0 takes any free one.");
 
+  /**
+   * Hides clients' data and passwords, and lets them prove {@code x509:} ids. It is off because
+   * every client then needs TLS too. Turn it on if you do not trust their network. A handshake took
+   * 0.8 ms of CPU, and TLS on every link 20 to 24% of the peak rate of writes. See journal/tls.md.
+   */
   public static final Setting<Optional<String>> SERVER_TLS_DIR =
       new Setting<>(
           "server.tls-dir",
@@ -225,6 +287,11 @@ public final class Settings {
           "",
           "A directory with tls.crt, tls.key and ca.crt, for TLS on the port for clients.");
 
+  /**
+   * Lets clients move to TLS one by one. It is off because a client that was set up wrongly would
+   * send its secrets in the clear unnoticed. Turn it on while they move. Nothing was measured. See
+   * journal/tls.md.
+   */
   public static final Setting<Boolean> SERVER_ALLOW_PLAINTEXT =
       new Setting<>(
           "server.allow-plaintext",
@@ -328,6 +395,11 @@ public final class Settings {
           "The address on which a node answers /live, /ready and /metrics, to anyone, and on which a"
               + " server has its web console.");
 
+  /**
+   * Hides the console's password, which goes with each request. It is off because it needs
+   * certificates, and the port is on loopback by default. Turn it on if people log in from other
+   * machines. Nothing was measured. See journal/console.md.
+   */
   public static final Setting<Optional<String>> HTTP_TLS_DIR =
       new Setting<>(
           "http.tls-dir",
@@ -366,6 +438,11 @@ public final class Settings {
           "0",
           "A store node's port for HTTP. 0 takes any free one, which it logs.");
 
+  /**
+   * Lets clients keep their sessions and locks through an export. It is off because such a password
+   * follows from the session's id, which every ephemeral node shows. Turn it on, with a rolling
+   * restart, shortly before going back to ZooKeeper. Nothing was measured. See journal/export.md.
+   */
   public static final Setting<Boolean> SESSION_EXPORTABLE =
       new Setting<>(
           "session.exportable",

@@ -55,6 +55,9 @@ public final class LocalCommand {
               paramLabel = "C",
               description = "Short for --set store.copies=C: 3 (the default) or 5.")
           @Nullable Integer copies,
+      // For trying clients with TLS. It is off because they then need certificates, which loopback
+      // does not call for. On every link it took 20 to 24% off the peak rate of writes. See
+      // journal/tls.md.
       @Option(
               names = "--tls",
               description = "Makes certificates in D/tls. Nodes and clients must then use TLS.")

@@ -36,6 +36,11 @@ public final class BackupCommand implements Runnable {
   @Parameters(paramLabel = "FILE", description = "Where the backup goes.")
   private Path file;
 
+  /**
+   * Lets one file serve a new store. It is off because that file may be the last copy of a lost
+   * one. Give it once you no longer need the old backup. Nothing was measured. See
+   * journal/bug-backup-of-a-lost-store-replaces-the-good-one.md.
+   */
   @Option(
       names = "--force",
       description = "Replace the file even if it is a backup of another store, or a later one.")
