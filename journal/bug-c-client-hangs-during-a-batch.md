@@ -24,9 +24,10 @@ Any client whose lease has lapsed while it waits for answers is now hung up on: 
 A client that waits in silence for longer than any stock one is now disconnected, so `BacklogTest.aLatePingAtASwampedLoopIsNoticed` sends its ping after 7 s, and no longer after 10.
 
 **Attempts to break it.** Ten batches on one loop held. The padding went on after the last reply, and now ends with it.
-A stranger could draw 40 MB with a suspect handshake and a write, as often as it liked, and fill a loop's four probes. Now all the connections of a server on which no write has succeeded share one probe a second (`ProbeAllowance`).
-So they get 40 MB a second, and a writer always finds room. At first a multi did not count, and four clients that sent only those lost their batches (`BacklogTest.soDoSeveralThatSendOnlyMultis`).
-Clients that change nothing still can, but not their sessions: the allowance serves one at T = 4 s, about three at 10 s and nine at 30 s. `andSeveralThatChangeNothing` is expected to fail. Left to try: a share in proportion to the replies that a connection has read.
+A stranger could draw 40 MB with a suspect handshake and a write, as often as it liked, and fill a loop's four probes. We made all the connections of a server on which no write had succeeded share one probe a second (`ProbeAllowance`). At first a multi did not count, and four clients that sent only those lost their batches (`BacklogTest.soDoSeveralThatSendOnlyMultis`).
+The same held for clients that change nothing, since the allowance served one at T = 4 s and three at 10 s (`andSeveralThatChangeNothing`). Whoever attacked that fix found both.
+So the allowance now covers only what a stranger gets for nothing, the probes for a suspect handshake. Any other takes calls that have waited for over a second. Connections that have not written share two of a loop's four, so a writer still finds room.
+That costs something: a stranger who can keep calls waiting, as on an overloaded server, can keep those two busy, with as much padding as it reads.
 
 We looked again for a plainer way. A session that owns no ephemeral could be kept alive with no proof, but its batch may create one later. TCP's window would show reading sooner, but Java does not tell it, and a proxy hides it too.
 

@@ -180,9 +180,18 @@ class BacklogTest {
       rig.runFor(ofMillis(100));
     }
 
-    ClientStats stats = rig.ask(rig.server(0).admin()::clientStats);
-    long probes = stats.sent() / ((40 << 20) / (32 << 10));
-    assertThat(probes).isBetween(1L, 2 + rig.now().minus(start).toSeconds());
+    assertThat(countProbes()).isBetween(1L, 2 + rig.now().minus(start).toSeconds());
+  }
+
+  @Test
+  void andNoMoreByWaitingAfterARead() {
+    for (Client stranger : Stream.generate(this::outdatedStranger).limit(20).toList()) {
+      stranger.send(exists("/", false));
+      stranger.send(set("/absent", "x"));
+    }
+    rig.runFor(ofSeconds(5));
+
+    assertThat(countProbes()).isBetween(1L, 7L);
   }
 
   @Test
@@ -205,7 +214,6 @@ class BacklogTest {
   }
 
   @Test
-  @ExpectedToFail("They cannot be told from strangers, who share one probe a second")
   void andSeveralThatChangeNothing() {
     assertSeveralCClientsGetTheirBatches(set("/absent", "v"));
   }
@@ -309,6 +317,11 @@ class BacklogTest {
     }
 
     clients.forEach(client -> client.reply(client.xids));
+  }
+
+  private long countProbes() {
+    ClientStats stats = rig.ask(rig.server(0).admin()::clientStats);
+    return stats.sent() / ((40 << 20) / (32 << 10));
   }
 
   private Client outdatedStranger() {

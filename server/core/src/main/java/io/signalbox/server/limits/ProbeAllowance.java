@@ -4,11 +4,10 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Bounds how often a server sends its padding to connections that have changed nothing, and so may
- * be anybody's. Any loop may use it.
+ * Bounds how often a server sends its padding for a suspect handshake, which anybody can send. Any
+ * loop may use it.
  */
 public final class ProbeAllowance {
-  /** Enough for one client with the shortest timeout, or for several with a usual one. */
   private static final Duration INTERVAL = Duration.ofSeconds(1);
 
   /** When all the probes so far will have been paid for. */

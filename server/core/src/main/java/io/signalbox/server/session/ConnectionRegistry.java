@@ -171,9 +171,17 @@ public final class ConnectionRegistry {
     }
   }
 
-  /** Counts one more probe, if there is room for it. */
-  boolean beginProbe(boolean hasWritten) {
-    boolean hasRoom = probes < MAX_PROBES && (hasWritten || strangersProbes.take(loop.nowNanos()));
+  /**
+   * Counts one more probe, if there is room for it. Half of the room is kept for connections that
+   * have changed something, since the others may be anybody's.
+   *
+   * @param isOnDemand whether the client drew it by a suspect handshake, which costs it nothing,
+   *     and not by calls that kept the server busy
+   */
+  boolean beginProbe(boolean hasWritten, boolean isOnDemand) {
+    boolean hasRoom =
+        probes < (hasWritten ? MAX_PROBES : MAX_PROBES / 2)
+            && (!isOnDemand || strangersProbes.take(loop.nowNanos()));
     probes += hasRoom ? 1 : 0;
     return hasRoom;
   }

@@ -95,7 +95,7 @@ final class WriteGate {
     if (heldSinceNanos.isEmpty()) {
       heldSinceNanos = OptionalLong.of(context.loop().nowNanos());
     }
-    liveness.probeIfMute();
+    liveness.askForWelcome();
     return !liveness.hasFailedProbe()
         && !liveness.hasMissedPing()
         && liveness.heardNanos() - heldSinceNanos.getAsLong() < BUSY_AFTER.toNanos();
