@@ -57,6 +57,14 @@ public interface Link {
     return 0;
   }
 
+  /**
+   * For how long nothing has come from the peer at least, so that a frame which is delivered now
+   * has waited on this machine for that long. It may cost a system call. Ask after a frame.
+   */
+  default long silentNanos() {
+    return 0;
+  }
+
   /** The other end. */
   Address peer();
 

@@ -76,6 +76,11 @@ final class NettyLink implements Link {
   private long unsentBytes;
 
   private long readAheadBytes;
+
+  /** The kernel is asked for this at most once for each read, however many frames that brings. */
+  private long lastDataNanos;
+
+  private boolean knowsLastData;
   private boolean writable = true;
   private boolean reading = true;
   private boolean answering;
@@ -222,6 +227,16 @@ final class NettyLink implements Link {
   }
 
   @Override
+  public long silentNanos() {
+    if (!knowsLastData) {
+      knowsLastData = true;
+      long silentNanos = Transport.silentNanos(socket());
+      lastDataNanos = loop.nowNanos() - silentNanos;
+    }
+    return loop.nowNanos() - lastDataNanos;
+  }
+
+  @Override
   public Address peer() {
     return peer;
   }
@@ -330,6 +345,7 @@ final class NettyLink implements Link {
   }
 
   private void read(ByteBuf input) {
+    knowsLastData = false;
     while (!closed && !answering && input.isReadable()) {
       int before = input.readableBytes();
       ByteBuffer frame = reader.next(input);

@@ -3,6 +3,7 @@ package io.signalbox.netty;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.management.ThreadMXBean;
 import io.signalbox.runtime.Address;
@@ -48,11 +49,13 @@ class NettyNetworkTest {
 
   private final BlockingQueue<Throwable> broken = new LinkedBlockingQueue<>();
   private final BlockingQueue<End> accepted = new LinkedBlockingQueue<>();
+  private final Transport transport;
   private final NettyRuntime host;
   private final Loop loop;
   private final Network.Listener listener;
 
   NettyNetworkTest(Transport transport) {
+    this.transport = transport;
     host = new NettyRuntime(transport, broken::add);
     loop = host.newLoop("test");
     Network.Acceptor acceptor =
@@ -336,6 +339,36 @@ class NettyNetworkTest {
       for (Socket socket : sockets) {
         socket.close();
       }
+    }
+  }
+
+  @Test
+  void aLinkTellsHowLongItsFrameHasWaitedToBeRead() throws Exception {
+    assumeTrue(transport == Transport.EPOLL);
+    Duration wait = Duration.ofMillis(200);
+    CompletableFuture<Long> silentNanos = new CompletableFuture<>();
+    Network.Acceptor busy =
+        new Network.Acceptor(
+            loop,
+            link -> {
+              End end = new End();
+              end.onFrame = () -> silentNanos.complete(link.silentNanos());
+              return end;
+            });
+    int port =
+        host.network().listen(new Address("127.0.0.1", 0), 1, List.of(busy)).address().port();
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    loop.execute(release::join);
+    try (Socket socket = new Socket("127.0.0.1", port)) {
+      Thread.sleep(wait);
+      long sentNanos = System.nanoTime();
+      socket.getOutputStream().write(new byte[] {0, 0, 0, 1, 7});
+      Thread.sleep(wait);
+      release.complete(null);
+
+      assertThat(silentNanos.join()).isBetween(wait.toNanos() / 2, System.nanoTime() - sentNanos);
+    } finally {
+      release.complete(null);
     }
   }
 

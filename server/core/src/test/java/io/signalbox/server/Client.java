@@ -236,6 +236,12 @@ final class Client {
     wire.closed = true;
   }
 
+  /** Closes its socket in good order, so that what it has sent still arrives. */
+  void hangUp() {
+    wire.connection.link().close();
+    wire.closed = true;
+  }
+
   void ping() {
     lastSent = rig.now();
     wire.connection.ping();

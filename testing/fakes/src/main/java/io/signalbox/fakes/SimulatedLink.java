@@ -6,6 +6,7 @@ import io.signalbox.runtime.Link;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Optional;
 
 /**
  * One end of a simulated link. What it sends is first in flight, which cuts hold up, and then waits
@@ -25,6 +26,7 @@ final class SimulatedLink implements Link {
   private Receiver receiver;
   private int maxFrameBytes;
   private long unsentBytes;
+  private long lastArrivalNanos;
   private long bytesPerSecond = Long.MAX_VALUE;
 
   /** How much of the frames in flight has got through the throttle. */
@@ -85,13 +87,18 @@ final class SimulatedLink implements Link {
     arrived.clear();
     transmit(Kind.CLOSE, null);
     if (loop != null) {
-      loop.execute(() -> receiver.onClosed());
+      loop.execute(() -> Optional.ofNullable(receiver).ifPresent(Receiver::onClosed));
     }
   }
 
   @Override
   public long unsentBytes() {
     return unsentBytes - unsentBytes % GRAIN_BYTES;
+  }
+
+  @Override
+  public long silentNanos() {
+    return Math.max(0, loop.nowNanos() - lastArrivalNanos);
   }
 
   @Override
@@ -192,6 +199,7 @@ final class SimulatedLink implements Link {
     }
     if (packet.kind() == Kind.FRAME) {
       arrived.add(packet.bytes());
+      lastArrivalNanos = loop.nowNanos();
     }
     loop.execute(this::read);
   }
@@ -204,11 +212,26 @@ final class SimulatedLink implements Link {
     }
     loop = (SimulatedLoop) acceptance.acceptor().loop();
     maxFrameBytes = acceptance.maxFrameBytes();
-    loop.execute(() -> receiver = acceptance.acceptor().accept().apply(this));
+    Duration delay = network.intakeDelay(local);
+    if (delay.isZero()) {
+      loop.execute(() -> receiver = acceptance.acceptor().accept().apply(this));
+    } else {
+      loop.schedule(delay, () -> takeInLate(acceptance));
+    }
+  }
+
+  private void takeInLate(SimulatedNetwork.Acceptance acceptance) {
+    if (!closed) {
+      receiver = acceptance.acceptor().accept().apply(this);
+      read();
+    }
   }
 
   /** As on a real link, a pause does not hide the peer's close, nor the frames before it. */
   private void read() {
+    if (receiver == null) {
+      return;
+    }
     while ((reading || peerClosed) && !arrived.isEmpty()) {
       byte[] bytes = arrived.removeFirst();
       other.onRead(bytes.length);

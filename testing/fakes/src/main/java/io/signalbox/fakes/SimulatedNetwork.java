@@ -40,6 +40,7 @@ public final class SimulatedNetwork {
   private final Set<Route> narrow = new HashSet<>();
   private final Set<String> isolated = new HashSet<>();
   private final Map<String, SlowSender> slowSenders = new HashMap<>();
+  private final Map<String, Duration> intakeDelays = new HashMap<>();
   private long minDelayNanos = Duration.ofNanos(50_000).toNanos();
   private long maxDelayNanos = Duration.ofNanos(500_000).toNanos();
   private int ephemeralPortsUsed;
@@ -62,6 +63,11 @@ public final class SimulatedNetwork {
   /** Delays or loses what a host sends to others from now on. Healing does not end this. */
   public void setSlowSender(String host, SlowSender fault) {
     slowSenders.put(host, fault);
+  }
+
+  /** From now on a host takes in each new link only after this long, as behind a flood of them. */
+  public void delayNewLinks(String host, Duration delay) {
+    intakeDelays.put(host, delay);
   }
 
   /** For good, a frame that fills a packet stops its link in one direction, as a wrong MTU does. */
@@ -133,6 +139,10 @@ public final class SimulatedNetwork {
     long nanos = simulation.random().nextLong(minDelayNanos, maxDelayNanos + 1);
     SlowSender fault = from.host().equals(to.host()) ? null : slowSenders.get(from.host());
     return fault == null ? nanos : nanos + fault.nextDelayNanos(simulation.random());
+  }
+
+  Duration intakeDelay(Address at) {
+    return intakeDelays.getOrDefault(at.host(), Duration.ZERO);
   }
 
   boolean isCut(Address from, Address to) {

@@ -106,14 +106,15 @@ public final class Admission {
       return;
     }
     registry.noteGreeted(connection);
-    long arrivedNanos = context.loop().nowNanos();
-    long knownVersion = pauseDetector.version();
+    long readNanos = context.loop().nowNanos();
+    long arrivedNanos = connection.heardNanos();
+    long knownVersion = pauseDetector.versionAt(arrivedNanos);
     context
         .readRunner()
         .forHandshakes()
         .read(
             ReadRunner.FRESH,
-            () -> connection.isOpen() || isSignOfLife(handshake, arrivedNanos),
+            () -> connection.isOpen() || isSignOfLife(handshake, readNanos),
             view -> {
               // A client may come before the server's own check has ended.
               StoredFormat.check(view);
@@ -126,16 +127,17 @@ public final class Admission {
               } else {
                 boolean prompt = context.loop().nowNanos() - arrivedNanos < PROMPT.toNanos();
                 var arrival =
-                    new SessionAttach.Arrival(arrivedNanos, prompt ? fresh : knownVersion);
+                    new SessionAttach.Arrival(
+                        arrivedNanos, readNanos, prompt ? fresh : knownVersion);
                 attach(connection, handshake, arrival, fresh);
               }
             });
   }
 
   /** A client with many addresses may give each handshake less time than one takes. */
-  private boolean isSignOfLife(Handshake handshake, long arrivedNanos) {
+  private boolean isSignOfLife(Handshake handshake, long readNanos) {
     return handshake.sessionId() != 0
-        && context.loop().nowNanos() - arrivedNanos < PauseDetector.MAX_HANDSHAKE_DELAY.toNanos();
+        && context.loop().nowNanos() - readNanos < PauseDetector.MAX_HANDSHAKE_DELAY.toNanos();
   }
 
   private void attach(

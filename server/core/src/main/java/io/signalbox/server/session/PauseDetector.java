@@ -111,6 +111,11 @@ final class PauseDetector {
     return last.version;
   }
 
+  /** A version that existed at that time, or zero. */
+  long versionAt(long nanos) {
+    return nanos - last.nanos >= 0 ? last.version : recentTicks.versionSeenBy(nanos);
+  }
+
   /**
    * Makes a heartbeat fail if other servers find this one silent before it commits. Otherwise it
    * could wait out a cut in some buffer, where nobody can take it back.

@@ -30,6 +30,16 @@ final class RecentTicks {
     return Optional.empty();
   }
 
+  /** That of the last tick that was known to have committed by then, or zero. */
+  long versionSeenBy(long nanos) {
+    for (Seen seen : ticks.reversed()) {
+      if (seen.tick.sentNanos() + seen.tookNanos - nanos <= 0) {
+        return seen.tick.version();
+      }
+    }
+    return 0;
+  }
+
   Optional<Tick> firstSentFrom(long nanos) {
     Tick first = null;
     for (Seen seen : ticks.reversed()) {

@@ -1,10 +1,13 @@
 package io.signalbox.server.session;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.signalbox.runtime.Release;
 import io.signalbox.server.auth.ZooKeeperPasswords;
 import io.signalbox.server.config.MigrationSettings;
 import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
+import io.signalbox.server.schema.HeartbeatDate;
 import io.signalbox.server.schema.ImportLock;
 import io.signalbox.server.schema.Passwords;
 import io.signalbox.server.schema.SessionState;
@@ -15,6 +18,7 @@ import io.signalbox.server.txn.UnitOfWork;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +35,8 @@ import org.jspecify.annotations.Nullable;
  * session, but is <i>suspect</i>: see {@link WriteGate}.
  */
 final class SessionAttach implements UnitOfWork {
-  /** When a handshake came, and a version from before its client can have given up on it. */
-  record Arrival(long nanos, long version) {}
+  /** When a handshake came and was read, and a version from before its client can have given up. */
+  record Arrival(long nanos, long readNanos, long version) {}
 
   record Claim(
       long session,
@@ -203,17 +207,40 @@ final class SessionAttach implements UnitOfWork {
         dateNanos, received, epoch, List.of(ExpiryIndex.SHARED_ROW, before.epoch()));
   }
 
-  /** A client that gave up on its handshake was alive when it sent it, and is trying elsewhere. */
+  /**
+   * A client that gave up on its handshake was alive when it sent it, and is trying elsewhere. One
+   * that waited long to be read needs a date, and so must not replace a heartbeat that may be
+   * newer.
+   */
   private void countAsHeartbeat(SessionState state, TreeTransaction txn) {
     ExpiryIndex expiry = txn.tables().expiry();
-    if (context.loop().nowNanos() - claim.arrival.nanos
-        < PauseDetector.MAX_HANDSHAKE_DELAY.toNanos()) {
-      for (Heartbeat last : txn.view().get(expiry.heartbeat(claim.session))) {
-        pauseDetector.guard(txn.builder());
-        txn.tables().importLock().dependOn(txn.builder());
-        txn.tables().sessions().dependOnEntry(claim.session, txn.builder());
-        expiry.writeHeartbeat(claim.session, state.timeoutMillis(), last.received(), txn.builder());
+    long nowNanos = context.loop().nowNanos();
+    long ageNanos = nowNanos - claim.arrival.nanos;
+    long maxDelayNanos = PauseDetector.MAX_HANDSHAKE_DELAY.toNanos();
+    if (nowNanos - claim.arrival.readNanos >= maxDelayNanos
+        || ageNanos >= Math.max(maxDelayNanos, MILLISECONDS.toNanos(state.timeoutMillis()))) {
+      return;
+    }
+    long dateNanos = pauseDetector.timeOfHandshake(claim.arrival.nanos, state.timeoutMillis());
+    Optional<HeartbeatDate> date =
+        pauseDetector.date(dateNanos, state.epoch(), 0).filter(_ -> ageNanos >= maxDelayNanos);
+    for (Heartbeat last : txn.view().get(expiry.heartbeat(claim.session))) {
+      if (date.isPresent()) {
+        if (last.versionstamp() > claim.arrival.version) {
+          return;
+        }
+        expiry.dependOnHeartbeat(claim.session, state.epoch(), txn.builder());
       }
+      pauseDetector.guard(txn.builder());
+      txn.tables().importLock().dependOn(txn.builder());
+      txn.tables().sessions().dependOnEntry(claim.session, txn.builder());
+      expiry.writeHeartbeat(
+          claim.session,
+          ExpiryIndex.SHARED_ROW,
+          state.timeoutMillis(),
+          last.received(),
+          date,
+          txn.builder());
     }
   }
 

@@ -1,0 +1,15 @@
+# A handshake that waited behind a flood of sockets kept a dead client's lock
+
+2027-01-06 · current
+
+**How it showed.** The promise check ran `bench greedy` beside clients that took locks and died. In each of three runs one lock went 6.3 to 7.8 s after its timeout, where 5 s are promised. Its owner had died after a handshake that the attacked server had left unanswered.
+
+**Cause.** A handshake counts as a heartbeat, and was dated when its loop read it. A loop [takes in few new sockets in a turn](bug-greedy-clients-together-filled-the-heap.md), so behind thousands that was seconds after it came. The loop was in touch with the store all the while, so `PauseDetector` saw nothing amiss.
+
+**Fix.** Until a connection has its session, a frame is dated from when the kernel last got data on its socket (`Link.silentNanos`, from `TCP_INFO`). That is never before the frame came, so no session ends early. The time of accepting would not do: a client may connect long before it sends anything.
+
+A handshake whose client has hung up still counts as a heartbeat, or a flood at every server would expire live clients that give each a second. If it has waited, it now carries its date, and gives way to any heartbeat that was committed since it came.
+
+**Cost.** One system call for each new connection. A handshake that has waited for longer than its lease is not answered, and its client must try again. Only Linux tells the time, so on other systems a handshake is still dated when it is read.
+
+**Tests.** `SocketFloodTest`, and `NettyNetworkTest.aLinkTellsHowLongItsFrameHasWaitedToBeRead`.

@@ -1,0 +1,112 @@
+package io.signalbox.server;
+
+import static io.signalbox.server.Client.EPHEMERAL;
+import static io.signalbox.server.Client.create;
+import static io.signalbox.server.Client.exists;
+import static io.signalbox.server.Client.get;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import java.time.Duration;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A handshake that waits to be read, on a server that is running, counts from its arrival. */
+class SocketFloodTest {
+  private static final Duration TIMEOUT = ofSeconds(10);
+  private static final int FLOODED = 2;
+
+  private final Rig rig = new Rig(1, 3);
+  private final Client owner = new Client(rig, (int) TIMEOUT.toMillis());
+  private final Client observer = rig.connect(1);
+
+  @BeforeEach
+  void takeALockAndLoseTheConnection() {
+    owner.connect(0);
+    owner.must(create("/lock", EPHEMERAL));
+    observer.must(exists("/lock", true));
+    rig.runFor(ofSeconds(2));
+    owner.pinging = false;
+    owner.must(get("/lock", false));
+    owner.cut();
+  }
+
+  static Stream<Arguments> waits() {
+    return IntStream.rangeClosed(1, 8)
+        .boxed()
+        .flatMap(step -> Stream.of(arguments(step * 1600, true), arguments(step * 1600, false)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("waits")
+  void aClientThatDiesMeanwhileLosesItsLockInTime(int waitMillis, boolean hangsUp) {
+    flood(ofMillis(waitMillis));
+    owner.beginToConnect(FLOODED);
+    rig.runFor(ofMillis(10));
+    owner.send(get("/lock", false));
+    rig.runFor(ofMillis(10));
+    if (hangsUp) {
+      owner.hangUp();
+    }
+
+    rig.await(() -> !observer.events().isEmpty());
+    assertThat(rig.now().minus(owner.lastSent)).isLessThanOrEqualTo(TIMEOUT.plusSeconds(5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 2500, 4000})
+  void aPatientClientIsAnsweredAndHasTwoThirdsOfItsTimeoutLeft(int waitMillis) {
+    flood(ofMillis(waitMillis));
+    Duration sent = rig.now();
+    assertThat(owner.connect(FLOODED)).isTrue();
+    Duration answered = rig.now();
+
+    rig.await(() -> !observer.events().isEmpty());
+    assertThat(rig.now().minus(sent)).isGreaterThan(TIMEOUT);
+    assertThat(rig.now().minus(answered)).isGreaterThan(TIMEOUT.multipliedBy(2).dividedBy(3));
+  }
+
+  @Test
+  void aClientThatGivesUpOnEveryHandshakeBeforeItIsReadKeepsItsSession() {
+    flood(ofSeconds(3));
+    for (int tries = 0; tries < 30; tries++) {
+      owner.beginToConnect(FLOODED);
+      rig.runFor(ofSeconds(1));
+      owner.hangUp();
+    }
+
+    assertThat(owner.connect(0)).isTrue();
+  }
+
+  @Test
+  void aHandshakeThatIsReadLateShortensNoLaterLease() {
+    Client holder = new Client(rig, (int) TIMEOUT.toMillis());
+    holder.connect(0);
+    holder.must(create("/held", EPHEMERAL));
+    holder.pinging = false;
+    flood(ofSeconds(6));
+    Client copy = new Client(rig, (int) TIMEOUT.toMillis());
+    copy.session = holder.session;
+    copy.password = holder.password.clone();
+    copy.beginToConnect(FLOODED);
+    rig.runFor(ofSeconds(1));
+    copy.hangUp();
+    rig.runFor(ofSeconds(4));
+    holder.must(get("/held", false));
+
+    rig.runFor(TIMEOUT);
+    observer.must(get("/held", false));
+  }
+
+  private void flood(Duration wait) {
+    rig.network.delayNewLinks("server-" + FLOODED, wait);
+  }
+}
