@@ -142,9 +142,10 @@ final class Nemesis {
   /** Nothing is down. It lasts long enough for a late expiry to show. */
   private void slowDown(Fault fault, String node) throws InterruptedException {
     List<String> victims = fault == Fault.SLOW_DISKS ? someNodes() : List.of(node);
+    int syncMillis = fault == Fault.SLOW_DISKS ? random.nextInt(70, 501) : 0;
     List<String> command =
         switch (fault) {
-          case SLOW_DISKS -> List.of("slow-disk", "--millis=" + random.nextInt(70, 501));
+          case SLOW_DISKS -> List.of("slow-disk", "--millis=" + syncMillis);
           case SLOW_SERVER_LINK, SLOW_STORE_LINK -> List.of("slow-link", "--millis=30");
           default -> List.of("lose-packets", "--percent=" + random.nextInt(1, 11));
         };
@@ -154,7 +155,7 @@ final class Nemesis {
       // A packet that is lost several times over is held up for seconds.
       recording.faultBegan(what, 0, victims);
     } else {
-      recording.faultBegan(what, 0, Reach.NOTHING);
+      recording.faultBegan(what, 0, Reach.slowDisks(Duration.ofMillis(syncMillis)));
     }
     victims.parallelStream()
         .forEach(each -> cluster.local(command.getFirst(), each, command.getLast()));

@@ -46,11 +46,12 @@ record Pileups(
     nodes.stream()
         .filter(node -> node.startsWith("store-"))
         .forEach(node -> slowings.add(new Slowing("slow-disk", node, "millis", upTo(500))));
+    int syncMillis = slowings.stream().mapToInt(Slowing::amount).max().orElse(0);
     slowings.add(
         new Slowing("lose-packets", nodes.get(random.nextInt(nodes.size())), "percent", upTo(10)));
     String what = "pile-up " + slowings;
     progress.accept(what);
-    recording.faultBegan(what, 0, Reach.NOTHING);
+    recording.faultBegan(what, 0, Reach.slowDisks(Duration.ofMillis(syncMillis)));
     slowings.parallelStream().forEach(slowing -> set(slowing, slowing.amount));
     List<Consumer<Workload>> troubles =
         new ArrayList<>(

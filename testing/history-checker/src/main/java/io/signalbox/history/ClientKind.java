@@ -4,6 +4,8 @@ package io.signalbox.history;
 public enum ClientKind {
   /** Sends its whole watch list before any other request, as the Java and C clients do. */
   JAVA,
+  /** The same, but it resumes without waiting for an answer, as Java's does on its Netty socket. */
+  NETTY,
   /** Forgets its watches when a connection ends. */
   KAZOO,
   /** Sends its watch list in pieces among other requests, and no read-only byte. */

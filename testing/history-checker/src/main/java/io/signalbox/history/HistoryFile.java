@@ -65,6 +65,7 @@ public final class HistoryFile implements Consumer<Entry>, AutoCloseable {
           out.writeBoolean(fault.reach().store());
           out.writeUTF(String.join(" ", fault.reach().servers()));
           out.writeBoolean(fault.reach().clients());
+          out.writeLong(fault.reach().syncNanos());
         }
         case Entry.FaultEnded fault -> {
           out.writeByte('E');
@@ -114,7 +115,10 @@ public final class HistoryFile implements Consumer<Entry>, AutoCloseable {
     boolean store = in.readBoolean();
     String servers = in.readUTF();
     return new Reach(
-        store, servers.isEmpty() ? List.of() : List.of(servers.split(" ")), in.readBoolean());
+        store,
+        servers.isEmpty() ? List.of() : List.of(servers.split(" ")),
+        in.readBoolean(),
+        in.readLong());
   }
 
   private static byte[] readFrame(DataInputStream in) throws IOException {

@@ -1,5 +1,6 @@
 package io.signalbox.history;
 
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -9,8 +10,9 @@ import java.util.List;
  * @param servers as clients name them, or {@link #EVERY_SERVER}
  * @param clients whether it lies between those servers and their clients, where a frame that is
  *     held up looks new when it arrives
+ * @param syncNanos what it adds to each sync of the slowest disk
  */
-public record Reach(boolean store, List<String> servers, boolean clients) {
+public record Reach(boolean store, List<String> servers, boolean clients, long syncNanos) {
   public static final String EVERY_SERVER = "*";
 
   /** That of a fault which only slows things down, within what the promises allow for. */
@@ -19,8 +21,20 @@ public record Reach(boolean store, List<String> servers, boolean clients) {
   public static final Reach STORE = new Reach(true, List.of(), false);
   public static final Reach EVERYTHING = new Reach(true, List.of(EVERY_SERVER), true);
 
+  public Reach(boolean store, List<String> servers, boolean clients) {
+    this(store, servers, clients, 0);
+  }
+
+  public static Reach slowDisks(Duration sync) {
+    return new Reach(false, List.of(), false, sync.toNanos());
+  }
+
   public static Reach servers(List<String> servers) {
     return new Reach(false, servers, false);
+  }
+
+  public boolean onlySlows() {
+    return !store && servers.isEmpty() && !clients;
   }
 
   public boolean touches(String server) {

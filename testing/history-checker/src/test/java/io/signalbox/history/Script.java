@@ -86,7 +86,11 @@ final class Script {
   }
 
   void beginSlowDisks() {
-    entries.add(new Entry.FaultBegan(++nanos, "slow disks", 0, Reach.NOTHING));
+    beginSlowing(Reach.slowDisks(Duration.ofMillis(500)));
+  }
+
+  void beginSlowing(Reach reach) {
+    entries.add(new Entry.FaultBegan(++nanos, "slow hardware", 0, reach));
   }
 
   /** Begins an outage of a part of the store, which the checker is told of. */

@@ -246,6 +246,24 @@ class SessionPromisesTest {
   }
 
   @Test
+  void aRestartGetsOnlyTheTimeThatItsSyncsNeed() {
+    for (Reach milder : List.of(Reach.NOTHING, Reach.slowDisks(Duration.ofMillis(70)))) {
+      assertCaught(
+          PROMPT_CLEANUP,
+          (script, lie) -> {
+            script.undisturbed();
+            ownEphemeral(script);
+            script.beginSlowing(lie ? milder : Reach.slowDisks(Duration.ofMillis(500)));
+            script.beginFault(0, Reach.STORE);
+            script.endFault();
+            script.pass(Duration.ofSeconds(15));
+            script.work(1, 100);
+            script.open().list("/d", 999, "e");
+          });
+    }
+  }
+
+  @Test
   void onlyACutBetweenAClientAndItsServerHoldsUpItsLastFrame() {
     for (Reach other :
         List.of(

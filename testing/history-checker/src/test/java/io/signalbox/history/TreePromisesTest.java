@@ -70,6 +70,21 @@ class TreePromisesTest {
   }
 
   @Test
+  void aWriteBehindAnUnansweredHandshakeLandsAfterItsSessionHasMovedOn() {
+    assertCaught(
+        ORDERED,
+        (script, lie) -> {
+          Peer a = script.open();
+          a.create("/n", "a", 1);
+          a.knock();
+          a.send(set("/n", "b"));
+          a.reconnect(1);
+          a.miss("/other", 3);
+          script.open().read("/n", 5, "b", stat(1, lie ? 4 : 2, 1));
+        });
+  }
+
+  @Test
   void onlyTheVersionOfABusyNodeShowsThatGap() {
     assertCaught(
         ORDERED,

@@ -103,7 +103,7 @@ final class ModelBackend implements Backend {
     episodes.begin(
         "slow syncs",
         "of " + sync.toMillis() + " ms",
-        Reach.NOTHING,
+        Reach.slowDisks(sync),
         0,
         world.dice().millis(10_000, 25_000),
         sync.multipliedBy(2),

@@ -50,7 +50,7 @@ record Pileups(World world, Episodes episodes, Cluster cluster, Workload workloa
       episodes.begin(
           "unequal disks",
           machine.name + " by " + delay.toMillis() + " ms",
-          Reach.NOTHING,
+          Reach.slowDisks(delay),
           0,
           world.dice().millis(2000, 20_000),
           AFTERMATH,

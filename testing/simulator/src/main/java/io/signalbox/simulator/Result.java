@@ -8,11 +8,12 @@ import java.util.stream.Collectors;
 /**
  * What came of one seed.
  *
+ * @param options those of {@code simulate} that make this run again, each after a space
  * @param failures earliest first
  */
 public record Result(
     long seed,
-    boolean withPileups,
+    String options,
     String shape,
     List<Failure> failures,
     SortedMap<String, Long> counters,
@@ -51,7 +52,7 @@ public record Result(
     Failure first = failures.getFirst();
     text.append("\n").append(trace.leadingTo(first.nanos(), first.evidence()));
     return text.append("\nFor all of it: bin/signalbox simulate --trace --seed " + seed)
-        .append(withPileups ? " --pile-ups" : "")
+        .append(options)
         .toString();
   }
 }

@@ -37,6 +37,7 @@ public final class Run {
 
   private final long seed;
   private final boolean withPileups;
+  private final String options;
   private final World world;
   private final Cluster cluster;
   private final Loop loop;
@@ -48,7 +49,8 @@ public final class Run {
   private boolean striking;
   private boolean finished;
 
-  private Run(long seed, boolean withPileups) {
+  private Run(long seed, boolean withPileups, boolean withNetty) {
+    options = (withPileups ? " --pile-ups" : "") + (withNetty ? " --netty-clients" : "");
     this.withPileups = withPileups;
     this.seed = seed;
     world = World.of(seed, Duration.ofSeconds(withPileups ? 20 : 6));
@@ -69,15 +71,23 @@ public final class Run {
     workload =
         new Workload(
             loop, world.network().host(Cluster.CLIENTS), recorder, load, world.dice().random());
+    if (withNetty) {
+      workload.includeNettyClients();
+    }
   }
 
   public static Result of(long seed) {
-    return new Run(seed, false).run();
+    return of(seed, false, false);
+  }
+
+  /** Each option makes another run of the seed. */
+  static Result of(long seed, boolean withPileups, boolean withNetty) {
+    return new Run(seed, withPileups, withNetty).run();
   }
 
   /** Another run than the plain one of that seed: see {@link Pileups}. Timeouts are longer too. */
   public static Result withPileups(long seed) {
-    return new Run(seed, true).run();
+    return of(seed, true, false);
   }
 
   private Result run() {
@@ -99,7 +109,7 @@ public final class Run {
     world.counters().add("simulated seconds", world.simulation().nowNanos() / 1_000_000_000);
     failures.sort(Comparator.comparingLong(Failure::nanos));
     return new Result(
-        seed, withPileups, world.shape().toString(), failures, world.counters().toMap(), trace);
+        seed, options, world.shape().toString(), failures, world.counters().toMap(), trace);
   }
 
   private void play() {

@@ -44,6 +44,11 @@ public final class SimulateCommand implements Callable<Integer> {
               + " racks come together.")
   private boolean withPileups;
 
+  @Option(
+      names = "--netty-clients",
+      description = "Let one client in five send its watches and requests behind its handshakes.")
+  private boolean withNetty;
+
   @Spec private CommandSpec spec;
 
   private final Coverage coverage = new Coverage();
@@ -83,7 +88,7 @@ public final class SimulateCommand implements Callable<Integer> {
     for (long seed; !shouldStop() && (seed = next.getAndIncrement()) <= last; ) {
       // So that a thread dump, or an error that ends the thread, names the seed.
       Thread.currentThread().setName("seed " + seed);
-      report(withPileups ? Run.withPileups(seed) : Run.of(seed), isOnlySeed);
+      report(Run.of(seed, withPileups, withNetty), isOnlySeed);
     }
   }
 

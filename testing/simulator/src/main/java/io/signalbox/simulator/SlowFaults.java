@@ -41,7 +41,7 @@ record SlowFaults(
   private void slowSender(String kind, SlowSender fault) {
     String host = world.dice().among(nodes.get()).name;
     world.network().setSlowSender(host, fault);
-    begin(kind, host + " " + fault, () -> world.network().setSlowSender(host, SlowSender.NONE));
+    begin(kind, host + " " + fault, Reach.NOTHING, () -> world.network().setSlowSender(host, SlowSender.NONE));
   }
 
   /** From one node to all of them. */
@@ -55,11 +55,12 @@ record SlowFaults(
     begin(
         "slow disks",
         victims.stream().map(victim -> victim.name).toList() + " by " + delay.toMillis() + " ms",
+        Reach.slowDisks(delay),
         () -> disks.forEach(disk -> disk.setSyncTime(world.simulation(), Duration.ZERO)));
   }
 
-  private void begin(String kind, String victim, Runnable undo) {
+  private void begin(String kind, String victim, Reach reach, Runnable undo) {
     episodes.begin(
-        kind, victim, Reach.NOTHING, 0, world.dice().millis(1000, 20_000), AFTERMATH, undo);
+        kind, victim, reach, 0, world.dice().millis(1000, 20_000), AFTERMATH, undo);
   }
 }

@@ -36,11 +36,18 @@ final class Connection {
   long closedNanos = Session.NEVER;
   boolean wasDropped;
 
-  /** Null unless the handshake succeeded. */
+  /** Null unless the handshake succeeded, or had a request behind it and named a known session. */
   Session session;
 
   Connection(Entry.Opened opened) {
     this.opened = opened;
+  }
+
+  void join(Session session) {
+    if (this.session == null) {
+      this.session = session;
+      session.connections.add(this);
+    }
   }
 
   /** When the call that was sent at this time was answered, or {@link Session#NEVER}. */

@@ -29,8 +29,8 @@ final class Excuses {
   /** For nodes to find each other and to elect leaders, once a fault has been undone. */
   private static final long RECOVERY_NANOS = Duration.ofSeconds(3).toNanos();
 
-  /** The store's recovery takes some twenty syncs, and each of those may take half a second. */
-  private static final long SLOW_RECOVERY_NANOS = Duration.ofSeconds(15).toNanos();
+  /** The store's recovery takes some twenty syncs. */
+  private static final int RECOVERY_SYNCS = 24;
 
   private final Transcript transcript;
   private final List<Fault> outages;
@@ -72,7 +72,7 @@ final class Excuses {
     Spans stops =
         transcript.isUndisturbed
             ? gaps.and(storeDown.or(allServersDown))
-            : gaps.and(under(fault -> !fault.reach().equals(Reach.NOTHING)))
+            : gaps.and(under(fault -> !fault.reach().onlySlows()))
                 .or(Spans.gaps(acknowledgedNanos, SLOW_COMMIT_NANOS));
     // Some writes may get through an outage of a part of the store, but nothing ages then.
     clockStops = stops.or(Spans.of(outages.stream().map(Fault::span)));
@@ -159,14 +159,13 @@ final class Excuses {
   }
 
   private long recoveryNanos(Fault fault) {
-    boolean isSlowed =
-        fault.began.reach().store()
-            && transcript.faults.stream()
-                .filter(other -> other.began.reach().equals(Reach.NOTHING))
-                .anyMatch(
-                    other ->
-                        other.began.nanos() - RECOVERY_NANOS < fault.endNanos
-                            && fault.endNanos < other.endNanos);
-    return isSlowed ? SLOW_RECOVERY_NANOS : RECOVERY_NANOS;
+    long syncNanos =
+        transcript.faults.stream()
+            .filter(other -> other.began.nanos() - RECOVERY_NANOS < fault.endNanos)
+            .filter(other -> fault.endNanos < other.endNanos)
+            .mapToLong(other -> other.began.reach().syncNanos())
+            .max()
+            .orElse(0);
+    return RECOVERY_NANOS + (fault.began.reach().store() ? RECOVERY_SYNCS * syncNanos : 0);
   }
 }

@@ -125,7 +125,7 @@ final class Service {
     boolean wasTurnedAway =
         fromNanos == connection.handshakeNanos
             && connection.wasDropped
-            && connection.session == null;
+            && !connection.handshakeAnswered;
     long openNanos = fromNanos + NOTICE_NANOS;
     return !deafness.get(connection.opened.server()).meet(fromNanos, fromNanos + HEARTBEAT_NANOS)
         && (wasTurnedAway

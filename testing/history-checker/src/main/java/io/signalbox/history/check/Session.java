@@ -9,7 +9,7 @@ final class Session {
 
   final long id;
 
-  /** Those whose handshake succeeded, in order. */
+  /** Those whose handshake succeeded or had a request behind it, in order. */
   final List<Connection> connections = new ArrayList<>();
 
   /** Every connection that asked to resume it, in order. */

@@ -83,6 +83,10 @@ final class Transcript {
       return;
     }
     int xid = Frames.xid(sent.frame());
+    // A request may follow its handshake at once, and take effect though neither is answered.
+    if (sessions.get(connection.handshake.getSessionId()) instanceof Session resumed) {
+      connection.join(resumed);
+    }
     if (connection.session == null) {
       return;
     }
@@ -139,8 +143,7 @@ final class Transcript {
       verdict.violated(Promise.FINAL, nanos, connection + " was given another session's id");
     }
     Session session = sessions.computeIfAbsent(welcome.getSessionId(), Session::new);
-    connection.session = session;
-    session.connections.add(connection);
+    connection.join(session);
     session.timeoutNanos =
         Math.min(session.timeoutNanos, TimeUnit.MILLISECONDS.toNanos(welcome.getTimeOut()));
     session.honouredNanos.add(connection.handshakeNanos);

@@ -104,7 +104,7 @@ public final class WireClient implements Client {
 
   @Override
   public void send(Request request, Consumer<Reply> onReply) {
-    if (attempt == null || !attempt.welcomed) {
+    if (attempt == null || !(attempt.welcomed || attempt.isEager)) {
       loop.execute(() -> onReply.accept(Reply.LOST));
     } else {
       attempt.send(nextXid++, request, onReply);
@@ -114,6 +114,9 @@ public final class WireClient implements Client {
   private void connect() {
     serverIndex = (serverIndex + 1) % servers.size();
     attempt = new Attempt();
+    if (attempt.isEager) {
+      attempt.begin();
+    }
   }
 
   private void tick() {
@@ -161,6 +164,7 @@ public final class WireClient implements Client {
   private final class Attempt implements ClientConnection.Listener {
     private final Deque<Pending> pending = new ArrayDeque<>();
     private final ClientConnection connection;
+    private final boolean isEager = kind == ClientKind.NETTY && sessionId != 0;
     private boolean welcomed;
     private boolean loggedIn;
     private boolean awaitingPong;
@@ -249,6 +253,12 @@ public final class WireClient implements Client {
       sessionId = welcome.getSessionId();
       password = welcome.getPasswd();
       timeout = Duration.ofMillis(welcome.getTimeOut());
+      if (!isEager) {
+        begin();
+      }
+    }
+
+    void begin() {
       Deque<Request> pieces = watchListPieces();
       if (kind == ClientKind.GO) {
         sendAmongOtherRequests(pieces);

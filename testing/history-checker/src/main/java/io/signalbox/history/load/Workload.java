@@ -40,6 +40,7 @@ public final class Workload {
   private final Paths paths;
   private final List<Actor> actors = new ArrayList<>();
   private Client.Factory officialClients;
+  private ClientKind inPlaceOfOfficial = ClientKind.JAVA;
   private boolean withBigValues;
   private long nextMoveNanos;
   private boolean finishing;
@@ -58,6 +59,11 @@ public final class Workload {
   /** Makes one client in five the official one. Call it before {@link #start}. */
   public void includeOfficialClients(Client.Factory factory) {
     officialClients = factory;
+  }
+
+  /** Makes one client in five send behind its handshakes. Call it before {@link #start}. */
+  public void includeNettyClients() {
+    inPlaceOfOfficial = ClientKind.NETTY;
   }
 
   /** Adds values that are too big for one key of a store. Call it before {@link #start}. */
@@ -134,7 +140,7 @@ public final class Workload {
   private Actor newActor(int number) {
     ClientKind kind = KINDS.get(number % KINDS.size());
     if (kind == ClientKind.OFFICIAL && officialClients == null) {
-      kind = ClientKind.JAVA;
+      kind = inPlaceOfOfficial;
     }
     Tap tap = new Tap(network, recorder, number, kind);
     return new Actor(number, kind, factory(kind), tap, loop, paths);
