@@ -20,12 +20,17 @@ final class CutOver implements AutoCloseable {
 
   private final Path file;
   private final DataFiles files;
+  private final Membership membership;
   private final List<InetSocketAddress> clientAddresses;
 
   /** None for a server that stands alone, which logs each write before it acknowledges it. */
   private Optional<EnsembleWatch> watch = Optional.empty();
 
-  CutOver(Path file, DataFiles files, List<InetSocketAddress> clientAddresses) {
+  private boolean knowsMembers;
+
+  CutOver(
+      Path file, DataFiles files, Membership membership, List<InetSocketAddress> clientAddresses) {
+    this.membership = membership;
     this.file = file.toAbsolutePath();
     this.files = files;
     this.clientAddresses = clientAddresses;
@@ -45,12 +50,18 @@ final class CutOver implements AutoCloseable {
   }
 
   /** Begins to watch the ensemble, or goes on with its latest members. */
-  void watch(EnsembleConfig ensemble) throws IOException {
+  void watch(EnsembleConfig node) throws IOException {
+    EnsembleConfig ensemble = membership.current(node);
+    knowsMembers = ensemble.isCertain();
     if (watch.isPresent()) {
       watch.get().update(ensemble);
-    } else if (files.epoch() > 0 && ensemble.voters().count() != 1) {
+    } else if (files.epoch() > 0 && !ensemble.hasOneVoter()) {
       watch = Optional.of(new EnsembleWatch(ensemble, files.memberId(), clientAddresses));
     }
+  }
+
+  boolean knowsMembers() {
+    return knowsMembers;
   }
 
   Optional<LastWrite> lastWrite() {
@@ -58,13 +69,13 @@ final class CutOver implements AutoCloseable {
   }
 
   /** For a cut-over that was asked for: a sign that ZooKeeper still runs, if there is any. */
-  Optional<String> objection(EnsembleConfig ensemble) throws IOException {
+  Optional<String> objection(EnsembleConfig node) throws IOException {
     if (words().contains(FORCE)) {
       return Optional.empty();
     }
     return LocalProcesses.withFileOpenIn(files.logFolder().toRealPath())
         .map(process -> "the process " + process.pid() + " has ZooKeeper's log open")
-        .or(() -> findRunningMember(ensemble));
+        .or(() -> findRunningMember(membership.current(node)));
   }
 
   /**
@@ -85,6 +96,7 @@ final class CutOver implements AutoCloseable {
       throw new CommandFailure(
           "not cutting over, and the store is not served: "
               + doubt.get()
+              + (knowsMembers ? "" : ", and the ensemble's members are not known")
               + ". Start the whole ensemble again, and follow its leader as docs/migrating.md says");
     }
   }

@@ -5,26 +5,31 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The text of ZooKeeper's config node. Each member has a line such as {@code
- * server.1=host:2888:3888:participant;host:2181}, and a server that stands alone has none.
+ * The text of ZooKeeper's config node, or of its configuration. Each member has a line such as
+ * {@code server.1=host:2888:3888:participant;host:2181}, and a server that stands alone has none.
+ *
+ * @param isCertain whether the ensemble is known to run by it: see {@link Membership}
  */
-record EnsembleConfig(String text) {
+record EnsembleConfig(String text, boolean isCertain) {
   private static final Pattern CLIENT_ADDRESS = Pattern.compile("(?m)^server\\.[^;\\n]*;(.+)$");
 
   /** A member with several networks lists its addresses with bars between. */
   private static final Pattern ELECTION_ADDRESS =
-      Pattern.compile(
-          "[=|]\\[?([^=|\\[\\]\\n]+?)\\]?:([0-9]+):([0-9]+)(?=\\||:participant|:observer)");
+      Pattern.compile("[=|]\\[?([^=|\\[\\]\\n]+?)\\]?:([0-9]+):([0-9]+)(?=[|;]|:\\p{Alpha}|$)");
 
   private static final Pattern MEMBER = Pattern.compile("(?m)^server\\.([0-9]+)=.*$");
   private static final Pattern CLIENT_PORT = Pattern.compile(";\\[?([^;]*?)\\]?:([0-9]+)(?=;|$)");
+  private static final Pattern NO_MAJORITY = Pattern.compile("(?m)^(group\\.|oraclePath=)");
   private static final Pattern ANY_HOST = Pattern.compile("[0.:]*");
 
   /**
@@ -40,7 +45,20 @@ record EnsembleConfig(String text) {
       Optional<InetSocketAddress> clientAddress) {}
 
   static EnsembleConfig of(byte[] data) {
-    return new EnsembleConfig(data == null ? "" : new String(data, UTF_8));
+    return new EnsembleConfig(data == null ? "" : new String(data, UTF_8), false);
+  }
+
+  EnsembleConfig uncertain() {
+    return new EnsembleConfig(text, false);
+  }
+
+  boolean hasSameMembersAs(EnsembleConfig other) {
+    return roles().equals(other.roles());
+  }
+
+  /** Then the followed server logs each write before it is acknowledged. */
+  boolean hasOneVoter() {
+    return isCertain && voters().count() <= 1;
   }
 
   List<String> clientAddresses() {
@@ -60,9 +78,15 @@ record EnsembleConfig(String text) {
     return members().stream().filter(Member::votes);
   }
 
-  /** Any voter may be if they have weights, and anything if they are unknown, as up to 3.4. */
+  /** Any voter may be if they have weights or an oracle, and anything if they are uncertain. */
   boolean mayBeQuorum(long voters) {
-    return members().isEmpty() || voters > (text.contains("group.") ? 0 : voters().count() / 2);
+    return !isCertain || voters > (NO_MAJORITY.matcher(text).find() ? 0 : voters().count() / 2);
+  }
+
+  private Set<String> roles() {
+    return members().stream()
+        .map(member -> member.id + " " + member.votes + " " + member.peerPorts)
+        .collect(Collectors.toSet());
   }
 
   private static Member member(MatchResult line) {
@@ -79,7 +103,7 @@ record EnsembleConfig(String text) {
       String host = isAny ? election.getFirst().getHostString() : found.group(1);
       client = Optional.of(address(host, found.group(2)));
     }
-    boolean votes = !line.group().contains(":observer");
+    boolean votes = !line.group().toLowerCase(Locale.ROOT).contains(":observer");
     return new Member(Long.parseLong(line.group(1)), votes, election, ports, client);
   }
 

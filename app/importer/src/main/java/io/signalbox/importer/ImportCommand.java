@@ -16,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
@@ -82,6 +83,12 @@ public final class ImportCommand implements Runnable {
   private List<InetSocketAddress> clientAddresses = new ArrayList<>();
 
   @Option(
+      names = "--zookeeper-config",
+      paramLabel = "FILE",
+      description = "With --follow, the zoo.cfg that the ensemble runs by, if it does not find it.")
+  private @Nullable Path zooKeeperConfig;
+
+  @Option(
       names = "--last-zxid",
       paramLabel = "ZXID",
       converter = Zxid.class,
@@ -141,7 +148,8 @@ public final class ImportCommand implements Runnable {
 
   private Inventory follow(DataFiles files, Target target, Report report)
       throws IOException, InterruptedException {
-    try (CutOver cutOver = new CutOver(cutOverFile, files, clientAddresses)) {
+    var membership = new Membership(files, Optional.ofNullable(zooKeeperConfig));
+    try (CutOver cutOver = new CutOver(cutOverFile, files, membership, clientAddresses)) {
       while (true) {
         try (ZooKeeperData data = read(files, report)) {
           return new FollowingImport(target, data, cutOver, report).run();

@@ -1,5 +1,7 @@
 package io.signalbox.importer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -58,7 +60,22 @@ final class LocalProcesses {
     return threads == null ? 0 : threads.length;
   }
 
-  private static Stream<ProcessHandle> others() {
+  /** Java's own way stops after 4 kB, which a class path may fill. */
+  static List<String> commandOf(ProcessHandle process) {
+    try {
+      byte[] words = Files.readAllBytes(Path.of("/proc/" + process.pid() + "/cmdline"));
+      return List.of(new String(words, UTF_8).split("\0"));
+    } catch (IOException ended) {
+      return List.of();
+    }
+  }
+
+  /** The file that a process means by this name, even from within a container. */
+  static Path resolve(ProcessHandle process, String name) {
+    return Path.of("/proc/" + process.pid(), name.startsWith("/") ? "root" : "cwd", name);
+  }
+
+  static Stream<ProcessHandle> others() {
     return ProcessHandle.allProcesses().filter(process -> !process.equals(ProcessHandle.current()));
   }
 

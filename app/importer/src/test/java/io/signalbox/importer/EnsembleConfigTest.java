@@ -1,5 +1,6 @@
 package io.signalbox.importer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -13,7 +14,8 @@ class EnsembleConfigTest {
             server.1=one.example:2888:3888:participant;0.0.0.0:2181
             server.2=[fe80::1]:2888:3889|10.0.0.2:2888:3890:participant
             server.3=three:2888:3891:observer;[::1]:2182
-            version=100000000""");
+            version=100000000""",
+            true);
 
     assertThat(config.clientAddresses()).containsExactly("0.0.0.0:2181", "[::1]:2182");
     assertThat(config.electionAddresses())
@@ -30,8 +32,30 @@ class EnsembleConfigTest {
 
   @Test
   void aClientPortThatIsSetApartFromTheMembersIsNoneOfCuratorsBusiness() {
-    assertThat(new EnsembleConfig("server.1=a:2888:3888:participant\nversion=0").clientAddresses())
+    assertThat(
+            new EnsembleConfig("server.1=a:2888:3888:participant\nversion=0", false)
+                .clientAddresses())
         .isEmpty();
     assertThat(EnsembleConfig.of(null).electionAddresses()).isEmpty();
+  }
+
+  @Test
+  void aFileMayLeaveOutWhatTheNodeSpellsOut() {
+    var file =
+        new EnsembleConfig(
+            "server.1=a:2888:3888\nserver.2=b:2888:3888;2181\nserver.3=c:2888:3888:OBSERVER", true);
+    String node =
+        "server.1=a:2888:3888:participant\nserver.2=b:2888:3888:participant;0.0.0.0:2181\nserver.3=c:2888:3888:observer";
+
+    assertThat(file.electionAddresses()).hasSize(3);
+    assertThat(file.hasSameMembersAs(new EnsembleConfig(node, false))).isTrue();
+  }
+
+  @Test
+  void theConfigNodeAloneShowsNothingAboutAQuorum() {
+    var node = EnsembleConfig.of("server.1=a:2888:3888:participant".getBytes(UTF_8));
+
+    assertThat(node.hasOneVoter()).isFalse();
+    assertThat(node.mayBeQuorum(0)).isTrue();
   }
 }

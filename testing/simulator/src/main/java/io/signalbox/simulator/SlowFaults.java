@@ -41,7 +41,11 @@ record SlowFaults(
   private void slowSender(String kind, SlowSender fault) {
     String host = world.dice().among(nodes.get()).name;
     world.network().setSlowSender(host, fault);
-    begin(kind, host + " " + fault, Reach.NOTHING, () -> world.network().setSlowSender(host, SlowSender.NONE));
+    begin(
+        kind,
+        host + " " + fault,
+        Reach.NOTHING,
+        () -> world.network().setSlowSender(host, SlowSender.NONE));
   }
 
   /** From one node to all of them. */
@@ -60,7 +64,6 @@ record SlowFaults(
   }
 
   private void begin(String kind, String victim, Reach reach, Runnable undo) {
-    episodes.begin(
-        kind, victim, reach, 0, world.dice().millis(1000, 20_000), AFTERMATH, undo);
+    episodes.begin(kind, victim, reach, 0, world.dice().millis(1000, 20_000), AFTERMATH, undo);
   }
 }

@@ -15,8 +15,7 @@ class ReportTest {
     Result run = Run.of(3);
     var failure = new Result.Failure("fresh", Long.MAX_VALUE, "client 2 was wronged");
     String text =
-        new Result(3, "", run.shape(), List.of(failure), run.counters(), run.trace())
-            .explanation();
+        new Result(3, "", run.shape(), List.of(failure), run.counters(), run.trace()).explanation();
 
     assertThat(text)
         .startsWith("seed 3 BROKE fresh")

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Three servers of Apache ZooKeeper, whose config node names their client addresses. */
 public final class RealEnsemble implements AutoCloseable {
@@ -22,6 +23,7 @@ public final class RealEnsemble implements AutoCloseable {
   private final TreeMap<Integer, Process> running = new TreeMap<>();
   private final Path directory;
   private final List<String> javaOptions;
+  private int listed = MEMBERS.size();
 
   /** One that has its addresses, but has not started. */
   public RealEnsemble(Path directory, String... javaOptions) {
@@ -49,6 +51,13 @@ public final class RealEnsemble implements AutoCloseable {
       }
     }
     awaitLeader();
+  }
+
+  /** Restarts all with a list of so many members, of which only the usual ones ever run. */
+  public void restartListing(int members) throws Exception {
+    List.copyOf(running.keySet()).forEach(this::kill);
+    listed = members;
+    start();
   }
 
   /** Waits until every running member serves, and tells which leads. */
@@ -101,7 +110,7 @@ public final class RealEnsemble implements AutoCloseable {
             preAllocSize=1024
             """
                 .formatted(data));
-    for (int each : MEMBERS) {
+    for (int each : IntStream.rangeClosed(1, listed).toArray()) {
       int port = clientPort(each);
       settings.append(
           "server.%d=127.0.0.1:%d:%d;%s\n".formatted(each, port + 1, port + 2, address(each)));

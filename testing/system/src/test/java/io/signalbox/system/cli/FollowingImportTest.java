@@ -1,5 +1,6 @@
 package io.signalbox.system.cli;
 
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,7 +11,9 @@ import io.signalbox.system.RealEnsemble;
 import io.signalbox.system.RealZooKeeper;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
@@ -136,6 +139,47 @@ class FollowingImportTest {
   }
 
   @Test
+  void norIfTheConfigNodeStillListsMembersThatHaveLeft() throws Exception {
+    ensemble.close();
+    ensemble = new RealEnsemble(directory.resolve("shrunk"));
+    ensemble.restartListing(5);
+    Clients.create(ensemble.connectString(), "/before");
+    ensemble.restartListing(3);
+    int leader = ensemble.awaitLeader();
+    try (ZooKeeper client = Clients.connect(ensemble.address(leader))) {
+      assertThat(client.getConfig(false, null)).asString().contains("server.5=");
+    }
+    follow(leader);
+    Trees.awaitLine(importing, "Caught up");
+
+    ensemble.kill(leader);
+    int next = ensemble.awaitLeader();
+    Clients.create(ensemble.address(next), "/after");
+    ensemble.stopLeaderLast(next);
+    Files.createFile(cutOverFile);
+
+    checkIsRefused("not cutting over");
+  }
+
+  @Test
+  void aConfigurationThatHasChangedSinceTheStartIsBelievedOnlyIfItIsNamed() throws Exception {
+    int leader = ensemble.awaitLeader();
+    Clients.create(ensemble.address(leader), "/before");
+    Path file = ensemble.dataDirectory(leader).resolve("zoo.cfg");
+    Path inUse = Files.copy(file, directory.resolve("zoo.cfg"));
+    Files.writeString(file, "server.4=127.0.0.1:1:2\nserver.5=127.0.0.1:3:4\n", APPEND);
+    Files.setLastModifiedTime(file, FileTime.from(Instant.now().plusSeconds(60)));
+    follow(leader);
+    Trees.awaitLine(importing, "the members are not known");
+    importing.destroyForcibly().waitFor();
+
+    follow(ensemble.dataDirectory(leader), "--zookeeper-config=" + inUse);
+    Trees.awaitLine(importing, "Caught up");
+    ensemble.kill(leader % 3 + 1);
+    Trees.awaitLine(importing, SAFE);
+  }
+
+  @Test
   void norWhenTheLogLacksWritesThatTheLeaderHasCommitted() throws Exception {
     int leader = ensemble.awaitLeader();
     Clients.create(ensemble.address(leader), "/before");
@@ -211,9 +255,9 @@ class FollowingImportTest {
     follow(ensemble.dataDirectory(member));
   }
 
-  private void follow(Path dataDirectory) {
-    importing =
-        Launcher.start(
+  private void follow(Path dataDirectory, Object... options) {
+    Stream<Object> usual =
+        Stream.of(
             "import",
             "--follow",
             "--cut-over-file",
@@ -221,6 +265,7 @@ class FollowingImportTest {
             "--dir",
             cluster.directory(),
             dataDirectory);
+    importing = Launcher.start(Stream.concat(usual, Stream.of(options)).toArray());
   }
 
   private String finish() throws Exception {
