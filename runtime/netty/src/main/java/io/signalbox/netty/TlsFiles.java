@@ -21,6 +21,7 @@ import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -43,6 +44,10 @@ public record TlsFiles(
 
   private static final Pattern PKCS8 =
       Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]*)-----END PRIVATE KEY-----");
+
+  private static final int DIGITAL_SIGNATURE = 0;
+  private static final List<String> SERVER_AUTH_OR_ANY =
+      List.of("1.3.6.1.5.5.7.3.1", "2.5.29.37.0");
 
   /**
    * Reads them, and finds the mistakes that would otherwise show only as failed handshakes.
@@ -76,6 +81,18 @@ public record TlsFiles(
       judge.checkClientTrusted(chain.toArray(X509Certificate[]::new), key.getAlgorithm());
       return true;
     } catch (GeneralSecurityException | IOException _) {
+      return false;
+    }
+  }
+
+  /** Whether the uses that the certificate lists, if it lists any, include that of a server. */
+  public boolean mayServe() {
+    try {
+      boolean[] keyUses = chain.getFirst().getKeyUsage();
+      List<String> purposes = chain.getFirst().getExtendedKeyUsage();
+      return (keyUses == null || keyUses[DIGITAL_SIGNATURE])
+          && (purposes == null || !Collections.disjoint(purposes, SERVER_AUTH_OR_ANY));
+    } catch (CertificateException _) {
       return false;
     }
   }

@@ -161,6 +161,9 @@ public final class CertificateWatcher {
       if (use == Use.CLUSTER && !next.trustsItself()) {
         throw new CommandFailure("no node with this ca.crt would accept this tls.crt");
       }
+      if (!next.mayServe()) {
+        throw new CommandFailure("the key usages of tls.crt lack serverAuth or digitalSignature");
+      }
       checkApart(use, next);
       user.accept(next);
       files = next;

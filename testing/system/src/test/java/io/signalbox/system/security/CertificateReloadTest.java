@@ -59,27 +59,35 @@ class CertificateReloadTest {
                 .isEqualTo(renewed.getNotAfter().toInstant().getEpochSecond());
           });
 
-      // A certificate and its key, both sound, but from an authority that no node trusts.
-      for (String file : List.of(TlsFiles.CERTIFICATE, TlsFiles.KEY)) {
-        Files.move(tls.resolve("cluster/" + file), directory.resolve(file));
-        Files.copy(tls.resolve("server/" + file), tls.resolve("cluster/" + file));
-      }
-      Eventually.holds(
-          () -> {
-            assertThat(metric("reload_failing{use=\"cluster\"}")).isOne();
-            assertThat(cluster.log("store-1")).contains("would accept this tls.crt");
-          });
-      for (String file : List.of(TlsFiles.CERTIFICATE, TlsFiles.KEY)) {
-        Files.move(directory.resolve(file), tls.resolve("cluster/" + file), REPLACE_EXISTING);
-      }
+      // Each is sound, but one is from an authority that no node trusts, and one only for a client.
+      checkIsRefused(cluster, "server", "cluster", "would accept this tls.crt");
       assertThat(shownBy("store-1", ADDRESS_COLUMN, "cluster")).isEqualTo(renewed);
-      Eventually.holds(() -> assertThat(metric("reload_failing{use=\"cluster\"}")).isZero());
+      checkIsRefused(cluster, "client", "server", "lack serverAuth");
 
       // This takes new links to the store and to the server's peer port.
       assertThat(Launcher.run("inspect", "cluster", "--dir", directory).orThrow())
           .contains("serving");
       assertThat(cluster.status().lines()).as("the same processes").isEqualTo(status);
     }
+  }
+
+  /** Lends the one directory's certificate and key to the other for a while. */
+  private void checkIsRefused(LocalCluster cluster, String from, String use, String reason)
+      throws Exception {
+    String failing = "reload_failing{use=\"" + use + "\"}";
+    for (String file : List.of(TlsFiles.CERTIFICATE, TlsFiles.KEY)) {
+      Files.move(tls.resolve(use, file), directory.resolve(file));
+      Files.copy(tls.resolve(from, file), tls.resolve(use, file));
+    }
+    Eventually.holds(
+        () -> {
+          assertThat(metric(failing)).isOne();
+          assertThat(cluster.log(use.equals("cluster") ? "store-1" : "server-1")).contains(reason);
+        });
+    for (String file : List.of(TlsFiles.CERTIFICATE, TlsFiles.KEY)) {
+      Files.move(directory.resolve(file), tls.resolve(use, file), REPLACE_EXISTING);
+    }
+    Eventually.holds(() -> assertThat(metric(failing)).isZero());
   }
 
   private X509Certificate certificate(String use) {
