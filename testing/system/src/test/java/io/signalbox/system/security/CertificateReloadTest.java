@@ -62,7 +62,7 @@ class CertificateReloadTest {
       // Each is sound, but one is from an authority that no node trusts, and one only for a client.
       checkIsRefused(cluster, "server", "cluster", "would accept this tls.crt");
       assertThat(shownBy("store-1", ADDRESS_COLUMN, "cluster")).isEqualTo(renewed);
-      checkIsRefused(cluster, "client", "server", "lack serverAuth");
+      checkIsRefused(cluster, "client-local", "server", "lack serverAuth");
 
       // This takes new links to the store and to the server's peer port.
       assertThat(Launcher.run("inspect", "cluster", "--dir", directory).orThrow())
