@@ -304,3 +304,5 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A handshake that waited behind a flood of sockets kept a dead client's lock](bug-a-handshake-behind-a-flood-kept-a-lock.md)
 - [A following import counted a quorum by an old list of members](bug-import-counted-an-old-list-of-members.md)
 - [A node took up a certificate that was good only for a client](bug-a-node-took-up-a-clients-certificate.md)
+- [An abandoned handshake expired a live session](bug-an-abandoned-handshake-expired-a-live-session.md)
+- [The Go client got an unknown error after a lost answer](bug-go-client-got-an-unknown-error.md)

@@ -26,7 +26,7 @@ The same goes for the second of two such handshakes of a client that has asked n
 
 From its second resume on, a client with the first password and no zxid must wait for the answer before it sends a write, or ping. A handshake with an old password and an outdated zxid that is not zero still waits for a ping.
 
-- If the connection in between answered a request, no fix is possible. `AbsenceTest.norOneThatArrivesAfterItsHandshakeWasAnswered` has the same frames at the same times, and its write must not happen.
+- If the connection in between answered a request, no fix is possible. `AbandonedHandshakeTest.norOneThatArrivesAfterItsHandshakeWasAnswered` has the same frames at the same times, and its write must not happen.
 - If it answered none, the write would be safe. To know that, every reconnect would have to commit once more before its first reply, just when a lost server's clients all come at once. `SavedPasswordTest.evenIfItAskedNothingOnItsLastConnection` is expected to fail.
 
 We also thought of waiting a few seconds for the real client to come back, and of trusting TCP's acknowledgement of the answer. A client that is cut off does not come back, and a proxy acknowledges anything.

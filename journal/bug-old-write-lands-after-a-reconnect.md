@@ -18,4 +18,4 @@ Passwords have 96 secret bits, where they had 128. They change only from format 
 
 **Attempts to break it.** It held. But the wait was wider than needed, and [has been narrowed](bug-a-saved-password-could-not-write.md).
 
-**Tests.** `AbsenceTest`, from `aHeldWriteDoesNotHappenAfterTheNewConnectionHasOnlyRead` on. The simulator's `ImpatientClient` now sends a write behind every handshake.
+**Tests.** `AbandonedHandshakeTest`, from `aHeldWriteDoesNotHappenAfterTheNewConnectionHasOnlyRead` on. The simulator's `ImpatientClient` now sends a write behind every handshake.

@@ -5,7 +5,6 @@ import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.create;
 import static io.signalbox.server.Client.exists;
 import static io.signalbox.server.Client.get;
-import static io.signalbox.server.Client.set;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,7 +17,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -48,8 +46,8 @@ class AbsenceTest {
           rig.network.healAll();
         });
 
-    private final Consumer<Rig> begin;
-    private final Consumer<Rig> end;
+    final Consumer<Rig> begin;
+    final Consumer<Rig> end;
 
     Absence(Consumer<Rig> begin, Consumer<Rig> end) {
       this.begin = begin;
@@ -188,7 +186,7 @@ class AbsenceTest {
   @ValueSource(ints = {4500, 9000})
   void aHandshakeThatIsHeldUpDoesNotShortenTheLeaseOfTheConnectionBeforeIt(int heldMillis) {
     owner.pinging = false;
-    holdUpHandshake(sameSession(owner.lastZxid), ofMillis(heldMillis));
+    holdUpHandshake(owner.sameSession(owner.lastZxid), ofMillis(heldMillis));
     Duration lastAnswered = rig.now();
     while (owner.isConnected()) {
       int xid = owner.send(get("/", false));
@@ -281,193 +279,6 @@ class AbsenceTest {
     assertThat(owner.hasReply(xid)).isTrue();
   }
 
-  @ParameterizedTest
-  @EnumSource
-  void aHandshakeThatWaitedDoesNotTakeTheSessionBack(Absence absence) {
-    absence.begin.accept(rig);
-    abandonAHandshakeAndWriteElsewhere(ofSeconds(5));
-    absence.end.accept(rig);
-    rig.runFor(ofSeconds(3));
-
-    assertThat(owner.call(get("/route", false)).text()).isEqualTo("new");
-  }
-
-  @Test
-  void norOneThatWaitedOnlyBrieflyForTheStore() {
-    rig.server(0).setCut(true);
-    abandonAHandshakeAndWriteElsewhere(ofMillis(600));
-    rig.server(0).setCut(false);
-    rig.runFor(ofSeconds(3));
-
-    assertThat(owner.call(get("/route", false)).text()).isEqualTo("new");
-  }
-
-  /** The server cannot tell it from that of a client which lost every reply, so it takes effect. */
-  @Test
-  void aHandshakeThatWasHeldUpInTheNetworkCostsAConnectionButItsWriteIsDropped() {
-    rig.network.cut("clients", "server-0");
-    abandonAHandshakeAndWriteElsewhere(ofSeconds(5));
-    rig.network.healAll();
-    rig.runFor(ofSeconds(3));
-
-    assertThat(observer.call(get("/route", false)).text()).isEqualTo("new");
-    assertThat(owner.connect(2)).isTrue();
-  }
-
-  @Test
-  void evenIfTheClientHasMovedAgainSinceItsLastWrite() {
-    rig.network.cut("clients", "server-0");
-    abandonAHandshakeAndWriteElsewhere(ofSeconds(5));
-    owner.connect(1);
-    rig.network.healAll();
-    rig.runFor(ofSeconds(3));
-
-    assertThat(observer.call(get("/route", false)).text()).isEqualTo("new");
-  }
-
-  @Test
-  void aClientThatLostEveryReplyGetsItsEarlyWriteThroughAtTheSecondTry() {
-    owner.connect(1);
-    owner.stopReading();
-    owner.send(set("/route", "unanswered"));
-    rig.runFor(ofMillis(100));
-    for (int tries = 0; tries < 2; tries++) {
-      owner.beginToConnect(2);
-      owner.send(set("/route", "again"));
-      rig.runFor(ofMillis(100));
-    }
-
-    assertThat(owner.call(get("/route", false)).text()).isEqualTo("again");
-  }
-
-  /** One that has had no reply at all cannot be told by its zxid from a new process. */
-  @ParameterizedTest
-  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-  void aHeldWriteDoesNotHappenAfterTheNewConnectionHasOnlyRead(
-      boolean hasNoZxid, boolean isExportable) {
-    int server = isExportable ? startExportableServer() : 2;
-    owner.connect(server);
-    Client abandoned = abandonAHandshake(0, hasNoZxid ? 0 : owner.lastZxid);
-    abandoned.send(set("/route", "old"));
-    owner.connect(server);
-    owner.must(get("/route", false));
-    rig.network.healAll();
-    rig.runFor(TIMEOUT.minusSeconds(5));
-
-    assertThat(observer.call(exists("/route", false)).stat().getVersion()).isZero();
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {300, 5000})
-  void norOneThatArrivesAfterItsHandshakeWasAnswered(int laterMillis) {
-    Client abandoned = abandonAHandshake(0, owner.lastZxid);
-    owner.connect(2);
-    owner.must(set("/route", "new"));
-    rig.network.healAll();
-    rig.runFor(ofMillis(laterMillis));
-    abandoned.send(set("/route", "old"));
-    rig.runFor(ofSeconds(3));
-
-    assertThat(observer.call(get("/route", false)).text()).isEqualTo("new");
-  }
-
-  @Test
-  void norOneBehindTheSecondOfTwoHeldHandshakes() {
-    Client reader = rig.connect(2);
-    abandonAHandshake(0, owner.lastZxid).send(set("/route", "old"));
-    abandonAHandshake(1, owner.lastZxid).send(set("/route", "old"));
-    owner.connect(2);
-    owner.must(set("/route", "new"));
-    rig.network.heal("clients", "server-0");
-    rig.runFor(ofMillis(300));
-    rig.network.healAll();
-    rig.runFor(ofSeconds(3));
-
-    assertThat(reader.call(get("/route", false)).text()).isEqualTo("new");
-  }
-
-  @Test
-  void aClientWithTheNewestPasswordWritesAtOnceThoughItHasSeenNoZxid() {
-    owner.connect(1);
-    Client heir = sameSession(0);
-    heir.connect(2);
-
-    heir.must(set("/route", "new"));
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anApplicationThatSavedTheFirstPasswordResumesAndWrites(boolean isCLibrary) {
-    Client heir = sameSession(0);
-    heir.pinging = !isCLibrary;
-    heir.xids = isCLibrary ? 1_800_000_000 : 0;
-    Client earlierHeir = sameSession(0);
-    earlierHeir.xids = heir.xids + 100;
-    earlierHeir.connect(1);
-    earlierHeir.must(get("/lock", false));
-    owner.connect(1);
-    owner.connect(2);
-
-    assertThat(heir.connect(0)).isTrue();
-    heir.must(set("/route", "new"), get("/lock", false));
-  }
-
-  /** An abandoned handshake has the zxid of the one that replaced it, and none had this one's. */
-  @Test
-  void theFirstProcessToTakeOverWithASavedPasswordNeedsNoPingToWrite() {
-    Client heir = sameSession(0);
-    owner.connect(1);
-    owner.connect(2);
-
-    assertThat(heir.connect(0)).isTrue();
-    heir.must(set("/route", "new"));
-  }
-
-  @Test
-  void butItsOwnAbandonedHandshakeIsSuspectThoughTheWriteComesAfterTheAnswer() {
-    Client heir = sameSession(0);
-    owner.connect(1);
-    Client abandoned = sameSession(0);
-    abandoned.password = heir.password;
-    // Its first xid went to the write that it gave up on.
-    heir.xids = 1;
-    heir.connect(2);
-    heir.must(set("/route", "new"));
-    heir.connect(1);
-
-    abandoned.connect(0);
-    abandoned.send(set("/route", "old"));
-    rig.runFor(ofSeconds(3));
-
-    assertThat(observer.call(get("/route", false)).text()).isEqualTo("new");
-  }
-
-  /** Its password never changes, so only a zxid can show that its next handshake is new. */
-  @Test
-  void aSuspectThatIsTooBusyToPingGetsThroughAtItsNextTry() {
-    int server = startExportableServer();
-    owner.pinging = false;
-    owner.connect(server);
-    owner.connect(server);
-    int held = owner.send(set("/route", "held"));
-    rig.runFor(ofSeconds(2));
-    owner.send(set("/route", "held"));
-    assertThat(owner.reply(held).error()).isEqualTo(ErrorCode.CONNECTION_LOSS);
-    rig.await(() -> !owner.isConnected());
-
-    owner.connect(server);
-    assertThat(owner.call(set("/route", "new")).stat().getVersion()).isEqualTo(1);
-  }
-
-  @Test
-  void aPasswordWithAnyByteChangedIsWrong() {
-    for (int at = 0; at < owner.password.length; at++) {
-      Client thief = sameSession(0);
-      thief.password[at]++;
-      assertThat(thief.connect(0)).isFalse();
-    }
-  }
-
   /** Every attempt at it is lost for so long. */
   private void holdUpHandshake(Client client, Duration length) {
     Duration end = rig.now().plus(length);
@@ -475,38 +286,6 @@ class AbsenceTest {
       rig.store.holdNext(Rig.writesFor(client).and(_ -> rig.now().compareTo(end) < 0));
     }
     client.beginToConnect(2);
-  }
-
-  private int startExportableServer() {
-    int server = rig.startServer(MigrationTest.EXPORTABLE);
-    rig.runFor(ofSeconds(1));
-    return server;
-  }
-
-  private Client abandonAHandshake(int server, long lastZxid) {
-    rig.network.cut("clients", "server-" + server);
-    Client abandoned = sameSession(lastZxid);
-    abandoned.beginToConnect(server);
-    rig.runFor(ofSeconds(2));
-    return abandoned;
-  }
-
-  private Client sameSession(long lastZxid) {
-    Client copy = new Client(rig, (int) TIMEOUT.toMillis());
-    copy.session = owner.session;
-    copy.password = owner.password.clone();
-    copy.lastZxid = lastZxid;
-    copy.pinging = false;
-    return copy;
-  }
-
-  /** As the Java client does on its Netty socket. The close of the first link is lost. */
-  private void abandonAHandshakeAndWriteElsewhere(Duration patience) {
-    owner.beginToConnect(0);
-    owner.send(set("/route", "old"));
-    rig.runFor(patience);
-    owner.connect(2);
-    owner.must(set("/route", "new"));
   }
 
   private void dieDuring(Absence absence, Duration length) {

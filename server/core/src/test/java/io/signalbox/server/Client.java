@@ -222,6 +222,16 @@ final class Client {
     wire = new Wire(server);
   }
 
+  /** Another client that knows this one's session and password, and does not ping. */
+  Client sameSession(long itsLastZxid) {
+    Client copy = new Client(rig, timeoutMillis);
+    copy.session = session;
+    copy.password = password.clone();
+    copy.lastZxid = itsLastZxid;
+    copy.pinging = false;
+    return copy;
+  }
+
   boolean wasAnswered() {
     return wire.answered;
   }

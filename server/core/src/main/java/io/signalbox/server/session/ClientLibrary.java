@@ -26,6 +26,11 @@ final class ClientLibrary {
     return isC;
   }
 
+  /** That one pings on a ticker, and the others only when they are idle. */
+  boolean mayBeGo() {
+    return !isC && hasShortHandshake;
+  }
+
   /** Whether it is that of ZooKeeper 3.4 or earlier. */
   boolean isOldC() {
     return isC && hasShortHandshake;

@@ -73,6 +73,9 @@ final class Session implements FeedReader.Listener {
   /** The last step that served no reads or writes. */
   private StepQueue.Step backgroundStep;
 
+  /** The version at which its list showed that it cannot be served, until that is acted on. */
+  private long lostTrackAt;
+
   private boolean wasFull;
   private long offeredThrough;
 
@@ -161,6 +164,11 @@ final class Session implements FeedReader.Listener {
     }
     if (!connection.isServing()) {
       return;
+    }
+    if (lostTrackAt > 0 && writeGate.isSurelyNewest()) {
+      new EventKeeper(context, fence(), connection::isOpen)
+          .giveUpSession(lostTrackAt, connection::close);
+      lostTrackAt = 0;
     }
     tallyKeeper.noteProgress(steps.cursor());
     if (steps.awaitsList() && decideOnList()) {
@@ -343,7 +351,8 @@ final class Session implements FeedReader.Listener {
         connection::isOpen,
         version -> {
           if (examination.hasLostTrack()) {
-            eventKeeper.giveUpSession(version, connection::close);
+            lostTrackAt = version;
+            connection.flush();
           } else if (examination.isFinished()) {
             steps.endRead(backgroundStep, version, setWatchesHandler::notePiece);
           } else {

@@ -90,6 +90,14 @@ final class WriteGate {
     return !isSuspect || liveness.hasShownWelcome();
   }
 
+  /**
+   * Whether what the client has listed is what it knows now. One that is too busy to ping shows
+   * that by going on: had it left this connection, it would have been back on another long since.
+   */
+  boolean isSurelyNewest() {
+    return isOpen() || liveness.hasBeenHeardForHalfATimeout();
+  }
+
   /** A write is waiting. Tells whether the gate is still likely to open. */
   boolean hold() {
     if (heldSinceNanos.isEmpty()) {
@@ -98,6 +106,7 @@ final class WriteGate {
     liveness.askForWelcome();
     return !liveness.hasFailedProbe()
         && !liveness.hasMissedPing()
-        && liveness.heardNanos() - heldSinceNanos.getAsLong() < BUSY_AFTER.toNanos();
+        && (liveness.heardNanos() - heldSinceNanos.getAsLong() < BUSY_AFTER.toNanos()
+            || liveness.mayYetPingThoughBusy());
   }
 }

@@ -1,0 +1,307 @@
+package io.signalbox.server;
+
+import static io.signalbox.server.Client.EPHEMERAL;
+import static io.signalbox.server.Client.PERSISTENT;
+import static io.signalbox.server.Client.addWatch;
+import static io.signalbox.server.Client.create;
+import static io.signalbox.server.Client.exists;
+import static io.signalbox.server.Client.get;
+import static io.signalbox.server.Client.set;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.protocol.ErrorCode;
+import io.signalbox.server.AbsenceTest.Absence;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A handshake that arrives after its client has given up on it, and one that only looks so. */
+class AbandonedHandshakeTest {
+  private static final Duration TIMEOUT = ofSeconds(30);
+
+  private final Rig rig = new Rig(3);
+  private final Client owner = new Client(rig, (int) TIMEOUT.toMillis());
+  private final Client observer = rig.connect(1);
+
+  @BeforeEach
+  void takeALock() {
+    owner.connect(0);
+    owner.must(create("/lock", EPHEMERAL), create("/route", PERSISTENT));
+    observer.must(exists("/lock", true));
+    rig.runFor(ofSeconds(2));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aHandshakeThatWaitedDoesNotTakeTheSessionBack(Absence absence) {
+    absence.begin.accept(rig);
+    abandonAHandshakeAndWriteElsewhere(ofSeconds(5));
+    absence.end.accept(rig);
+    rig.runFor(ofSeconds(3));
+
+    assertThat(owner.call(get("/route", false)).text()).isEqualTo("new");
+  }
+
+  @Test
+  void norOneThatWaitedOnlyBrieflyForTheStore() {
+    rig.server(0).setCut(true);
+    abandonAHandshakeAndWriteElsewhere(ofMillis(600));
+    rig.server(0).setCut(false);
+    rig.runFor(ofSeconds(3));
+
+    assertThat(owner.call(get("/route", false)).text()).isEqualTo("new");
+  }
+
+  /** The server cannot tell it from that of a client which lost every reply, so it takes effect. */
+  @Test
+  void aHandshakeThatWasHeldUpInTheNetworkCostsAConnectionButItsWriteIsDropped() {
+    rig.network.cut("clients", "server-0");
+    abandonAHandshakeAndWriteElsewhere(ofSeconds(5));
+    rig.network.healAll();
+    rig.runFor(ofSeconds(3));
+
+    assertThat(observer.call(get("/route", false)).text()).isEqualTo("new");
+    assertThat(owner.connect(2)).isTrue();
+  }
+
+  @Test
+  void evenIfTheClientHasMovedAgainSinceItsLastWrite() {
+    rig.network.cut("clients", "server-0");
+    abandonAHandshakeAndWriteElsewhere(ofSeconds(5));
+    owner.connect(1);
+    rig.network.healAll();
+    rig.runFor(ofSeconds(3));
+
+    assertThat(observer.call(get("/route", false)).text()).isEqualTo("new");
+  }
+
+  @Test
+  void aClientThatLostEveryReplyGetsItsEarlyWriteThroughAtTheSecondTry() {
+    owner.connect(1);
+    owner.stopReading();
+    owner.send(set("/route", "unanswered"));
+    rig.runFor(ofMillis(100));
+    for (int tries = 0; tries < 2; tries++) {
+      owner.beginToConnect(2);
+      owner.send(set("/route", "again"));
+      rig.runFor(ofMillis(100));
+    }
+
+    assertThat(owner.call(get("/route", false)).text()).isEqualTo("again");
+  }
+
+  /** One that has had no reply at all cannot be told by its zxid from a new process. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aHeldWriteDoesNotHappenAfterTheNewConnectionHasOnlyRead(
+      boolean hasNoZxid, boolean isExportable) {
+    int server = isExportable ? startExportableServer() : 2;
+    owner.connect(server);
+    Client abandoned = abandonAHandshake(0, hasNoZxid ? 0 : owner.lastZxid);
+    abandoned.send(set("/route", "old"));
+    owner.connect(server);
+    owner.must(get("/route", false));
+    rig.network.healAll();
+    rig.runFor(TIMEOUT.minusSeconds(5));
+
+    assertThat(observer.call(exists("/route", false)).stat().getVersion()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 5000})
+  void norOneThatArrivesAfterItsHandshakeWasAnswered(int laterMillis) {
+    Client abandoned = abandonAHandshake(0, owner.lastZxid);
+    owner.connect(2);
+    owner.must(set("/route", "new"));
+    rig.network.healAll();
+    rig.runFor(ofMillis(laterMillis));
+    abandoned.send(set("/route", "old"));
+    rig.runFor(ofSeconds(3));
+
+    assertThat(observer.call(get("/route", false)).text()).isEqualTo("new");
+  }
+
+  @Test
+  void norOneBehindTheSecondOfTwoHeldHandshakes() {
+    Client reader = rig.connect(2);
+    abandonAHandshake(0, owner.lastZxid).send(set("/route", "old"));
+    abandonAHandshake(1, owner.lastZxid).send(set("/route", "old"));
+    owner.connect(2);
+    owner.must(set("/route", "new"));
+    rig.network.heal("clients", "server-0");
+    rig.runFor(ofMillis(300));
+    rig.network.healAll();
+    rig.runFor(ofSeconds(3));
+
+    assertThat(reader.call(get("/route", false)).text()).isEqualTo("new");
+  }
+
+  @Test
+  void aClientWithTheNewestPasswordWritesAtOnceThoughItHasSeenNoZxid() {
+    owner.connect(1);
+    Client heir = owner.sameSession(0);
+    heir.connect(2);
+
+    heir.must(set("/route", "new"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anApplicationThatSavedTheFirstPasswordResumesAndWrites(boolean isCLibrary) {
+    Client heir = owner.sameSession(0);
+    heir.pinging = !isCLibrary;
+    heir.xids = isCLibrary ? 1_800_000_000 : 0;
+    Client earlierHeir = owner.sameSession(0);
+    earlierHeir.xids = heir.xids + 100;
+    earlierHeir.connect(1);
+    earlierHeir.must(get("/lock", false));
+    owner.connect(1);
+    owner.connect(2);
+
+    assertThat(heir.connect(0)).isTrue();
+    heir.must(set("/route", "new"), get("/lock", false));
+  }
+
+  /** An abandoned handshake has the zxid of the one that replaced it, and none had this one's. */
+  @Test
+  void theFirstProcessToTakeOverWithASavedPasswordNeedsNoPingToWrite() {
+    Client heir = owner.sameSession(0);
+    owner.connect(1);
+    owner.connect(2);
+
+    assertThat(heir.connect(0)).isTrue();
+    heir.must(set("/route", "new"));
+  }
+
+  @Test
+  void butItsOwnAbandonedHandshakeIsSuspectThoughTheWriteComesAfterTheAnswer() {
+    Client heir = owner.sameSession(0);
+    owner.connect(1);
+    Client abandoned = owner.sameSession(0);
+    abandoned.password = heir.password;
+    // Its first xid went to the write that it gave up on.
+    heir.xids = 1;
+    heir.connect(2);
+    heir.must(set("/route", "new"));
+    heir.connect(1);
+
+    abandoned.connect(0);
+    abandoned.send(set("/route", "old"));
+    rig.runFor(ofSeconds(3));
+
+    assertThat(observer.call(get("/route", false)).text()).isEqualTo("new");
+  }
+
+  /** Its password never changes, so only a zxid can show that its next handshake is new. */
+  @Test
+  void aSuspectThatIsTooBusyToPingGetsThroughAtItsNextTry() {
+    int server = startExportableServer();
+    owner.pinging = false;
+    owner.connect(server);
+    owner.connect(server);
+    int held = owner.send(set("/route", "held"));
+    rig.runFor(ofSeconds(2));
+    owner.send(set("/route", "held"));
+    assertThat(owner.reply(held).error()).isEqualTo(ErrorCode.CONNECTION_LOSS);
+    rig.await(() -> !owner.isConnected());
+
+    owner.connect(server);
+    assertThat(owner.call(set("/route", "new")).stat().getVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void aPasswordWithAnyByteChangedIsWrong() {
+    for (int at = 0; at < owner.password.length; at++) {
+      Client thief = owner.sameSession(0);
+      thief.password[at]++;
+      assertThat(thief.connect(0)).isFalse();
+    }
+  }
+
+  /** The log no longer reaches back to that list, but its client has moved on since. */
+  @Test
+  void anOldListOfWatchesCostsALiveClientNoSession() {
+    Client abandoned = fallBehind();
+    abandoned.connect(0);
+    abandoned.send(abandoned.setPersistentWatches(List.of("/route"), List.of()));
+    rig.runFor(ofSeconds(2));
+
+    assertThat(owner.connect(1)).isTrue();
+    rig.runFor(TIMEOUT.plusSeconds(10));
+    assertThat(observer.events()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butASuspectThatReallyIsSoFarBehindIsGivenUp(boolean isTooBusyToPing) {
+    Client behind = fallBehind();
+    behind.pinging = !isTooBusyToPing;
+    behind.connect(0);
+    behind.send(behind.setPersistentWatches(List.of("/route"), List.of()));
+    for (int second = 0; second < TIMEOUT.toSeconds() * 2 / 3 && behind.isConnected(); second++) {
+      behind.send(exists("/", false));
+      rig.runFor(ofSeconds(1));
+    }
+
+    assertThat(behind.isConnected()).isFalse();
+    behind.beginToConnect(1);
+    rig.await(() -> observer.events().contains("DELETED /lock"));
+  }
+
+  /** It has no name for the error of a refusal, and pings however busy it is. */
+  @Test
+  void aBusyGoClientThatMissedAnAnswerGetsItsWriteThrough() {
+    Client go = owner.sameSession(owner.lastZxid);
+    go.likeGo = true;
+    go.pinging = true;
+    owner.connect(1);
+    go.connect(2);
+    int held = go.send(set("/route", "new"));
+    for (int second = 0; second < 5; second++) {
+      rig.runFor(ofSeconds(1));
+      go.send(exists("/", false));
+    }
+
+    assertThat(go.reply(held).error()).isEqualTo(ErrorCode.OK);
+  }
+
+  /** Returns what the owner knew before events that are no longer kept. */
+  private Client fallBehind() {
+    owner.must(addWatch("/route", false));
+    Client behind = owner.sameSession(owner.lastZxid);
+    owner.connect(2);
+    owner.must(owner.setPersistentWatches(List.of("/route"), List.of()), set("/route", "v"));
+    rig.runFor(ofSeconds(500));
+    return behind;
+  }
+
+  private int startExportableServer() {
+    int server = rig.startServer(MigrationTest.EXPORTABLE);
+    rig.runFor(ofSeconds(1));
+    return server;
+  }
+
+  private Client abandonAHandshake(int server, long lastZxid) {
+    rig.network.cut("clients", "server-" + server);
+    Client abandoned = owner.sameSession(lastZxid);
+    abandoned.beginToConnect(server);
+    rig.runFor(ofSeconds(2));
+    return abandoned;
+  }
+
+  /** As the Java client does on its Netty socket. The close of the first link is lost. */
+  private void abandonAHandshakeAndWriteElsewhere(Duration patience) {
+    owner.beginToConnect(0);
+    owner.send(set("/route", "old"));
+    rig.runFor(patience);
+    owner.connect(2);
+    owner.must(set("/route", "new"));
+  }
+}
