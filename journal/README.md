@@ -306,3 +306,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A node took up a certificate that was good only for a client](bug-a-node-took-up-a-clients-certificate.md)
 - [An abandoned handshake expired a live session](bug-an-abandoned-handshake-expired-a-live-session.md)
 - [The Go client got an unknown error after a lost answer](bug-go-client-got-an-unknown-error.md)
+- [Listers of a huge directory were hung up on](bug-listers-were-hung-up-on.md)

@@ -28,14 +28,43 @@ The last three rows are one run each.
 
 **Failed attempts.** Moving unfinished frames off the heap did not shorten the wait. Decoding was thought to be the main cause, and was a twentieth of the loops' time. With turns for sockets and frames alone the wait was still 12 s on four crowded cores.
 
-**Still open.** The stage still fails when the bench and all three nodes share four cores. And the more quickly greedy clients are served, the more garbage they make: in the run that passed, 32 collections left the heap 95% full, and each loop waited 9 s for memory in all.
-Only a bound on the bytes served in a second would end that. The wait depends on the collector and the machine, so no test of it would fail every time.
+The stage still failed when the bench and all three nodes shared four cores. And the more quickly greedy clients are served, the more garbage they make: in the run that passed, 32 collections left the heap 95% full, and each loop waited 9 s for memory in all.
 
-**Cost.** A server can use up to a quarter of its heap's size more outside the heap. A loop decodes at most 250 MB of huge requests a second. During a flood of connections an honest new one waits in the same line, and its handshake is dated when it is read.
+**Cost.** A server can use up to a quarter of its heap's size more outside the heap. A loop decodes at most 250 MB of huge requests a second.
 
 **Tests.** `NettyNetworkTest.aFloodOfNewSocketsIsNotAheadOfALaterTask` and `aLongBodyIsNotCopiedInTheHeap`, `BoundedWorkTest.aSmallRequestWaitsForTheDecodingOfOnlyAFewHugeOnes` and `hugeRequestsThatWaitDoNotCutAModestPipelineShort`,
 `WatchListTest.aPingDoesNotEndAListThatWaitsForItsTurnToBeDecoded`, and `FrameReaderTest`. `GreedyClientsTest` runs each kind, and `bin/nightly` the whole.
 
 **Later runs,** with three store nodes and three servers on four cores, had waits of 6.9, 3.7 and 3.8 s. In the last two, 61 and 41 listers of the huge directory lost their connections. The second of those runs told lost listings from wrong ones, and none was wrong.
-They went all at once, about a timeout after the stage began, so probably their replies were later than their leases, which only a ping renews. In each of the three runs a dead client's lock was late, by up to 2.8 s, after a handshake that the attacked server had left unanswered.
-By reading, that is the cost above. To date a handshake from when its socket was accepted has not been tried.
+That has [its own entry](bug-listers-were-hung-up-on.md), and so has [a dead client's lock that was late](bug-a-handshake-behind-a-flood-kept-a-lock.md) in each of the three runs.
+
+## Shorter turns
+
+We traced again, with the bench and three nodes on four cores. Each busy thread then gets a tenth of a core, and a turn of a serving loop took 0.3 to 2.6 s. An honest write needs at least three turns, and two trips on the link to the store that the serving loops share.
+
+| the honest request waited behind | fix |
+|---|---|
+| The copying of whole replies of 16 MB, many for clients that never read. That was the largest part of the loop's tasks. | A long body is copied 256 kB at a time, as the socket takes it (`NettyLink`). |
+| A thousand sockets whose peers had closed in the middle of a long frame. Netty reads those in every turn, though they wait in line. | In a flood such a socket is dropped. |
+| A turn's 32 new sockets and 16 long frames, which took ten times as long as they should. | Each line gets a millisecond, and hosts take turns in it (`SocketLine`). |
+| Up to 44 MB that heavy pipelines had borrowed, on a link that brought 20 to 40 MB a second. | Serving loops lend nothing for a second after any backpressure (`Router`). |
+
+Each row below is one run of all kinds together, with tracing and a quicker preparation.
+
+| code | longest honest wait, s |
+|---|---|
+| before | 11.9 |
+| the first two fixes, in a stage of 9 s | 4.6 |
+| the first three | 3.8 |
+| all four | 2.2 |
+
+**Cost.** While a server holds greedy clients back, a pipeline of small writes to nodes of 16 kB is served ten nodes at a time, where it was 256. A write that is still unread in a flood of long frames is lost if its client closes without waiting for the answer, as it would be in a reset.
+
+**Not kept.** To peek at each waiting socket, and let those go first that resume a session, would not work under TLS, and anybody can name a session. So a client still waits behind a flood from its own address.
+
+**Tests.** `GreedyPeersTest`, `SocketLineTest` and `HeavyPipelineTest.borrowNothingWhileGreedyClientsAreBeingHeldBack`.
+
+## Still open
+
+Every session may read 170 kB at once without a loan, and the link to the store serves reads in order. With 400 such sessions and a link of 10 MB a second, a small write waits 11 s in virtual time: `HeavyPipelineTest.inTheirHundredsKeepNoSmallRequestWaitingForThreeSeconds` is expected to fail.
+To send heavy pipelines to the loop for large requests would not end that, since a client can stay just within its allowance. It takes turns by bytes in the store's client and in its nodes, which we have not tried.

@@ -24,7 +24,7 @@ public interface Link {
    */
   void send(ByteBuffer frame);
 
-  /** Sends both as one frame. A real link makes no copy of a long body in the heap for that. */
+  /** Sends both as one frame. A real link copies a long body only as fast as its peer reads. */
   default void send(ByteBuffer head, ByteBuffer body) {
     ByteBuffer frame = ByteBuffer.allocate(head.remaining() + body.remaining());
     send(frame.put(head.duplicate()).put(body.duplicate()).flip());
@@ -63,6 +63,14 @@ public interface Link {
    */
   default long silentNanos() {
     return 0;
+  }
+
+  /**
+   * Whether more is known to have come than its loop has yet read. It may cost a system call. Ask
+   * after a frame.
+   */
+  default boolean hasUnreadInput() {
+    return false;
   }
 
   /** The other end. */

@@ -3,11 +3,10 @@ package io.signalbox.netty;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Consumer;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
-/** The frames that a link was given in one turn. They are written once, each after its length. */
+/** The frames that a link was given and has yet to write, each after its length. */
 final class FrameWriter {
   /** Frames share a buffer up to this size, which the allocator still serves from its pool. */
   static final int MAX_BATCH_BYTES = 64 * 1024;
@@ -17,8 +16,11 @@ final class FrameWriter {
   /** A frame's head with the frame's length, or its body. */
   private record Piece(ByteBuffer bytes, boolean beginsFrame, int frameBytes) {}
 
-  private final List<Piece> pieces = new ArrayList<>(2);
+  private final Queue<Piece> pieces = new ArrayDeque<>(2);
   private long bytes;
+
+  /** Whether a batch has had a part of the first piece, and so any length before it. */
+  private boolean isBegun;
 
   /** Tells how many bytes that adds. */
   int add(ByteBuffer head, ByteBuffer body) {
@@ -35,6 +37,18 @@ final class FrameWriter {
     return bytes;
   }
 
+  /** Whether all that is left can be {@linkplain #writeTo written at once}. */
+  boolean isShort() {
+    return !isBegun && bytes <= MAX_BATCH_BYTES;
+  }
+
+  /** Whether the next batch would be nothing but a part of one body. */
+  boolean isInLongBody() {
+    return pieces.peek() instanceof Piece next
+        && !next.beginsFrame
+        && next.bytes.remaining() > MAX_BATCH_BYTES;
+  }
+
   void writeTo(ByteBuffer out) {
     for (Piece piece : pieces) {
       (piece.beginsFrame ? out.putInt(piece.frameBytes) : out).put(piece.bytes);
@@ -42,30 +56,23 @@ final class FrameWriter {
   }
 
   /** A large frame is cut up too, so that its memory is freed, and counted, as it leaves. */
-  void writeInBatches(ByteBufAllocator allocator, Consumer<ByteBuf> write) {
-    long leftBytes = bytes;
-    ByteBuf batch = null;
-    for (Piece piece : pieces) {
+  ByteBuf takeBatch(ByteBufAllocator allocator) {
+    int size = (int) Math.min(bytes, MAX_BATCH_BYTES);
+    ByteBuf batch = allocator.directBuffer(size);
+    while (!pieces.isEmpty() && batch.writerIndex() <= MAX_BATCH_BYTES - Integer.BYTES) {
+      Piece piece = pieces.element();
+      if (piece.beginsFrame && !isBegun) {
+        batch.writeInt(piece.frameBytes);
+      }
       ByteBuffer rest = piece.bytes;
-      for (boolean isBegun = !piece.beginsFrame; !isBegun || rest.hasRemaining(); isBegun = true) {
-        if (batch == null) {
-          batch = allocator.directBuffer((int) Math.min(leftBytes, MAX_BATCH_BYTES));
-        }
-        if (!isBegun) {
-          batch.writeInt(piece.frameBytes);
-        }
-        int length = Math.min(rest.remaining(), batch.writableBytes());
-        batch.writeBytes(rest.slice(rest.position(), length));
-        rest.position(rest.position() + length);
-        if (batch.writableBytes() < Integer.BYTES) {
-          leftBytes -= batch.readableBytes();
-          write.accept(batch);
-          batch = null;
-        }
+      int length = Math.min(rest.remaining(), size - batch.writerIndex());
+      batch.writeBytes(rest.slice(rest.position(), length));
+      isBegun = rest.position(rest.position() + length).hasRemaining();
+      if (!isBegun) {
+        pieces.remove();
       }
     }
-    if (batch != null) {
-      write.accept(batch);
-    }
+    bytes -= batch.readableBytes();
+    return batch;
   }
 }

@@ -58,6 +58,7 @@ final class NettyLink implements Link {
   private final NettyLoop loop;
   private final Address peer;
   private final FrameReader reader;
+  private final Arrivals arrivals = new Arrivals();
   private final ArrayDeque<ByteBuffer> held = new ArrayDeque<>(0);
   private Map<String, Supplier<CompletionStage<String>>> words;
   private @Nullable Receiver receiver;
@@ -77,10 +78,9 @@ final class NettyLink implements Link {
 
   private long readAheadBytes;
 
-  /** The kernel is asked for this at most once for each read, however many frames that brings. */
-  private long lastDataNanos;
+  /** Whether what is queued waits until Netty has sent all that it has. */
+  private boolean isHoldingBack;
 
-  private boolean knowsLastData;
   private boolean writable = true;
   private boolean reading = true;
   private boolean answering;
@@ -228,12 +228,12 @@ final class NettyLink implements Link {
 
   @Override
   public long silentNanos() {
-    if (!knowsLastData) {
-      knowsLastData = true;
-      long silentNanos = Transport.silentNanos(socket());
-      lastDataNanos = loop.nowNanos() - silentNanos;
-    }
-    return loop.nowNanos() - lastDataNanos;
+    return arrivals.silentNanos(socket());
+  }
+
+  @Override
+  public boolean hasUnreadInput() {
+    return arrivals.hasUnread(socket());
   }
 
   @Override
@@ -259,14 +259,21 @@ final class NettyLink implements Link {
       return;
     }
     FrameWriter frames = queued;
-    boolean nothingAhead = frames.bytes() == unsentBytes;
     queued = null;
-    if (bare != null && nothingAhead && unsentBytes <= FrameWriter.MAX_BATCH_BYTES) {
+    if (bare != null && frames.bytes() == unsentBytes && frames.isShort()) {
       sendBare(bare, frames);
-    } else {
-      frames.writeInBatches(socket.alloc(), this::write);
-      socket().flush();
+      return;
     }
+    while (frames.bytes() > 0 && queued == null) {
+      if (!closed && frames.isInLongBody() && unsentBytes - frames.bytes() >= MAX_UNSENT_BYTES) {
+        // To copy megabytes would hold up the loop, perhaps for a peer that never reads them.
+        queued = frames;
+        isHoldingBack = true;
+      } else {
+        loop.events().noteWritten(write(frames.takeBatch(socket().alloc())));
+      }
+    }
+    socket().flush();
   }
 
   /**
@@ -288,7 +295,8 @@ final class NettyLink implements Link {
     }
   }
 
-  private void write(ByteBuf batch) {
+  /** Returns its size. */
+  private int write(ByteBuf batch) {
     int batchBytes = batch.readableBytes();
     socket()
         .write(batch)
@@ -301,11 +309,16 @@ final class NettyLink implements Link {
                 abort(written.cause());
               }
             });
+    return batchBytes;
   }
 
   private void onSent(int bytes) {
     long before = unsentBytes();
     unsentBytes -= bytes;
+    if (isHoldingBack && queued != null && queued.bytes() == unsentBytes) {
+      isHoldingBack = false;
+      loop.events().writeOn(() -> loop.runGuarded(this::flush));
+    }
     if (!closed && unsentBytes() != before) {
       receiver().onBuffersChanged();
     }
@@ -345,7 +358,7 @@ final class NettyLink implements Link {
   }
 
   private void read(ByteBuf input) {
-    knowsLastData = false;
+    arrivals.noteRead();
     while (!closed && !answering && input.isReadable()) {
       int before = input.readableBytes();
       ByteBuffer frame = reader.next(input);
@@ -430,14 +443,20 @@ final class NettyLink implements Link {
       boolean mustWait =
           (closed || reader.missingBytes() > LONG_FRAME_BYTES)
               && !loop.events().hasRoomForLongFrames();
-      if ((mustWait || !mayGoOn) && socket().config().isAutoRead()) {
+      if (mustWait
+          && isInLine
+          && loop.events().isFloodedWithLongFrames()
+          && Arrivals.hasEnded(socket())) {
+        // Netty would read on in every turn, from however many sockets, to find the end.
+        abort(new IOException("closed while a long frame waited"));
+      } else if ((mustWait || !mayGoOn) && socket().config().isAutoRead()) {
         // That ends Netty's run of reads from this socket.
         socket().config().setAutoRead(false);
         if (!mustWait) {
           hasYielded = true;
         } else if (!isInLine) {
           isInLine = true;
-          loop.events().waitInLine(this::leaveLine);
+          loop.events().waitInLine(peer.host(), this::leaveLine);
         }
       }
     }

@@ -219,8 +219,12 @@ public final class NettyNetwork implements Network {
       NettyLoop loop = (NettyLoop) acceptor.loop();
       NettyLink link = new NettyLink(loop, peer, maxFrameBytes, words);
       link.setFirstFrameListener(
-          strangers.add(socket, remote.getAddress(), () -> loop.executeForNewSocket(link::abort)));
+          strangers.add(
+              socket,
+              remote.getAddress(),
+              () -> loop.executeForNewSocket(peer.host(), link::abort)));
       loop.executeForNewSocket(
+          peer.host(),
           () -> {
             link.setReceiver(acceptor.accept().apply(link));
             if (tls != null) {

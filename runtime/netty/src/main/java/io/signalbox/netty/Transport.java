@@ -1,6 +1,5 @@
 package io.signalbox.netty;
 
-import io.netty.channel.ChannelException;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -15,7 +14,6 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import java.util.concurrent.TimeUnit;
 
 /** The ways in which Netty can wait for sockets. */
 enum Transport {
@@ -23,21 +21,8 @@ enum Transport {
   KQUEUE,
   NIO;
 
-  /** Linux counts a socket's times in ticks of its clock, which are at most this long. */
-  private static final int KERNEL_TICK_MILLIS = 10;
-
   static Transport best() {
     return Epoll.isAvailable() ? EPOLL : KQueue.isAvailable() ? KQUEUE : NIO;
-  }
-
-  /** For how long the socket has received no data at least. Only Linux tells. */
-  static long silentNanos(SocketChannel socket) {
-    try {
-      long millis = socket instanceof EpollSocketChannel linux ? linux.tcpInfo().lastDataRecv() : 0;
-      return TimeUnit.MILLISECONDS.toNanos(Math.max(0, millis - KERNEL_TICK_MILLIS));
-    } catch (ChannelException closed) {
-      return 0;
-    }
   }
 
   IoHandlerFactory newHandlerFactory() {

@@ -366,7 +366,10 @@ class NettyNetworkTest {
       Thread.sleep(wait);
       release.complete(null);
 
-      assertThat(silentNanos.join()).isBetween(wait.toNanos() / 2, System.nanoTime() - sentNanos);
+      // The kernel's coarse clock may lag.
+      long errorNanos = wait.toNanos() / 2;
+      assertThat(silentNanos.join())
+          .isBetween(errorNanos, System.nanoTime() - sentNanos + errorNanos);
     } finally {
       release.complete(null);
     }

@@ -16,6 +16,7 @@ import io.signalbox.fakes.LatencyModel;
 import io.signalbox.server.config.ServerTuning;
 import io.signalbox.server.schema.Nodes;
 import io.signalbox.wireclient.Op;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pipelines of small requests, on nodes whose data are read with them. */
 class HeavyPipelineTest {
@@ -99,6 +101,34 @@ class HeavyPipelineTest {
     rig.runFor(ofSeconds(30));
 
     assertThat(commitsFor(CHECKS)).isLessThanOrEqualTo(alone + 1);
+  }
+
+  @Test
+  void borrowNothingWhileGreedyClientsAreBeingHeldBack() {
+    startWithLargeNodes();
+    Op huge = set("/absent", "x".repeat(1_000_000), -1);
+    rig.connect(0).outcomes(huge, huge, huge);
+    rig.runFor(ofMillis(200));
+
+    assertThat(commitsFor(CHECKS)).isGreaterThan(4);
+    rig.runFor(ofSeconds(2));
+    assertThat(commitsFor(CHECKS)).isLessThanOrEqualTo(4);
+  }
+
+  @Test
+  @ExpectedToFail("Each session may read ten such nodes at once, on the link that all share")
+  void inTheirHundredsKeepNoSmallRequestWaitingForThreeSeconds() {
+    startWithLargeNodes();
+    Client honest = rig.connect(0);
+    List<Client> greedy = Stream.generate(() -> rig.connect(0)).limit(400).toList();
+    rig.server(0).store().setBandwidth(10_000_000);
+    greedy.forEach(client -> Arrays.stream(CHECKS).forEach(client::send));
+
+    for (int request = 0; request < 30; request++) {
+      Duration sent = rig.now();
+      honest.must(set("/", "", -1));
+      assertThat(rig.now().minus(sent)).isLessThan(ofSeconds(3));
+    }
   }
 
   /** They name so many nodes that they begin on the bulk loop, where each must then go alone. */

@@ -1,6 +1,7 @@
 package io.signalbox.server;
 
 import static io.signalbox.server.Client.EPHEMERAL;
+import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.create;
 import static io.signalbox.server.Client.exists;
 import static io.signalbox.server.Client.get;
@@ -9,6 +10,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import io.signalbox.protocol.ErrorCode;
+import io.signalbox.runtime.Link;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A handshake that waits to be read, on a server that is running, counts from its arrival. */
 class SocketFloodTest {
@@ -104,6 +108,48 @@ class SocketFloodTest {
 
     rig.runFor(TIMEOUT);
     observer.must(get("/held", false));
+  }
+
+  @Test
+  void aClientWhosePingHasYetToBeReadIsNotHungUpOn() {
+    Client waiter = new Client(rig, (int) TIMEOUT.toMillis());
+    waiter.host = "waiter";
+    waiter.connect(0);
+    Link atServer =
+        rig.network.linksOf("server-0").stream()
+            .filter(link -> link.peer().host().equals(waiter.host))
+            .findFirst()
+            .orElseThrow();
+    int xid = beginSlowCall(waiter);
+    atServer.setReading(false);
+
+    rig.runFor(ofSeconds(6));
+    atServer.setReading(true);
+    rig.store.setPartialOutage(_ -> false, _ -> false);
+
+    assertThat(waiter.reply(xid).error()).isEqualTo(ErrorCode.OK);
+  }
+
+  @Test
+  @ExpectedToFail("It looks dead, and an answer would let it trust its locks for too long")
+  void aClientThatDoesNotPingWhileItWaitsIsAnsweredWithinItsTimeout() {
+    Client waiter = new Client(rig, (int) TIMEOUT.toMillis());
+    waiter.pinging = false;
+    waiter.connect(0);
+    int xid = beginSlowCall(waiter);
+
+    rig.runFor(TIMEOUT.minusSeconds(1));
+    rig.store.setPartialOutage(_ -> false, _ -> false);
+
+    assertThat(waiter.reply(xid).error()).isEqualTo(ErrorCode.OK);
+  }
+
+  private int beginSlowCall(Client client) {
+    client.must(create("/slow", PERSISTENT));
+    rig.store.setPartialOutage(key -> key.toString().contains("slow"), _ -> false);
+    int xid = client.send(get("/slow", false));
+    rig.runFor(ofMillis(100));
+    return xid;
   }
 
   private void flood(Duration wait) {

@@ -363,6 +363,8 @@ public final class ModelStore {
     private Predicate<Key> outOfReach = _ -> false;
     private Duration patience = Duration.ZERO;
     private Duration extraDelay = Duration.ZERO;
+    private long nanosPerByte;
+    private long busyUntilNanos;
 
     private Handle(Loop loop) {
       this.loop = loop;
@@ -385,6 +387,11 @@ public final class ModelStore {
     /** Holds up every answer to this handle. */
     public void setExtraDelay(Duration delay) {
       extraDelay = delay;
+    }
+
+    /** The rows that it scans come one after another at this rate, as over one link. */
+    public void setBandwidth(long bytesPerSecond) {
+      nanosPerByte = Duration.ofSeconds(1).toNanos() / bytesPerSecond;
     }
 
     @Override
@@ -478,7 +485,13 @@ public final class ModelStore {
             if (isUnreachable() || strikes(Fault.FAILED_READ)) {
               deliver(delays.failurePause(), done, failure);
             } else {
-              deliver(delays.trip(), done, question.get());
+              Duration trip = delays.trip();
+              long bytesBefore = scannedBytes;
+              T answer = question.get();
+              busyUntilNanos =
+                  Math.max(busyUntilNanos, simulation.nowNanos())
+                      + (scannedBytes - bytesBefore) * nanosPerByte;
+              deliver(trip.plusNanos(busyUntilNanos - simulation.nowNanos()), done, answer);
             }
           });
     }

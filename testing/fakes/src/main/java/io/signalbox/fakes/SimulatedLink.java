@@ -102,6 +102,11 @@ final class SimulatedLink implements Link {
   }
 
   @Override
+  public boolean hasUnreadInput() {
+    return !arrived.isEmpty();
+  }
+
+  @Override
   public Address peer() {
     return other.local;
   }

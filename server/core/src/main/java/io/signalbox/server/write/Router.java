@@ -49,6 +49,9 @@ public final class Router {
   /** Less for one that has found where to go next, as any wide multi may have to a few times. */
   private static final int MAX_TICKS_OF_A_REDIRECT = MIN_TICKS_TO_REFUSE / 5;
 
+  /** For about a second after {@link Backpressure}, heavy pipelines go a few nodes at a time. */
+  private static final int TICKS_WITHOUT_LOANS = 10;
+
   private final StoreContext context;
   private final OwnerPool owners;
   private final Network network;
@@ -65,6 +68,8 @@ public final class Router {
   private final Counter large;
   private ClusterView clusterView = ClusterView.NONE;
   private long ticks;
+  private long knownBackpressure;
+  private long lendsFromTick;
 
   /** False while this server drains. It then owns a routing key only if no other server answers. */
   private boolean isMember;
@@ -149,6 +154,10 @@ public final class Router {
   public void onClusterView(ClusterView latest) {
     clusterView = latest;
     ticks++;
+    if (backpressure.count() > knownBackpressure) {
+      knownBackpressure = backpressure.count();
+      lendsFromTick = ticks + TICKS_WITHOUT_LOANS;
+    }
     isMember = latest.members().stream().anyMatch(member -> member.id() == self);
     for (Member member : latest.members()) {
       if (member.id() != self) {
@@ -279,9 +288,13 @@ public final class Router {
       progress.sent(commit);
     }
 
+    /** What is read on a loan is ahead of everybody's small reads, on a link and on this loop. */
     @Override
-    public void heldBack() {
-      backpressure.note();
+    public boolean mayBorrow(boolean isScarce) {
+      if (isScarce) {
+        backpressure.note();
+      }
+      return ticks >= lendsFromTick;
     }
 
     @Override

@@ -1,0 +1,64 @@
+package io.signalbox.netty;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.ChannelException;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
+import io.netty.channel.socket.SocketChannel;
+import java.util.Optional;
+import java.util.Set;
+
+/** What the kernel knows of what has come on one socket, read or not. Only Linux tells. */
+final class Arrivals {
+  /** Linux counts a socket's times in ticks of its clock, which are at most this long. */
+  private static final int KERNEL_TICK_MILLIS = 10;
+
+  /** Linux's numbers for TIME_WAIT, CLOSE, CLOSE_WAIT, LAST_ACK and CLOSING. */
+  private static final Set<Integer> STATES_AFTER_PEERS_CLOSE = Set.of(6, 7, 8, 9, 11);
+
+  private long readNanos;
+
+  /** The kernel is asked for this at most once for each read, however many frames that brings. */
+  private long lastDataNanos;
+
+  private boolean knowsLastData;
+
+  void noteRead() {
+    readNanos = System.nanoTime();
+    knowsLastData = false;
+  }
+
+  /** How long ago, at least, all that has been read had come. */
+  long silentNanos(SocketChannel socket) {
+    if (!knowsLastData) {
+      knowsLastData = true;
+      long millis = info(socket).map(EpollTcpInfo::lastDataRecv).orElse(0L) - KERNEL_TICK_MILLIS;
+      lastDataNanos = System.nanoTime() - MILLISECONDS.toNanos(Math.max(0, millis));
+    }
+    return System.nanoTime() - lastDataNanos;
+  }
+
+  /** Whether data are known to have come since the last read. */
+  boolean hasUnread(SocketChannel socket) {
+    long unreadNanos = System.nanoTime() - readNanos;
+    return info(socket)
+        .filter(it -> MILLISECONDS.toNanos(it.lastDataRecv() + KERNEL_TICK_MILLIS) < unreadNanos)
+        .isPresent();
+  }
+
+  /** Whether the end of the peer's data is known to have come. */
+  static boolean hasEnded(SocketChannel socket) {
+    return info(socket).filter(it -> STATES_AFTER_PEERS_CLOSE.contains(it.state())).isPresent();
+  }
+
+  private static Optional<EpollTcpInfo> info(SocketChannel socket) {
+    try {
+      return socket instanceof EpollSocketChannel linux
+          ? Optional.of(linux.tcpInfo())
+          : Optional.empty();
+    } catch (ChannelException closed) {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package io.signalbox.netty;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.function.LongSupplier;
+
+/**
+ * Work for sockets, of which one loop does only a share in each turn. Hosts take turns, so a flood
+ * delays only its own host. The share is bounded in time too: a loop that is short of a core takes
+ * ten times as long over each task, and everybody else's request needs several turns.
+ */
+final class SocketLine {
+  private static final Duration MAX_RUN = Duration.ofMillis(1);
+
+  private final int tasksOfATurn;
+  private final LongSupplier nowNanos;
+
+  /** In the order of their turns. A socket has one or two tasks here at most. */
+  private final SequencedMap<String, Queue<Runnable>> byHost = new LinkedHashMap<>();
+
+  private int size;
+
+  SocketLine(int tasksOfATurn, LongSupplier nowNanos) {
+    this.tasksOfATurn = tasksOfATurn;
+    this.nowNanos = nowNanos;
+  }
+
+  /** The tasks for one host run in this order. */
+  void add(String host, Runnable task) {
+    byHost.computeIfAbsent(host, _ -> new ArrayDeque<>()).add(task);
+    size++;
+  }
+
+  boolean isEmpty() {
+    return size == 0;
+  }
+
+  /** Whether it holds more than any turn could do. */
+  boolean isLong() {
+    return size > tasksOfATurn;
+  }
+
+  /** Runs one turn's share, which is at least one task if any waits. */
+  void runSome() {
+    if (isEmpty()) {
+      return;
+    }
+    long endNanos = nowNanos.getAsLong() + MAX_RUN.toNanos();
+    int left = tasksOfATurn;
+    do {
+      Map.Entry<String, Queue<Runnable>> next = byHost.pollFirstEntry();
+      Runnable task = next.getValue().remove();
+      if (!next.getValue().isEmpty()) {
+        byHost.putLast(next.getKey(), next.getValue());
+      }
+      size--;
+      task.run();
+    } while (--left > 0 && !isEmpty() && nowNanos.getAsLong() - endNanos < 0);
+  }
+}

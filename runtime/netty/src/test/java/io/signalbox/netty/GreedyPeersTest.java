@@ -1,0 +1,163 @@
+package io.signalbox.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.signalbox.runtime.Address;
+import io.signalbox.runtime.Link;
+import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Network;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What a loop does at once for peers that ask much, and what it knows meanwhile of the others. */
+@Timeout(60)
+class GreedyPeersTest {
+  private static final int MAX_FRAME_BYTES = 1 << 20;
+  private static final int FLOOD = 200;
+
+  private final BlockingQueue<Throwable> broken = new LinkedBlockingQueue<>();
+  private final BlockingQueue<End> accepted = new LinkedBlockingQueue<>();
+  private final List<Socket> sockets = new ArrayList<>();
+  private final NettyRuntime host = new NettyRuntime(broken::add);
+  private final Loop loop = host.newLoop("test");
+  private final CompletableFuture<Void> release = new CompletableFuture<>();
+  private final Network.Listener listener =
+      host.network()
+          .listen(
+              new Address("127.0.0.1", 0),
+              MAX_FRAME_BYTES,
+              List.of(new Network.Acceptor(loop, this::accept)));
+
+  @AfterEach
+  void stop() throws IOException {
+    release.complete(null);
+    closeSockets();
+    host.close();
+    assertThat(broken).isEmpty();
+  }
+
+  @Test
+  void aLongBodyIsCopiedOnlyAsThePeerReads() throws Exception {
+    Socket socket = connect();
+    Link link = accepted.take().link;
+    byte[] body = new byte[32 << 20];
+    onLoop(() -> link.send(ByteBuffer.allocate(0), ByteBuffer.wrap(body)));
+
+    // No caller may do that, but it shows when the byte was copied.
+    onLoop(() -> body[body.length - 1] = 7);
+    onLoop(() -> link.send(ByteBuffer.wrap(new byte[] {8})));
+
+    socket.getInputStream().skipNBytes(Integer.BYTES + body.length - 1);
+    assertThat(socket.getInputStream().readNBytes(6)).containsExactly(7, 0, 0, 0, 1, 8);
+  }
+
+  @Test
+  void aFloodOfLongFramesIsNotReadToItsEndOnceItsSendersHaveGone() throws Exception {
+    assumeTrue(Transport.best() == Transport.EPOLL);
+    byte[] start = ByteBuffer.allocate(60_000).putInt(MAX_FRAME_BYTES).array();
+    List<End> ends = new ArrayList<>();
+    for (int number = 0; number < FLOOD; number++) {
+      connect();
+      ends.add(accepted.take());
+    }
+    holdLoop();
+    for (Socket socket : sockets) {
+      socket.getOutputStream().write(start);
+    }
+    closeSockets();
+    release.complete(null);
+
+    assertThat(ends).anyMatch(end -> end.closedHolding.join() < start.length * 3 / 4);
+  }
+
+  @Test
+  void aLinkKnowsOfAFrameThatItsLoopHasYetToRead() throws Exception {
+    assumeTrue(Transport.best() == Transport.EPOLL);
+    Socket socket = connect();
+    End end = accepted.take();
+    socket.getOutputStream().write(new byte[Integer.BYTES]);
+    end.frames.acquire();
+    assertThat(CompletableFuture.supplyAsync(end.link::hasUnreadInput, loop).join()).isFalse();
+
+    holdLoop();
+    Thread.sleep(Duration.ofMillis(100));
+    socket.getOutputStream().write(new byte[Integer.BYTES]);
+
+    while (!end.link.hasUnreadInput()) {
+      Thread.sleep(1);
+    }
+  }
+
+  private Link.Receiver accept(Link link) {
+    End end = new End(link);
+    accepted.add(end);
+    return end;
+  }
+
+  private Socket connect() throws IOException {
+    Socket socket = new Socket();
+    sockets.add(socket);
+    socket.setReceiveBufferSize(64 * 1024);
+    socket.connect(new InetSocketAddress(listener.address().host(), listener.address().port()));
+    return socket;
+  }
+
+  private void closeSockets() throws IOException {
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+
+  private void holdLoop() {
+    CompletableFuture<Void> held = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          held.complete(null);
+          release.join();
+        });
+    held.join();
+  }
+
+  private void onLoop(Runnable task) {
+    CompletableFuture.runAsync(task, loop).join();
+  }
+
+  private static final class End implements Link.Receiver {
+    final Link link;
+    final Semaphore frames = new Semaphore(0);
+    final CompletableFuture<Long> closedHolding = new CompletableFuture<>();
+    private long unfinishedBytes;
+
+    End(Link link) {
+      this.link = link;
+    }
+
+    @Override
+    public void onFrame(ByteBuffer frame) {
+      frames.release();
+    }
+
+    @Override
+    public void onBuffersChanged() {
+      unfinishedBytes = link.unfinishedBytes();
+    }
+
+    @Override
+    public void onClosed() {
+      closedHolding.complete(unfinishedBytes);
+    }
+  }
+}

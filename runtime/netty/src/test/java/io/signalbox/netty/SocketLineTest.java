@@ -1,0 +1,44 @@
+package io.signalbox.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SocketLineTest {
+  private final List<String> served = new ArrayList<>();
+  private long nowNanos;
+  private final SocketLine line = new SocketLine(3, () -> nowNanos);
+
+  @Test
+  void aFloodIsNotAheadOfAnotherHost() {
+    add("stranger", 1000, Duration.ZERO);
+    add("friend", 1, Duration.ZERO);
+
+    line.runSome();
+
+    assertThat(served).containsExactly("stranger", "friend", "stranger");
+  }
+
+  @Test
+  void aLoopThatIsShortOfACoreDoesLessInATurn() {
+    add("stranger", 1000, Duration.ofMillis(30));
+
+    line.runSome();
+
+    assertThat(served).hasSize(1);
+  }
+
+  private void add(String host, int tasks, Duration each) {
+    for (int number = 0; number < tasks; number++) {
+      line.add(
+          host,
+          () -> {
+            served.add(host);
+            nowNanos += each.toNanos();
+          });
+    }
+  }
+}
