@@ -12,4 +12,4 @@ Without a certain list any others may be a quorum, so the import says that it do
 
 **Cost.** If the import cannot see the process, or ZooKeeper is embedded in another program, the operator must now name the file.
 
-**Tests.** `FollowingImportTest.norIfTheConfigNodeStillListsMembersThatHaveLeft` and `aConfigurationThatHasChangedSinceTheStartIsBelievedOnlyIfItIsNamed`, on a real ensemble; `EnsembleConfigTest`.
+**Tests.** `FollowingImportTest.itIsNotSafeToStopForMembersThatOnlyTheConfigNodeStillLists` and `aConfigurationThatHasChangedSinceTheStartIsBelievedOnlyIfItIsNamed`, on a real ensemble; `EnsembleConfigTest`.

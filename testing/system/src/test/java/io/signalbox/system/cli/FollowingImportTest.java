@@ -139,7 +139,25 @@ class FollowingImportTest {
   }
 
   @Test
-  void norIfTheConfigNodeStillListsMembersThatHaveLeft() throws Exception {
+  void norWhenTheLogLacksWritesThatTheLeaderHasCommitted() throws Exception {
+    int leader = ensemble.awaitLeader();
+    Clients.create(ensemble.address(leader), "/before");
+    // A copy stands for the files of a leader whose disk has stalled.
+    Path stalled = directory.resolve("stalled");
+    copy(ensemble.dataDirectory(leader), stalled);
+    follow(stalled);
+    Trees.awaitLine(importing, "Caught up");
+
+    Clients.create(ensemble.address(leader), "/after");
+    Trees.awaitLine(importing, "has fallen behind");
+    ensemble.stopLeaderLast(leader);
+    Files.createFile(cutOverFile);
+
+    checkIsRefused("ZooKeeper has committed the zxid");
+  }
+
+  @Test
+  void itIsNotSafeToStopForMembersThatOnlyTheConfigNodeStillLists() throws Exception {
     ensemble.close();
     ensemble = new RealEnsemble(directory.resolve("shrunk"));
     ensemble.restartListing(5);
@@ -151,14 +169,18 @@ class FollowingImportTest {
     }
     follow(leader);
     Trees.awaitLine(importing, "Caught up");
+    Churn churn = new Churn(ensemble.address(leader));
+    awaitWrites(churn);
+    awaitWrites(churn);
 
     ensemble.kill(leader);
-    int next = ensemble.awaitLeader();
-    Clients.create(ensemble.address(next), "/after");
-    ensemble.stopLeaderLast(next);
+    ensemble.stopLeaderLast(ensemble.awaitLeader());
+    churn.awaitEnd();
     Files.createFile(cutOverFile);
 
-    checkIsRefused("not cutting over");
+    assertThat(importing.inputReader().readAllAsString())
+        .contains("not cutting over")
+        .doesNotContain(SAFE);
   }
 
   @Test
@@ -177,24 +199,6 @@ class FollowingImportTest {
     Trees.awaitLine(importing, "Caught up");
     ensemble.kill(leader % 3 + 1);
     Trees.awaitLine(importing, SAFE);
-  }
-
-  @Test
-  void norWhenTheLogLacksWritesThatTheLeaderHasCommitted() throws Exception {
-    int leader = ensemble.awaitLeader();
-    Clients.create(ensemble.address(leader), "/before");
-    // A copy stands for the files of a leader whose disk has stalled.
-    Path stalled = directory.resolve("stalled");
-    copy(ensemble.dataDirectory(leader), stalled);
-    follow(stalled);
-    Trees.awaitLine(importing, "Caught up");
-
-    Clients.create(ensemble.address(leader), "/after");
-    Trees.awaitLine(importing, "has fallen behind");
-    ensemble.stopLeaderLast(leader);
-    Files.createFile(cutOverFile);
-
-    checkIsRefused("ZooKeeper has committed the zxid");
   }
 
   @Test
