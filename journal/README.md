@@ -307,3 +307,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [An abandoned handshake expired a live session](bug-an-abandoned-handshake-expired-a-live-session.md)
 - [The Go client got an unknown error after a lost answer](bug-go-client-got-an-unknown-error.md)
 - [Listers of a huge directory were hung up on](bug-listers-were-hung-up-on.md)
+- [A cache that restarted was refused its watches](bug-a-restarted-cache-was-refused-its-watches.md)

@@ -28,6 +28,7 @@ import org.apache.zookeeper.data.Id;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server with 32 MB for buffers and 30 MB for watches, and clients that want more. */
 class MemoryBudgetTest {
@@ -114,6 +115,17 @@ class MemoryBudgetTest {
     assertThat(honest.outcomes(longWatches(120))).containsOnly(NO_NODE);
   }
 
+  @Test
+  void aCacheWithAThirdOfTheRoomGetsItsWatchesAgainAfterACrash() {
+    assertCacheOutlivesCrashes(1);
+  }
+
+  @Test
+  @ExpectedToFail("It looks like a stranger who fills the store with abandoned watches")
+  void andAfterEveryFurtherCrash() {
+    assertCacheOutlivesCrashes(3);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"hangs up", "moves and hangs up"})
   void watchesCountForAsLongAsTheStoreHasThem(String how) {
@@ -184,6 +196,15 @@ class MemoryBudgetTest {
     assertThat(mover.isConnected()).isFalse();
     assertThat(mover.connect(1)).isTrue();
     mover.must(exists("/", false));
+  }
+
+  private void assertCacheOutlivesCrashes(int crashes) {
+    for (int life = 0; life <= crashes; life++) {
+      Client cache = rig.connect(0);
+      assertThat(cache.outcomes(longWatches(85))).containsOnly(NO_NODE);
+      cache.cut();
+      rig.runFor(ofMillis(100));
+    }
   }
 
   private static Op[] longWatches(int count) {

@@ -50,6 +50,9 @@ public final class WatchBudget {
   /** The part of that which closed sessions have. Up to half the capacity of it counts as free. */
   private final AtomicLong closedBytes = new AtomicLong();
 
+  /** The part that lies only in the store, for sessions that may yet come back. */
+  private final AtomicLong abandonedBytes = new AtomicLong();
+
   private final Map<Long, Share> bySession = new ConcurrentHashMap<>();
   private final Map<Long, Remnant> remnants = new ConcurrentHashMap<>();
   private final AtomicLong remnantBytes = new AtomicLong();
@@ -85,6 +88,7 @@ public final class WatchBudget {
               }
               share.inheritedBytes = Math.max(0, known.charged.getAndSet(SUPERSEDED));
               share.charged.set(share.inheritedBytes);
+              known.endAbandonment();
               return share;
             });
     if (latest != share) {
@@ -98,6 +102,7 @@ public final class WatchBudget {
     private final long session;
     private final long epoch;
     private final AtomicLong charged = new AtomicLong();
+    private final AtomicLong bytesAbandoned = new AtomicLong();
     private final boolean cameInFlood = isFlooded();
 
     /** It is charged at least this until it has read all of the session's subscriptions. */
@@ -116,7 +121,7 @@ public final class WatchBudget {
     public boolean mayGrowTo(long watches, long pathChars) {
       long wanted = weigh(watches, pathChars);
       boolean fits =
-          isFair(wanted)
+          (isFair(wanted) || fitsBesideAbandoned(wanted))
               && (wanted <= MAX_SMALL_BYTES || !alarm.isRaised())
               && !(cameInFlood && isFlooded());
       refused.increment(fits ? 0 : 1);
@@ -129,8 +134,7 @@ public final class WatchBudget {
      */
     public boolean mayRestore(long watches, long pathChars) {
       long wanted = weigh(watches, pathChars);
-      boolean fits =
-          wanted <= inheritedBytes || isFair(wanted) || usedWith(wanted) < capacityBytes * 3 / 4;
+      boolean fits = wanted <= inheritedBytes || isFair(wanted) || leavesRoomForModestOnes(wanted);
       refused.increment(fits ? 0 : 1);
       return fits;
     }
@@ -167,8 +171,15 @@ public final class WatchBudget {
       return charged.get() <= MAX_SMALL_BYTES;
     }
 
+    /** Its connection has ended, and it stays charged. */
+    public void noteAbandoned() {
+      long left = Math.max(0, charged.get());
+      abandonedBytes.addAndGet(left - bytesAbandoned.getAndSet(left));
+    }
+
     /** Its watches are about to be removed, so others need not wait for their room. */
     public void noteClosed() {
+      endAbandonment();
       bytesAtClose = Math.max(0, charged.get());
       closedBytes.addAndGet(bytesAtClose);
     }
@@ -188,6 +199,7 @@ public final class WatchBudget {
 
     /** For good. */
     public void release() {
+      endAbandonment();
       closedBytes.addAndGet(-bytesAtClose);
       usedBytes.addAndGet(-Math.max(0, charged.getAndSet(SUPERSEDED)));
       bySession.remove(session, this);
@@ -202,6 +214,20 @@ public final class WatchBudget {
 
     private long usedWith(long wanted) {
       return countedBytes() - Math.max(0, charged.get()) + wanted;
+    }
+
+    /** A client that has crashed wants its watches again while the old ones wait for its expiry. */
+    private boolean fitsBesideAbandoned(long wanted) {
+      return leavesRoomForModestOnes(wanted)
+          && FairShare.admits(wanted, usedWith(wanted) - abandonedBytes.get(), capacityBytes);
+    }
+
+    private boolean leavesRoomForModestOnes(long wanted) {
+      return usedWith(wanted) < capacityBytes * 3 / 4;
+    }
+
+    private void endAbandonment() {
+      abandonedBytes.addAndGet(-bytesAbandoned.getAndSet(0));
     }
 
     private boolean isFair(long wanted) {

@@ -57,6 +57,7 @@ public final class AbandonedWatches {
     if (share.isSmall()) {
       share.abandon().ifPresent(this::forgetAfterExpiry);
     } else {
+      share.noteAbandoned();
       lookAfter(MAX_PAUSE);
     }
   }
