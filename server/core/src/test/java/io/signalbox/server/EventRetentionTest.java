@@ -1,7 +1,6 @@
 package io.signalbox.server;
 
 import static io.signalbox.server.AclTest.ANN_ALL;
-import static io.signalbox.server.AclTest.AS_ANN;
 import static io.signalbox.server.Client.EPHEMERAL;
 import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.addWatch;
@@ -9,28 +8,16 @@ import static io.signalbox.server.Client.create;
 import static io.signalbox.server.Client.delete;
 import static io.signalbox.server.Client.exists;
 import static io.signalbox.server.Client.get;
-import static io.signalbox.server.Client.removeWatches;
 import static io.signalbox.server.Client.set;
 import static io.signalbox.server.Client.setAcl;
 import static io.signalbox.server.Client.times;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.signalbox.contract.Key;
-import io.signalbox.contract.Mutation;
-import io.signalbox.contract.Outcome;
-import io.signalbox.contract.Transaction;
-import io.signalbox.runtime.Release;
-import io.signalbox.server.schema.ChangeFeeds;
-import io.signalbox.server.schema.Tables;
-import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.wireclient.Op;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,18 +28,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * What is kept for a client that may not have had its events, and that it is bounded. Tests with a
  * count of others run with and without a high fan-out.
  */
-class EventRetentionTest {
-  private static final List<String> NONE = List.of();
-
-  private final Rig rig = new Rig(3);
-  private final Client writer = rig.connect(0);
-  private final Client watcher = rig.connect(1);
-
-  @BeforeEach
-  void createNodes() {
-    writer.must(AS_ANN, create("/a", PERSISTENT), create("/b", PERSISTENT));
-  }
-
+class EventRetentionTest extends MovingWatcher {
   /** A client on a slow link goes on pinging, since older replies keep arriving. */
   @ParameterizedTest
   @CsvSource({"0, 50", "9, 130", "9, 450"})
@@ -196,15 +172,16 @@ class EventRetentionTest {
   }
 
   /** Those are 200 kB, which take a link of 1 kB a second over three minutes. */
-  @Test
-  void persistentEventsOutlastTheOneShotEventsAheadOfThem() {
-    String prefix = "/b/" + "x".repeat(2000);
+  @ParameterizedTest
+  @CsvSource({"x, 2000, 330", "\u4e16, 667, 420"})
+  void persistentEventsOutlastTheOneShotEventsAheadOfThem(String letter, int count, int seconds) {
+    String prefix = "/b/" + letter.repeat(count);
     watcher.must(addWatch("/a", false));
     watcher.outcomes(times(100, i -> exists(prefix + i, true)));
     watcher.stopReading();
     writer.must(times(100, i -> create(prefix + i, PERSISTENT)));
     writer.must(set("/a", "v"));
-    rig.runFor(ofSeconds(330));
+    rig.runFor(ofSeconds(seconds));
 
     moveWith(watcher.setPersistentWatches(List.of("/a"), NONE));
 
@@ -257,25 +234,20 @@ class EventRetentionTest {
     assertThat(watcher.events()).hasSize(500);
   }
 
-  /** Four minutes of these events are a little more than their server keeps. */
-  @Test
-  void busyListenersAreKeptAsMuchAsThereIsRoomFor() {
-    assertBusyListenersLoseNothingAfter(ofSeconds(140));
-  }
-
-  @Test
-  @ExpectedToFail("A server's sessions together keep only so many events in the store")
-  void busyListenersAreKeptMinutesOfEventsHoweverMany() {
-    assertBusyListenersLoseNothingAfter(ofSeconds(230));
-  }
-
-  private void assertBusyListenersLoseNothingAfter(Duration lag) {
-    String path = "/a/" + "x".repeat(700);
+  /** Eight have the events in their own logs, and more in the shared feed. */
+  @ParameterizedTest
+  @CsvSource({"32, 700, 140, false", "32, 700, 230, false", "8, 700, 230, true"})
+  void busyListenersAreKeptMinutesOfEventsHoweverMany(
+      int count, int pathChars, int lagSeconds, boolean wasFull) {
+    String path = "/a/" + "x".repeat(pathChars);
     writer.must(create(path, PERSISTENT));
-    List<Client> listeners = IntStream.range(0, 32).mapToObj(_ -> rig.connect(1)).toList();
+    List<Client> listeners = IntStream.range(0, count).mapToObj(_ -> rig.connect(1)).toList();
     listeners.forEach(listener -> listener.must(addWatch("/a", true)));
+    if (wasFull) {
+      fillTheStoreForAMoment();
+    }
     for (long left = 300; left > 0; left--) {
-      if (left == lag.toSeconds()) {
+      if (left == lagSeconds) {
         listeners.forEach(Client::stopReading);
       }
       writer.must(set(path, "v"));
@@ -291,7 +263,7 @@ class EventRetentionTest {
     }
   }
 
-  /** A round takes up to 20 s, and what was sent in the last two stays in any case. */
+  /** They are sent 19 MB. What came since the last round, in up to 20 s, is not packed yet. */
   @Test
   void busyListenersKeepOnlySoMuchInTheStoreTogether() {
     String path = "/a/" + "x".repeat(4000);
@@ -305,158 +277,45 @@ class EventRetentionTest {
 
     int kept = listeners.stream().mapToInt(listener -> logOf(listener).size()).sum();
     assertThat(kept).as("of 4,800").isLessThan(2400);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 9})
-  void aSessionThatKeepsReconnectingKeepsTheFirstChangeOfEachWatchAndNoOther(int others) {
-    crowd(others, exists("/x", true));
-    watcher.outcomes(exists("/x", true), get("/a", true));
-    watcher.cut();
-    writer.must(create("/x", PERSISTENT), delete("/x"), delete("/a"), create("/a", PERSISTENT));
-    flap(ofSeconds(600), () -> writer.must(set("/a", "v")));
-    assertThat(logOf(watcher)).as("of 120 changes").hasSizeLessThan(85);
-
-    moveWith(watcher.setWatches(List.of("/a"), List.of("/x"), NONE));
-
-    assertThat(watcher.events()).containsExactly("CREATED /x", "DELETED /a");
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 9})
-  void aSessionThatKeepsReconnectingIsToldIfItsPersistentWatchHasLostAnEvent(int others) {
-    crowd(others, addWatch("/a", false));
-    watcher.must(create("/lock", EPHEMERAL), addWatch("/a", false));
-    watcher.cut();
-    writer.must(set("/a", "v"));
-    flap(ofSeconds(400), () -> {});
-
-    assertExpiresAt(watcher.setPersistentWatches(List.of("/a"), NONE));
-  }
-
-  @Test
-  void anIdleSessionWithShortConnectionsIsNotTakenToHaveLostWhatItWasSent() {
-    watcher.must(addWatch("/a", false));
-    for (int i = 0; i < 90; i++) {
-      writer.must(set("/a", "v"));
-      watcher.cut();
-      assertThat(watcher.connect(i % 3)).isTrue();
-      watcher.must(watcher.setPersistentWatches(List.of("/a"), NONE));
-      rig.runFor(ofSeconds(5));
-    }
-
     assertThat(
-            watcher.frames.stream()
-                .filter(Client.Frame::isEvent)
-                .map(Client.Frame::zxid)
-                .distinct())
-        .hasSize(90);
-  }
+            rig.store.contents().entrySet().stream()
+                .filter(row -> row.getKey().toString().startsWith("l"))
+                .mapToInt(row -> row.getValue().length)
+                .sum())
+        .isLessThan(3 << 20);
 
-  @Test
-  void anIdleSessionIsNotTakenToHaveLostTheEventsOfAWatchThatItRemoved() {
-    watcher.must(addWatch("/a", false), addWatch("/b", false), removeWatches("/b"));
-
-    listenWhileChanging("/b", ofSeconds(10));
-  }
-
-  @Test
-  void aRemovedWatchCostsNoSessionEvenIfNoConnectionLastsUntilAPing() {
-    watcher.must(addWatch("/a", false), addWatch("/b", false), removeWatches("/b"));
-
-    listenWhileChanging("/b", ofSeconds(3));
-  }
-
-  @Test
-  @ExpectedToFail("Without a tally, only a request or a ping shows that its list is over")
-  void aRemovedWatchCostsNoSessionEvenIfNoConnectionLastsUntilAPingAfterACrash() {
-    watcher.must(addWatch("/a", false), addWatch("/b", false), removeWatches("/b"));
-    rig.server(1).kill();
-
-    listenWhileChanging("/b", ofSeconds(3));
-  }
-
-  @Test
-  void anIdleSessionIsNotTakenToHaveLostWhatItWasSentBeforeItsListEnded() {
-    watcher.must(addWatch("/a", false), get("/", true), set("/", "v"), exists("/", false));
-
-    listenWhileChanging("/a", ofSeconds(3));
-  }
-
-  /** Such a server compacts no log before it trims the shared feed. */
-  @Test
-  void nobodyIsGivenUpForWhatAServerOfTheLastReleaseHasTrimmed() {
-    Rig mixed = new Rig(0);
-    var mark = new Key("~w\0v".getBytes(ISO_8859_1));
-    byte[] format = ByteBuffer.allocate(Integer.BYTES).putInt(Release.FORMAT_0_3 - 1).array();
-    commit(mixed, Transaction.blind(List.of(new Mutation.Set(mark, format))));
-    Client listener = mixed.connect(mixed.startServer());
-    listener.must(addWatch("/a", false));
-    var trimming = new TransactionBuilder();
-    Tables.of(mixed.store.connect(mixed.clientLoop).versionstamps())
-        .feeds()
-        .markTrimmed(ChangeFeeds.SHARED, listener.lastZxid + 1, trimming);
-    commit(mixed, trimming.toTransaction(listener.lastZxid, 1));
-
+    Client listener = listeners.getFirst();
     listener.cut();
-    listener.connect(0);
-    listener.must(listener.setPersistentWatches(List.of("/a"), NONE));
+    listener.frames.clear();
+    listener.connect(2);
+    listener.must(listener.setPersistentWatches(NONE, List.of("/a")), exists("/", false));
+    assertThat(listener.events().size()).as("it may have had none of them").isEqualTo(600);
   }
 
-  private static void commit(Rig rig, Transaction transaction) {
-    Outcome outcome = rig.ask(done -> rig.store.connect(rig.clientLoop).commit(transaction, done));
-    assertThat(outcome).isInstanceOf(Outcome.Committed.class);
-  }
-
-  /** For longer than a log is kept, it gets its events and no reply that moves its zxid. */
-  private void listenWhileChanging(String path, Duration connectionTime) {
-    for (Duration end = rig.now().plusSeconds(420); rig.now().compareTo(end) < 0; ) {
-      writer.must(set(path, "v"));
-      watcher.cut();
-      assertThat(watcher.connect(2)).isTrue();
-      watcher.must(watcher.setPersistentWatches(List.of("/a"), NONE));
-      rig.runFor(connectionTime);
-    }
-  }
-
+  /** The second connection packs around the first one's packs, and the client's zxid is in one. */
   @ParameterizedTest
-  @CsvSource({"false, 5", "true, 5", "false, 25"})
-  void spentWatchesGoHoweverShortTheConnections(boolean likeGo, int connectionSeconds) {
-    watcher.likeGo = likeGo;
-    for (int second = 1; second <= 200; second++) {
-      watcher.outcomes(exists("/lock-" + second, true), create("/lock-" + second, EPHEMERAL));
-      rig.runFor(ofSeconds(1));
-      if (second % connectionSeconds == 0) {
-        watcher.cut();
-        watcher.connect(second % 3);
-      }
-    }
-
-    assertThat(rig.keys(key -> key.startsWith("D/lock-"))).hasSizeLessThan(65);
-    assertThat(logOf(watcher)).hasSizeLessThan(65);
-  }
-
-  @Test
-  void spentWatchesGoEvenIfGoNeverStaysUntilItsFirstPing() {
-    spentWatchesGoHoweverShortTheConnections(true, 2);
-  }
-
-  @Test
-  @ExpectedToFail("Without a tally, only its list or its first ping shows which watches it holds")
-  void spentWatchesGoEvenIfGoNeverStaysUntilItsFirstPingAfterACrash() {
-    watcher.likeGo = true;
-    watcher.outcomes(exists("/x", true), create("/x", PERSISTENT));
-    rig.server(1).kill();
-    watcher.cut();
-    watcher.connect(2);
-    for (int second = 1; second <= 100; second++) {
-      watcher.outcomes(exists("/lock-" + second, true), create("/lock-" + second, EPHEMERAL));
-      rig.runFor(ofSeconds(1));
+  @CsvSource({"1, 2000", "500, 100"})
+  void aPackedLogIsReplayedFromTheClientsLastReply(int nameChars, int count) {
+    String prefix = "/a/" + "\u00e9".repeat(nameChars) + "-";
+    watcher.must(addWatch("/a", true));
+    writer.must(times(100, i -> create(prefix + i, PERSISTENT)));
+    watcher.must(exists("/", false));
+    watcher.frames.clear();
+    for (int link = 1; link <= 2; link++) {
+      int first = link == 1 ? 100 : 100 + count;
+      watcher.stopReading();
+      writer.must(times(link == 1 ? count : 100, i -> create(prefix + (first + i), PERSISTENT)));
+      rig.runFor(ofSeconds(40));
+      assertThat(logOf(watcher)).hasSizeLessThan(20);
       watcher.cut();
       watcher.connect(2);
+      watcher.send(watcher.setPersistentWatches(NONE, List.of("/a")));
     }
+    watcher.must(exists("/", false));
 
-    assertThat(rig.keys(key -> key.startsWith("D/lock-"))).hasSizeLessThan(65);
+    assertThat(watcher.events())
+        .isEqualTo(
+            IntStream.range(100, 200 + count).mapToObj(i -> "CREATED " + prefix + i).toList());
   }
 
   @Test
@@ -490,48 +349,5 @@ class EventRetentionTest {
     }
 
     assertThat(logOf(watcher)).hasSizeLessThan(45);
-  }
-
-  /** It is served no more, and is told only when it is true, a timeout after its last answer. */
-  private void assertExpiresAt(Op list) {
-    watcher.cut();
-    assertThat(watcher.connect(2)).isTrue();
-    watcher.send(list);
-    rig.await(() -> !watcher.isConnected());
-    watcher.beginToConnect(1);
-    rig.runFor(ofSeconds(9));
-    assertThat(watcher.wasAnswered()).isFalse();
-    writer.must(exists("/lock", true));
-    watcher.cut();
-    watcher.beginToConnect(0);
-    rig.runFor(ofSeconds(6));
-    assertThat(writer.events()).containsExactly("DELETED /lock");
-    assertThat(watcher.wasAnswered()).isTrue();
-    assertThat(watcher.isConnected()).isFalse();
-    assertThat(watcher.connect(0)).isFalse();
-  }
-
-  private void moveWith(Op list) {
-    watcher.cut();
-    assertThat(watcher.connect(2)).isTrue();
-    watcher.must(list, exists("/", false));
-  }
-
-  /** Each of the watcher's handshakes is a heartbeat, and it gets nothing else through. */
-  private void flap(Duration time, Runnable meanwhile) {
-    for (Duration end = rig.now().plus(time); rig.now().compareTo(end) < 0; ) {
-      rig.runFor(ofSeconds(5));
-      assertThat(watcher.connect(1)).isTrue();
-      watcher.cut();
-      meanwhile.run();
-    }
-  }
-
-  private void crowd(int size, Op... requests) {
-    IntStream.range(0, size).forEach(i -> rig.connect(i % 3).outcomes(requests));
-  }
-
-  private List<String> logOf(Client client) {
-    return rig.keys(key -> key.startsWith("l%016x".formatted(client.session)));
   }
 }

@@ -33,13 +33,6 @@ public final class WatchBudget {
   /** A dozen watches, which a session may have even in a full store, so that locks pass on. */
   private static final int MAX_SMALL_BYTES = 6 * 1024;
 
-  /**
-   * The frames of persistent watches' events that a server's sessions may together keep in the
-   * store for longer than a round, in case they are still on their way. That is about 100,000
-   * events, and 15 MB of the store.
-   */
-  private static final long MAX_KEPT_EVENT_BYTES = 4 << 20;
-
   /** In place of a share's charge, once it has been released or taken over. */
   private static final long SUPERSEDED = -1;
 
@@ -56,8 +49,6 @@ public final class WatchBudget {
   private final Map<Long, Share> bySession = new ConcurrentHashMap<>();
   private final Map<Long, Remnant> remnants = new ConcurrentHashMap<>();
   private final AtomicLong remnantBytes = new AtomicLong();
-  private final AtomicLong keptEventBytes = new AtomicLong();
-  private final AtomicLong eventKeepers = new AtomicLong();
   private final Counter refused;
 
   /** A small share that a session's connection of this epoch has left in the store. */
@@ -110,7 +101,6 @@ public final class WatchBudget {
 
     private long bytes;
     private long bytesAtClose;
-    private long eventBytes;
 
     private Share(long session, long epoch) {
       this.session = session;
@@ -142,17 +132,6 @@ public final class WatchBudget {
     /** Whether the store has lately been full. */
     public boolean isStoreShortOfRoom() {
       return alarm.wasRaisedLately();
-    }
-
-    /**
-     * Notes how much of such events it keeps, and tells whether that is too much: all sessions'
-     * are, and it has more than an equal part.
-     */
-    public boolean keepEvents(long frameBytes) {
-      long all = keptEventBytes.addAndGet(frameBytes - eventBytes);
-      long keepers = eventKeepers.addAndGet(Long.signum(frameBytes) - Long.signum(eventBytes));
-      eventBytes = frameBytes;
-      return all > MAX_KEPT_EVENT_BYTES && frameBytes * keepers > MAX_KEPT_EVENT_BYTES;
     }
 
     public void set(long watches, long pathChars) {

@@ -189,13 +189,13 @@ final class LogCompaction {
     read(
         view -> view.get(tables.watchTables().log(session, after, throughZxid, PAGE_ROWS)),
         page -> {
-          for (Change change : page) {
+          for (Change change : page.changes()) {
             change.watches().forEach(watch -> note(watch, change));
             Watch.persistentFiredBy(change.type(), change.path())
                 .forEach(watch -> note(watch, change));
           }
-          if (page.size() == PAGE_ROWS) {
-            readLog(page.getLast(), anchor);
+          if (page.hasMore()) {
+            readLog(page.changes().getLast(), anchor);
           } else {
             context
                 .transactionRunner()

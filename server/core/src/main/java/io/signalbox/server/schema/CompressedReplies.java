@@ -5,9 +5,6 @@ import java.nio.ByteBuffer;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.stream.Stream;
-import java.util.zip.DataFormatException;
-import java.util.zip.Deflater;
-import java.util.zip.Inflater;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,19 +22,6 @@ final class CompressedReplies extends AbstractList<Reply> {
     this.stored = stored;
   }
 
-  /** Compresses replies as {@link Reply#writeTo} wrote them, and tells whether they had room. */
-  static boolean write(ByteBuffer replies, ByteBuffer into) {
-    try (Deflater deflater = new Deflater()) {
-      into.putInt(replies.remaining());
-      deflater.setInput(replies);
-      deflater.finish();
-      while (!deflater.finished() && into.hasRemaining()) {
-        deflater.deflate(into);
-      }
-      return deflater.finished();
-    }
-  }
-
   @Override
   public int size() {
     return count;
@@ -46,20 +30,9 @@ final class CompressedReplies extends AbstractList<Reply> {
   @Override
   public Reply get(int index) {
     if (replies == null) {
-      ByteBuffer plain = expanded();
+      ByteBuffer plain = Zlib.expand(stored);
       replies = Stream.generate(() -> Reply.readFrom(plain)).limit(count).toList();
     }
     return replies.get(index);
-  }
-
-  private ByteBuffer expanded() {
-    ByteBuffer plain = ByteBuffer.allocate(stored.getInt());
-    try (Inflater inflater = new Inflater()) {
-      inflater.setInput(stored);
-      inflater.inflate(plain);
-      return plain.flip();
-    } catch (DataFormatException e) {
-      throw new IllegalStateException("a stored receipt is damaged", e);
-    }
   }
 }

@@ -36,7 +36,7 @@ import java.util.HexFormat;
  * P, R  path      a session       the same for persistent and recursive
  * K, L  path      a vs ordinal    type, rest of path: their history
  * l     session   a               the zxid through which it is trimmed
- *                 a vs ordinal    an entry of its log: type, path, ACL
+ *                 a vs ordinal    an entry of its log: type, path, ACL; or a LogPack
  *                 a fc            the last events of its persistent watches
  *                 a fd            what its last connection knew of its watches
  *                 a fe vs ordinal the same, kept for a one-shot watch      UnconfirmedEvents

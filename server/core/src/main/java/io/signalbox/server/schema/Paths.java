@@ -42,6 +42,11 @@ public final class Paths {
     return path.indexOf('/') >= 0 && path.indexOf('\0') < 0 && !isTooLong(path);
   }
 
+  /** Its length on the wire and in the store. */
+  public static int sizeBytes(String path) {
+    return path.getBytes(UTF_8).length;
+  }
+
   /** What comes before the last slash. The root is its own parent. */
   public static String parent(String path) {
     int slash = path.lastIndexOf('/');

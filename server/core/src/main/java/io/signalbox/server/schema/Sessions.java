@@ -122,9 +122,7 @@ public final class Sessions {
     int countAt = RECEIPT_HEADER_BYTES - Integer.BYTES;
     value.putInt(countAt, -value.getInt(countAt));
     ByteBuffer replies = ByteBuffer.wrap(plain).position(RECEIPT_HEADER_BYTES);
-    return CompressedReplies.write(replies, value)
-        ? Arrays.copyOf(value.array(), value.position())
-        : plain;
+    return Zlib.compress(replies, value) ? Arrays.copyOf(value.array(), value.position()) : plain;
   }
 
   /** Whether a receipt of these replies may take more than one key. */

@@ -46,6 +46,11 @@ public final class UnconfirmedEvents {
     this.versionstamps = versionstamps;
   }
 
+  /** The first of these keys, at which the entries of the log end. */
+  static Key begin(long session) {
+    return Keyspace.log(session).append(LAST_EVENTS);
+  }
+
   /** Keeps a change that has committed. Keeping it twice is keeping it once. */
   public void keep(long session, Change change, TransactionBuilder into) {
     into.add(new Mutation.Set(key(session, change), WatchTables.value(change)));

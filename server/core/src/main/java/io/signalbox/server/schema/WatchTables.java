@@ -10,6 +10,7 @@ import io.signalbox.contract.Range;
 import io.signalbox.contract.Row;
 import io.signalbox.protocol.EventType;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -162,12 +163,82 @@ public final class WatchTables {
     into.add(entry(Keyspace.log(session), change, ordinal(change)));
   }
 
+  /**
+   * Some of a session's log.
+   *
+   * @param hasMore if so, there are changes, and the rest follows the last of them
+   * @param nextLimit the most rows that are worth asking for next
+   */
+  public record LogPage(List<Change> changes, boolean hasMore, int nextLimit) {}
+
   /** The first of a session's entries after one, up to and including a zxid. */
-  public RangeRead<List<Change>> log(long session, LogPosition after, long throughZxid, int limit) {
+  public RangeRead<LogPage> log(long session, LogPosition after, long throughZxid, int limit) {
+    // A pack with a later key may begin in time.
+    Key begin = keyOf(Keyspace.log(session), after).successor();
+    return new RangeRead<>(
+        new Range(begin, UnconfirmedEvents.begin(session)),
+        limit,
+        rows -> expand(rows, after, throughZxid, limit));
+  }
+
+  /** It stops after a pack's worth, so that a page takes little more heap than it was allowed. */
+  private LogPage expand(List<Row> rows, LogPosition after, long throughZxid, int limit) {
+    List<Change> changes = new ArrayList<>();
+    int used = 0;
+    for (int bytes = 0; used < rows.size() && bytes < LogPack.MAX_BYTES; used++) {
+      Row row = rows.get(used);
+      bytes += LogPack.isPack(row) ? LogPack.plainBytes(row) : 0;
+      changes.addAll(
+          LogPack.isPack(row) ? LogPack.decode(row) : List.of(decode(row, versionstamps)));
+    }
+    boolean isCut = used < rows.size();
+    boolean hasPassedEnd = changes.removeIf(it -> it.zxid() > throughZxid);
+    changes.removeIf(it -> it.compareTo(after) <= 0);
+    return new LogPage(
+        changes, !hasPassedEnd && (isCut || rows.size() == limit), isCut ? used : 2 * limit);
+  }
+
+  /**
+   * The next rows of a log, as far as they are alike.
+   *
+   * @param entries what one {@link LogPack} has room for, or none if the rows are packs
+   * @param last the position of the last of the rows
+   */
+  public record Run(List<Change> entries, LogPosition last) {}
+
+  /** Empty if the log has nothing after the position, through the zxid. */
+  public RangeRead<Optional<Run>> run(
+      long session, LogPosition after, long throughZxid, int limit) {
     return new RangeRead<>(
         between(Keyspace.log(session), after, throughZxid),
         limit,
-        rows -> rows.stream().map(row -> decode(row, versionstamps)).toList());
+        rows -> rows.isEmpty() ? Optional.empty() : Optional.of(firstRun(rows)));
+  }
+
+  private Run firstRun(List<Row> rows) {
+    List<Change> entries = new ArrayList<>();
+    int bytes = 0;
+    for (Row row : rows) {
+      bytes += LogPack.plainBytes(row);
+      if (LogPack.isPack(row) || bytes > LogPack.MAX_BYTES) {
+        break;
+      }
+      entries.add(decode(row, versionstamps));
+    }
+    if (!entries.isEmpty()) {
+      return new Run(entries, entries.getLast());
+    }
+    Key last = rows.get((int) rows.stream().skip(1).takeWhile(LogPack::isPack).count()).key();
+    ByteBuffer position = ByteBuffer.wrap(last.bytes()).position(last.groupLength() + 2);
+    return new Run(entries, new LogPosition.At(versionstamps.get(position), position.getInt()));
+  }
+
+  /** Replaces the entries of a {@link Run} by one row. To do it twice is to do it once. */
+  public void pack(long session, List<Change> entries, TransactionBuilder into) {
+    Key log = Keyspace.log(session);
+    Key last = keyOf(log, entries.getLast());
+    into.add(new Mutation.ClearRange(new Range(keyOf(log, entries.getFirst()), last)));
+    into.add(new Mutation.Set(last, LogPack.encode(entries)));
   }
 
   /** Drops the entries up to and including the zxid. */
@@ -205,7 +276,7 @@ public final class WatchTables {
     into.add(entry(Keyspace.history(watch), change, ordinal(change), value));
   }
 
-  /** As {@link #log}, of a watch's history. Each change needs {@link ChangeFeeds#withAcl}. */
+  /** The first of a history's entries after one. Each needs {@link ChangeFeeds#withAcl}. */
   public RangeRead<List<Change>> history(
       Watch watch, LogPosition after, long throughZxid, int limit) {
     return new RangeRead<>(
@@ -227,8 +298,11 @@ public final class WatchTables {
   }
 
   private Range between(Key log, LogPosition after, long throughZxid) {
-    Key last = versionstamps.at(log, after.zxid()).append(ordinal(after));
-    return new Range(last.successor(), versionstamps.after(log, throughZxid));
+    return new Range(keyOf(log, after).successor(), versionstamps.after(log, throughZxid));
+  }
+
+  private Key keyOf(Key log, LogPosition position) {
+    return versionstamps.at(log, position.zxid()).append(ordinal(position));
   }
 
   private void trim(Key log, long throughZxid, TransactionBuilder into) {

@@ -21,7 +21,6 @@ import io.signalbox.server.watch.CatchUp;
 import io.signalbox.server.watch.EventKeeper;
 import io.signalbox.server.watch.Examination;
 import io.signalbox.server.watch.FeedReader;
-import io.signalbox.server.watch.Pieces;
 import io.signalbox.server.watch.Resubscription;
 import io.signalbox.server.watch.SessionWatches;
 import io.signalbox.server.watch.SetWatchesHandler;
@@ -29,7 +28,6 @@ import io.signalbox.server.watch.SubscriptionGc;
 import io.signalbox.server.watch.TallyKeeper;
 import io.signalbox.server.write.Batching;
 import io.signalbox.server.write.Router;
-import io.signalbox.server.write.WriteBatch;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -48,7 +46,7 @@ final class Session implements FeedReader.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
 
   /** Bounds the subscriptions that one batch adds or drops. No store finds that too large. */
-  private static final int MAX_UPKEEP_PATH_CHARS = 64 * 1024;
+  static final int MAX_UPKEEP_PATH_CHARS = 64 * 1024;
 
   private record Found(SessionState state, Resubscription.Page subscriptions) {}
 
@@ -65,7 +63,7 @@ final class Session implements FeedReader.Listener {
   private final CatchUp catchUp;
   private final SetWatchesHandler setWatchesHandler;
   private final SubscriptionGc subscriptionGc;
-  private final EventKeeper eventKeeper;
+  private final GarbageSteps garbageSteps;
   private final TallyKeeper tallyKeeper;
   private final StepQueue steps;
   private final RequestPipeline requests;
@@ -116,10 +114,12 @@ final class Session implements FeedReader.Listener {
             catchUp,
             handshake,
             lease.timeoutNanos());
-    this.eventKeeper = new EventKeeper(context, fence(), connection::isOpen);
     this.subscriptionGc =
         new SubscriptionGc(
-            id, lease.timeoutNanos(), connection::processedNanos, watches, share, isResumed);
+            id, lease.timeoutNanos(), connection::processedNanos, watches, isResumed);
+    this.garbageSteps =
+        new GarbageSteps(
+            context, connection, lease, steps, requests, watches, share, subscriptionGc);
     feedReader.enrol(fence(), this);
     backgroundStep = steps.beginRestoring();
   }
@@ -230,9 +230,7 @@ final class Session implements FeedReader.Listener {
       steps.finish();
     } else if (decideOnList()) {
       steps.finish();
-    } else if (!watches.hasUndeliveredThrough(steps.cursor()) && subscriptionGc.takeReplay()) {
-      noteReplayed();
-    } else if (!(subscriptionGc.isDue(call == null) && collectSubscriptions())
+    } else if (!garbageSteps.begin(call == null, setWatchesHandler.isOpen())
         && call != null
         && !awaitsList(call.request())) {
       serve(call);
@@ -362,55 +360,6 @@ final class Session implements FeedReader.Listener {
         });
   }
 
-  private void noteReplayed() {
-    beginBackgroundStep();
-    eventKeeper.save(
-        subscriptionGc.replayedThrough(steps.cursor()), steps.cursor(), this::endBackgroundStep);
-  }
-
-  private boolean collectSubscriptions() {
-    if (setWatchesHandler.isOpen()) {
-      return false;
-    }
-    // An idle session's cursor stands still, though the feeds have had nothing for it.
-    long quietThrough = watches.hasUndelivered() ? 0 : context.tail().watermark();
-    boolean isShortOfRoom = share.isStoreShortOfRoom() && eventKeeper.canSave();
-    var garbage = subscriptionGc.begin(Math.max(steps.cursor(), quietThrough), isShortOfRoom);
-    if (garbage.isEmpty()) {
-      lease.noteReceived(garbage.received());
-      return false;
-    }
-    context.meters().counter("signalbox.sessions.garbage.collections").increment();
-    beginBackgroundStep();
-    eventKeeper.save(
-        garbage.unconfirmed(),
-        steps.cursor(),
-        version -> {
-          lease.noteReceived(garbage.received());
-          if (garbage.dropsAnything()) {
-            unsubscribe(garbage.unused(), garbage.trimThrough());
-          } else {
-            steps.end(backgroundStep, version, () -> {});
-          }
-        });
-    return true;
-  }
-
-  /** Takes as many batches as it needs, and at least one. */
-  private void unsubscribe(List<Watch> unused, long trimThrough) {
-    int count = Pieces.countFitting(unused, MAX_UPKEEP_PATH_CHARS);
-    List<Watch> piece = unused.subList(0, count);
-    requests.commitUpkeep(
-        new WriteBatch.Upkeep(context.tail().feed(), List.of(), piece, trimThrough, false),
-        version -> {
-          if (count == unused.size()) {
-            steps.end(backgroundStep, version, () -> {});
-          } else if (connection.isOpen()) {
-            unsubscribe(unused.subList(count, unused.size()), trimThrough);
-          }
-        });
-  }
-
   /** As in ZooKeeper, the reply waits until the ephemerals are gone, and follows their events. */
   private void close(Call call) {
     connection.beginClosing();
@@ -503,7 +452,6 @@ final class Session implements FeedReader.Listener {
     setWatchesHandler.close();
     tallyKeeper.close(true);
     watches.close();
-    share.keepEvents(0);
     abandoned.begin();
     feedReader.withdraw(fence());
   }

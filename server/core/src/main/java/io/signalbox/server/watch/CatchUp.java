@@ -44,8 +44,9 @@ public final class CatchUp {
 
   /**
    * @param trimmedZxid how far it had been trimmed at the start
+   * @param maxRows few, where the rows are packs
    */
-  private record SessionLog(LogPosition after, long throughZxid, long trimmedZxid)
+  private record SessionLog(LogPosition after, long throughZxid, long trimmedZxid, int maxRows)
       implements Source {}
 
   private record History(Watch watch, LogPosition after, long throughZxid) implements Source {}
@@ -113,7 +114,7 @@ public final class CatchUp {
     Long afterPersistent = Math.max(afterZxid, trimmedZxid);
     owed.forEach(
         watch -> owedAfter.put(watch, watch.isPersistent() ? afterPersistent : afterOneShot));
-    sources.add(new SessionLog(after, throughZxid, trimmedZxid));
+    sources.add(new SessionLog(after, throughZxid, trimmedZxid, stepRows));
     if (isMany(owed.size())) {
       long rows = (long) FEED_ROWS_A_HISTORY * owed.size();
       sources.add(new SharedFeed(owedAfter, rows, after, throughZxid));
@@ -176,8 +177,9 @@ public final class CatchUp {
 
   private Page read(Source source, int rows, ReadView view) {
     return switch (source) {
-      case SessionLog(LogPosition after, long through, long trimmed) -> {
-        List<Change> changes = view.get(tables.watchTables().log(session, after, through, rows));
+      case SessionLog(LogPosition after, long through, long trimmed, int maxRows) -> {
+        var page =
+            view.get(tables.watchTables().log(session, after, through, Math.min(rows, maxRows)));
         if (view.get(tables.watchTables().trimmedThrough(session))
             > Math.max(trimmed, after.zxid())) {
           // It has been compacted meanwhile. The next connection begins with what was kept.
@@ -188,12 +190,13 @@ public final class CatchUp {
                 return List.of(source);
               });
         }
+        List<Change> changes = page.changes();
         yield new Page(
             changes,
             () ->
-                changes.size() < rows
-                    ? List.of()
-                    : List.of(new SessionLog(changes.getLast(), through, trimmed)));
+                page.hasMore()
+                    ? List.of(new SessionLog(changes.getLast(), through, trimmed, page.nextLimit()))
+                    : List.of());
       }
       case History history -> read(history, rows, view);
       case SharedFeed feed ->

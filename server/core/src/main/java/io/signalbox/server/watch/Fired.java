@@ -2,6 +2,7 @@ package io.signalbox.server.watch;
 
 import io.signalbox.protocol.Reply;
 import io.signalbox.server.schema.Change;
+import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.Watch;
 
 /** What {@link SubscriptionGc} must know of one connection's events and spent watches. */
@@ -16,7 +17,6 @@ final class Fired {
   private long lastRestoredZxid;
   private long lastPersistentZxid;
   private long persistentBytes;
-  private long otherBytes;
   private boolean hasReplayed;
   private boolean isListMissing;
   private int leftOver;
@@ -48,24 +48,24 @@ final class Fired {
 
   void notePersistent(Change change, boolean isSent, boolean isRestored) {
     lastPersistentZxid = Math.max(lastPersistentZxid, change.zxid());
-    persistentBytes += isSent ? EVENT_BYTES + change.path().length() : 0;
     hasReplayed |= isRestored;
     if (isSent) {
+      persistentBytes += frameBytes(change);
+      lastEvents.noteFrame(frameBytes(change));
       lastEvents.add(change);
     }
   }
 
   void noteReply(Reply reply) {
-    otherBytes += EVENT_BYTES + reply.body().length;
+    lastEvents.noteFrame(EVENT_BYTES + reply.body().length);
   }
 
   void noteOneShot(Change change) {
-    otherBytes += EVENT_BYTES + change.path().length();
+    lastEvents.noteFrame(frameBytes(change));
   }
 
-  /** About how much has been sent that could hold up a later event. */
-  long sentBytes() {
-    return otherBytes + persistentBytes;
+  private static int frameBytes(Change event) {
+    return EVENT_BYTES + Paths.sizeBytes(event.path());
   }
 
   LastEvents lastEvents() {

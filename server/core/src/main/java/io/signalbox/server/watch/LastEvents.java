@@ -1,9 +1,13 @@
 package io.signalbox.server.watch;
 
+import static io.signalbox.server.watch.SubscriptionGc.LONGEST_LAG;
+import static io.signalbox.server.watch.SubscriptionGc.MAX_BYTES_IN_FLIGHT;
+
 import io.signalbox.protocol.EventType;
 import io.signalbox.server.schema.Acls;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.LongAcls;
+import io.signalbox.server.schema.Paths;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +25,12 @@ final class LastEvents {
 
   private static final int EVENT_BYTES = 16;
 
+  /**
+   * A link of 1 kB a second. No event is late for want of any traffic, since a client that hears
+   * nothing for two thirds of its timeout hangs up.
+   */
+  private static final long MAX_NANOS_A_BYTE = 1_000_000;
+
   private record Kind(EventType type, String path) {}
 
   /** The time is {@link Long#MAX_VALUE} until the next round. */
@@ -28,6 +38,17 @@ final class LastEvents {
 
   private List<Sent> events = new ArrayList<>(0);
   private int bytes;
+
+  /** Of all frames since the last round. */
+  private long frameBytes;
+
+  /** When the slowest link would have carried those before it. */
+  private long drainedNanos;
+
+  /** Any frame can hold up a later event. */
+  void noteFrame(int sizeBytes) {
+    frameBytes += sizeBytes;
+  }
 
   void add(Change sent) {
     // The client has been let see it, so a long ACL is not worth its room.
@@ -54,13 +75,13 @@ final class LastEvents {
     events = new ArrayList<>(kept.reversed());
   }
 
-  /** All that have been sent so far will have come by then. */
-  void expectArrivalBy(long nanos) {
-    events.replaceAll(it -> it.arrivedByNanos > nanos ? new Sent(it.event, nanos) : it);
-  }
-
-  /** Tells whether there were any. */
+  /** Called in each round. Tells whether there were any. */
   boolean dropArrived(long nowNanos) {
+    long aheadNanos = Math.max(0, drainedNanos - nowNanos) + frameBytes * MAX_NANOS_A_BYTE;
+    frameBytes = 0;
+    drainedNanos = nowNanos + Math.min(aheadNanos, MAX_BYTES_IN_FLIGHT * MAX_NANOS_A_BYTE);
+    long byNanos = drainedNanos + LONGEST_LAG.toNanos();
+    events.replaceAll(it -> it.arrivedByNanos > byNanos ? new Sent(it.event, byNanos) : it);
     return events.removeIf(it -> it.arrivedByNanos <= nowNanos);
   }
 
@@ -72,6 +93,6 @@ final class LastEvents {
   }
 
   private static int sizeOf(Change event) {
-    return EVENT_BYTES + event.path().length() + event.acl().length;
+    return EVENT_BYTES + Paths.sizeBytes(event.path()) + event.acl().length;
   }
 }

@@ -78,6 +78,17 @@ class StoredBytesTest {
     assertThat(text.toString().lines().toList()).isEqualTo(Files.readAllLines(GOLDEN));
   }
 
+  @Test
+  void aPackOfALogIsRead() {
+    byte[] pack =
+        HexFormat.of()
+            .parseHex("ff00000028789c636000033708c5c0cca89f08653201312310b332e927ea270100190d0206");
+
+    assertThat(LogPack.decode(new Row(Keyspace.log(SESSION), pack)))
+        .map(it -> "%d.%d %s %s".formatted(it.zxid(), it.ordinal(), it.type(), it.path()))
+        .containsExactly("70.0 CREATED /a", "72.1 DELETED /a/b");
+  }
+
   /** Its bytes are pinned by reading them, since another zlib may write other ones. */
   @Test
   void aCompressedReceiptIsRead() {

@@ -1,0 +1,94 @@
+package io.signalbox.server.watch;
+
+import io.signalbox.server.schema.ChangeFeeds.Fence;
+import io.signalbox.server.schema.LogPosition;
+import io.signalbox.server.schema.WatchTables;
+import io.signalbox.server.schema.WatchTables.Run;
+import io.signalbox.server.txn.StoreContext;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Packs the part of a session's log that has been sent, and is kept only in case it has not
+ * arrived. So minutes of a busy listener's events take less of the store than seconds of new ones.
+ * A log reads the same packed or not, so the session does not wait for this.
+ */
+public final class LogPacker {
+  private static final int MIN_ROWS = 16;
+
+  private final StoreContext context;
+  private final Fence connection;
+  private final BooleanSupplier wanted;
+  private final PageSize pageSize;
+  private LogPosition packed = new LogPosition.EndOf(0);
+  private long throughZxid;
+  private boolean isPacking;
+
+  /** Few long entries fill a pack, and the rest of a page would be read again. */
+  private int maxRows = Integer.MAX_VALUE;
+
+  public LogPacker(StoreContext context, Fence connection, BooleanSupplier wanted) {
+    this.context = context;
+    this.connection = connection;
+    this.wanted = wanted;
+    this.pageSize = new PageSize(context.settings().tuning().catchUpRows());
+  }
+
+  /**
+   * @param zxid a version that shows the connection attached, or zero for nothing
+   */
+  public void packThrough(long zxid) {
+    if (zxid > throughZxid) {
+      throughZxid = zxid;
+      if (!isPacking) {
+        isPacking = true;
+        readOn();
+      }
+    }
+  }
+
+  private void readOn() {
+    long through = throughZxid;
+    var next =
+        context
+            .tables()
+            .watchTables()
+            .run(connection.session(), packed, through, Math.min(maxRows, pageSize.items()));
+    context
+        .readRunner()
+        .readWithin(
+            pageSize.allowanceBytes(),
+            through,
+            wanted,
+            view -> view.get(next),
+            page -> {
+              pageSize.adaptTo(page);
+              if (!page.isOverweight() && page.result().isPresent()) {
+                pack(page.result().get(), page.version());
+              } else if (page.isOverweight() || through < throughZxid) {
+                readOn();
+              } else {
+                isPacking = false;
+              }
+            });
+  }
+
+  private void pack(Run run, long version) {
+    packed = run.last();
+    maxRows = 2 * Math.max(MIN_ROWS, run.entries().size());
+    if (run.entries().size() < 2) {
+      readOn();
+      return;
+    }
+    WatchTables tables = context.tables().watchTables();
+    context
+        .transactionRunner()
+        .submit(
+            new SessionUpdate(
+                connection,
+                version,
+                run.entries().stream().mapToInt(it -> it.path().length() + it.acl().length).sum(),
+                wanted,
+                (_, into) -> tables.pack(connection.session(), run.entries(), into),
+                _ -> readOn()));
+  }
+}

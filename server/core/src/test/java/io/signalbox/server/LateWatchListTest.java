@@ -1,0 +1,227 @@
+package io.signalbox.server;
+
+import static io.signalbox.server.AclTest.ANN_ALL;
+import static io.signalbox.server.AclTest.AS_ANN;
+import static io.signalbox.server.Client.PERSISTENT;
+import static io.signalbox.server.Client.create;
+import static io.signalbox.server.Client.delete;
+import static io.signalbox.server.Client.exists;
+import static io.signalbox.server.Client.get;
+import static io.signalbox.server.Client.list;
+import static io.signalbox.server.Client.set;
+import static io.signalbox.server.Client.setAcl;
+import static io.signalbox.server.Client.times;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.fakes.ModelStore;
+import io.signalbox.wireclient.Op;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Go and Node.js may send requests ahead of their list of watches, or no list at all. */
+class LateWatchListTest extends MovingWatcher {
+  /** Node.js sends the requests that have waited, then its login, and then its list. */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "1, 1000", "3000, 0"})
+  void aProtectedNodesEventPrecedesTheRequestsThatPrecedeTheLogin(int requests, int pauseMillis) {
+    Op list = missAProtectedChange();
+    int first = watcher.send(exists("/", false));
+    Stream.of(times(requests - 1, _ -> exists("/", false))).forEach(watcher::send);
+    rig.runFor(ofMillis(pauseMillis));
+    watcher.must(AS_ANN, list);
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+    assertThat(watcher.transcript()).containsSequence("DATA_CHANGED /a", "reply " + first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEventThatIsWithheldBeforeALateLoginComesWithTheList(boolean pings) {
+    Op list = missAProtectedChange();
+    watcher.pinging = pings;
+    for (int second = 0; second < 7; second++) {
+      Stream.of(times(50, _ -> exists("/", false))).forEach(watcher::send);
+      rig.runFor(ofSeconds(1));
+    }
+    watcher.must(AS_ANN, list);
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  private Op missAProtectedChange() {
+    watcher.likeGo = true;
+    writer.must(setAcl("/a", ANN_ALL));
+    watcher.must(AS_ANN, get("/a", true));
+    watcher.cut();
+    writer.must(set("/a", "v"));
+    watcher.connect(2);
+    return watcher.setWatches(List.of("/a"), NONE, NONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 1", "false, 60", "true, 60"})
+  void goIsNotSentAgainTheEventOfASpentWatch(boolean holdsAnother, int idleSeconds) {
+    watcher.likeGo = true;
+    watcher.must(get("/a", true), get("/b", holdsAnother));
+    writer.must(set("/a", "v"));
+    rig.runFor(ofSeconds(idleSeconds));
+    watcher.cut();
+
+    watcher.connect(2);
+    int read = watcher.send(get("/a", false));
+    if (holdsAnother) {
+      watcher.send(watcher.setWatches(List.of("/b"), NONE, NONE));
+      rig.runFor(ofMillis(100));
+      assertThat(watcher.hasReply(read)).as("the read waits only for the list").isTrue();
+    }
+    watcher.reply(read);
+    writer.must(set("/a", "w"));
+    rig.runFor(ofSeconds(1));
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  @Test
+  void aClientThatTalksNowAndThenWithoutPingOrListHoldsNoWatch() {
+    watcher.likeGo = true;
+    watcher.pinging = false;
+    watcher.must(get("/a", true));
+    writer.must(set("/a", "v"));
+    rig.runFor(ofSeconds(1));
+    watcher.cut();
+
+    watcher.connect(2);
+    int first = watcher.send(get("/b", false));
+    for (int second = 0; second < 7; second++) {
+      rig.runFor(ofSeconds(1));
+      watcher.send(get("/b", false));
+    }
+
+    assertThat(watcher.hasReply(first)).isTrue();
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  @Test
+  void theWaitForAHandshakesAnswerDoesNotMakeAPingOverdue() {
+    watcher.likeGo = true;
+    watcher.pinging = false;
+    watcher.must(get("/a", true));
+    writer.must(set("/a", "v"));
+    rig.runFor(ofSeconds(1));
+    watcher.cut();
+    rig.store.setOutage(true);
+    watcher.beginToConnect(2);
+    rig.runFor(ofMillis(3500));
+    rig.store.setOutage(false);
+    rig.await(watcher::wasAnswered);
+
+    int write = watcher.send(set("/b", "v".repeat(5000)));
+    watcher.ping();
+    rig.runFor(ofMillis(3400));
+    watcher.ping();
+    watcher.reply(write);
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  /** With a longer timeout, the server would hang up first. */
+  @Test
+  void aStallAfterASlowHandshakeDoesNotShowThatNoListFollows() {
+    Rig quick = new Rig(1, 3, Rig.withMinTimeout(ofSeconds(1)));
+    Client other = quick.connect(0);
+    other.must(create("/a", PERSISTENT));
+    Client go = new Client(quick, 1500);
+    go.likeGo = true;
+    go.pinging = false;
+    go.connect(1);
+    go.must(get("/a", true));
+    go.cut();
+    other.must(set("/a", "v"));
+    quick.store.setOutage(true);
+    go.beginToConnect(2);
+    quick.runFor(ofMillis(600));
+    quick.store.setOutage(false);
+    quick.await(go::wasAnswered);
+
+    Op list = go.setWatches(List.of("/a"), NONE, NONE);
+    int read = go.send(get("/a", false));
+    quick.runFor(ofMillis(510));
+    other.must(set("/a", "w"));
+    quick.runFor(ofMillis(280));
+    go.must(list);
+
+    assertThat(go.transcript()).containsSequence("DATA_CHANGED /a", "reply " + read);
+  }
+
+  @Test
+  void aPingRightAfterTheHandshakeDoesNotShowThatNoListFollows() {
+    Op list = missAProtectedChange();
+    int read = watcher.send(exists("/", false));
+    watcher.ping();
+    rig.runFor(ofMillis(100));
+    watcher.must(AS_ANN, list);
+
+    assertThat(watcher.transcript()).containsSequence("DATA_CHANGED /a", "reply " + read);
+  }
+
+  @Test
+  void aListThatComesAfterTheFirstPingLeavesNoHoleInAPersistentWatch() {
+    watcher.likeGo = true;
+    watcher.must(Client.addWatch("/a", false));
+    watcher.cut();
+    watcher.connect(2);
+    rig.runFor(ofSeconds(4));
+    writer.must(delete("/a"));
+    watcher.must(watcher.setPersistentWatches(List.of("/a"), NONE));
+    writer.must(create("/a", PERSISTENT));
+    watcher.must(exists("/", false));
+
+    assertThat(watcher.events()).containsExactly("DELETED /a", "CREATED /a");
+  }
+
+  @Test
+  void aListThatWaitsLongBehindOtherRequestsDoesNotFireItsWatchAgain() {
+    watcher.likeGo = true;
+    watcher.must(get("/a", true));
+    watcher.cut();
+    writer.must(set("/a", "v"));
+    watcher.connect(2);
+    Op list = watcher.setWatches(List.of("/a"), NONE, NONE);
+    ModelStore.Hold slow = rig.store.holdNext(Rig.touching("/b"));
+    for (int i = 0; i < 30; i++) {
+      watcher.send(set("/b", "v"));
+      watcher.send(AS_ANN);
+    }
+    int listed = watcher.send(list);
+    for (int i = 0; i < 29; i++) {
+      rig.await(slow::hasCaught);
+      rig.runFor(ofMillis(1800));
+      slow.release();
+      slow = rig.store.holdNext(Rig.touching(i < 28 ? "/b" : "/none"));
+    }
+    watcher.reply(listed);
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  @Test
+  void aReplyWaitsForTheListOnlyIfASpentWatchHasAChangeBeforeIt() {
+    watcher.likeGo = true;
+    watcher.must(get("/a", true), set("/a", "v"));
+    watcher.cut();
+    watcher.connect(2);
+    Duration start = rig.now();
+    watcher.must(get("/b", false));
+    assertThat(rig.now().minus(start)).isLessThan(ofMillis(100));
+
+    watcher.must(set("/a", "w"));
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+}

@@ -1,0 +1,71 @@
+package io.signalbox.server;
+
+import static io.signalbox.server.AclTest.AS_ANN;
+import static io.signalbox.server.Client.PERSISTENT;
+import static io.signalbox.server.Client.create;
+import static io.signalbox.server.Client.exists;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.wireclient.Op;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+
+/**
+ * What the tests of watches across reconnects share: a client that watches, and one that writes.
+ */
+abstract class MovingWatcher {
+  static final List<String> NONE = List.of();
+
+  final Rig rig = new Rig(3);
+  final Client writer = rig.connect(0);
+  final Client watcher = rig.connect(1);
+
+  @BeforeEach
+  void createNodes() {
+    writer.must(AS_ANN, create("/a", PERSISTENT), create("/b", PERSISTENT));
+  }
+
+  /** It is served no more, and is told only when it is true, a timeout after its last answer. */
+  void assertExpiresAt(Op list) {
+    watcher.cut();
+    assertThat(watcher.connect(2)).isTrue();
+    watcher.send(list);
+    rig.await(() -> !watcher.isConnected());
+    watcher.beginToConnect(1);
+    rig.runFor(ofSeconds(9));
+    assertThat(watcher.wasAnswered()).isFalse();
+    writer.must(exists("/lock", true));
+    watcher.cut();
+    watcher.beginToConnect(0);
+    rig.runFor(ofSeconds(6));
+    assertThat(writer.events()).containsExactly("DELETED /lock");
+    assertThat(watcher.wasAnswered()).isTrue();
+    assertThat(watcher.isConnected()).isFalse();
+    assertThat(watcher.connect(0)).isFalse();
+  }
+
+  void moveWith(Op list) {
+    watcher.cut();
+    assertThat(watcher.connect(2)).isTrue();
+    watcher.must(list, exists("/", false));
+  }
+
+  void crowd(int size, Op... requests) {
+    IntStream.range(0, size).forEach(i -> rig.connect(i % 3).outcomes(requests));
+  }
+
+  void loseTheConnection(boolean crashes) {
+    rig.runFor(ofMillis(crashes ? 2500 : 100));
+    if (crashes) {
+      rig.server(1).kill();
+    }
+    watcher.cut();
+  }
+
+  List<String> logOf(Client client) {
+    return rig.keys(key -> key.startsWith("l%016x".formatted(client.session)));
+  }
+}

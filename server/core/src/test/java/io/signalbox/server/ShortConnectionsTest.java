@@ -1,0 +1,199 @@
+package io.signalbox.server;
+
+import static io.signalbox.server.Client.EPHEMERAL;
+import static io.signalbox.server.Client.PERSISTENT;
+import static io.signalbox.server.Client.addWatch;
+import static io.signalbox.server.Client.create;
+import static io.signalbox.server.Client.delete;
+import static io.signalbox.server.Client.exists;
+import static io.signalbox.server.Client.get;
+import static io.signalbox.server.Client.removeWatches;
+import static io.signalbox.server.Client.set;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Outcome;
+import io.signalbox.contract.Transaction;
+import io.signalbox.runtime.Release;
+import io.signalbox.server.schema.ChangeFeeds;
+import io.signalbox.server.schema.Tables;
+import io.signalbox.server.schema.TransactionBuilder;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * A session whose connections all end early must not lose events, nor itself, nor keep its garbage.
+ * Tests with a count of others run with and without a high fan-out.
+ */
+class ShortConnectionsTest extends MovingWatcher {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 9})
+  void aSessionThatKeepsReconnectingKeepsTheFirstChangeOfEachWatchAndNoOther(int others) {
+    crowd(others, exists("/x", true));
+    watcher.outcomes(exists("/x", true), get("/a", true));
+    watcher.cut();
+    writer.must(create("/x", PERSISTENT), delete("/x"), delete("/a"), create("/a", PERSISTENT));
+    flap(ofSeconds(600), () -> writer.must(set("/a", "v")));
+    assertThat(logOf(watcher)).as("of 120 changes").hasSizeLessThan(85);
+
+    moveWith(watcher.setWatches(List.of("/a"), List.of("/x"), NONE));
+
+    assertThat(watcher.events()).containsExactly("CREATED /x", "DELETED /a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 9})
+  void aSessionThatKeepsReconnectingIsToldIfItsPersistentWatchHasLostAnEvent(int others) {
+    crowd(others, addWatch("/a", false));
+    watcher.must(create("/lock", EPHEMERAL), addWatch("/a", false));
+    watcher.cut();
+    writer.must(set("/a", "v"));
+    flap(ofSeconds(400), () -> {});
+
+    assertExpiresAt(watcher.setPersistentWatches(List.of("/a"), NONE));
+  }
+
+  @Test
+  void anIdleSessionWithShortConnectionsIsNotTakenToHaveLostWhatItWasSent() {
+    watcher.must(addWatch("/a", false));
+    for (int i = 0; i < 90; i++) {
+      writer.must(set("/a", "v"));
+      watcher.cut();
+      assertThat(watcher.connect(i % 3)).isTrue();
+      watcher.must(watcher.setPersistentWatches(List.of("/a"), NONE));
+      rig.runFor(ofSeconds(5));
+    }
+
+    assertThat(
+            watcher.frames.stream()
+                .filter(Client.Frame::isEvent)
+                .map(Client.Frame::zxid)
+                .distinct())
+        .hasSize(90);
+  }
+
+  @Test
+  void anIdleSessionIsNotTakenToHaveLostTheEventsOfAWatchThatItRemoved() {
+    watcher.must(addWatch("/a", false), addWatch("/b", false), removeWatches("/b"));
+
+    listenWhileChanging("/b", ofSeconds(10));
+  }
+
+  @Test
+  void aRemovedWatchCostsNoSessionEvenIfNoConnectionLastsUntilAPing() {
+    watcher.must(addWatch("/a", false), addWatch("/b", false), removeWatches("/b"));
+
+    listenWhileChanging("/b", ofSeconds(3));
+  }
+
+  @Test
+  @ExpectedToFail("Without a tally, only a request or a ping shows that its list is over")
+  void aRemovedWatchCostsNoSessionEvenIfNoConnectionLastsUntilAPingAfterACrash() {
+    watcher.must(addWatch("/a", false), addWatch("/b", false), removeWatches("/b"));
+    rig.server(1).kill();
+
+    listenWhileChanging("/b", ofSeconds(3));
+  }
+
+  @Test
+  void anIdleSessionIsNotTakenToHaveLostWhatItWasSentBeforeItsListEnded() {
+    watcher.must(addWatch("/a", false), get("/", true), set("/", "v"), exists("/", false));
+
+    listenWhileChanging("/a", ofSeconds(3));
+  }
+
+  /** Such a server compacts no log before it trims the shared feed. */
+  @Test
+  void nobodyIsGivenUpForWhatAServerOfTheLastReleaseHasTrimmed() {
+    Rig mixed = new Rig(0);
+    var mark = new Key("~w\0v".getBytes(ISO_8859_1));
+    byte[] format = ByteBuffer.allocate(Integer.BYTES).putInt(Release.FORMAT_0_3 - 1).array();
+    commit(mixed, Transaction.blind(List.of(new Mutation.Set(mark, format))));
+    Client listener = mixed.connect(mixed.startServer());
+    listener.must(addWatch("/a", false));
+    var trimming = new TransactionBuilder();
+    Tables.of(mixed.store.connect(mixed.clientLoop).versionstamps())
+        .feeds()
+        .markTrimmed(ChangeFeeds.SHARED, listener.lastZxid + 1, trimming);
+    commit(mixed, trimming.toTransaction(listener.lastZxid, 1));
+
+    listener.cut();
+    listener.connect(0);
+    listener.must(listener.setPersistentWatches(List.of("/a"), NONE));
+  }
+
+  private static void commit(Rig rig, Transaction transaction) {
+    Outcome outcome = rig.ask(done -> rig.store.connect(rig.clientLoop).commit(transaction, done));
+    assertThat(outcome).isInstanceOf(Outcome.Committed.class);
+  }
+
+  /** For longer than a log is kept, it gets its events and no reply that moves its zxid. */
+  private void listenWhileChanging(String path, Duration connectionTime) {
+    for (Duration end = rig.now().plusSeconds(420); rig.now().compareTo(end) < 0; ) {
+      writer.must(set(path, "v"));
+      watcher.cut();
+      assertThat(watcher.connect(2)).isTrue();
+      watcher.must(watcher.setPersistentWatches(List.of("/a"), NONE));
+      rig.runFor(connectionTime);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 5", "true, 5", "false, 25"})
+  void spentWatchesGoHoweverShortTheConnections(boolean likeGo, int connectionSeconds) {
+    watcher.likeGo = likeGo;
+    for (int second = 1; second <= 200; second++) {
+      watcher.outcomes(exists("/lock-" + second, true), create("/lock-" + second, EPHEMERAL));
+      rig.runFor(ofSeconds(1));
+      if (second % connectionSeconds == 0) {
+        watcher.cut();
+        watcher.connect(second % 3);
+      }
+    }
+
+    assertThat(rig.keys(key -> key.startsWith("D/lock-"))).hasSizeLessThan(65);
+    assertThat(logOf(watcher)).hasSizeLessThan(65);
+  }
+
+  @Test
+  void spentWatchesGoEvenIfGoNeverStaysUntilItsFirstPing() {
+    spentWatchesGoHoweverShortTheConnections(true, 2);
+  }
+
+  @Test
+  @ExpectedToFail("Without a tally, only its list or its first ping shows which watches it holds")
+  void spentWatchesGoEvenIfGoNeverStaysUntilItsFirstPingAfterACrash() {
+    watcher.likeGo = true;
+    watcher.outcomes(exists("/x", true), create("/x", PERSISTENT));
+    rig.server(1).kill();
+    watcher.cut();
+    watcher.connect(2);
+    for (int second = 1; second <= 100; second++) {
+      watcher.outcomes(exists("/lock-" + second, true), create("/lock-" + second, EPHEMERAL));
+      rig.runFor(ofSeconds(1));
+      watcher.cut();
+      watcher.connect(2);
+    }
+
+    assertThat(rig.keys(key -> key.startsWith("D/lock-"))).hasSizeLessThan(65);
+  }
+
+  /** Each of the watcher's handshakes is a heartbeat, and it gets nothing else through. */
+  private void flap(Duration time, Runnable meanwhile) {
+    for (Duration end = rig.now().plus(time); rig.now().compareTo(end) < 0; ) {
+      rig.runFor(ofSeconds(5));
+      assertThat(watcher.connect(1)).isTrue();
+      watcher.cut();
+      meanwhile.run();
+    }
+  }
+}
