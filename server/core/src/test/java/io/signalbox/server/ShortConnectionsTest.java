@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A session whose connections all end early must not lose events, nor itself, nor keep its garbage.
@@ -96,12 +95,23 @@ class ShortConnectionsTest extends MovingWatcher {
   }
 
   @Test
-  @ExpectedToFail("Without a tally, only a request or a ping shows that its list is over")
   void aRemovedWatchCostsNoSessionEvenIfNoConnectionLastsUntilAPingAfterACrash() {
     watcher.must(addWatch("/a", false), addWatch("/b", false), removeWatches("/b"));
     rig.server(1).kill();
 
     listenWhileChanging("/b", ofSeconds(3));
+  }
+
+  /** The events that it is owed wait behind a change to the watch that it may yet list. */
+  @Test
+  void norDoesASpentOneThatHoldsUpItsEvents() {
+    watcher.must(addWatch("/a", false), get("/b", true), set("/b", "v"));
+    rig.server(1).kill();
+    writer.must(set("/b", "w"));
+
+    listenWhileChanging("/a", ofSeconds(3));
+
+    assertThat(watcher.events()).last().isEqualTo("DATA_CHANGED /a");
   }
 
   @Test
@@ -170,7 +180,6 @@ class ShortConnectionsTest extends MovingWatcher {
   }
 
   @Test
-  @ExpectedToFail("Without a tally, only its list or its first ping shows which watches it holds")
   void spentWatchesGoEvenIfGoNeverStaysUntilItsFirstPingAfterACrash() {
     watcher.likeGo = true;
     watcher.outcomes(exists("/x", true), create("/x", PERSISTENT));

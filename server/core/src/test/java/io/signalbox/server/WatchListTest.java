@@ -61,6 +61,44 @@ class WatchListTest extends MovingWatcher {
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "DATA_CHANGED /b");
   }
 
+  /** Its server has long dropped the subscription, so its tally knows nothing of that watch. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 400})
+  void aSavedEventIsNotLostIfALaterPieceNamesItsWatch(int pauseMillis) {
+    watcher.outcomes(exists("/x", true), get("/a", true), get("/b", true));
+    watcher.stopReading();
+    writer.must(create("/x", PERSISTENT), delete("/x"));
+    rig.runFor(ofSeconds(60));
+    loseTheConnection(false);
+
+    watcher.connect(2);
+    watcher.must(watcher.setWatches(List.of("/a", "/b"), NONE, NONE));
+    rig.runFor(ofMillis(pauseMillis));
+    watcher.must(watcher.setWatches(NONE, List.of("/x"), NONE), exists("/", false));
+
+    assertThat(watcher.events()).containsExactly("CREATED /x");
+  }
+
+  /** As a stock client sends it. The first piece is as long as all that had not fired. */
+  @Test
+  void norDoesItComeLateBehindAFullPiece() {
+    List<String> full = IntStream.range(0, 4000).mapToObj(i -> "/%027d".formatted(i)).toList();
+    watcher.outcomes(times(full.size(), i -> exists(full.get(i), true)));
+    watcher.outcomes(exists("/x", true));
+    watcher.stopReading();
+    writer.must(create("/x", PERSISTENT), delete("/x"));
+    rig.runFor(ofSeconds(60));
+    loseTheConnection(false);
+    writer.must(create(full.getFirst(), PERSISTENT));
+
+    watcher.connect(2);
+    watcher.must(watcher.setWatches(NONE, full, NONE));
+    rig.runFor(ofMillis(400));
+    watcher.must(watcher.setWatches(NONE, List.of("/x"), NONE), exists("/", false));
+
+    assertThat(watcher.events()).containsExactly("CREATED /x", "CREATED " + full.getFirst());
+  }
+
   @Test
   void aPingDoesNotEndAListThatWaitsForItsTurnToBeDecoded() {
     watcher.reply(watcher.send(exists("/c", true)));
@@ -165,7 +203,6 @@ class WatchListTest extends MovingWatcher {
 
   /** The two reads have one zxid, so the tally counts a watch that the list seems to lack. */
   @Test
-  @ExpectedToFail("A tally tells how many watches are held, and not which")
   void goIsNotSentTheEventOfASpentWatchIfAReplyThatSetAnotherWasLost() {
     watcher.likeGo = true;
     watcher.must(get("/a", true), get("/b", true), list("/", true));
@@ -257,6 +294,24 @@ class WatchListTest extends MovingWatcher {
     watcher.must(watcher.setWatches(NONE, full, NONE));
     watcher.send(get("/a", false));
     rig.runFor(ofMillis(100));
+    watcher.must(lastPiece);
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  /** A reply has followed the event, and the tally tells that watch from those of later pieces. */
+  @Test
+  void goWhoseRequestOvertakesALongListGetsNoEventForAWatchThatItKnowsToBeSpent() {
+    List<String> full = IntStream.range(0, 4000).mapToObj(i -> "/%027d".formatted(i)).toList();
+    watcher.likeGo = true;
+    watcher.outcomes(times(full.size(), i -> exists(full.get(i), true)));
+    watcher.must(get("/a", true), get("/b", true), set("/a", "v"));
+    loseTheConnection(false);
+    writer.must(set("/a", "w"));
+
+    watcher.connect(2);
+    Op lastPiece = watcher.setWatches(List.of("/b"), NONE, NONE);
+    watcher.must(get("/a", false), watcher.setWatches(NONE, full, NONE));
     watcher.must(lastPiece);
 
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");

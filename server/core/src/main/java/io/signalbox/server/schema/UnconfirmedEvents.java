@@ -8,6 +8,7 @@ import io.signalbox.contract.Range;
 import io.signalbox.contract.Row;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -140,9 +141,11 @@ public final class UnconfirmedEvents {
   }
 
   public void noteTally(long session, Tally tally, TransactionBuilder into) {
-    ByteBuffer value = ByteBuffer.allocate(3 * Long.BYTES + Integer.BYTES + 1);
+    ByteBuffer value =
+        ByteBuffer.allocate(2 * Long.BYTES + 2 * Integer.BYTES + 1 + tally.filter().length);
     value.putLong(tally.epoch()).put((byte) (tally.isFinal() ? 1 : 0));
-    value.putLong(tally.answeredZxid()).putInt(tally.held()).putLong(tally.mostChars());
+    value.putLong(tally.answeredZxid()).putInt(tally.held()).putInt(tally.openLists());
+    value.put(tally.filter());
     into.add(new Mutation.Set(Keyspace.log(session).append(TALLY), value.array()));
   }
 
@@ -155,7 +158,12 @@ public final class UnconfirmedEvents {
 
   private static Tally decodeTally(ByteBuffer value) {
     return new Tally(
-        value.getLong(), value.get() != 0, value.getLong(), value.getInt(), value.getLong());
+        value.getLong(),
+        value.get() != 0,
+        value.getLong(),
+        value.getInt(),
+        value.getInt(),
+        Arrays.copyOfRange(value.array(), value.position(), value.limit()));
   }
 
   private void mark(long session, byte which, long zxid, TransactionBuilder into) {

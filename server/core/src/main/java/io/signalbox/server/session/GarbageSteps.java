@@ -59,7 +59,14 @@ final class GarbageSteps {
       eventKeeper.save(gc.replayedThrough(steps.cursor()), steps.cursor(), at -> end(step, at));
       return true;
     }
-    return gc.isDue(isIdle) && !isListOpen && beginRound();
+    if (!isListOpen) {
+      return gc.isDue(isIdle) && beginRound();
+    }
+    List<Watch> leftOver = gc.takeLeftOver();
+    if (!leftOver.isEmpty()) {
+      unsubscribe(steps.begin(List.of()), leftOver, 0);
+    }
+    return !leftOver.isEmpty();
   }
 
   private boolean beginRound() {

@@ -49,6 +49,9 @@ public final class CatchUp {
   private record SessionLog(LogPosition after, long throughZxid, long trimmedZxid, int maxRows)
       implements Source {}
 
+  /** The events that were saved when the log was trimmed. */
+  private record Saved(LogPosition after) implements Source {}
+
   private record History(Watch watch, LogPosition after, long throughZxid) implements Source {}
 
   /**
@@ -124,6 +127,14 @@ public final class CatchUp {
     noteProgress();
   }
 
+  /** For watches that were listed only after the session had stopped waiting for them. */
+  void addLate(List<Watch> owed, long afterZxid, long throughZxid, long trimmedZxid) {
+    if (!owed.isEmpty() && afterZxid > 0 && afterZxid < trimmedZxid) {
+      sources.add(new Saved(new LogPosition.EndOf(afterZxid)));
+    }
+    add(owed, afterZxid, throughZxid, trimmedZxid);
+  }
+
   private static List<Source> histories(
       Map<Watch, Long> owedAfter, LogPosition after, long throughZxid) {
     List<Source> histories = new ArrayList<>(owedAfter.size());
@@ -197,6 +208,11 @@ public final class CatchUp {
                 page.hasMore()
                     ? List.of(new SessionLog(changes.getLast(), through, trimmed, page.nextLimit()))
                     : List.of());
+      }
+      case Saved(LogPosition after) -> {
+        List<Change> events = view.get(tables.unconfirmed().after(session, after, rows));
+        yield new Page(
+            events, () -> events.size() < rows ? List.of() : List.of(new Saved(events.getLast())));
       }
       case History history -> read(history, rows, view);
       case SharedFeed feed ->

@@ -217,7 +217,7 @@ public final class Examination {
       }
     }
     if (isFinished()) {
-      catchUp.add(unexpected, sinceZxid, version, findings.trimmedZxid);
+      catchUp.addLate(unexpected, sinceZxid, version, findings.trimmedZxid);
     }
   }
 }

@@ -7,6 +7,7 @@ import io.signalbox.server.schema.Watch;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Judges whether more of a reconnected client's list is to come, by the sizes of its pieces and by
@@ -36,9 +37,10 @@ final class ListProgress {
   }
 
   private final TallyKeeper tallies;
+  private final SessionWatches watches;
   private final Set<Watch> unnamed = new HashSet<>();
   private long unnamedChars;
-  private long namedChars;
+  private @Nullable Tally applied;
   private int named;
   private int lastXid;
   private int pieces;
@@ -48,6 +50,7 @@ final class ListProgress {
 
   ListProgress(TallyKeeper tallies, SessionWatches watches) {
     this.tallies = tallies;
+    this.watches = watches;
     watches.held().forEach(unnamed::add);
     unnamedChars = unnamed.stream().mapToLong(watch -> watch.path().length()).sum();
   }
@@ -63,7 +66,6 @@ final class ListProgress {
     for (Watch watch : listed) {
       if (unnamed.remove(watch)) {
         named++;
-        namedChars += watch.path().length();
         unnamedChars -= watch.path().length();
       }
     }
@@ -71,27 +73,45 @@ final class ListProgress {
 
   /** Whether the client has shown that it cuts its list short, so that no piece looks the last. */
   boolean hasCutShort() {
-    return hasCutShort && roomChars() > 0;
+    return hasCutShort && unnamedChars > 0;
   }
 
-  /** The most that the paths of further pieces can come to. */
-  private long roomChars() {
-    return tallies.inherited() instanceof Tally it ? it.mostChars() - namedChars : unnamedChars;
+  /**
+   * Stops waiting for the watches that a new tally shows to be spent, and tells if there were any.
+   */
+  boolean ruleOutSpent() {
+    if (!(tallies.inherited() instanceof Tally tally) || tally.equals(applied)) {
+      return false;
+    }
+    applied = tally;
+    List<Watch> spent =
+        unnamed.stream()
+            .filter(
+                watch ->
+                    !tally.mayHold(watch)
+                        && watches.subscriptions().get(watch) instanceof LocalSubscription local
+                        && local.goneAt <= tally.answeredZxid())
+            .toList();
+    for (Watch watch : spent) {
+      unnamed.remove(watch);
+      unnamedChars -= watch.path().length();
+      watches.ruleOut(watch);
+    }
+    return !spent.isEmpty();
   }
 
   Rest rest() {
     Tally tally = tallies.inherited();
-    long roomChars = roomChars();
     boolean lacksSome = tally != null && named < tally.held();
-    if ((roomChars > 0 && wasFull) || (pieces > 0 && lacksSome && tallies.isInheritedFinal())) {
+    if ((unnamedChars > 0 && wasFull) || (pieces > 0 && lacksSome && tallies.isInheritedFinal())) {
       return Rest.LIKELY;
     }
-    if ((roomChars > 0 && pieces == 0) || (roomChars >= SHORT_PIECE_CHARS && wasShort)) {
+    if ((unnamedChars > 0 && pieces == 0) || (unnamedChars >= SHORT_PIECE_CHARS && wasShort)) {
       return Rest.POSSIBLE;
     }
-    if (tally == null || lacksSome) {
+    if (tally == null || lacksSome || tally.isPartial()) {
       return Rest.UNKNOWN;
     }
-    return roomChars > 0 ? Rest.ONLY_FIRED : Rest.NONE;
+    return unnamedChars > 0 ? Rest.ONLY_FIRED : Rest.NONE;
   }
 }

@@ -83,6 +83,13 @@ final class LocalSubscription {
     return isHeld() && change.zxid() > armedAt && (told == null || change.compareTo(told) > 0);
   }
 
+  /** It has fired or been removed. If the news is lost, the client comes back with the watch. */
+  void noteGone(long zxid, long provenAt) {
+    firedAt = zxid;
+    goneAt = provenAt;
+    usedLately = true;
+  }
+
   /** Makes a restored persistent watch fire for what comes after the position. */
   void replayFrom(LogPosition position) {
     told = told == null ? null : position;

@@ -178,6 +178,7 @@ public final class SessionWatches implements HeldWatches {
         if (!byWatch.containsKey(watch)) {
           addUnlisted(watch, lastZxidSeen).stored = false;
         }
+        subscriptionTo(watch).goneAt = event.zxid();
       }
       add(event);
       fired.noteRestored(event);
@@ -245,20 +246,19 @@ public final class SessionWatches implements HeldWatches {
     return added;
   }
 
-  /** Returns, and forgets, subscriptions that have been of no use since the previous call. */
-  List<Watch> dropUnused(boolean sparesPresumed) {
+  /** Returns, and forgets, the subscriptions that are of no more use. */
+  List<Watch> drop(Predicate<LocalSubscription> isUnused) {
     List<Watch> dropped = new ArrayList<>();
     for (var each = byWatch.entrySet().iterator(); each.hasNext(); ) {
       var entry = each.next();
       LocalSubscription local = entry.getValue();
-      if (local.isUnused(sparesPresumed)) {
+      if (isUnused.test(local)) {
         each.remove();
         setState(local, State.IDLE);
         pathChars -= entry.getKey().path().length();
         feedReader.stopListening(entry.getKey(), listener);
         dropped.add(entry.getKey());
       }
-      local.usedLately = false;
     }
     share.set(byWatch.size(), pathChars);
     return dropped;
@@ -283,9 +283,7 @@ public final class SessionWatches implements HeldWatches {
     return reply;
   }
 
-  /**
-   * The subscription of a removed watch stays until it is found unused, like that of a spent one.
-   */
+  /** A removed watch's subscription stays until it is found unused, like a spent one's. */
   private boolean check(Request.CheckWatches request, long provenAt) {
     boolean found = false;
     for (Watch watch : Watch.namedBy(request)) {
@@ -293,11 +291,8 @@ public final class SessionWatches implements HeldWatches {
         found = true;
         if (request.remove()) {
           setState(local, State.IDLE);
-          local.firedAt = answeredZxid;
-          local.goneAt = provenAt;
+          local.noteGone(answeredZxid, provenAt);
           local.withheld = false;
-          // If the reply is lost, the client comes back with the watch.
-          local.usedLately = true;
         }
       }
     }
@@ -373,17 +368,24 @@ public final class SessionWatches implements HeldWatches {
 
   /** Stops waiting for the client's list, and takes the rest for held or for not held. */
   void endList(Predicate<Watch> isPresumed) {
-    for (var entry : byWatch.entrySet()) {
-      LocalSubscription local = entry.getValue();
-      boolean presumeHeld = isPresumed.test(entry.getKey());
-      if (local.state == State.UNLISTED && presumeHeld) {
-        setState(local, State.PRESUMED);
-      } else if (!presumeHeld && (local.state == State.UNLISTED || local.state == State.PRESUMED)) {
-        setState(local, State.IDLE);
-        local.usedLately = false;
-        local.withheld = false;
-        fired.noteLeftOver(entry.getKey());
-      }
+    byWatch.forEach(
+        (watch, local) -> {
+          if (!isPresumed.test(watch)) {
+            ruleOut(watch);
+          } else if (local.state == State.UNLISTED) {
+            setState(local, State.PRESUMED);
+          }
+        });
+  }
+
+  /** The client does not hold the watch, unless this connection has learned that it does. */
+  void ruleOut(Watch watch) {
+    LocalSubscription local = subscriptionTo(watch);
+    if (local.state == State.UNLISTED || local.state == State.PRESUMED) {
+      setState(local, State.IDLE);
+      local.usedLately = false;
+      local.withheld = false;
+      fired.noteLeftOver(watch);
     }
   }
 
@@ -491,10 +493,8 @@ public final class SessionWatches implements HeldWatches {
       }
       local.withheld = !isSent && (local.withheld || local.state != State.IDLE);
       setState(local, State.IDLE);
-      local.firedAt = change.zxid();
-      local.goneAt = Math.max(change.zxid(), knownZxid() + 1);
+      local.noteGone(change.zxid(), Math.max(change.zxid(), knownZxid() + 1));
       progress++;
-      local.usedLately = true;
     }
   }
 }

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,9 @@ public final class SetWatchesHandler {
 
   /** For so many timeouts a client may send nothing but pieces, before its events go anyway. */
   private static final int MAX_TIMEOUTS_OF_LISTING = 4;
+
+  /** Each counts as a timeout. This is well within the time for which a log waits for a session. */
+  private static final Duration MAX_TIME_OF_OPEN_LISTS = Duration.ofMinutes(2);
 
   /** How long to wait for a piece that could name only watches whose events have been sent. */
   private static final Duration QUIET = Duration.ofMillis(250);
@@ -167,12 +171,29 @@ public final class SetWatchesHandler {
     if (next instanceof SetWatches || next instanceof Request.Proof) {
       return client.processedNanos() >= MAX_TIMEOUTS_OF_LISTING * timeoutNanos && presume();
     }
+    if (progress.ruleOutSpent()) {
+      return true;
+    }
     if (!mayListLate) {
-      return (next != null || hasPinged() || isOver(progress.rest())) && end(false);
+      return ((next != null || hasPinged() || isOver(progress.rest())) && end(false))
+          || (isStuck() && presume());
     }
     boolean hasForeseen = next != null && lookAhead();
     return (hasListed ? decideAfterAPiece(progress, next) : decideWithoutAPiece(progress, next))
         || hasForeseen;
+  }
+
+  /**
+   * Whether so many connections have ended before their lists did that the events which wait would
+   * soon be lost. Only a persistent watch's can be. Java and C ignore an event of no watch of
+   * theirs.
+   */
+  private boolean isStuck() {
+    return hasListed
+        && tallies.inherited() instanceof Tally it
+        && it.openLists() > MAX_TIME_OF_OPEN_LISTS.toNanos() / timeoutNanos
+        && isOpen()
+        && watches.held().anyMatch(Watch::isPersistent);
   }
 
   private boolean decideWithoutAPiece(ListProgress list, @Nullable Request next) {
@@ -185,6 +206,7 @@ public final class SetWatchesHandler {
     boolean hasPinged = hasPinged() && (!holdsSome || isOverdueAfter(true));
     if (hasPinged || (isOpen() && isPingOverdue())) {
       watches.fired().noteListMissing();
+      keepInDoubt(Watch::isPersistent);
       return end(!hasPinged && client.hasLongQueue());
     }
     return false;
@@ -219,11 +241,19 @@ public final class SetWatchesHandler {
       return false;
     }
     hasGuessed = true;
-    for (LocalSubscription local : watches.subscriptions().values()) {
-      local.goneAt = local.awaitsList() ? Long.MAX_VALUE : local.goneAt;
-    }
+    keepInDoubt(_ -> true);
     watches.endList(Watch::isPersistent);
     return true;
+  }
+
+  /** A guess must not go into a tally as knowledge. */
+  private void keepInDoubt(Predicate<Watch> isGuessed) {
+    watches
+        .subscriptions()
+        .forEach(
+            (watch, local) ->
+                local.goneAt =
+                    local.awaitsList() && isGuessed.test(watch) ? Long.MAX_VALUE : local.goneAt);
   }
 
   /** Whether that shows without a request or a ping. */

@@ -11,6 +11,8 @@ import io.signalbox.server.txn.ReadRunner;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -154,7 +156,7 @@ public final class TallyKeeper {
       return;
     }
     long answered = watches.knownZxid();
-    long mostChars = 0;
+    List<Watch> mayBeHeld = new ArrayList<>();
     int fired = 0;
     boolean isListOpen = false;
     Watch anchor = null;
@@ -162,19 +164,30 @@ public final class TallyKeeper {
       LocalSubscription local = entry.getValue();
       isListOpen |= local.awaitsList();
       fired += !local.isHeld() && local.firedAt > 0 ? 1 : 0;
-      mostChars += local.mayBeHeldAt(answered) ? entry.getKey().path().length() : 0;
+      if (local.mayBeHeldAt(answered)) {
+        mayBeHeld.add(entry.getKey());
+      }
       anchor = local.stored && (anchor == null || local.isHeld()) ? entry.getKey() : anchor;
     }
-    Tally tally = new Tally(connection.epoch(), isFinal, answered, watches.count(), mostChars);
-    if (isListOpen) {
-      if (inherited == null || answered != lastZxidSeen) {
-        return;
-      }
-      boolean isExact = isFinal && isInheritedFinal();
-      int held = inherited.held() - fired;
-      tally = new Tally(connection.epoch(), isExact, answered, held, inherited.mostChars());
+    boolean isExact = isFinal;
+    int held = watches.count();
+    int openLists = 0;
+    if (isListOpen && answered != lastZxidSeen) {
+      held = Tally.UNKNOWN;
+    } else if (isListOpen && inherited != null) {
+      isExact &= isInheritedFinal();
+      held = inherited.isPartial() ? Tally.UNKNOWN : Math.max(0, inherited.held() - fired);
+      openLists = inherited.openLists() + (isFinal ? 1 : 0);
+    } else if (isListOpen && hasRead && isFinal) {
+      held = Tally.UNKNOWN;
+      openLists = 1;
+    } else if (isListOpen) {
+      // The store may have a better one.
+      return;
     }
     if (anchor != null) {
+      byte[] filter = Tally.filterOf(mayBeHeld);
+      Tally tally = new Tally(connection.epoch(), isExact, answered, held, openLists, filter);
       context.transactionRunner().submit(new Writing(tally, anchor));
     }
   }

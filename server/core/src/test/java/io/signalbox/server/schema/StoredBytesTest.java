@@ -273,7 +273,7 @@ class StoredBytesTest {
         });
     List<Change> last = List.of(new Change(OLD_ZXID, 3, EventType.DELETED, "/a/b", ACL));
     show("The last persistent events", into -> tables.unconfirmed().keepLast(SESSION, last, into));
-    Tally tally = new Tally(5, true, OLD_ZXID, 2, 40);
+    Tally tally = new Tally(5, true, OLD_ZXID, 2, 1, Tally.filterOf(List.of(Watch.data("/a"))));
     show("A connection's tally", into -> tables.unconfirmed().noteTally(SESSION, tally, into));
     show(
         "A watch on a numbered node",
