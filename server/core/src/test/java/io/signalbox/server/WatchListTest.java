@@ -122,6 +122,23 @@ class WatchListTest extends MovingWatcher {
     assertThat(watcher.events()).containsExactly("CREATED /c", "DATA_CHANGED /a");
   }
 
+  @Test
+  void aLongOutageBeforeAListHasItsTurnFiresNoSpentWatch() {
+    watcher.must(get("/a", true), get("/b", true), set("/a", "v"));
+    watcher.cut();
+    writer.must(set("/a", "w"));
+
+    watcher.connect(2);
+    rig.store.setOutage(true);
+    int list = watcher.send(watcher.setWatches(List.of("/b"), NONE, NONE));
+    rig.runFor(ofSeconds(45));
+    rig.store.setOutage(false);
+    watcher.reply(list);
+    watcher.must(exists("/", false));
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
   /** It reads again after each event, so no watch that it has spent has a change waiting. */
   @Test
   void aLockWaiterWaitsForNoPingAfterAReconnect() {

@@ -400,6 +400,7 @@ final class Session implements FeedReader.Listener {
 
   private void proved(Reply reply) {
     connection.answer(0, reply);
+    setWatchesHandler.noteAnswered();
     if (!reply.isOk()) {
       context.meters().counter("signalbox.auth.failed").increment();
       connection.closeAfterQueued();

@@ -23,6 +23,9 @@ final class ListProgress {
    */
   private static final int SHORT_PIECE_CHARS = 100;
 
+  /** Room for a client's logins, and for pieces whose watches had no subscriptions. */
+  private static final int MAX_IDLE_TURNS = 8;
+
   /** What is to come of the list. */
   enum Rest {
     NONE,
@@ -43,6 +46,7 @@ final class ListProgress {
   private @Nullable Tally applied;
   private int named;
   private int lastXid;
+  private int idleTurns;
   private int pieces;
   private boolean wasFull;
   private boolean wasShort;
@@ -65,10 +69,23 @@ final class ListProgress {
     wasShort = listed.isEmpty() || lengths.getSum() - lengths.getMax() < SHORT_PIECE_CHARS;
     for (Watch watch : listed) {
       if (unnamed.remove(watch)) {
+        idleTurns = 0;
         named++;
         unnamedChars -= watch.path().length();
       }
     }
+  }
+
+  /** A piece or a login has been answered. */
+  void noteAnswered() {
+    idleTurns++;
+  }
+
+  /**
+   * Whether the client keeps sending those without naming a watch. A stalled store never does that.
+   */
+  boolean isGoingNowhere() {
+    return idleTurns > MAX_IDLE_TURNS;
   }
 
   /** Whether the client has shown that it cuts its list short, so that no piece looks the last. */

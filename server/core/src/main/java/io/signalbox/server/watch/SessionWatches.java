@@ -222,10 +222,7 @@ public final class SessionWatches implements HeldWatches {
     return watches.stream().allMatch(it -> byWatch.containsKey(it) && subscriptionTo(it).stored);
   }
 
-  /**
-   * Makes ready to arm the watches. Returns those that have no subscription yet, and counts them as
-   * subscribed from now on.
-   */
+  /** Makes ready to arm the watches. Returns those whose subscriptions must now be stored. */
   public List<Watch> subscribe(Collection<Watch> watches, int maxPathChars) {
     List<Watch> added = new ArrayList<>();
     int chars = 0;

@@ -38,7 +38,9 @@ public final class SetWatchesHandler {
   /** Java and C give their pieces this xid, and Go an ordinary one. */
   private static final int XID_OF_A_LIST_SENT_FIRST = -8;
 
-  /** For so many timeouts a client may send nothing but pieces, before its events go anyway. */
+  /**
+   * For so many timeouts a client may send nothing but idle pieces, before its events go anyway.
+   */
   private static final int MAX_TIMEOUTS_OF_LISTING = 4;
 
   /** Each counts as a timeout. This is well within the time for which a log waits for a session. */
@@ -169,7 +171,9 @@ public final class SetWatchesHandler {
       tallies.read(client::wake);
     }
     if (next instanceof SetWatches || next instanceof Request.Proof) {
-      return client.processedNanos() >= MAX_TIMEOUTS_OF_LISTING * timeoutNanos && presume();
+      return client.processedNanos() >= MAX_TIMEOUTS_OF_LISTING * timeoutNanos
+          && progress.isGoingNowhere()
+          && presume();
     }
     if (progress.ruleOutSpent()) {
       return true;
@@ -354,6 +358,14 @@ public final class SetWatchesHandler {
   public void noteReplied() {
     owesReply = false;
     repliedNanos = client.processedNanos();
+    noteAnswered();
+  }
+
+  /** A piece or a login has been answered, neither of which ends a list. */
+  public void noteAnswered() {
+    if (progress != null) {
+      progress.noteAnswered();
+    }
   }
 
   public static List<Watch> watchesOf(SetWatches piece) {
