@@ -121,6 +121,33 @@ class ShortConnectionsTest extends MovingWatcher {
     listenWhileChanging("/a", ofSeconds(3));
   }
 
+  /** The network has held up that handshake. Its request or the old tally ends its empty list. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aConnectionThatWasGivenUpLongAgoDropsNoWatch(boolean hasARequest) {
+    watcher.must(get("/b", true), set("/b", "v"));
+    watcher.cut();
+    Client late = new Client(rig, 10_000);
+    late.session = watcher.session;
+    late.password = watcher.password;
+    late.lastZxid = watcher.lastZxid;
+    late.pinging = false;
+    watcher.connect(2);
+    rig.runFor(ofSeconds(50));
+    watcher.must(addWatch("/a", false));
+
+    late.beginToConnect(0);
+    if (hasARequest) {
+      late.send(exists("/", false));
+    }
+    rig.runFor(ofSeconds(1));
+    writer.must(set("/a", "v"));
+    late.cut();
+    moveWith(watcher.setPersistentWatches(List.of("/a"), NONE));
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /b", "DATA_CHANGED /a");
+  }
+
   /** Such a server compacts no log before it trims the shared feed. */
   @Test
   void nobodyIsGivenUpForWhatAServerOfTheLastReleaseHasTrimmed() {

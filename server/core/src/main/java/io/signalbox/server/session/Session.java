@@ -116,7 +116,12 @@ final class Session implements FeedReader.Listener {
             lease.timeoutNanos());
     this.subscriptionGc =
         new SubscriptionGc(
-            id, lease.timeoutNanos(), connection::processedNanos, watches, isResumed);
+            id,
+            lease.timeoutNanos(),
+            connection::processedNanos,
+            writeGate::isOpen,
+            watches,
+            isResumed);
     this.garbageSteps =
         new GarbageSteps(
             context, connection, lease, steps, requests, watches, share, subscriptionGc);
