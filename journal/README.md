@@ -308,3 +308,6 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [The Go client got an unknown error after a lost answer](bug-go-client-got-an-unknown-error.md)
 - [Listers of a huge directory were hung up on](bug-listers-were-hung-up-on.md)
 - [A cache that restarted was refused its watches](bug-a-restarted-cache-was-refused-its-watches.md)
+- [A tally ended a list before the watch of a saved event](bug-a-tally-ended-a-list-before-a-saved-event.md)
+- [A stalled store fired spent watches](bug-a-stalled-store-fired-spent-watches.md)
+- [A late handshake dropped a live client's watches](bug-a-late-handshake-dropped-live-watches.md)

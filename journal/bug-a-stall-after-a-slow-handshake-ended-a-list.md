@@ -8,4 +8,4 @@
 
 **The fix.** The client must have been heard T/3 after that answer.
 
-**The test.** `WatchListTest.aStallAfterASlowHandshakeDoesNotShowThatNoListFollows`.
+**The test.** `LateWatchListTest.aStallAfterASlowHandshakeDoesNotShowThatNoListFollows`.

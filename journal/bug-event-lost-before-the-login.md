@@ -10,4 +10,4 @@
 So the event still precedes the reply. If the list is later still, a withheld event does not spend a watch that has not been listed, and the list fetches it from the log.
 That alone would not do: the reply moves the client's zxid past the change, and a second reconnect would lose it.
 
-**The tests.** `WatchListTest.aProtectedNodesEventPrecedesTheRequestsThatPrecedeTheLogin` and `anEventThatIsWithheldBeforeALateLoginComesWithTheList`. The stock client does it in `ToursTest`.
+**The tests.** `LateWatchListTest.aProtectedNodesEventPrecedesTheRequestsThatPrecedeTheLogin` and `anEventThatIsWithheldBeforeALateLoginComesWithTheList`. The stock client does it in `ToursTest`.

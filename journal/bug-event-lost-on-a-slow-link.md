@@ -1,6 +1,6 @@
 # An event on a slow link was lost at a reconnect
 
-2027-01-05 · current
+2027-01-06 · current
 
 **How it showed.** An event waited behind older replies on a slow link, while the client went on pinging. The link broke, the client was back in two seconds, and it never heard of a create and delete.
 
@@ -20,9 +20,18 @@ minutes, where they were kept for 3 T and 83 s, and as much may be repeated to i
 every idle one. So the last 4 kB of them are kept until a reply follows (`LastEvents`), or until a link of 1 kB a second would have carried all that was ahead of them, and four minutes more. When they overflow, each path keeps its last event of each type.
 Older ones are taken as received after four minutes. `EventRetentionTest.manyPersistentEventsOutlastAnyTimeOnASlowLink` and `soTheyDoWithNothingAheadOfThem` are expected to fail.
 
+**Why that cannot be fixed.** Take a client that only listens, is sent n events, pings for an hour and reconnects. In one run it had them all at once, and in the other none has arrived. The servers get the same bytes,
+since no stock client moves its zxid at an event or a ping, or answers anything. They can replay the events, end the session, or go on. To end it expires a healthy client in the first run. To replay takes room for all n, which has no bound, since
+the client need never make a request. So past some bound the second run loses events in silence. Within it the first run gets an hour's events again, which `PersistentWatchTest.anIdleClientIsNotToldAgainWhatItHadLongAgo` forbids:
+that test and `soTheyDoWithNothingAheadOfThem` are these two runs, and only one of them can pass.
+
+**Considered.** To hang up now and then, and answer the list with a new zxid, would get a confirmation. But every listener would get each event twice, and Curator would give up its leaderships. To keep the whole log for as long as a link of 1 kB a second would need
+replays up to 16 MB, which may be hours, to each healthy listener with over 20 events a second. What the kernel has not had acknowledged shows nothing behind a proxy, and without one a link does not hold four minutes.
+
 At first [they were kept without a limit of time](bug-old-events-came-again-at-every-reconnect.md).
 
 **The tests.** `EventRetentionTest`, from `oneShotEventsOutlastAnyTimeOnASlowLink` to `aClientThatHasMissedAReplyForTooLongIsToldThatItHasExpired`.
 
 **Attempts to break it.** [The longer retention filled a store](bug-kept-events-filled-the-store.md) under a load that it used to take, and [a session that was given up was told too soon](bug-live-listeners-were-told-expired.md).
 The count of what was ahead at first left out one-shot events, so a persistent event behind 200 kB of those was lost after 330 s (`persistentEventsOutlastTheOneShotEventsAheadOfThem`).
+Reading the fix showed that it counted characters, and so a third of the bytes of Chinese paths. The same test now has such paths.

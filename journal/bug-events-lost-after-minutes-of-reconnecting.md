@@ -12,6 +12,6 @@ The list is also refused if the shared feed was trimmed before any compaction. T
 
 **The cost.** Each server reads each slice of heartbeats that it wins once more every ten seconds, and a session that stays behind is compacted every 45 s.
 
-**The tests.** `EventRetentionTest.aSessionThatKeepsReconnectingKeepsTheFirstChangeOfEachWatchAndNoOther` and the two after it. `HighFanOutWatchTest.theSharedFeedDoesNotWaitForEver` used to assert the loss.
+**The tests.** `ShortConnectionsTest.aSessionThatKeepsReconnectingKeepsTheFirstChangeOfEachWatchAndNoOther` and the two after it. `HighFanOutWatchTest.theSharedFeedDoesNotWaitForEver` used to assert the loss.
 
 **Attempts to break it.** [Some clients that were owed nothing were given up](bug-live-listeners-were-told-expired.md). Plain listeners held for 15 minutes, with timeouts of 4 to 40 s and connections of 2 s and up, and so did those whose upgrade was confirmed meanwhile.

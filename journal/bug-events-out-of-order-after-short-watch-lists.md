@@ -1,6 +1,6 @@
 # Short pieces of a watch list gave events out of order
 
-2027-01-05 · current
+2027-01-06 · current
 
 **How it showed.** A client listed one watch, paused for 400 ms, and listed another whose change was earlier. It got the later event first.
 
@@ -12,6 +12,7 @@
 
 **What is left.** The tally brought a silence back, where a further piece could name only watches whose events were sent. If such an event was lost on its way, a client that cuts its list short has 250 ms for its next piece,
 or half a timeout if that can have 100 characters. A stock client that had the event has sent the same bytes, and would otherwise wait for its first ping.
+The two runs are `aClientThatOnlyListensGetsItsEventsAtOnce`, which must have its next event after 300 ms, and the first test below, which must not. No wait suits both.
 `WatchListTest.noPauseBetweenTinyPiecesEndsTheListIfAnEventWasLostOnItsWay` and `aRequestBehindAShortPieceFollowsALostEventHoweverLongTheLinkStalls` are expected to fail.
 
 **The test.** `WatchListTest.noPauseBetweenShortPiecesEndsTheList`.

@@ -17,9 +17,9 @@ Two more seeds had one that sent a few requests and no ping. So its watches are 
 **What is left.** Go sends a further piece only when the last is answered, and replies keep their order. So a request ahead of a full piece of 128 kB cannot wait for the rest, nor can one ahead of a piece that may have been cut at 100 characters. One between two pieces now does. A client that had the event and one
 that lost it have then sent the same bytes, and the second is owed it before the reply. Both are sent it. `WatchListTest.goWithALongListIsNotSentAgainTheEventOfASpentWatch` is expected to fail.
 
-**The tests.** `WatchListTest.goIsNotSentAgainTheEventOfASpentWatch`. The stock client does it in `ToursTest`.
+**The tests.** `LateWatchListTest.goIsNotSentAgainTheEventOfASpentWatch`. The stock client does it in `ToursTest`.
 
 **Attempts to break it.** [A client that imitates Go with short pieces got events late](bug-short-pieces-behind-a-request.md). The remainder is inherent only while replies keep their order: Go matches them by xid, so a full piece could be answered ahead of the request. That was not done, since it would break the promise that replies keep their order.
 
 **A bug in the fix.** `ResizingChaosTest` once saw a repeat. A handshake had waited 2.5 s for the store, which counted as time in which the client should have pinged. So its ping seemed overdue half a second
-after the answer, and its watches were presumed held. That time now runs from the answer or the last ping (`WatchListTest.theWaitForAHandshakesAnswerDoesNotMakeAPingOverdue`).
+after the answer, and its watches were presumed held. That time now runs from the answer or the last ping (`LateWatchListTest.theWaitForAHandshakesAnswerDoesNotMakeAPingOverdue`).

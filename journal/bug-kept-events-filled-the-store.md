@@ -1,6 +1,6 @@
 # Events that were kept for a slow link filled the store
 
-2027-01-05 · current
+2027-01-06 · current
 
 **How it showed.** Eight recursive watchers heard of 950 sets a second, on a store with a heap of 512 MB. It was full after 216 s, and refused writes for 69 s. Version 0.2 took that load for all 330 s.
 
@@ -9,12 +9,14 @@
 **The fix.** For an hour after the store was full, events that a reply has followed wait for only one round. That reply's zxid is noted, so a client that lacks it is given up, and nothing is lost in silence.
 Caches read after each event, so their logs are then as short as they were.
 
-That alone did nothing for clients that only listen, as those eight did, and the store had to fill first. So a server's sessions may now together keep 4 MB of events for longer than a round, which is about 15 MB in the store.
-Past that, a session with more than an equal part gives up its oldest rounds. After the store was full, one that keeps over 16 kB waits for only one round, as in 0.2. Its [last events](bug-event-lost-on-a-slow-link.md) are kept in any case.
+That alone did nothing for clients that only listen, as those eight did. So each round now has what it has sent *packed* (`LogPacker`): up to 64 kB of a log's entries become one compressed row, which is read and trimmed like any other.
+Every listener is kept its four minutes, however many and busy they are, and in a full store too.
 
-**The cost.** A busy listener on such a server that is further behind than its part when its link breaks gets only those of the older events, and is not told (`busyListenersAreKeptMinutesOfEventsHoweverMany` is expected to fail). To end its session in place of that would end the session of every such listener at its next reconnect.
+**The cost.** A new form of row, from format 3 on. A listener's log is read once more, and each thousand entries take a commit, for which its session does not wait. Paths that do not compress take up to 16 MB for each listener that has a log of its own, which is eight for a watch at most.
 
-**Attempts to break it.** At first a session gave up all its rounds once the server was past 4 MB. So 32 listeners that each heard one long path a second lost a minute's events on a link that was 140 s behind, though there was room for 180 s
-(`busyListenersAreKeptAsMuchAsThereIsRoomFor`). Still to try: a bound that grows with the store, whose size no server knows, and the bytes that the kernel has not had acknowledged, which show a slow link unless a proxy hides it.
+**A failed attempt.** At first a server's sessions could together keep 4 MB of events, and the busiest gave up their oldest. So a listener on a server with over 400 events a second could lose events after 1.5 T, and was not told.
+Reading the fix found that. It also counted the events of the shared feed once for each listener, though they are stored once.
 
-**The tests.** `EventRetentionTest.busyListenersKeepOnlySoMuchInTheStoreTogether`, and `aStoreThatHasBeenFullKeepsNoEventsThatAReplyHasFollowed` and the one after it.
+**Not chosen.** To copy the shared feed's events into each session's packs would let that feed go sooner, but a herd would multiply them by thousands.
+
+**The tests.** `EventRetentionTest`, from `busyListenersAreKeptMinutesOfEventsHoweverMany` to `aPackedLogIsReplayedFromTheClientsLastReply`, and `aStoreThatHasBeenFullKeepsNoEventsThatAReplyHasFollowed` and the one after it.

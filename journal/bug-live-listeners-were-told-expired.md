@@ -1,6 +1,6 @@
 # Listeners that were owed nothing were told that they had expired
 
-2027-01-05 · current
+2027-01-06 · current
 
 **How it showed.** A client with a persistent watch made no requests, and its connections were short. After six minutes it was told "expired", though it had had every event, and though its session lived a timeout more.
 
@@ -15,7 +15,9 @@ A handshake for a session that has been given up waits until the store shows it 
 
 A listener whose connections all ended before their first ping never showed that its list would not name a watch that it had removed. [The tally](bug-short-pieces-behind-a-request.md) now shows that.
 
-**What is left.** If its server crashes before it has left a tally, such a listener is still given up after five minutes: its list may have been cut short each time.
-`aRemovedWatchCostsNoSessionEvenIfNoConnectionLastsUntilAPingAfterACrash` is expected to fail.
+If its server crashed before it had left one, such a listener was still given up after five minutes. So it was if the events of a watch that it held waited behind a spent one's.
+A tally now counts the connections in a row that ended before their lists did. Once they could have taken two minutes, the watches that have not been listed are presumed held, and so nothing stays unsent.
 
-**The tests.** `EventRetentionTest`, from `anIdleSessionIsNotTakenToHaveLostTheEventsOfAWatchThatItRemoved` to `nobodyIsGivenUpForWhatAServerOfTheLastReleaseHasTrimmed`, and `aClientThatHasMissedAReplyForTooLongIsToldThatItHasExpired`.
+**The cost.** Such a client is then sent the events of watches that it has removed or spent, which Java and C drop. For a spent one nothing better can be done: a client that had the event, and one that lost it and never gets its second piece through, send the same bytes.
+
+**The tests.** `ShortConnectionsTest`, from `anIdleSessionIsNotTakenToHaveLostTheEventsOfAWatchThatItRemoved` to `nobodyIsGivenUpForWhatAServerOfTheLastReleaseHasTrimmed`, and `EventRetentionTest.aClientThatHasMissedAReplyForTooLongIsToldThatItHasExpired`.

@@ -1,6 +1,6 @@
 # A session that reconnected often never shed its spent watches
 
-2027-01-05 · current
+2027-01-06 · current
 
 **How it showed.** A lock's waiter whose connections lasted under three timeouts kept every subscription, and in the end was refused new watches.
 
@@ -10,7 +10,7 @@
 
 **The cost.** One commit at such a reconnect, ahead of the first request.
 
-**What is left.** Go and Node.js send no list if they hold no watch, which [the tally](bug-short-pieces-behind-a-request.md) of their last connection shows. If a crash has left none, only their first ping does. To guess sooner could drop a watch whose list is late, and lose its event.
-So a client that then never lists and never stays for T/3 sheds nothing. `spentWatchesGoEvenIfGoNeverStaysUntilItsFirstPingAfterACrash` is expected to fail.
+Go and Node.js send no list if they hold no watch, which [the tally](bug-short-pieces-behind-a-request.md) of their last connection shows. If a crash had left none, only their first ping did, so a client that never stayed for T/3 shed nothing more.
+A tally now names the watches that may be held, and is left even if the list has not ended. The next connection drops the others without waiting for the list. Only those from before the crash stay in doubt, and they do not grow.
 
-**The test.** `EventRetentionTest.spentWatchesGoHoweverShortTheConnections` and the one after it.
+**The test.** `ShortConnectionsTest.spentWatchesGoHoweverShortTheConnections` and the one after it.
