@@ -8,6 +8,6 @@
 
 **The fix.** Nothing is dropped early while a handshake is suspect (`WriteGate`). An ordinary round comes after 1.5 T of being heard from, and by then a live client has taken its session back.
 
-**The cost.** A client that keeps its first password sheds its spent watches only after a ping, or in ordinary rounds.
+**The cost.** A client that keeps its first password sheds its spent watches only after a ping or half a timeout.
 
 **The test.** `ShortConnectionsTest.aConnectionThatWasGivenUpLongAgoDropsNoWatch`.

@@ -119,7 +119,7 @@ final class Session implements FeedReader.Listener {
             id,
             lease.timeoutNanos(),
             connection::processedNanos,
-            writeGate::isOpen,
+            writeGate::isSurelyNewest,
             watches,
             isResumed);
     this.garbageSteps =
