@@ -28,7 +28,7 @@ public record Tally(
     byte[] filter = new byte[Math.min(MAX_FILTER_BYTES, BYTES_A_WATCH * (watches.size() + 1))];
     for (Watch watch : watches) {
       bitsOf(watch, filter)
-          .forEach(bit -> filter[bit / Byte.SIZE] |= (byte) (1 << bit % Byte.SIZE));
+          .forEach(bit -> filter[bit / Byte.SIZE] |= (byte) (1 << (bit % Byte.SIZE)));
     }
     return filter;
   }
@@ -41,7 +41,7 @@ public record Tally(
   /** False only if the client cannot hold it. */
   public boolean mayHold(Watch watch) {
     return bitsOf(watch, filter)
-        .allMatch(bit -> (filter[bit / Byte.SIZE] >> bit % Byte.SIZE & 1) == 1);
+        .allMatch(bit -> ((filter[bit / Byte.SIZE] >> (bit % Byte.SIZE)) & 1) == 1);
   }
 
   private static IntStream bitsOf(Watch watch, byte[] filter) {

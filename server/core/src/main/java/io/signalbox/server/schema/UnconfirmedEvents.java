@@ -153,17 +153,18 @@ public final class UnconfirmedEvents {
     return new RangeRead<>(
         Range.startingWith(Keyspace.log(session).append(TALLY)),
         1,
-        rows -> rows.stream().findAny().map(row -> decodeTally(ByteBuffer.wrap(row.value()))));
+        rows -> rows.stream().findAny().map(row -> decodeTally(row.value())));
   }
 
-  private static Tally decodeTally(ByteBuffer value) {
+  private static Tally decodeTally(byte[] stored) {
+    ByteBuffer value = ByteBuffer.wrap(stored);
     return new Tally(
         value.getLong(),
         value.get() != 0,
         value.getLong(),
         value.getInt(),
         value.getInt(),
-        Arrays.copyOfRange(value.array(), value.position(), value.limit()));
+        Arrays.copyOfRange(stored, value.position(), stored.length));
   }
 
   private void mark(long session, byte which, long zxid, TransactionBuilder into) {

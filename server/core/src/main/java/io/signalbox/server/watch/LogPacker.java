@@ -33,9 +33,7 @@ public final class LogPacker {
     this.pageSize = new PageSize(context.settings().tuning().catchUpRows());
   }
 
-  /**
-   * @param zxid a version that shows the connection attached, or zero for nothing
-   */
+  /** Takes a version that shows the connection attached, or zero to pack nothing. */
   public void packThrough(long zxid) {
     if (zxid > throughZxid) {
       throughZxid = zxid;
