@@ -311,3 +311,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A tally ended a list before the watch of a saved event](bug-a-tally-ended-a-list-before-a-saved-event.md)
 - [A stalled store fired spent watches](bug-a-stalled-store-fired-spent-watches.md)
 - [A late handshake dropped a live client's watches](bug-a-late-handshake-dropped-live-watches.md)
+- [A heartbeat that waited for the one before it kept a dead client's lock](bug-a-heartbeat-waited-for-the-one-before.md)

@@ -12,7 +12,7 @@
 Heartbeats are written blind, so an old one could replace a newer one. There are three ways, and each is closed.
 
 - It is an earlier connection's. A resumed connection has a row of its own, and the session lives as long as any of its rows says.
-- It is the same connection's, after an unknown outcome. The loop's next batch aborts it.
+- It is the same connection's. The next batch aborts it, unless it has committed first.
 - The newer one is a handshake that its client gave up on, which was promised nothing. Every heartbeat lasts 3 s from its commit, in which that client tries again.
 
 `PauseDetector` now also dates a frame from the start of any gap of over 0.5 s in which it may have waited.

@@ -10,6 +10,17 @@ a second they went at T + 6.5 s. Version 0.2 took 5.5 s, and [the head start](bu
 **The fix.** A server ticks ten times a second, so its ticks show that it is dead much sooner than its claims do. Once they are 600 ms overdue, `Shares` deals its slices to the others, which scan
 them while they claim them. The worst case is now T + 4.5 s.
 
-**The cost.** If a server only pauses for that long, two may begin on the same sessions. That wastes work, and is safe.
+**That was not enough.** Somebody who tried to break it killed the server at other moments, and got T + 5.7 s. Ticks show a death only a commit and two syncs after it, and the cleanup's commit comes after that.
+So while commits take over 400 ms, servers also greet each other ten times a second, on the port for forwarded writes (`PeerProbes`). One whose link closes, or that misses five greetings, loses its slices at once.
+It is suspected for 3.5 s at most, so that servers which cannot reach each other do not fight over slices.
 
-**The test.** `CleanupDeadlineTest.aServerThatDiesAsLocksFallDueKeepsNoneOfThem`.
+This is the latest of 120 locks, with 500 ms added to each sync and a server killed as they fell due.
+
+| | before | after |
+|---|---|---|
+| Real processes, T = 4 to 15 s | T + 5.6 to 6.4 s | T + 4.5 to 4.9 s, as with no death |
+| Virtual time, 200 runs | T + 6.0 s | T + 3.5 s, or 4.0 s if it freezes |
+
+**The cost.** If a server only pauses for that long, two may begin on the same sessions. That wastes work, and is safe. On a slow store each server has one more link to each other one.
+
+**The tests.** `CleanupDeadlineTest.aServerThatDiesAsLocksFallDueKeepsNoneOfThem`; `HeartbeatDateTest.locksGoInTimeOnSlowDisksThoughTheirExpirerDiesAsTheyFallDue`.

@@ -37,8 +37,7 @@ The first commit counts because a date rests on a tick, which other servers see 
 **Tests.** In `AbsenceTest`: `aDeadClientsHandshakeThatIsHeldUpCountsFromItsArrival`, `aHandshakeThatIsHeldUpDoesNotShortenTheLeaseOfTheConnectionBeforeIt` and `aClientThatGivesUpOnEveryHandshakeKeepsItsSession`.
 In `HeartbeatDateTest`: `wheneverInASyncItDies` and `aLockOutlastsItsTimeoutOnlyByTheSlackAndTwoCommits`.
 
-**With a server's death.** With T = 4 s and syncs of 500 ms, a lock goes at T + 3.8 s, but at up to T + 5.7 s if the server that was to remove it is killed just then. No fix has been tried,
-and `HeartbeatDateTest.locksGoInTimeOnSlowDisksThoughTheirExpirerDiesAsTheyFallDue` is expected to fail.
+**With a server's death** a lock was later still, which [has been fixed](bug-locks-were-late-when-a-server-died.md). So has [a third commit in a row](bug-a-heartbeat-waited-for-the-one-before.md).
 
 **In the simulator.** A sweep from seed 7100000, cut short after some hundreds, found two in which a lock was 0.1 and 0.3 s late with no server's death: 7100068 and 7100324. Both have two spells of syncs of 330 to 400 ms at once, on the model store.
 The second was five commits in a row, two of them holds on ACLs. A test that ran that seed would have flipped at any change of timing, so

@@ -9,13 +9,35 @@
 **The fix.** While most attempts succeed, new ticks go on, and one that has failed or been overtaken is sent again every 100 ms, without waiting for its outcome (`Ticker`). It has the same sample of keys, so the clock still stops for a part of the store that is out.
 The lock now goes 1.6 to 3.4 s after its timeout.
 
-**What still counts as an outage.** A store that fails half of a server's ticks or more, since heartbeats may then not get through in time either. A tick also makes a read, so with one server a third of all reads failing comes close: the lock went after 2.5 to 8 s, where it was 23 to 39.
-To count a failed tick's time in full would have been simpler, but would let short outages of a part of the store add up.
+**That fix expired live sessions.** Somebody who tried to break it made 48% of commits end with an unknown outcome, and 21 of 1,200 sessions of 4 s expired. A heartbeat's attempts followed one another, so a dozen could fail in a row
+while hurried ticks kept the clock going. With clients that move as stock ones do, we then lost a session in every run at 33% beside syncs of 300 ms, and in every run with 60% of reads failing.
+And with a third of reads failing, half of the dead clients' locks were late, by up to 9 s.
 
-**Attempts to break it.** Sixty clients with timeouts of 4 s lost no session in 200 s, with 33%, 45% or 60% of the commits refused, in four seeds each.
-With 48% of unknown outcome, 21 of 1,200 such sessions did expire, in 3 seeds of 20. None did at 33%, nor in three seeds with the hurrying switched off. **That is open.** A heartbeat's attempts follow one another, so a dozen can fail in a row while hurried ticks keep the clock going.
-To send a failed heartbeat again after 20 ms, and not at the next tick, left 1 of the 21. To call 42% an outage left 6. Both only make it rarer. To hurry heartbeats too should end it, but a connection may have only one under way, and to abort the others aborts whole batches.
+**The second fix** has three parts.
 
-**The cost.** Up to nine more attempts for each tick that fails.
+- For 5 s after a failure, a batch of heartbeats is sent again every 100 ms, like a tick (`Heartbeats`). The copies are one transaction that conflicts with itself, so only one commits.
+  A batch of unknown outcome is now aborted by its own key. To clear a range had aborted every other batch and handshake of that server.
+- The timekeeper's reads are hedged likewise (`HedgedReads`), so neither a tick nor a cleanup starts again at each failure.
+- A store that fails over 55% of its commits, or 42% of its reads, is out. Half a second of each gap used to count, which ran the clock at half speed while no handshake got through. Now 1.5 s of the whole spell does.
 
-**The tests.** `ExpiryClockTest.aStoreThatFailsAThirdOfItsCommitsIsNotOut`. `norIsOneThatFailsAThirdOfItsReads` and `theLivingOutlastAStoreThatFailsAlmostHalfOfItsCommits` are expected to fail.
+These are runs of 200 s in virtual time, with sixty stock clients of 4 s, or one dead client of 40 s.
+
+| what fails | runs that lost a live session, before | after |
+|---|---|---|
+| 48% of commits | 15 of 30 | 0 of 30 |
+| 33% of commits, with syncs of 300 ms | 10 of 10 | 0 of 10 |
+| 54 to 85% of commits | not measured | 0 of 46 |
+| 40 to 90% of reads | 13 of 50 | 0 of 80 |
+
+| what fails | the latest lock, before | after |
+|---|---|---|
+| 33% of reads | T + 14.5 s | T + 4.0 s, in 400 runs |
+| 40% of commits | T + 9.1 s | T + 4.5 s, in 60 runs |
+
+**What did not do.** To send a failed heartbeat again after 20 ms, or to call 42% of commits an outage, only made it rarer. To stop hedging reads at a high rate left one server out while another ran the clock, and lost a session in one run of ten.
+To count a failed tick's time in full would let short outages of a part of the store add up.
+
+**The cost.** Up to nine more attempts for each tick that fails. After a failure, up to ten copies of each batch and eight of each read, of which a loop has at most 4,000 heartbeats or 32 reads under way.
+From about 45% of commits failing, more and more of the time counts as an outage, in which dead clients keep their locks too. No rate of failures makes a long run of them impossible, so the alternative is to expire the living.
+
+**The tests.** In `ExpiryClockTest`: `aStoreThatFailsAThirdOfItsCommitsIsNotOut`, `norIsOneThatFailsAThirdOfItsReads`, `theLivingOutlastAStoreThatFailsAlmostHalfOfItsCommits` and `soDoStockClientsHoweverManyCallsFail`.

@@ -10,6 +10,7 @@ import io.signalbox.runtime.Network;
 import io.signalbox.runtime.Network.Acceptor;
 import io.signalbox.server.balance.LoadMonitor;
 import io.signalbox.server.config.ServerSettings;
+import io.signalbox.server.expiry.HedgedReads;
 import io.signalbox.server.expiry.StuckReads;
 import io.signalbox.server.expiry.Timekeeper;
 import io.signalbox.server.inspect.PeerPort;
@@ -25,6 +26,7 @@ import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.TailReader;
 import io.signalbox.server.write.OwnerPool;
 import io.signalbox.server.write.PeerFrames;
+import io.signalbox.server.write.PeerProbes;
 import io.signalbox.server.write.Router;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -116,7 +118,8 @@ public final class Server {
                 wallClock,
                 meters);
     List<StoreContext> owners = owning.stream().map(open).toList();
-    StuckReads stuckReads = new StuckReads(timekeeping.loop, timekeeping.store);
+    HedgedReads hedgedReads = new HedgedReads(timekeeping.loop, timekeeping.store);
+    StuckReads stuckReads = new StuckReads(timekeeping.loop, hedgedReads);
     StoreContext keeping =
         open.apply(
             new LoopContext(timekeeping.loop, stuckReads, timekeeping.random, timekeeping.uplink));
@@ -149,11 +152,13 @@ public final class Server {
     Timekeeper timekeeper =
         new Timekeeper(
             keeping,
+            hedgedReads,
             stuckReads,
             self,
             timekeeping.random,
             wallClock,
             loadMonitor,
+            new PeerProbes(keeping.loop(), peering.network),
             server::announce);
     server.admin =
         new ServerAdmin(

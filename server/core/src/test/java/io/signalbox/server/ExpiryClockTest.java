@@ -26,7 +26,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sessions age while the store is slow, and do not while any part that they need is out. */
 class ExpiryClockTest {
@@ -88,9 +87,7 @@ class ExpiryClockTest {
     assertThat(living).allMatch(client -> client.connect(0));
   }
 
-  /** Every other seed is in time by chance. */
   @Test
-  @ExpectedToFail("A tick makes two reads, so over half of them fail, as in an outage")
   void norIsOneThatFailsAThirdOfItsReads() {
     for (int seed = 0; seed < 30; seed++) {
       Rig rig = new Rig(seed, 1);
@@ -106,9 +103,7 @@ class ExpiryClockTest {
     }
   }
 
-  /** One seed in seven loses a session. */
   @Test
-  @ExpectedToFail("Ticks that fail are hurried, but heartbeats that fail are not")
   void theLivingOutlastAStoreThatFailsAlmostHalfOfItsCommits() {
     for (int seed = 0; seed < 150; seed++) {
       Rig rig = new Rig(seed, 1);
@@ -123,6 +118,33 @@ class ExpiryClockTest {
         rig.runFor(ofMillis(100));
         living.stream().filter(it -> !it.isConnected()).forEach(it -> it.beginToConnect(0));
         assertThat(rig.count("sessions.expired")).isZero();
+      }
+    }
+  }
+
+  /** They move after 2T/3 of silence, and give each handshake as long. */
+  @ParameterizedTest
+  @CsvSource({"UNKNOWN_AND_LOST, 0.33, 300", "FAILED_READ, 0.7, 0"})
+  void soDoStockClientsHoweverManyCallsFail(ModelStore.Fault fault, double rate, int syncMillis) {
+    Rig rig = new Rig(3);
+    rig.store.conflictByGroup();
+    List<Client> living = IntStream.range(0, 60).mapToObj(_ -> new Client(rig, 4000)).toList();
+    for (int i = 0; i < living.size(); i++) {
+      living.get(i).connect(i % 3);
+      rig.runFor(ofMillis(22));
+    }
+
+    rig.store.setSyncTime(ofMillis(syncMillis));
+    rig.store.setProbability(fault, rate);
+    for (int tenth = 0; tenth < 2000; tenth++) {
+      rig.runFor(ofMillis(100));
+      assertThat(rig.count("sessions.expired")).isZero();
+      for (Client client : living) {
+        Duration since = client.wasAnswered() ? client.lastHeard : client.lastSent;
+        if (!client.isConnected() || rig.now().minus(since).toMillis() > 2666) {
+          client.cut();
+          client.beginToConnect(tenth % 3);
+        }
       }
     }
   }

@@ -62,6 +62,22 @@ class HeartbeatDateTest {
   }
 
   @Test
+  void norDoesOneThatTheNextHasOvertaken() {
+    Duration timeout = ofSeconds(30);
+    Client owner = lockHolder(timeout);
+    ModelStore.Hold heartbeat = holdLastHeartbeat(owner);
+    rig.runFor(ofMillis(1900));
+    owner.must(get("/lock", false));
+    assertThat(rig.now().minus(owner.lastSent)).isLessThan(ofMillis(90));
+    long aborts = rig.store.counts().aborts();
+    heartbeat.release();
+    rig.runFor(ofMillis(5));
+
+    assertThat(rig.store.counts().aborts()).isGreaterThan(aborts);
+    assertLockLastsItsTimeout(owner, timeout);
+  }
+
+  @Test
   void norDoesThatOfAnEarlierConnection() {
     Duration timeout = ofSeconds(30);
     Client owner = lockHolder(timeout);
@@ -169,6 +185,26 @@ class HeartbeatDateTest {
     assertThat(rig.now().minus(owner.lastSent)).isBetween(timeout, timeout.plusMillis(3600));
   }
 
+  /** Both die after a ping at the same moment, but one has the heartbeat of another under way. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 150, 300, 450, 600})
+  void aLastHeartbeatDoesNotWaitForTheOneBeforeIt(int phaseMillis) {
+    Client talker = lockHolder(ofSeconds(12));
+    Client quiet = new Client(rig, 12_000);
+    quiet.connect(0);
+    quiet.must(create("/other", EPHEMERAL));
+    List.of(talker, quiet).forEach(client -> client.pinging = false);
+    rig.store.setSyncTime(ofMillis(750));
+    rig.runFor(ofMillis(5000 + phaseMillis));
+    talker.ping();
+    rig.runFor(ofMillis(1050));
+    List.of(talker, quiet).forEach(Client::ping);
+
+    rig.await(() -> rig.keys(key -> key.startsWith("n/other")).isEmpty());
+    rig.runFor(ofMillis(100));
+    assertThat(rig.keys(key -> key.startsWith("n/lock"))).isEmpty();
+  }
+
   @Test
   @ExpectedToFail("The heartbeat's commit, 1.5 s of slack and the cleanup's commit take over 5 s")
   void andItIsInTimeEvenIfACommitTakesTwoSeconds() {
@@ -267,15 +303,16 @@ class HeartbeatDateTest {
     assertThat(latestCleanupOfShortSessions(_ -> {})).isLessThan(ofSeconds(4));
   }
 
-  @Test
-  @ExpectedToFail("Taking over a dead server's slices needs commits for which there is no time")
-  void locksGoInTimeOnSlowDisksThoughTheirExpirerDiesAsTheyFallDue() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void locksGoInTimeOnSlowDisksThoughTheirExpirerDiesAsTheyFallDue(boolean onlyFreezes) {
     for (int millis = 1750; millis <= 3250; millis += 250) {
       Duration overdue = ofMillis(millis);
+      Consumer<Rig.Node> stop = onlyFreezes ? Rig.Node::pause : Rig.Node::kill;
       Consumer<Rig> kill =
           cluster -> {
             cluster.runFor(overdue);
-            cluster.server(2).kill();
+            stop.accept(cluster.server(2));
           };
       assertThat(latestCleanupOfShortSessions(kill)).isLessThanOrEqualTo(ofSeconds(5));
     }

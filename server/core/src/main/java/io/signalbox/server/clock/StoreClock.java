@@ -30,6 +30,9 @@ public final class StoreClock {
   /** A store that commits less often than versions last serves nobody, so it is out, not slow. */
   static final Duration MAX_SLOW_STEP = Limits.VERSION_LIFETIME;
 
+  /** While the store fails most calls, the waits for it count for this much in all. */
+  private static final Duration MAX_FAILING = Duration.ofMillis(1500);
+
   /** Up to this age, an age is too low by {@link #FINEST} at most, whatever the horizon. */
   public static final Duration SHARP_SPAN = Duration.ofMinutes(2);
 
@@ -60,6 +63,9 @@ public final class StoreClock {
   /** The part of the next step that has passed, and is sure to count. */
   private long coastedNanos;
 
+  /** What the waits have counted for since the store last mostly worked. */
+  private long failingNanos;
+
   /** Ages will be told apart at least up to the horizon. */
   public StoreClock(Duration horizon) {
     horizonNanos = horizon.toNanos();
@@ -72,6 +78,22 @@ public final class StoreClock {
   /** As {@link #tick}, if the store has failed a call since the last one. */
   public void tickAfterFailure(long version, long nowNanos) {
     advance(Math.min(nowNanos - lastTickNanos, MAX_STEP.toNanos()), version, nowNanos);
+  }
+
+  /**
+   * The same, if it fails most calls. Its many short outages are then one, since no client can
+   * count on getting through between them.
+   */
+  public void tickInOutage(long version, long nowNanos) {
+    long leftNanos = Math.min(MAX_STEP.toNanos(), MAX_FAILING.toNanos() - failingNanos);
+    long stepNanos = Math.min(nowNanos - lastTickNanos, leftNanos);
+    failingNanos += stepNanos;
+    advance(stepNanos, version, nowNanos);
+  }
+
+  /** Notes that most calls succeed. */
+  public void endOutage() {
+    failingNanos = 0;
   }
 
   /** Notes that the store has just committed something, at this version. */

@@ -39,6 +39,9 @@ public final class Ticker {
   /** Outcomes over which it is judged whether the store mostly works: some three seconds' worth. */
   private static final int RECENT_OUTCOMES = 48;
 
+  /** Past this a handshake, which makes its attempts in a row, may not get through in time. */
+  private static final double MAX_FAILURE_RATE = 0.55;
+
   /** What has not succeeded by then has met a part of the store that is out. */
   private static final int MAX_HURRIED_ATTEMPTS = 10;
 
@@ -47,9 +50,15 @@ public final class Ticker {
    *
    * @param sentNanos is no later than the version
    * @param metFailure whether any of them had to be tried again
+   * @param mostlyWorks whether most recent attempts have succeeded
    */
   public record Confirmed(
-      int count, long version, Membership membership, long sentNanos, boolean metFailure) {}
+      int count,
+      long version,
+      Membership membership,
+      long sentNanos,
+      boolean metFailure,
+      boolean mostlyWorks) {}
 
   private final StoreContext context;
   private final RandomGenerator random;
@@ -77,15 +86,18 @@ public final class Ticker {
   /** Goes on for as long as the loop runs. */
   public void start() {
     boolean failing = !underWay.isEmpty() && underWay.getFirst().metFailure;
-    boolean mostlyWorks = failureRate < 0.5;
-    if (mostlyWorks) {
+    if (mostlyWorks()) {
       hurryStragglers();
     }
-    if ((!failing || mostlyWorks) && underWay.size() < MAX_UNDER_WAY) {
+    if ((!failing || mostlyWorks()) && underWay.size() < MAX_UNDER_WAY) {
       underWay.add(new Tick(new StoreProbe(begun++, random)));
       underWay.getLast().commit();
     }
     context.loop().schedule(INTERVAL, this::start);
+  }
+
+  private boolean mostlyWorks() {
+    return failureRate < MAX_FAILURE_RATE;
   }
 
   private void hurryStragglers() {
@@ -121,7 +133,8 @@ public final class Ticker {
               newest.version,
               requireNonNull(newest.membership),
               newest.sentNanos,
-              metFailure));
+              metFailure,
+              mostlyWorks()));
     }
   }
 

@@ -141,6 +141,18 @@ final class SessionExpirer {
     free.stream().limit((long) ticks * MAX_CLAIMS_A_TICK).forEach(slice -> slice.claim(version));
   }
 
+  /** Between two ticks, takes over from servers that have died since the last. */
+  void inherit(Membership membership, long version, Shares shares) {
+    for (Slice slice : slices) {
+      if (!isGivingWay
+          && !slice.claiming
+          && membership.claims()[slice.number] > slice.ownClaim
+          && shares.isInherited(slice.number)) {
+        slice.inherit(version);
+      }
+    }
+  }
+
   private void removeLapsedHolds(long version) {
     var lapsed =
         context

@@ -8,7 +8,8 @@ import java.util.List;
 
 /**
  * The slices of the expiry index, dealt out evenly to the members as one tick shows them. Those of
- * a member whose ticks are overdue are dealt again to the others, long before it is evicted.
+ * a member whose ticks are overdue, or that has just stopped answering, are dealt again to the
+ * others, long before it is evicted.
  */
 final class Shares {
   /** More than one wait for a slow store can add to an age. */
@@ -18,13 +19,14 @@ final class Shares {
   private final List<Member> members;
   private final List<Member> punctual;
 
-  Shares(Member self, List<LastTick> ticks, StoreClock clock) {
+  Shares(Member self, List<LastTick> ticks, StoreClock clock, List<Member> suspects) {
     this.self = self;
     this.members = ticks.stream().map(LastTick::member).toList();
     this.punctual =
         ticks.stream()
             .filter(tick -> clock.nanosSince(tick.versionstamp()) < OVERDUE.toNanos())
             .map(LastTick::member)
+            .filter(member -> !suspects.contains(member))
             .toList();
   }
 

@@ -16,6 +16,7 @@ import io.signalbox.server.schema.Member;
 import io.signalbox.server.schema.ServerLoad;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.txn.StoreContext;
+import io.signalbox.server.write.PeerProbes;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Drives all of a server's work that depends on time. Each tick of its {@link Ticker} shows other
@@ -48,7 +50,12 @@ public final class Timekeeper {
   /** As often as a quick store moves the clock. */
   private static final Duration COAST_INTERVAL = Duration.ofMillis(100);
 
+  /** With slower commits, ticks show a death too late for the locks that are due just then. */
+  private static final Duration SLOW_COMMIT = Duration.ofMillis(400);
+
+  private final PeerProbes probes;
   private final StoreContext context;
+  private final HedgedReads hedgedReads;
   private final StuckReads stuckReads;
   private final ExpiryIndex expiry;
   private final Member self;
@@ -61,6 +68,8 @@ public final class Timekeeper {
   private final QuotaMonitor quotas;
   private List<Member> departed = List.of();
   private List<Member> alive = List.of();
+  private List<Member> suspects = List.of();
+  private @Nullable Membership lastMembership;
   private long learnedAgesVersionstamp;
   private long tickedVersion;
   private long tickedNanos;
@@ -68,14 +77,18 @@ public final class Timekeeper {
 
   public Timekeeper(
       StoreContext context,
+      HedgedReads hedgedReads,
       StuckReads stuckReads,
       Member self,
       RandomGenerator random,
       InstantSource ownWallClock,
       LoadExchange loadExchange,
+      PeerProbes probes,
       Consumer<ClusterView> clusterViews) {
     this.loadExchange = loadExchange;
+    this.probes = probes;
     this.context = context;
+    this.hedgedReads = hedgedReads;
     this.stuckReads = stuckReads;
     this.expiry = context.tables().expiry();
     this.self = self;
@@ -122,7 +135,22 @@ public final class Timekeeper {
     if (nowNanos - tickedNanos >= COAST_INTERVAL.toNanos() && clock.coast(nowNanos)) {
       expirer.expireDue();
     }
+    probePeers();
     context.loop().schedule(COAST_INTERVAL, this::coast);
+  }
+
+  private void probePeers() {
+    boolean isSlow = context.transactionRunner().commitTime().nanos() > SLOW_COMMIT.toNanos();
+    probes.greet(alive.stream().filter(it -> isSlow && !resigned && !it.equals(self)).toList());
+    List<Member> known = suspects;
+    suspects = probes.suspects();
+    if (lastMembership != null && !known.containsAll(suspects)) {
+      expirer.inherit(lastMembership, tickedVersion, shares(lastMembership));
+    }
+  }
+
+  private Shares shares(Membership membership) {
+    return new Shares(self, membership.ticks(), clock, suspects);
   }
 
   private void writeMembership(TransactionBuilder tick) {
@@ -141,12 +169,9 @@ public final class Timekeeper {
   private void onConfirmed(Ticker.Confirmed tick) {
     tickedVersion = tick.version();
     tickedNanos = context.loop().nowNanos();
-    if (tick.metFailure()) {
-      clock.tickAfterFailure(tickedVersion, tickedNanos);
-    } else {
-      clock.tick(tickedVersion, tickedNanos);
-    }
+    advanceClock(tick);
     Membership membership = tick.membership();
+    lastMembership = membership;
     if (membership.agesVersionstamp() != learnedAgesVersionstamp) {
       learnedAgesVersionstamp = membership.agesVersionstamp();
       clock.learn(membership.ages(), learnedAgesVersionstamp);
@@ -159,12 +184,24 @@ public final class Timekeeper {
     expirer.setGivingWay(stuckReads.existBeside(tick) && !others.isEmpty());
     transfers.onTick(tickedVersion);
     if (!resigned || alive.isEmpty()) {
-      Shares shares = new Shares(self, membership.ticks(), clock);
-      expirer.consult(membership, tickedVersion, tick.count(), shares);
+      expirer.consult(membership, tickedVersion, tick.count(), shares(membership));
     }
     expirer.expireDue();
     announce(membership, others, tick.sentNanos());
     quotas.onTick(hasLowestId() && !resigned && !transfers.isLocked());
+  }
+
+  private void advanceClock(Ticker.Confirmed tick) {
+    if (hedgedReads.failTooOften() || (tick.metFailure() && !tick.mostlyWorks())) {
+      clock.tickInOutage(tickedVersion, tickedNanos);
+    } else if (tick.metFailure()) {
+      clock.tickAfterFailure(tickedVersion, tickedNanos);
+    } else {
+      clock.tick(tickedVersion, tickedNanos);
+    }
+    if (tick.mostlyWorks() && !hedgedReads.failTooOften()) {
+      clock.endOutage();
+    }
   }
 
   private boolean hasLowestId() {

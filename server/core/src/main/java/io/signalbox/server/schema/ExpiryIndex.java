@@ -182,11 +182,17 @@ public final class ExpiryIndex {
     into.add(new Mutation.SetVersionstampedValue(heartbeatKey(session, row), 0, value.array()));
   }
 
-  /** Lets {@link #abortBatchesBefore} abort this batch of the heartbeats of one loop. */
+  /** Lets {@link #abortBatch} abort this batch of the heartbeats of one loop. */
   public void dependOnBatch(long server, int feed, long batch, TransactionBuilder into) {
     into.dependOn(batchKey(server, feed, batch));
   }
 
+  /** Keeps that batch from committing after this transaction. */
+  public void abortBatch(long server, int feed, long batch, TransactionBuilder into) {
+    into.add(new Mutation.Clear(batchKey(server, feed, batch)));
+  }
+
+  /** The same for all earlier ones. It may also abort whatever else that server has under way. */
   public void abortBatchesBefore(long server, int feed, long batch, TransactionBuilder into) {
     into.add(
         new Mutation.ClearRange(

@@ -3,6 +3,7 @@ package io.signalbox.server.session;
 import static java.util.Objects.requireNonNull;
 
 import io.signalbox.contract.Outcome;
+import io.signalbox.contract.Transaction;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.TransactionBuilder;
@@ -10,7 +11,9 @@ import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +24,13 @@ import org.jspecify.annotations.Nullable;
  * arrives first and closes the connection. An expiry that comes after the heartbeat conflicts with
  * it.
  *
- * <p>A heartbeat carries its date, so that one which is held up keeps no dead client's locks. A
- * connection has one under way at a time. But a batch of unknown outcome could land after the next,
- * and put back an older date. So the next batches abort it, until one of them has committed.
+ * <p>A heartbeat carries its date, so that one which is held up keeps no dead client's locks. An
+ * earlier one that landed after it would put back an older date. So a batch aborts those that are
+ * under way for any of its leases, and those of unknown outcome, unless they commit first.
+ *
+ * <p>A store may fail calls at random, and be slow to say so, while sessions go on aging. So for a
+ * while after a failure a batch is sent again and again without waiting for its outcome, as a tick
+ * is. The first copy that commits aborts the others.
  *
  * <p>Each attempt needs a frame that {@link PauseDetector} finds fresh. Without one the lease waits
  * for the client to speak again.
@@ -35,6 +42,23 @@ final class Heartbeats {
   /** Keeps a batch under 250 kB. */
   private static final int MAX_BATCH = 2000;
 
+  /** More batches of unknown outcome than this are aborted as a range. */
+  private static final int MAX_UNKNOWN = 32;
+
+  /** For this long after a failure, batches have copies. */
+  private static final Duration WARY = Duration.ofSeconds(5);
+
+  /** As often as a tick that has failed is sent again. */
+  private static final Duration COPY_INTERVAL = Duration.ofMillis(100);
+
+  private static final Duration COPY_SPAN = Duration.ofSeconds(1);
+
+  /** The heartbeats in all the copies that are under way, so that they swamp no store. */
+  private static final int MAX_COPIED = 2 * MAX_BATCH;
+
+  /** A transaction costs about as much as this many heartbeats in it. */
+  private static final int BATCH_WEIGHT = 10;
+
   private final StoreContext context;
   private final PauseDetector pauseDetector;
   private List<Lease> gathering = new ArrayList<>();
@@ -42,15 +66,22 @@ final class Heartbeats {
   private boolean isHurrying;
   private long batches;
 
-  /** No batch from this number on has had an unknown outcome. */
+  /** The newest batches of unknown outcome that could still land. */
+  private final NavigableSet<Long> unknown = new TreeSet<>();
+
+  /** Any others come before this number. */
   private long unknownBefore;
 
   /** No batch before this number can still land. */
   private long abortedBefore;
 
+  private long waryUntilNanos;
+  private int copied;
+
   Heartbeats(StoreContext context, PauseDetector pauseDetector) {
     this.pauseDetector = pauseDetector;
     this.context = context;
+    this.waryUntilNanos = context.loop().nowNanos();
   }
 
   PauseDetector pauseDetector() {
@@ -90,54 +121,140 @@ final class Heartbeats {
       }
     }
     for (int from = 0; from < fresh.size(); from += MAX_BATCH) {
-      commit(fresh.subList(from, Math.min(fresh.size(), from + MAX_BATCH)));
+      new Batch(fresh.subList(from, Math.min(fresh.size(), from + MAX_BATCH))).start();
     }
-  }
-
-  private void commit(List<Lease> batch) {
-    TransactionBuilder heartbeats = new TransactionBuilder();
-    pauseDetector.guard(heartbeats);
-    ExpiryIndex expiry = context.tables().expiry();
-    long number = batches++;
-    long abortsBefore = unknownBefore;
-    expiry.dependOnBatch(pauseDetector.server(), context.tail().feed(), number, heartbeats);
-    if (abortsBefore > abortedBefore) {
-      expiry.abortBatchesBefore(
-          pauseDetector.server(), context.tail().feed(), abortsBefore, heartbeats);
-    }
-    long sentNanos = context.loop().nowNanos();
-    List<LongConsumer> renewals = new ArrayList<>(batch.size());
-    for (Lease lease : batch) {
-      long dateNanos = lease.dateAt(sentNanos);
-      renewals.add(version -> lease.renewed(dateNanos, version));
-      var date = pauseDetector.date(dateNanos, lease.epoch(), 0);
-      expiry.writeHeartbeat(
-          lease.session(), lease.row(), lease.timeoutMillis(), lease.received(), date, heartbeats);
-      lease.earlierRows().forEach(row -> expiry.forget(lease.session(), row, heartbeats));
-    }
-    context
-        .store()
-        .commit(
-            heartbeats.toTransaction(
-                Math.max(pauseDetector.version(), context.tail().watermark()), 1),
-            outcome -> {
-              if (outcome instanceof Outcome.Committed committed) {
-                abortedBefore = Math.max(abortedBefore, abortsBefore);
-                context
-                    .tail()
-                    .whenReached(
-                        committed.version(),
-                        () -> renewals.forEach(each -> each.accept(committed.version())));
-              } else {
-                if (outcome instanceof Outcome.Unknown) {
-                  unknownBefore = Math.max(unknownBefore, number + 1);
-                }
-                retryLater(batch);
-              }
-            });
   }
 
   private void retryLater(List<Lease> leases) {
     pauseDetector.afterContact(() -> leases.stream().filter(Lease::isServing).forEach(this::send));
+  }
+
+  private final class Batch {
+    private final long number = batches++;
+    private final long sentNanos = context.loop().nowNanos();
+    private final long abortsBefore = unknownBefore;
+    private final Set<Long> aborts = new TreeSet<>(unknown);
+    private final List<Lease> leases;
+    private final List<Lease.Renewal> renewals = new ArrayList<>();
+    private final Transaction transaction;
+    private boolean isCopying = sentNanos - waryUntilNanos < 0;
+    private boolean hasCommitted;
+    private boolean mayLand;
+    private int attemptsUnderWay;
+
+    Batch(List<Lease> leases) {
+      this.leases = leases;
+      TransactionBuilder builder = new TransactionBuilder();
+      leases.forEach(lease -> write(lease, builder));
+      writeConflicts(builder);
+      long version = Math.max(pauseDetector.version(), context.tail().watermark());
+      this.transaction = builder.toTransaction(version, 1);
+    }
+
+    private void write(Lease lease, TransactionBuilder into) {
+      ExpiryIndex expiry = context.tables().expiry();
+      lease.underWay().forEach(earlier -> aborts.add(earlier.batch()));
+      renewals.add(lease.send(number, sentNanos));
+      var date = pauseDetector.date(renewals.getLast().dateNanos(), lease.epoch(), 0);
+      expiry.writeHeartbeat(
+          lease.session(), lease.row(), lease.timeoutMillis(), lease.received(), date, into);
+      lease.earlierRows().forEach(row -> expiry.forget(lease.session(), row, into));
+    }
+
+    private void writeConflicts(TransactionBuilder into) {
+      ExpiryIndex expiry = context.tables().expiry();
+      long server = pauseDetector.server();
+      int feed = context.tail().feed();
+      pauseDetector.guard(into);
+      expiry.dependOnBatch(server, feed, number, into);
+      if (isCopying) {
+        aborts.add(number);
+      }
+      aborts.forEach(batch -> expiry.abortBatch(server, feed, batch, into));
+      if (abortsBefore > abortedBefore) {
+        expiry.abortBatchesBefore(server, feed, abortsBefore, into);
+      }
+    }
+
+    void start() {
+      attempt(0);
+      if (isCopying) {
+        context.loop().schedule(COPY_INTERVAL, this::copy);
+      }
+    }
+
+    private void copy() {
+      if (!isCopying) {
+        return;
+      } else if (context.loop().nowNanos() - sentNanos > COPY_SPAN.toNanos()) {
+        isCopying = false;
+        retryIfOver();
+        return;
+      }
+      int weight = BATCH_WEIGHT + leases.size();
+      if (attemptsUnderWay == 0 || copied + weight <= MAX_COPIED) {
+        attempt(weight);
+      }
+      context.loop().schedule(COPY_INTERVAL, this::copy);
+    }
+
+    private void attempt(int weight) {
+      attemptsUnderWay++;
+      copied += weight;
+      context
+          .store()
+          .commit(
+              transaction,
+              outcome -> {
+                attemptsUnderWay--;
+                copied -= weight;
+                onOutcome(outcome);
+              });
+    }
+
+    private void onOutcome(Outcome outcome) {
+      if (outcome instanceof Outcome.Committed committed) {
+        onCommitted(committed.version());
+      } else if (outcome instanceof Outcome.Unknown || outcome == Outcome.Aborted.REFUSED) {
+        mayLand |= outcome instanceof Outcome.Unknown;
+        waryUntilNanos = context.loop().nowNanos() + WARY.toNanos();
+      } else {
+        isCopying = false;
+      }
+      retryIfOver();
+    }
+
+    private void onCommitted(long version) {
+      hasCommitted = true;
+      isCopying = false;
+      unknown.removeAll(aborts);
+      abortedBefore = Math.max(abortedBefore, abortsBefore);
+      context
+          .tail()
+          .whenReached(
+              version,
+              () -> {
+                for (int i = 0; i < leases.size(); i++) {
+                  leases.get(i).renewed(renewals.get(i), version);
+                }
+              });
+    }
+
+    private void retryIfOver() {
+      if (hasCommitted || isCopying || attemptsUnderWay > 0) {
+        return;
+      }
+      if (mayLand && unknown.add(number) && unknown.size() > MAX_UNKNOWN) {
+        unknownBefore = Math.max(unknownBefore, unknown.last() + 1);
+        unknown.clear();
+      }
+      List<Lease> failed = new ArrayList<>();
+      for (int i = 0; i < leases.size(); i++) {
+        if (leases.get(i).failed(renewals.get(i))) {
+          failed.add(leases.get(i));
+        }
+      }
+      retryLater(failed);
+    }
   }
 }
