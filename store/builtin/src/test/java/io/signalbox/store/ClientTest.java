@@ -21,6 +21,24 @@ class ClientTest {
   private final SimulatedCluster cluster = new SimulatedCluster(1, 3, StoreTuning.DEFAULT);
   private int answers;
 
+  /** The node goes on sending news, so its link is kept for three seconds. */
+  @Test
+  void aReadThatOneNodeNeverGetsGoesToAnotherThatWasNotReadyAtFirst() {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    SimulatedCluster cluster = story.cluster;
+    story.write(1);
+    long version = story.tryFreshVersion().orElseThrow();
+    story.letPass(100);
+    List.of(1, 2).forEach(node -> cluster.process(node).pause());
+    story.letPass(500);
+    cluster.network.cutOneWay("client-1", SimulatedCluster.host(0));
+    cluster.simulation.after(Duration.ofMillis(200), cluster.process(1)::resume);
+
+    Duration took = story.time(() -> story.readAll(version));
+
+    assertThat(took).isBetween(Duration.ofMillis(200), Duration.ofMillis(500));
+  }
+
   @Test
   void loopsThatShareAClientHaveOneLinkToEachNode() {
     cluster.sharingLinks();
