@@ -126,6 +126,7 @@ final class StatusText {
           case 1 -> "The store is serving, and can survive the failure of any one node.";
           default -> "The store is serving, and can survive the failure of any two nodes.";
         });
+    status.lostPartitions().ifPresent(lines::add);
     status.view().ifPresent(view -> describeLayout(view, lines));
     return lines.stream();
   }

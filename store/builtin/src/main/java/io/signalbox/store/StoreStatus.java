@@ -11,6 +11,8 @@ import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.Report;
 import io.signalbox.store.protocol.Rounds;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -144,6 +146,40 @@ public final class StoreStatus {
     IntPredicate allReach = node -> votes(node) && !isOutOfReach(node);
     spare = Math.min(spare, spare(voters, someReach));
     return Math.min(spare, Math.max(0, spare(voters, allReach)));
+  }
+
+  /**
+   * What to tell the operator if no node that answers can bring some partition up to date. Force
+   * does not help then: to begin it empty would leave holes all over the tree.
+   */
+  public Optional<String> lostPartitions() {
+    List<Report> reports = view.stream().flatMap(it -> it.reports().values().stream()).toList();
+    if (reports.isEmpty() || reports.stream().anyMatch(it -> it.data().equals(Report.Data.NONE))) {
+      return Optional.empty();
+    }
+    long baseRound =
+        Collections.max(reports, Comparator.comparingLong(it -> it.order().lastRound()))
+            .order()
+            .baseRound();
+    long lost =
+        IntStream.range(0, layout().partitions())
+            .filter(
+                partition -> reports.stream().noneMatch(it -> hasCopy(it, partition, baseRound)))
+            .count();
+    return lost == 0
+        ? Optional.empty()
+        : Optional.of(
+            ("No node that answers has a usable copy of %d of the %d partitions, and force-rejoin"
+                    + " cannot make one. Start a node on a disk that has them, or restore a backup.")
+                .formatted(lost, layout().partitions()));
+  }
+
+  /** A copy is of use only with all the order log since. */
+  private static boolean hasCopy(Report report, int partition, long baseRound) {
+    Report.Data data = report.data();
+    return report.order().lastRound() >= baseRound
+        && (data.roundOf(partition) != Report.Data.ABSENT
+            || data.fileRound(partition) >= Math.max(1, report.order().baseRound()));
   }
 
   /** The zones whose loss would stop the store, even if all the other nodes were well. */

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes that were given up by force stay so, even if the node that has them is not wiped. */
 class ForcedSkipTest {
@@ -140,7 +139,6 @@ class ForcedSkipTest {
   }
 
   @Test
-  @ExpectedToFail("the forfeit names only the nodes that were silent")
   void aForcedNodeThatIsLaterGivenAnOlderDiskAnswersAsItsPeersDo() {
     Story story = new Story(3, Story.NO_CHECKPOINTS);
     SimulatedCluster cluster = story.cluster;
@@ -160,6 +158,68 @@ class ForcedSkipTest {
     story.letPass(10_000);
 
     assertAllAnswerAlike(story, 2);
+  }
+
+  /** To give them up one at a time took a third of a second for each. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void thousandsOfLostWritesAreGivenUpInSeconds(int nodes) {
+    Story story = new Story(nodes, Story.NO_CHECKPOINTS);
+    story.write(5000);
+    loseSections(story, IntStream.range(0, nodes).toArray());
+    story.letPass(12_000);
+
+    story.forceRejoin();
+    story.letPass(10_000);
+
+    story.awaitCaughtUp();
+    story.client = story.cluster.connect();
+    story.write(1);
+  }
+
+  @Test
+  void aForceIsKeptUntilTheNodeHasLoadedAndCaughtUp() {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    story.write(30);
+    loseSections(story, 0, 1, 2);
+    for (int node = 0; node < 3; node++) {
+      while (!story.cluster.loops(node).containsKey("store-shard-0")) {
+        story.cluster.simulation.runFor(Duration.ofNanos(1000));
+      }
+      story.cluster.loops(node).get("store-shard-0").stall(Duration.ofSeconds(5));
+    }
+    story.letPass(2000);
+
+    story.forceRejoin();
+    story.letPass(10_000);
+
+    story.awaitCaughtUp();
+  }
+
+  @Test
+  void aPartitionOfWhichNoCopyIsLeftIsReportedAndNotMadeUp() {
+    Story story = new Story(3, SimulatedCluster.TINY);
+    SimulatedCluster cluster = story.cluster;
+    story.write(300);
+    story.letPass(2000);
+    assertThat(story.status().lostPartitions()).isEmpty();
+    cluster.crash();
+    SimulatedDisk sound = cluster.disks[0].copy();
+    IntStream.range(0, 3).forEach(node -> cluster.disks[node].delete("partition-0"));
+    cluster.restart();
+    story.letPass(2000);
+    story.forceRejoin();
+    story.letPass(10_000);
+
+    assertThat(story.status().health()).isEqualTo(StoreStatus.Health.UNAVAILABLE);
+    assertThat(story.status().render()).contains("usable copy of 1 of the", "restore a backup");
+
+    cluster.losePower(0);
+    cluster.disks[0] = sound;
+    cluster.start(0);
+    story.letPass(5000);
+    story.awaitCaughtUp();
+    story.assertNothingLost();
   }
 
   @Test

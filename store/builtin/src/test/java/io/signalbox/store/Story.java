@@ -43,7 +43,11 @@ final class Story {
   }
 
   Story(Shape shape, StoreTuning tuning) {
-    cluster = new SimulatedCluster(1, shape, tuning);
+    this(1, shape, tuning);
+  }
+
+  Story(long seed, Shape shape, StoreTuning tuning) {
+    cluster = new SimulatedCluster(seed, shape, tuning);
     operator = cluster.simulation.newProcess().newLoop();
     client = cluster.connect();
     awaitCaughtUp();

@@ -3,6 +3,7 @@ package io.signalbox.cli.node;
 import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.store.ClusterOptions;
 import io.signalbox.store.StoreOperator;
+import io.signalbox.store.StoreStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,10 +42,14 @@ public final class ForceRejoinCommand implements Runnable {
     if (!accepted) {
       throw new CommandFailure(RISK);
     }
-    int told = cluster.ask(StoreOperator::forceRejoin).answerCount();
+    StoreStatus status = cluster.ask(StoreOperator::forceRejoin);
+    int told = status.answerCount();
     if (told == 0) {
       throw new CommandFailure("no store node answered");
     }
     System.out.println("Told " + told + " store nodes. Follow them with 'signalbox status'.");
+    if (status.lostPartitions().orElse(null) instanceof String loss) {
+      throw new CommandFailure(loss);
+    }
   }
 }

@@ -4,10 +4,9 @@ import io.signalbox.runtime.Invariant;
 import io.signalbox.store.layout.Layout;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 
 /**
  * The entries of the order log after its <i>base</i>, in memory, and the layout at each of them.
@@ -94,26 +93,20 @@ public final class EntryList {
     return layouts.size() < 2 ? base.round() : layouts.lowerKey(layouts.lastKey());
   }
 
-  /** The round of the last entry by which the node forfeits the partition, or zero. */
-  public long forfeitRound(int node, int partition) {
-    return forfeitRound(forfeit -> forfeit.covers(node, partition));
+  /** By round, those after one and through another. Nobody else may change them. */
+  public SortedMap<Long, Forfeit> forfeits(long afterRound, long throughRound) {
+    return forfeits.subMap(afterRound, false, Math.max(afterRound, throughRound), true);
   }
 
-  /** The same for any partition. */
-  public long forfeitRound(int node) {
-    return forfeitRound(forfeit -> forfeit.nodes().contains(node));
-  }
-
-  /** The same for any node. */
-  public long forfeitRound() {
-    return forfeitRound(_ -> true);
-  }
-
-  /** Whether each of its nodes forfeits each of its partitions between these rounds. */
-  public boolean hasForfeit(Forfeit forfeit, long afterRound, long throughRound) {
-    return forfeit.nodes().stream()
-        .flatMap(node -> forfeit.partitions().stream().map(it -> forfeitRound(node, it)))
-        .allMatch(round -> round > afterRound && round <= throughRound);
+  /** The partitions that do without a bundle, by the forfeits through this round. */
+  public List<Integer> partitionsWithout(long bundle, long throughRound) {
+    if (forfeits.isEmpty()) {
+      return List.of();
+    }
+    return forfeits(Rounds.ofVersion(bundle), throughRound).values().stream()
+        .filter(it -> it.givesUp(bundle))
+        .flatMap(it -> it.partitions().stream())
+        .toList();
   }
 
   public void append(Entry entry) {
@@ -145,15 +138,6 @@ public final class EntryList {
     layouts.put(position.round(), layout);
     forfeits.headMap(position.round(), true).clear();
     base = position;
-  }
-
-  private long forfeitRound(Predicate<Forfeit> isWanted) {
-    for (Map.Entry<Long, Forfeit> forfeit : forfeits.descendingMap().entrySet()) {
-      if (isWanted.test(forfeit.getValue())) {
-        return forfeit.getKey();
-      }
-    }
-    return 0;
   }
 
   private long weightThrough(long round) {

@@ -1,39 +1,59 @@
 package io.signalbox.store.protocol;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * Says that what some nodes have of some partitions counts no longer. It enters the order log
- * before a forced replica goes on without writes that those nodes may have. So one that comes back
- * drops those partitions when it gets that far, and until then nobody takes anything of them from
- * it.
+ * Says that some partitions do without the writes of some bundles, which an operator has given up.
+ * It enters the order log before any replica goes on without them. So every replica that knows of
+ * it passes them over, whether or not it has them. What a partition was between the first of them
+ * and this entry counts no longer, since it may have been made without that knowledge.
  *
  * <p>A store that has lost a node cannot confirm an upgrade, so this cannot wait for a new format.
  * In the log it has the form of empty bundles of no client, which version 0.2 passes over.
+ *
+ * @param silent the members that could not be asked for the writes
+ * @param bundles the first versionstamp of each, in rising order
  */
-public record Forfeit(List<Integer> nodes, List<Integer> partitions) {
+public record Forfeit(List<Integer> silent, List<Integer> partitions, List<Long> bundles) {
   /** A client's id is never this. */
   private static final long NO_CLIENT = 0;
 
-  static Forfeit of(List<OrderedBundle> bundles) {
+  private static final int NODE = 0;
+  private static final int PARTITION = 1;
+  private static final int BUNDLE = 2;
+
+  static Forfeit of(List<OrderedBundle> fields) {
     return new Forfeit(
-        bundles.stream().map(it -> (int) it.sequence()).distinct().toList(),
-        bundles.stream().map(OrderedBundle::firstPosition).distinct().toList());
+        values(fields, NODE).map(Long::intValue).toList(),
+        values(fields, PARTITION).map(Long::intValue).toList(),
+        values(fields, BUNDLE).toList());
   }
 
   List<OrderedBundle> asBundles() {
-    return nodes.stream()
-        .flatMap(
-            node ->
-                partitions.stream()
-                    .map(
-                        it ->
-                            new OrderedBundle(
-                                NO_CLIENT, node, it, List.of(), List.of(), List.of())))
+    return Stream.of(fields(NODE, silent), fields(PARTITION, partitions), fields(BUNDLE, bundles))
+        .flatMap(List::stream)
         .toList();
   }
 
-  public boolean covers(int node, int partition) {
-    return nodes.contains(node) && partitions.contains(partition);
+  public long firstRound() {
+    return Rounds.ofVersion(bundles.getFirst());
+  }
+
+  public boolean givesUp(long bundle) {
+    return Collections.binarySearch(bundles, bundle) >= 0;
+  }
+
+  private static Stream<Long> values(List<OrderedBundle> fields, int kind) {
+    return fields.stream().filter(it -> it.firstPosition() == kind).map(OrderedBundle::sequence);
+  }
+
+  private static List<OrderedBundle> fields(int kind, List<? extends Number> values) {
+    return values.stream()
+        .map(
+            it ->
+                new OrderedBundle(NO_CLIENT, it.longValue(), kind, List.of(), List.of(), List.of()))
+        .toList();
   }
 }

@@ -111,9 +111,9 @@ public sealed interface OrderMessage extends Message {
   @Tag(75)
   record Held(long incarnation, List<SectionId> sections) implements OrderMessage {}
 
-  /** A forced replica asks the leader for an entry, to go on without writes of this round. */
+  /** A forced replica asks the leader for an entry, to go on without some writes. */
   @Tag(76)
-  record AskForfeit(long round, Forfeit forfeit) implements OrderMessage {}
+  record AskForfeit(Forfeit forfeit) implements OrderMessage {}
 
   /** Answers a process whose place another has taken. Its stamp says by which number. */
   @Tag(79)

@@ -100,8 +100,9 @@ final class Applier {
     this.subscriptions = subscriptions;
     this.forfeits = forfeits;
     this.room = room;
-    this.lookahead = new Lookahead(log, sections, localPartitions, context.tuning());
-    this.fetcher = new SectionFetcher(context, sections, lookahead, forfeits, this::advance);
+    this.lookahead = new Lookahead(log, sections, localPartitions, forfeits, context.tuning());
+    this.fetcher =
+        new SectionFetcher(context, sections, lookahead, this::commitRound, this::advance);
   }
 
   boolean isLoading() {
@@ -185,9 +186,11 @@ final class Applier {
     log.truncateAfter(update.afterRound());
     update.entries().forEach(log::append);
     commitRound = update.commitRound();
+    List<Forfeit> forfeited = forfeits.commit(commitRound);
     if (loading) {
       return;
     }
+    forfeited.forEach(this::onForfeit);
     if (handedOn().round() < log.base().round()) {
       LOG.info("The order log now begins at round {}, past what is applied", log.base().round());
       localPartitions
@@ -195,7 +198,7 @@ final class Applier {
           .filter(partition -> localPartitions.takes(partition, log.base().round()))
           .forEach(this::giveUp);
       goOnAfter(log.base());
-    } else if (lookahead.hasPassed(update.afterRound())) {
+    } else if (lookahead.hasPassed(update.afterRound()) || !forfeited.isEmpty()) {
       replan();
     }
     advance();
@@ -226,7 +229,8 @@ final class Applier {
       fetcher.onKeptUp();
     }
     isNew &= view.requiredRound() == 0 || applied.round() < view.requiredRound();
-    forced &= handedOn().round() < view.requiredRound() || blocker.isPresent();
+    long endRound = Math.max(view.requiredRound(), view.leadersLog().committed().round());
+    forced &= view.leader().isEmpty() || handedOn().round() < endRound || blocker.isPresent();
     advance();
   }
 
@@ -301,17 +305,29 @@ final class Applier {
           advance();
         });
     if (!steps.isEmpty() && steps.getLast().entry.layout().isPresent()) {
-      steps.getLast().entry.forfeit().ifPresent(it -> onForfeit(it, through.round()));
       goOnAfter(through);
     }
   }
 
-  private void onForfeit(Forfeit forfeit, long round) {
-    if (forfeit.nodes().contains(context.self())) {
-      LOG.warn("Dropping partitions in which force-rejoin gave up writes while this node was away");
-      forfeit.partitions().stream()
-          .filter(partition -> localPartitions.takes(partition, round))
-          .forEach(this::giveUp);
+  /** A partition that is past the first of those writes has them, and a copy under way may. */
+  private void onForfeit(Forfeit forfeit) {
+    LOG.warn(
+        "Doing without the writes of {} bundles that force-rejoin gave up",
+        forfeit.bundles().size());
+    for (int partition : forfeit.partitions()) {
+      long round = Math.max(handedOn().round(), localPartitions.firstRound(partition));
+      boolean isVoid =
+          switch (localPartitions.state(partition)) {
+            case LOADED -> round >= forfeit.firstRound() && forfeits.isVoid(partition, round);
+            case COPYING -> true;
+            case MISSING, ELSEWHERE -> false;
+          };
+      if (isVoid) {
+        giveUp(partition);
+      }
+      if (forfeits.isVoid(partition, localPartitions.file(partition).round())) {
+        localPartitions.setDamagedFile(partition);
+      }
     }
   }
 
@@ -320,7 +336,8 @@ final class Applier {
     found.ifPresent(it -> LOG.warn("Doing without a checkpoint, since {}", it.getMessage()));
     Position base = log.base();
     for (int partition : localPartitions.partitions().toArray()) {
-      Position file = files.getOrDefault(partition, Position.START);
+      Position saved = files.getOrDefault(partition, Position.START);
+      Position file = forfeits.isVoid(partition, saved.round()) ? Position.START : saved;
       localPartitions.setFile(partition, file);
       if (file.round() == 0 && files.containsKey(partition)) {
         localPartitions.setDamagedFile(partition);
@@ -426,13 +443,7 @@ final class Applier {
       return;
     }
     long round = part.step().round();
-    List<Integer> waiting =
-        part.step()
-            .sets
-            .partitionsOf(part.id.set())
-            .filter(partition -> localPartitions.takes(partition, round))
-            .boxed()
-            .toList();
+    List<Integer> waiting = lookahead.takers(part.step(), part.id.set(), part.without);
     // What is in memory may be the newest copy there is, so it goes only for a newer one.
     List<Integer> replaceable =
         waiting.stream().filter(partition -> isReplaceable(partition, round, view)).toList();
@@ -453,8 +464,7 @@ final class Applier {
   }
 
   private void skip(ApplyStep.Part part, List<Integer> waiting, GossipView view) {
-    long through = Math.min(commitRound, fetcher.knownForfeitRound());
-    if (forfeits.obtain(waiting, part.step().round(), through, view)) {
+    if (!forfeits.ask(waiting, fetcher.nowhereFrom(part), view)) {
       LOG.warn("Forced to do without the writes of {}", part.id);
       lookahead.skip(part);
       stuckTicks = DENIED_TICKS;
@@ -465,7 +475,6 @@ final class Applier {
   private boolean isReplaceable(int partition, long round, GossipView view) {
     return localPartitions.state(partition) == LocalPartitions.State.COPYING
         || !view.layout().holds(context.self(), partition)
-        || forfeits.isDoomed(partition, round)
         || isAtAPeer(partition, round, view);
   }
 

@@ -3,6 +3,7 @@ package io.signalbox.store.replica;
 import io.signalbox.store.layout.ReplicaSets;
 import io.signalbox.store.protocol.Entry;
 import io.signalbox.store.protocol.OrderedBundle;
+import io.signalbox.store.protocol.Rounds;
 import io.signalbox.store.protocol.Section;
 import io.signalbox.store.protocol.SectionId;
 import java.util.ArrayList;
@@ -29,9 +30,14 @@ final class ApplyStep {
   final class Part {
     final OrderedBundle bundle;
     final SectionId id;
+
+    /** The partitions that do without it: see {@link Forfeits}. */
+    final List<Integer> without;
+
     Optional<Section> section = Optional.empty();
 
-    Part(OrderedBundle bundle, SectionId id) {
+    Part(OrderedBundle bundle, SectionId id, List<Integer> without) {
+      this.without = without;
       this.bundle = bundle;
       this.id = id;
       parts.add(this);
@@ -51,6 +57,10 @@ final class ApplyStep {
 
   long round() {
     return entry.round();
+  }
+
+  long versionstampOf(OrderedBundle bundle) {
+    return Rounds.versionstamp(round(), bundle.firstPosition());
   }
 
   long sizeBytes() {

@@ -203,6 +203,8 @@ final class Checkpoints {
     return localPartitions
         .in(LocalPartitions.State.LOADED)
         .filter(partition -> localPartitions.firstRound(partition) <= applied)
+        // It could not be told from one that has the writes which were given up.
+        .filter(partition -> forfeits.firstSafeRound(partition) <= applied)
         .filter(
             partition -> {
               Placement placement = layout.placements().get(partition);
@@ -231,7 +233,10 @@ final class Checkpoints {
   /** The peers that have the partition at about the round that this node is at, or later. */
   private List<Integer> donors(int partition) {
     GossipView heard = view.orElseThrow();
-    long enough = Math.min(applier.handedOn().round(), heard.requiredRound());
+    long enough =
+        Math.max(
+            Math.min(applier.handedOn().round(), heard.requiredRound()),
+            forfeits.firstSafeRound(partition));
     return heard.reports().keySet().stream()
         .filter(node -> forfeits.hasCopy(node, partition, enough, heard))
         .toList();
@@ -261,7 +266,7 @@ final class Checkpoints {
                 files,
                 partition,
                 donors.get(context.random().nextInt(donors.size())),
-                applier.handedOn().round(),
+                Math.max(applier.handedOn().round(), forfeits.firstSafeRound(partition)),
                 copyPatience,
                 result -> onCopied(partition, result)));
     applier.advance();
@@ -340,6 +345,9 @@ final class Checkpoints {
   private void onWritten(int partition, Position position, long bytes) {
     localPartitions.setFile(partition, position);
     fileBytes[partition] = bytes;
+    if (forfeits.isVoid(partition, position.round())) {
+      localPartitions.setDamagedFile(partition);
+    }
   }
 
   private void onDone() {

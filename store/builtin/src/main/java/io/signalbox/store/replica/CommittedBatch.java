@@ -74,7 +74,8 @@ final class CommittedBatch {
       if (partition == Section.EVERY_PARTITION) {
         hasAllChanges = false;
       } else if (Arrays.binarySearch(tailedHashes, section.groupHash(i)) >= 0
-          && step.sets.setOf(partition) == part.id.set()) {
+          && step.sets.setOf(partition) == part.id.set()
+          && !part.without.contains(partition)) {
         Section.Run run = section.run(i);
         if (!aborted.get(run.transaction())) {
           long firstVersionstamp =

@@ -7,14 +7,16 @@ import io.signalbox.store.protocol.GossipView;
 import io.signalbox.store.protocol.OrderMessage;
 import io.signalbox.store.protocol.Report;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 
-/** What the {@link Forfeit}s in the order log mean for a replica. It belongs to the data loop. */
+/** What the committed {@link Forfeit}s mean for a replica. It belongs to the data loop. */
 final class Forfeits {
   private final int self;
   private final EntryList log;
   private final BiConsumer<Integer, OrderMessage> toLeader;
+  private long commitRound;
 
   Forfeits(int self, EntryList log, BiConsumer<Integer, OrderMessage> toLeader) {
     this.self = self;
@@ -22,59 +24,66 @@ final class Forfeits {
     this.toLeader = toLeader;
   }
 
-  /**
-   * Whether the silent members forfeit these partitions between these rounds. If not, it asks the
-   * leader for that. A leader of version 0.2 cannot do it, and they must be wiped.
-   */
-  boolean obtain(List<Integer> partitions, long round, long throughRound, GossipView view) {
-    List<Integer> silent = view.layout().ids().stream().filter(view::isSilent).toList();
-    Forfeit forfeit = new Forfeit(silent, partitions);
-    if (view.leader()
-            .flatMap(view::report)
-            .filter(it -> it.release().newestFormat() < Release.FORMAT_0_3)
-            .isPresent()
-        || log.hasForfeit(forfeit, round, throughRound)) {
-      return true;
+  /** Gives those that have committed since the last call. */
+  List<Forfeit> commit(long round) {
+    long before = commitRound;
+    commitRound = round;
+    return List.copyOf(log.forfeits(before, round).values());
+  }
+
+  /** Asks the leader for one, and tells whether it may come: version 0.2 makes none. */
+  boolean ask(List<Integer> partitions, List<ApplyStep.Part> parts, GossipView view) {
+    if (view.leader().filter(it -> knowsNone(it, view)).isPresent()) {
+      return false;
     }
-    view.leader().ifPresent(it -> toLeader.accept(it, new OrderMessage.AskForfeit(round, forfeit)));
-    return false;
+    List<Integer> silent = view.layout().ids().stream().filter(view::isSilent).toList();
+    List<Long> bundles = parts.stream().map(it -> it.step().versionstampOf(it.bundle)).toList();
+    var ask = new OrderMessage.AskForfeit(new Forfeit(silent, partitions, bundles));
+    view.leader().ifPresent(it -> toLeader.accept(it, ask));
+    return true;
   }
 
-  /** The round of the last forfeit, if all these peers know that it is committed, or else zero. */
-  long roundKnownTo(Stream<Integer> peers, GossipView view) {
-    long round = log.forfeitRound();
-    return peers.allMatch(it -> view.order(it).committed().round() >= round) ? round : 0;
+  /** The partitions that do without this bundle. */
+  List<Integer> partitionsWithout(long bundle) {
+    return log.partitionsWithout(bundle, commitRound);
   }
 
-  /** Whether this node's partition is to go at this round or a later one. */
-  boolean isDoomed(int partition, long round) {
-    return log.forfeitRound(self, partition) >= round;
+  /** Whether a checkpoint or a copy from this round may have writes that were given up. */
+  boolean isVoid(int partition, long round) {
+    return lastRound(partition, it -> it.firstRound() <= round) > round;
   }
 
-  /** Whether the peer has a copy of the partition that counts, at this round or a later one. */
+  /** No copy of the partition from this round on is void. */
+  long firstSafeRound(int partition) {
+    return lastRound(partition, _ -> true);
+  }
+
+  /**
+   * Whether the peer has the partition at this round or a later one. What a node of version 0.2 had
+   * while it was silent does not count, since it would not drop that.
+   */
   boolean hasCopy(int node, int partition, long round, GossipView view) {
     Report.Data data = view.data(node);
     return node != self
         && data.roundOf(partition) >= round
-        && data.loadedRounds().get(partition) >= log.forfeitRound(node, partition);
+        && (!knowsNone(node, view)
+            || data.loadedRounds().get(partition)
+                >= lastRound(partition, it -> it.silent().contains(node)));
   }
 
-  /** Whether the peer may be asked for the section, which others may have done without. */
-  boolean mayAsk(int node, ApplyStep.Part part) {
-    return part.step()
-        .sets
-        .partitionsOf(part.id.set())
-        .allMatch(partition -> log.forfeitRound(node, partition) < part.step().round());
+  /** The round of the partition's last such forfeit, or zero. */
+  private long lastRound(int partition, Predicate<Forfeit> isWanted) {
+    for (Map.Entry<Long, Forfeit> it : log.forfeits(0, commitRound).reversed().entrySet()) {
+      if (isWanted.test(it.getValue()) && it.getValue().partitions().contains(partition)) {
+        return it.getKey();
+      }
+    }
+    return 0;
   }
 
-  /**
-   * A peer that has yet to hear of this node's forfeit might take what it must not. This node may
-   * not have heard of it either, unless it is level with a leader. A peer that has rejoined has.
-   */
-  boolean mayAnswer(int node, GossipView view) {
-    boolean isLevel =
-        view.leader().isPresent() && log.last().round() >= view.leadersLog().committed().round();
-    return (isLevel || view.order(node).isJoined())
-        && view.order(node).lastRound() >= log.forfeitRound(self);
+  private static boolean knowsNone(int node, GossipView view) {
+    return view.report(node)
+        .filter(it -> it.release().newestFormat() < Release.FORMAT_0_3)
+        .isPresent();
   }
 }

@@ -38,6 +38,7 @@ final class Lookahead {
   private final EntryList log;
   private final SectionLog sections;
   private final LocalPartitions localPartitions;
+  private final Forfeits forfeits;
   private final ArrayDeque<ApplyStep> complete = new ArrayDeque<>();
 
   /** From the first step that lacks a section on. */
@@ -61,7 +62,12 @@ final class Lookahead {
   }
 
   Lookahead(
-      EntryList log, SectionLog sections, LocalPartitions localPartitions, StoreTuning tuning) {
+      EntryList log,
+      SectionLog sections,
+      LocalPartitions localPartitions,
+      Forfeits forfeits,
+      StoreTuning tuning) {
+    this.forfeits = forfeits;
     this.log = log;
     this.sections = sections;
     this.localPartitions = localPartitions;
@@ -104,9 +110,11 @@ final class Lookahead {
         && log.next(plannedRound).orElse(null) instanceof Entry entry) {
       ApplyStep step = new ApplyStep(entry, sets);
       for (OrderedBundle bundle : step.bundles) {
+        List<Integer> without = forfeits.partitionsWithout(step.versionstampOf(bundle));
         for (OrderedBundle.SectionName name : bundle.sections()) {
-          if (entry.round() > neededAfter[name.set()]) {
-            ApplyStep.Part part = step.new Part(bundle, bundle.idOf(name));
+          if (entry.round() > neededAfter[name.set()]
+              && (without.isEmpty() || !takers(step, name.set(), without).isEmpty())) {
+            ApplyStep.Part part = step.new Part(bundle, bundle.idOf(name), without);
             sections
                 .cached(part.id)
                 .ifPresentOrElse(section -> fill(part, section), () -> lacking.put(part.id, part));
@@ -117,6 +125,15 @@ final class Lookahead {
       plannedRound = entry.round();
     }
     noteComplete();
+  }
+
+  /** The partitions here that take this set's section of the step. */
+  List<Integer> takers(ApplyStep step, int set, List<Integer> without) {
+    return step.sets
+        .partitionsOf(set)
+        .filter(it -> localPartitions.takes(it, step.round()) && !without.contains(it))
+        .boxed()
+        .toList();
   }
 
   /** Tells whether the section was lacking. */
@@ -139,10 +156,6 @@ final class Lookahead {
   Stream<ApplyStep.Part> lacking() {
     return lacking.values().stream()
         .takeWhile(part -> bytes < MAX_BYTES || part.step() == incomplete.getFirst());
-  }
-
-  Optional<ApplyStep.Part> lacking(SectionId id) {
-    return Optional.ofNullable(lacking.get(id));
   }
 
   /** The section that stands between the node and a committed entry, if one does. */
@@ -195,6 +208,9 @@ final class Lookahead {
             changedRounds[slotOf(section.groupHash(run))] = step.round();
           }
         }
+      }
+      if (step.entry.forfeit().isPresent()) {
+        everyGroupChangedRound = step.round();
       }
       complete.add(step);
     }

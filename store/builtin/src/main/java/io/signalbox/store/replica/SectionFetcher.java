@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -33,7 +34,7 @@ final class SectionFetcher {
   private final NodeContext context;
   private final SectionLog sections;
   private final Lookahead lookahead;
-  private final Forfeits forfeits;
+  private final LongSupplier commitRound;
   private final Runnable onFound;
 
   /** The peers that have been asked for the first lacking section, and those that said no. */
@@ -57,8 +58,8 @@ final class SectionFetcher {
   /** The same for as long as the first lacking section is, so that a slow denial counts too. */
   private long question;
 
-  /** The peers had the forfeits through this round before the question was first asked. */
-  private long knownForfeitRound;
+  /** What had committed when that was first asked, and has been in it each time since. */
+  private final Set<SectionId> alwaysAsked = new HashSet<>();
 
   /** It grows only with prompt answers: one of megabytes may never get through a narrow link. */
   private int mostIds = FIRST_IDS;
@@ -80,12 +81,12 @@ final class SectionFetcher {
       NodeContext context,
       SectionLog sections,
       Lookahead lookahead,
-      Forfeits forfeits,
+      LongSupplier commitRound,
       Runnable onFound) {
     this.context = context;
     this.sections = sections;
     this.lookahead = lookahead;
-    this.forfeits = forfeits;
+    this.commitRound = commitRound;
     this.onFound = onFound;
   }
 
@@ -101,11 +102,12 @@ final class SectionFetcher {
     return first.equals(Optional.of(part.id)) && !denied.isEmpty();
   }
 
-  /**
-   * A denial is final only as to these forfeits: before, its sender could still fetch from them.
-   */
-  long knownForfeitRound() {
-    return knownForfeitRound;
+  /** A section that {@link #isNowhere}, and the later ones that the same denials were about. */
+  List<ApplyStep.Part> nowhereFrom(ApplyStep.Part part) {
+    return lookahead
+        .lacking()
+        .filter(it -> it == part || (alwaysAsked.contains(it.id) && !sections.has(it.id)))
+        .toList();
   }
 
   /** How much it has had from peers since the node started, or last kept up. */
@@ -139,8 +141,7 @@ final class SectionFetcher {
 
   /** An answer that comes late is as good as any. */
   void onSections(int node, long answered, List<Section> found) {
-    List<Section> wanted =
-        found.stream().filter(it -> mayTake(node, it) && lookahead.offer(it)).toList();
+    List<Section> wanted = found.stream().filter(lookahead::offer).toList();
     wanted.forEach(sections::add);
     fetchedBytes += wanted.stream().mapToLong(Section::sizeBytes).sum();
     if (unanswered.get(node) instanceof Asked last && last.question == answered) {
@@ -162,11 +163,6 @@ final class SectionFetcher {
     }
   }
 
-  /** The peer may have forfeited it since it was asked. */
-  private boolean mayTake(int node, Section section) {
-    return lookahead.lacking(section.id()).filter(it -> forfeits.mayAsk(node, it)).isPresent();
-  }
-
   /** An answer that is no slower than the last is late for its distance, and not for its size. */
   private void adjustMostIds(int node, long took) {
     boolean isPrompt = took <= Math.max(PATIENCE_TICKS, tookTicks.getOrDefault(node, 0L) + 1);
@@ -181,10 +177,13 @@ final class SectionFetcher {
       return;
     }
     ApplyStep.Part head = parts.getFirst();
-    long known = view.map(it -> forfeits.roundKnownTo(peers(head), it)).orElse(0L);
-    if (!first.equals(Optional.of(head.id)) || known != knownForfeitRound) {
+    if (!first.equals(Optional.of(head.id))) {
       first = Optional.of(head.id);
-      knownForfeitRound = known;
+      alwaysAsked.clear();
+      parts.stream()
+          .filter(
+              it -> it.id.set() == head.id.set() && it.step().round() <= commitRound.getAsLong())
+          .forEach(it -> alwaysAsked.add(it.id));
       question = context.random().nextLong();
       asked.clear();
       denied.clear();
@@ -228,6 +227,7 @@ final class SectionFetcher {
             .filter(id -> id.set() == head.id.set() && !sections.has(id))
             .limit(mostIds)
             .toList();
+    alwaysAsked.retainAll(new HashSet<>(ids));
     context.sender().send(peer, new Message.AskSections(question, ids));
   }
 
@@ -242,7 +242,7 @@ final class SectionFetcher {
 
   private Stream<Integer> peers(ApplyStep.Part part) {
     return part.step().sets.holders(part.id.set()).stream()
-        .filter(node -> node != context.self() && forfeits.mayAsk(node, part))
+        .filter(node -> node != context.self())
         .filter(node -> view.flatMap(it -> it.report(node)).isPresent());
   }
 }

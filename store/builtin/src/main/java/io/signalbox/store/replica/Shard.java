@@ -216,7 +216,7 @@ final class Shard {
       int end = isWide ? partitions.length : number + 1;
       for (int each = Math.max(0, number); each < end; each++) {
         // A wide clear is in every section, and must not reach a later write of another's.
-        if (isOwn[each] && step.sets.setOf(each) == part.id.set()) {
+        if (isOwn[each] && step.sets.setOf(each) == part.id.set() && !part.without.contains(each)) {
           Section.Run run = section.run(i);
           long versionstamp =
               Rounds.versionstamp(step.round(), part.bundle.firstPosition() + run.firstSlot());
