@@ -5,11 +5,8 @@ import io.signalbox.contract.Key;
 import io.signalbox.contract.Limits;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Outcome;
-import io.signalbox.contract.Page;
 import io.signalbox.contract.Query;
-import io.signalbox.contract.Range;
 import io.signalbox.contract.ReadResult;
-import io.signalbox.contract.Row;
 import io.signalbox.contract.Store;
 import io.signalbox.contract.Tail;
 import io.signalbox.contract.Transaction;
@@ -44,7 +41,6 @@ import java.util.random.RandomGenerator;
 public final class ModelStore {
   private static final Duration MAX_BATCH_WAIT = Duration.ofMillis(1);
   private static final int MAX_VERSIONSTAMP_GAP = 1000;
-  private static final int MAX_PAGE_BYTES = 200_000;
 
   /** See {@link Outcome.Aborted#TOO_LARGE}. */
   private static final int NEVER_TOO_MANY_ITEMS = 10_000;
@@ -78,6 +74,7 @@ public final class ModelStore {
   private final Map<Fault, Double> probabilities = new EnumMap<>(Fault.class);
   private final List<ModelCommit> batch = new ArrayList<>();
   private final List<Hold> holds = new ArrayList<>();
+  private final ModelPages pages;
   private final ModelWatches watches;
   private final CountHistory countHistory;
   private GroupConflicts groupConflicts;
@@ -90,7 +87,6 @@ public final class ModelStore {
   private boolean overfull;
   private long aborts;
   private long reads;
-  private long scannedBytes;
   private long largestTransactionBytes;
   private boolean refusesWhatMayBeTooLarge;
 
@@ -100,6 +96,7 @@ public final class ModelStore {
     delays = new Delays(random);
     countHistory = new CountHistory(simulation);
     versions = new ReadableVersions(simulation, random.nextLong(1L << 40, 1L << 50));
+    pages = new ModelPages(data, random);
     watches = new ModelWatches(simulation, delays, data, versions);
   }
 
@@ -188,7 +185,7 @@ public final class ModelStore {
 
   /** The size of all the keys and values that scans have returned. */
   public long scannedBytes() {
-    return scannedBytes;
+    return pages.scannedBytes();
   }
 
   public Counts counts() {
@@ -312,7 +309,8 @@ public final class ModelStore {
   private ReadResult readAt(long version, List<Query> queries) {
     reads++;
     return versions.isReadable(version)
-        ? new ReadResult.Found(version, queries.stream().map(q -> answer(q, version)).toList())
+        ? new ReadResult.Found(
+            version, queries.stream().map(q -> pages.answer(q, version)).toList())
         : ReadResult.Failed.TOO_OLD;
   }
 
@@ -320,29 +318,6 @@ public final class ModelStore {
     return switch (query) {
       case Query.Get get -> get.key();
       case Query.Scan scan -> scan.range().begin();
-    };
-  }
-
-  private Page answer(Query query, long version) {
-    return switch (query) {
-      case Query.Get(Key key) -> {
-        byte[] value = data.get(key, version);
-        yield value == null ? Page.EMPTY : new Page(List.of(new Row(key, value)), false);
-      }
-      case Query.Scan(Range range, int limit, int maxBytes) -> {
-        int pageRows = Math.min(limit, 1 + random.nextInt(random.nextInt(4) == 0 ? 4 : 400));
-        List<Row> rows = data.scan(range, pageRows, version);
-        int count = 0;
-        int bytes = 0;
-        for (; count < rows.size() && bytes < MAX_PAGE_BYTES; count++) {
-          bytes += rows.get(count).sizeBytes();
-        }
-        // As in FoundationDB, a full page says "more" without looking.
-        boolean more = count == pageRows || count < rows.size();
-        Page page = new Page(List.copyOf(rows.subList(0, count)), more).within(maxBytes);
-        page.rows().forEach(row -> scannedBytes += row.sizeBytes());
-        yield page;
-      }
     };
   }
 
