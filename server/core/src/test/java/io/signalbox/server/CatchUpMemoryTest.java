@@ -69,17 +69,19 @@ class CatchUpMemoryTest {
     assertThat(rig.now().minus(start)).isLessThan(ofMillis(100));
   }
 
-  /** A budget that took short rows for long ones once starved a client on a slow store. */
+  /**
+   * A budget that took short rows for long ones once starved a client on a slow store. This counts
+   * trips, so it needs a store that does not cut pages short at random, as the model store does.
+   */
   @Test
   void aSmallBudgetDoesNotShortenPagesOfShortChanges() {
-    rig = new Rig(1, 1, SMALL);
+    Duration trip = ofMillis(100);
+    rig = new Rig(1, 1, SMALL, new LatencyModel.Latencies(trip, trip, trip, 0));
     miss(20, 200, 1, 1);
-    // A fixed delay. With random ones, the unluckiest session's time tells more than its trips.
-    rig.server(0).handles().forEach(handle -> handle.setExtraDelay(ofMillis(100)));
     Duration start = rig.now();
     catchUp(200);
 
-    assertThat(rig.now().minus(start)).isLessThan(ofMillis(2000));
+    assertThat(rig.now().minus(start)).isLessThan(trip.multipliedBy(11));
   }
 
   /** The store knows none of the watches, so each node is read to see what was missed. */

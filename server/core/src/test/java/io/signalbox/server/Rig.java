@@ -96,8 +96,7 @@ final class Rig {
     this(1, serverCount, ServerSettings.DEFAULTS, latencies);
   }
 
-  private Rig(
-      long seed, int serverCount, ServerSettings settings, LatencyModel.Latencies latencies) {
+  Rig(long seed, int serverCount, ServerSettings settings, LatencyModel.Latencies latencies) {
     this.settings = settings;
     simulation = new Simulation(seed);
     timedStore = latencies == null ? null : new LatencyModel(simulation, latencies);
