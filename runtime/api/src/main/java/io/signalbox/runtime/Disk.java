@@ -27,6 +27,14 @@ public interface Disk {
   /** Harmless if there is no such file. */
   void delete(String name);
 
+  /**
+   * Keeps one number beside the files, without waiting for the disk. It outlives the process, but
+   * after a power failure an earlier one may be there, or zero.
+   */
+  void note(long number);
+
+  long lastNote();
+
   /** About how many more bytes it would take. */
   long freeBytes();
 

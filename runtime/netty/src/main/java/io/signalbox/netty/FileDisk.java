@@ -37,7 +37,13 @@ import org.slf4j.LoggerFactory;
  */
 public final class FileDisk implements Disk, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
+
+  /**
+   * This file also holds the note, followed by its complement so that junk is not taken for one.
+   */
   private static final String LOCK_NAME = "lock";
+
+  private static final int NOTE_BYTES = 2 * Long.BYTES;
 
   /** A store's files hold every node's data, and the passwords of live sessions. */
   private static final FileAttribute<?> OWNER_ONLY =
@@ -72,7 +78,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         directory,
         () -> {
           createDurably(directory);
-          FileChannel lock = FileChannel.open(directory.resolve(LOCK_NAME), CREATE, WRITE);
+          FileChannel lock = FileChannel.open(directory.resolve(LOCK_NAME), CREATE, READ, WRITE);
           if (!tryLock(lock)) {
             lock.close();
             throw new DiskException(directory + " is in use by another store");
@@ -118,6 +124,19 @@ public final class FileDisk implements Disk, AutoCloseable {
                 .toList();
           }
         });
+  }
+
+  @Override
+  public void note(long number) {
+    ByteBuffer note = ByteBuffer.allocate(NOTE_BYTES).putLong(number).putLong(~number).flip();
+    perform("write the lock file of", directory, () -> lock.write(note, 0));
+  }
+
+  @Override
+  public long lastNote() {
+    ByteBuffer note = ByteBuffer.allocate(NOTE_BYTES);
+    perform("read the lock file of", directory, () -> lock.read(note, 0));
+    return note.getLong(0) == ~note.getLong(Long.BYTES) ? note.getLong(0) : 0;
   }
 
   @Override

@@ -31,6 +31,20 @@ class FileDiskTest {
   }
 
   @Test
+  void aNoteOutlivesItsWriterAndJunkIsNone() throws IOException {
+    try (FileDisk disk = FileDisk.open(directory)) {
+      assertThat(disk.lastNote()).isZero();
+      disk.note(7);
+    }
+    try (FileDisk disk = FileDisk.open(directory)) {
+      assertThat(disk.lastNote()).isEqualTo(7);
+      assertThat(disk.list()).isEmpty();
+      Files.writeString(directory.resolve("lock"), "what a power failure left");
+      assertThat(disk.lastNote()).isZero();
+    }
+  }
+
+  @Test
   void onlyItsOwnerCanReadAFile() throws IOException {
     Path own = directory.resolve("new");
     try (FileDisk disk = FileDisk.open(own)) {

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -56,20 +57,47 @@ class DamagedDiskTest {
   }
 
   @Test
-  @ExpectedToFail("The file that says how far the log had come is written after the commit")
+  void soDoesOneThatWasKilledAndHasLostOnlyItsLastWrite() {
+    assertStopsWithoutItsLastWrite(cluster -> cluster.process(0).kill());
+  }
+
+  @Test
+  @ExpectedToFail("A power failure also loses the note of how far the log had come")
   void soDoesOneThatHasLostOnlyItsLastMoment() {
+    assertStopsWithoutItsLastWrite(SimulatedCluster::crash);
+  }
+
+  @Test
+  void anOperatorWhoDeletesTheFileLetsItGoOnForGood() {
+    Story story = idleAfterWriting(1, 100);
+    story.cluster.process(0).kill();
+    Loss.HALF_A_FILE.happenTo(story.cluster.disks[0]);
+    story.cluster.disks[0].delete("committed");
+
+    for (int start = 0; start < 2; start++) {
+      story.cluster.start(0);
+      story.letPass(500);
+      story.cluster.process(0).kill();
+    }
+    story.cluster.start(0);
+    story.awaitCaughtUp();
+  }
+
+  private static void assertStopsWithoutItsLastWrite(Consumer<SimulatedCluster> end) {
     Story story = idleAfterWriting(1, 100);
     SimulatedDisk disk = story.cluster.disks[0];
     String last = inUse(disk, "order").getLast();
     int bytes = disk.writtenBytes(last);
     story.write(1);
-    story.cluster.crash();
+    end.accept(story.cluster);
     disk.open(last).truncate(bytes);
 
     assertStops(story, "order.log.* is corrupt: it ends at round");
   }
 
-  /** The first disk must serve, and the second has lost an acknowledged write. */
+  /**
+   * If the power fails now, the first must serve, and the second has lost an acknowledged write.
+   */
   @Test
   void butThatDiskIsTheVeryOneThatACrashLeavesJustBeforeTheSync() {
     Story torn = idleAfterWriting(1, 100);

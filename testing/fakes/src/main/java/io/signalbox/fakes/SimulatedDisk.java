@@ -24,6 +24,7 @@ public final class SimulatedDisk implements Disk {
   private final TreeMap<String, Contents> files = new TreeMap<>();
   private long capacityBytes = Long.MAX_VALUE;
   private long changesBeforeFailure = Long.MAX_VALUE;
+  private long note;
   private Runnable onSync = () -> {};
   private Runnable awaitDurability = () -> {};
 
@@ -40,6 +41,7 @@ public final class SimulatedDisk implements Disk {
   public long losePower() {
     files.values().removeIf(contents -> !contents.named && random.nextBoolean());
     changesBeforeFailure = Long.MAX_VALUE;
+    note = 0;
     long lostBytes = 0;
     for (Contents contents : files.values()) {
       lostBytes += contents.losePower();
@@ -51,6 +53,7 @@ public final class SimulatedDisk implements Disk {
   public SimulatedDisk copy() {
     SimulatedDisk copy = new SimulatedDisk(random);
     files.forEach((name, contents) -> copy.files.put(name, copy.new Contents(contents)));
+    copy.note = note;
     return copy;
   }
 
@@ -96,6 +99,16 @@ public final class SimulatedDisk implements Disk {
 
   public long usedBytes() {
     return files.values().stream().mapToLong(contents -> contents.size).sum();
+  }
+
+  @Override
+  public void note(long number) {
+    note = number;
+  }
+
+  @Override
+  public long lastNote() {
+    return note;
   }
 
   @Override

@@ -37,6 +37,16 @@ record SlowDisk(Disk disk, Supplier<Duration> syncDelay) implements Disk {
   }
 
   @Override
+  public void note(long number) {
+    disk.note(number);
+  }
+
+  @Override
+  public long lastNote() {
+    return disk.lastNote();
+  }
+
+  @Override
   public long freeBytes() {
     return disk.freeBytes();
   }

@@ -11,6 +11,10 @@ import java.util.List;
  * A file beside the order log that names a round which the log has had, synced and committed. A log
  * that has lost its end looks just like one that was torn by a crash, and only this tells them
  * apart. No commit waits for it, so it runs a moment behind.
+ *
+ * <p>An only voter covers that moment with the disk's {@linkplain Disk#note note}, which only a
+ * power failure can lose. That counts only beside this file, so that an operator has one thing to
+ * delete.
  */
 final class CommitFile {
   static final String NAME = "committed";
@@ -29,7 +33,11 @@ final class CommitFile {
 
   /** Throws {@link CorruptionException} if the log, which ends at this round, once went further. */
   void requireReached(long lastRound) {
-    long round = disk.list().contains(NAME) ? BlockFile.readFirstBlock(disk, NAME).getLong() : 0;
+    if (!disk.list().contains(NAME)) {
+      disk.note(0);
+      return;
+    }
+    long round = Math.max(BlockFile.readFirstBlock(disk, NAME).getLong(), disk.lastNote());
     if (lastRound < round) {
       throw new CorruptionException(
           "order.log.*",

@@ -35,6 +35,7 @@ final class OrderLog {
   private final WriteAheadLog wal;
   private final CommitFile commitFile;
   private final Layout firstLayout;
+  private final List<Integer> alone;
   private final Runnable onSynced;
   private final long maxUnwrittenBytes;
 
@@ -108,6 +109,7 @@ final class OrderLog {
 
   OrderLog(NodeContext context, WriteAheadLog.Loops loops, Runnable onSynced) {
     this.firstLayout = context.firstLayout();
+    this.alone = List.of(context.self());
     this.onSynced = onSynced;
     this.commitFile = new CommitFile(context.disk(), loops.owner(), loops.background());
     this.maxUnwrittenBytes = context.tuning().maxOrderBytes() / ORDER_BYTES_PER_UNWRITTEN_BYTE;
@@ -292,6 +294,12 @@ final class OrderLog {
     segmentEnds.merge(
         write(new Appended(previousRound, entry, commitRound)), End.of(entry), End::max);
     unsynced.add(new Unsynced(wal.appendedCount(), entry.round()));
+    // An only voter commits an entry by syncing it: see CommitFile.
+    if (!entry.isEmpty()
+        && layout().voters().equals(alone)
+        && committedLayout().voters().equals(alone)) {
+      wal.noteOnceSynced(entry.round());
+    }
   }
 
   void commit(long round) {

@@ -223,6 +223,14 @@ public final class Rehearsal {
     public void delete(String name) {}
 
     @Override
+    public void note(long number) {}
+
+    @Override
+    public long lastNote() {
+      return 0;
+    }
+
+    @Override
     public long freeBytes() {
       return Long.MAX_VALUE;
     }
