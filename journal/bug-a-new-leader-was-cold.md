@@ -1,6 +1,6 @@
 # Writes paused for over a second, because a new leader was cold
 
-2027-01-05 · current
+2027-01-06 · current
 
 **How it showed.** After the store's leader was killed or frozen, clients' writes paused for 0.6 to 1.45 s, where the guide says half a second. It was worst at each cluster's first failover, with six nodes and their clients on four cores.
 
@@ -31,4 +31,18 @@ A machine that has no processor to spare can still take longer than half a secon
 
 **Attempts to break it.** The tables that a node keeps between its terms held, by reading: what stays in them is from no later than any read version that the new term accepts.
 
-**Still open.** Two later runs of the independent check, with six nodes and their clients on four cores, had pauses of 0.81 and 0.87 s after the leader's kill. They have not been traced.
+**Later runs** of the independent check, with six nodes and their clients on four cores, had pauses of 0.81 and 0.87 s after the leader's kill. We then traced twelve failovers under that check's clients, on four cores at a load of 120 to 195.
+Eight kills cost 0.09 to 0.23 s, and four freezes 0.25 to 0.33 s. The election began when the dead process's links closed, after 50 to 140 ms, or after 200 ms of silence. No step stood out, so the long pauses did not come back to be traced.
+
+**Still open: slow syncs.** They do bring such pauses about, and those runs shared a disk with other work. The vote, the new leader's first entry, a write's data and its entry are synced one after another, and some wait for a sync that is under way.
+In virtual time:
+
+| A sync takes, ms | A commit | After a kill | After a freeze or a cut |
+|---|---|---|---|
+| 10 | 21 | 43 to 67 | 243 to 262 |
+| 50 | 100 to 142 | 252 to 299 | 427 to 473 |
+| 100 | 212 to 293 | 601 | 713 |
+| 150 | 331 to 407 | 901 | 967 |
+
+No protocol keeps half a second on every disk, since a commit must be synced. Ours keeps it up to syncs of about 70 ms. To overlap those syncs would move that limit and not remove it, and we did not try: earlier changes to elections lost writes.
+`FailoverTest.soItDoesWithSyncsOfFiftyMilliseconds` passes, and `andWithSyncsThreeTimesAsLong` is expected to fail.

@@ -1,6 +1,6 @@
 # An overload outlasted its cause
 
-2027-01-05 · current
+2027-01-06 · current
 
 **How it showed.** On separate machines a cluster [did not recover](../docs/performance.md#a-store-node-and-a-server-lost-at-the-peak) when it lost its leader at the peak, nor [from a cold start at the full rate](order-log.md).
 
@@ -17,4 +17,9 @@ Each run offered 28,900 to a cold cluster, and killed the leader after 48 s. The
 No session expired, and no answer was wrong. With a backlog of many seconds the cluster still did more than the ramp's peak, so these runs show no collapse. At 90% of the peak, each second that is lost takes about nine to make up.
 
 **Not settled.** No run of 0.3 had caught up within the 50 s that were left after the leader's loss, and in one the backlog hardly shrank. Two of three did on 0.2. It may well be a cost of 0.3's fixes, which [lower the peak by about 7%](third-round-costs.md): at 90% of the old peak, that leaves a third of the room for catching up.
-Nothing was changed, and no test shows it, since virtual time charges nothing for work. Until it is settled, [size](../docs/sizing.md) a cluster for its rate with a store node missing.
+
+**Why it stays.** A cluster that does at most P writes a second and is offered R works off a backlog B in no less than B / (P - R). Only a higher peak shortens that, or refusing writes that ZooKeeper would queue.
+So [size](../docs/sizing.md) a cluster for its rate with a store node missing.
+
+**Tests.** `BacklogTest` stops a store for 4 s in virtual time, with its disks as the limit, since work costs nothing there. At 80% of its peak it catches up in 15 s, which is what that sum allows, so the backlog does not feed itself.
+At 97% it takes 99 s, and `aStoreNearItsPeakCatchesUpWithinAMinute` is expected to fail.

@@ -121,3 +121,8 @@ It does now, if others have borrowed more than two loans can take, so one pipeli
 We [first judged](cleanup-budget.md#options) that a limit in bytes would cost too much, because it changes every store. It took about 100 more lines, the contract included.
 
 We then took it that to give small requests a larger allowance would give up the bound, and left them up to 130 times slower. But the bound that matters is the loop's, and not each batch's.
+
+## A test that depended on its seed
+
+`CatchUpMemoryTest.aSmallBudgetDoesNotShortenPagesOfShortChanges` took 1.7 to 2.5 s over 40 seeds, and allowed 2. Every seed took just as long with the usual budget: the test was timing the pages that the model store cuts short at random.
+It now runs on a store with whole pages, takes ten trips for each of those seeds, and allows eleven. Pages of 43 rows take 14, a full first allowance 27, and the first remedy's reservation 77. The old test caught those three too.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Transaction;
 import io.signalbox.runtime.SlowSender;
 import io.signalbox.store.order.Rehearsal;
@@ -18,6 +19,7 @@ import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How long, in virtual time, a leader's trouble is its clients' trouble. */
 class FailoverTest {
@@ -72,6 +74,34 @@ class FailoverTest {
         story.assertNothingLost();
       }
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void soItDoesWithSyncsOfFiftyMilliseconds(Loss loss) {
+    assertThat(stallWithSyncsOf(50, loss)).isLessThanOrEqualTo(MAX_STALL);
+  }
+
+  @Test
+  @ExpectedToFail("An election and the first commit after it take up to six syncs in a row")
+  void andWithSyncsThreeTimesAsLong() {
+    assertThat(stallWithSyncsOf(150, Loss.KILLED)).isLessThanOrEqualTo(MAX_STALL);
+  }
+
+  private static Duration stallWithSyncsOf(int millis, Loss loss) {
+    Story story = settledStory(Shape.of(3), 0);
+    for (int node = 0; node < 3; node++) {
+      story.cluster.disks[node].setSyncTime(story.cluster.simulation, Duration.ofMillis(millis));
+    }
+    story.letPass(3000);
+    story.write(1);
+    loss.strike.accept(story.cluster, story.leader());
+    var write = Transaction.blind(List.of(new Mutation.Set(Story.key(0), new byte[1])));
+    long struckNanos = story.cluster.nowNanos();
+    for (int attempt = 0; !(story.commit(write) instanceof Outcome.Committed); attempt++) {
+      assertThat(attempt).isLessThan(3);
+    }
+    return Duration.ofNanos(story.cluster.nowNanos() - struckNanos);
   }
 
   @ParameterizedTest
