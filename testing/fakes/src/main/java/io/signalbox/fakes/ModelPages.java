@@ -21,6 +21,13 @@ final class ModelPages {
     this.random = random;
   }
 
+  static Key firstKey(Query query) {
+    return switch (query) {
+      case Query.Get get -> get.key();
+      case Query.Scan scan -> scan.range().begin();
+    };
+  }
+
   long scannedBytes() {
     return scannedBytes;
   }

@@ -42,11 +42,6 @@ public final class ModelStore {
   private static final Duration MAX_BATCH_WAIT = Duration.ofMillis(1);
   private static final int MAX_VERSIONSTAMP_GAP = 1000;
 
-  /** See {@link Outcome.Aborted#TOO_LARGE}. */
-  private static final int NEVER_TOO_MANY_ITEMS = 10_000;
-
-  private static final int NEVER_TOO_MANY_BYTES = 1_000_000;
-
   /** What can go wrong with one call. See {@link #setProbability}. */
   public enum Fault {
     UNKNOWN_BUT_COMMITTED,
@@ -267,7 +262,7 @@ public final class ModelStore {
   }
 
   private Outcome.Aborted refusalOf(Transaction transaction) {
-    if (refusesWhatMayBeTooLarge && mayBeTooLarge(transaction)) {
+    if (refusesWhatMayBeTooLarge && TransactionSizes.mayBeTooLarge(transaction)) {
       return Outcome.Aborted.TOO_LARGE;
     } else if (full && (!transaction.essential() || (overfull && transaction.deferrable()))) {
       return Outcome.Aborted.FULL;
@@ -281,17 +276,6 @@ public final class ModelStore {
             || data.overlapsClearedRange(transaction)
             || (groupConflicts != null && groupConflicts.abort(transaction));
     return conflict || strikes(Fault.FALSE_CONFLICT) ? Outcome.Aborted.CONFLICT : null;
-  }
-
-  private static boolean mayBeTooLarge(Transaction transaction) {
-    int reads = transaction.readKeys().size() + transaction.readRanges().size();
-    return reads + transaction.mutations().size() > NEVER_TOO_MANY_ITEMS
-        || sizeBytes(transaction) > NEVER_TOO_MANY_BYTES;
-  }
-
-  private static long sizeBytes(Transaction transaction) {
-    return Transaction.sizeBytes(
-        transaction.readKeys(), transaction.readRanges(), transaction.mutations());
   }
 
   private void advanceTo(long version) {
@@ -312,13 +296,6 @@ public final class ModelStore {
         ? new ReadResult.Found(
             version, queries.stream().map(q -> pages.answer(q, version)).toList())
         : ReadResult.Failed.TOO_OLD;
-  }
-
-  private static Key firstKey(Query query) {
-    return switch (query) {
-      case Query.Get get -> get.key();
-      case Query.Scan scan -> scan.range().begin();
-    };
   }
 
   boolean strikes(Fault fault) {
@@ -436,9 +413,9 @@ public final class ModelStore {
     }
 
     private void read(List<Query> queries, Consumer<ReadResult> done, LongSupplier version) {
-      if (queries.stream().map(ModelStore::firstKey).anyMatch(unreadable)) {
+      if (queries.stream().map(ModelPages::firstKey).anyMatch(unreadable)) {
         deliver(delays.failurePause(), done, ReadResult.Failed.UNAVAILABLE);
-      } else if (queries.stream().map(ModelStore::firstKey).anyMatch(outOfReach)) {
+      } else if (queries.stream().map(ModelPages::firstKey).anyMatch(outOfReach)) {
         deliver(patience, done, ReadResult.Failed.UNAVAILABLE);
       } else {
         ask(ReadResult.Failed.UNAVAILABLE, done, () -> readAt(version.getAsLong(), queries));
@@ -448,7 +425,8 @@ public final class ModelStore {
     private Pending send(ModelCommit commit) {
       Invariant.check(
           commit.transaction.slots() <= versionstamps.maxSlots(), "a transaction's slots fit");
-      largestTransactionBytes = Math.max(largestTransactionBytes, sizeBytes(commit.transaction));
+      largestTransactionBytes =
+          Math.max(largestTransactionBytes, TransactionSizes.sizeBytes(commit.transaction));
       simulation.after(delays.trip(), commit::arrive);
       return commit;
     }
@@ -461,11 +439,11 @@ public final class ModelStore {
               deliver(delays.failurePause(), done, failure);
             } else {
               Duration trip = delays.trip();
-              long bytesBefore = scannedBytes;
+              long bytesBefore = scannedBytes();
               T answer = question.get();
               busyUntilNanos =
                   Math.max(busyUntilNanos, simulation.nowNanos())
-                      + (scannedBytes - bytesBefore) * nanosPerByte;
+                      + (scannedBytes() - bytesBefore) * nanosPerByte;
               deliver(trip.plusNanos(busyUntilNanos - simulation.nowNanos()), done, answer);
             }
           });
