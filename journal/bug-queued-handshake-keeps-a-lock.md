@@ -41,4 +41,4 @@ In `HeartbeatDateTest`: `wheneverInASyncItDies` and `aLockOutlastsItsTimeoutOnly
 
 **In the simulator.** A sweep from seed 7100000, cut short after some hundreds, found two in which a lock was 0.1 and 0.3 s late with no server's death: 7100068 and 7100324. Both have two spells of syncs of 330 to 400 ms at once, on the model store.
 The second was five commits in a row, two of them holds on ACLs. A test that ran that seed would have flipped at any change of timing, so
-`CleanupDeadlineTest.aCleanupOfSeveralStepsGoesInTimeBesideNewAcls` now shows the same directly.
+`CleanupDeadlineTest.aCleanupOfSeveralStepsGoesInTimeBesideNewAcls` now shows the same directly. That is [fixed](bug-cleanup-goes-by-a-replaced-acl.md).

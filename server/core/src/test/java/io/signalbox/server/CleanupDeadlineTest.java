@@ -164,7 +164,6 @@ class CleanupDeadlineTest {
   }
 
   @Test
-  @ExpectedToFail("Each step waits for a hold of its own, which makes five commits in a row")
   void aCleanupOfSeveralStepsGoesInTimeBesideNewAcls() {
     List<Client> owner = owners("/locks", 1, 5000);
     Client setter = rig.connect(0);

@@ -14,6 +14,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.contract.Mutation;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.wireclient.Op;
@@ -28,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** <i>Prompt-cleanup</i> holds whatever the dead leave behind, and whatever the living do. */
 class CleanupTest {
@@ -236,13 +236,37 @@ class CleanupTest {
   }
 
   @Test
-  @ExpectedToFail("Cleanups abort it, and do not go to the node's owner")
+  void aCleanupDoesNotWaitForItsHolds() {
+    dieHolding(1);
+    rig.server(0).cleaner().kill();
+    rival.must(list("/locks", true));
+    ModelStore.Hold cleanup = rig.store.holdNext(Rig.touching("/locks/0"));
+    rig.await(cleanup::hasCaught);
+    rival.must(setAcl("/locks"));
+    ModelStore.Hold hold =
+        rig.store.holdNext(
+            txn ->
+                txn.mutations().stream()
+                    .anyMatch(
+                        it ->
+                            it instanceof Mutation.SetVersionstampedKey set
+                                && set.prefix().bytes()[0] == 'h'));
+    cleanup.release();
+    rig.runFor(ofMillis(200));
+
+    assertThat(hold.hasCaught()).isTrue();
+    assertThat(rig.keys(key -> key.startsWith("c/locks"))).isEmpty();
+    hold.release();
+    rig.runFor(ofMillis(200));
+    assertThat(rig.keys(key -> key.startsWith("h"))).isEmpty();
+  }
+
+  @Test
   void aStreamOfClosesStarvesNoSetAclOfTheParent() {
     assertThat(isAnsweredAmongCloses(setAcl("/locks"))).isTrue();
   }
 
   @Test
-  @ExpectedToFail("Cleanups abort it, and do not go to the node's owner")
   void norItsSetData() {
     assertThat(isAnsweredAmongCloses(Client.set("/locks", "v"))).isTrue();
   }

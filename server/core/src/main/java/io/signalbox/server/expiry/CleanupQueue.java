@@ -198,6 +198,10 @@ final class CleanupQueue {
       return underWay < room && leftNanos <= (mayBeEarly ? EARLY_NANOS : 0);
     }
 
+    boolean isFull() {
+      return underWay >= kind.lane.room(commitTime);
+    }
+
     private int room(long overdueNanos) {
       if (kind != Kind.OWNER && ownersGoAlone()) {
         return 1;
@@ -353,7 +357,8 @@ final class CleanupQueue {
       long earlyNanos = kind == Kind.OWNER ? EARLY_NANOS : 0;
       SessionTermination.expire(
           context,
-          new Silence(session, clock, earlyNanos, task -> awaitingTick.add(task)),
+          new Silence(
+              session, clock, earlyNanos, task -> awaitingTick.add(task), line(kind)::isFull),
           version,
           kind == Kind.EMPTY,
           place.rank,

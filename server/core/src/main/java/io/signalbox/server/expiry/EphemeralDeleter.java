@@ -18,6 +18,7 @@ import io.signalbox.server.txn.Urgency;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,7 @@ final class EphemeralDeleter {
   private final StoreContext context;
   private final long session;
   private final AclRaces aclRaces;
+  private final BooleanSupplier mayGiveWay;
   private final LongConsumer finished;
   private long version;
   private String listedThrough = "";
@@ -82,7 +84,9 @@ final class EphemeralDeleter {
       int stepped,
       boolean hasConflicted,
       AclRaces aclRaces,
+      BooleanSupplier mayGiveWay,
       LongConsumer finished) {
+    this.mayGiveWay = mayGiveWay;
     this.hasConflicted = hasConflicted;
     this.aclRaces = aclRaces;
     this.context = context;
@@ -259,6 +263,11 @@ final class EphemeralDeleter {
         }
       }
       deleted = delete(due, session, txn);
+    }
+
+    @Override
+    public boolean mayGiveWay() {
+      return mayGiveWay.getAsBoolean();
     }
 
     @Override

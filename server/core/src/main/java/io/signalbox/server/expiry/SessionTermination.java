@@ -19,6 +19,7 @@ import io.signalbox.server.txn.ReadBudget;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
 import io.signalbox.server.txn.Urgency;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -53,6 +54,12 @@ public final class SessionTermination implements UnitOfWork {
    */
   private static final int SESSION_BYTES = 2048;
 
+  /** Giving way to a setACL may cost a lost race and a hold, before the commit that counts. */
+  private static final int COMMITS_AFTER_GIVING_WAY = 3;
+
+  /** And a session with many nodes needs so much more. */
+  private static final Duration TIME_FOR_STEPS = Duration.ofMillis(1500);
+
   /** Decides whether a live session ends, and makes the transaction depend on why. */
   interface Cause {
     boolean ends(SessionState state, TreeTransaction txn);
@@ -65,6 +72,11 @@ public final class SessionTermination implements UnitOfWork {
     /** Runs the task once the last decision to end the session may take effect. */
     default void whenDue(Runnable task) {
       task.run();
+    }
+
+    /** Whether the cleanup would still be in time if it began so much later. */
+    default boolean hasTimeFor(long nanos) {
+      return true;
     }
 
     default boolean isExpiry() {
@@ -245,6 +257,10 @@ public final class SessionTermination implements UnitOfWork {
     }
     boolean ownsNothing = removeEphemerals(txn);
     progress = ownsNothing ? Progress.FINISHED : Progress.UNFINISHED;
+    if (!ownsNothing && !mayGiveWay()) {
+      // More steps follow, and there is no time to lose two races first.
+      aclRaces.takeNoRisk();
+    }
     List<Watch> watches =
         txn.view().get(tables.watchTables().subscriptions(session, maxWatches())).stream()
             .map(WatchTables.Subscription::watch)
@@ -316,6 +332,12 @@ public final class SessionTermination implements UnitOfWork {
   }
 
   @Override
+  public boolean mayGiveWay() {
+    long nanos = COMMITS_AFTER_GIVING_WAY * context.transactionRunner().commitTime().nanos();
+    return cause.hasTimeFor(nanos + (urgency == Urgency.MANY_NODES ? TIME_FOR_STEPS.toNanos() : 0));
+  }
+
+  @Override
   public void putOff() {
     attempts--;
   }
@@ -345,7 +367,14 @@ public final class SessionTermination implements UnitOfWork {
       case UNFINISHED -> {
         giveWay();
         new EphemeralDeleter(
-                context, session, version, takenItems, hasConflicted, aclRaces, this::goOn)
+                context,
+                session,
+                version,
+                takenItems,
+                hasConflicted,
+                aclRaces,
+                this::mayGiveWay,
+                this::goOn)
             .advance();
       }
     }

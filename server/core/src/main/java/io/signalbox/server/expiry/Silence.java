@@ -7,7 +7,9 @@ import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
 import io.signalbox.server.schema.SessionState;
 import io.signalbox.server.tree.TreeTransaction;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,17 +20,28 @@ import org.jspecify.annotations.Nullable;
  * due. It is never sent early. A heartbeat that comes meanwhile aborts it, like any other.
  */
 final class Silence implements SessionTermination.Cause {
+  /** Of the 3.5 s from when a session is due until its locks must be gone. */
+  private static final Duration TIME_TO_SPARE = Duration.ofMillis(2500);
+
   private final long session;
   private final StoreClock clock;
   private final long earlyNanos;
   private final Consumer<Runnable> afterTick;
+  private final BooleanSupplier holdsUpOthers;
   private @Nullable Heartbeat heartbeat;
 
   /**
    * @param earlyNanos how long before the session is due its end may be decided
    * @param afterTick runs a task once the clock has moved
+   * @param holdsUpOthers whether there is no room for more sessions to be ended
    */
-  Silence(long session, StoreClock clock, long earlyNanos, Consumer<Runnable> afterTick) {
+  Silence(
+      long session,
+      StoreClock clock,
+      long earlyNanos,
+      Consumer<Runnable> afterTick,
+      BooleanSupplier holdsUpOthers) {
+    this.holdsUpOthers = holdsUpOthers;
     this.session = session;
     this.clock = clock;
     this.earlyNanos = earlyNanos;
@@ -58,6 +71,14 @@ final class Silence implements SessionTermination.Cause {
     } else {
       afterTick.accept(() -> whenDue(task));
     }
+  }
+
+  /** One that another has ended may be of any age. */
+  @Override
+  public boolean hasTimeFor(long nanos) {
+    return heartbeat != null
+        && !holdsUpOthers.getAsBoolean()
+        && nanos - nanosLeft() < TIME_TO_SPARE.toNanos();
   }
 
   private long nanosLeft() {

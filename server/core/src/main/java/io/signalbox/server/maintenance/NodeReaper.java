@@ -232,6 +232,11 @@ public final class NodeReaper {
     }
 
     @Override
+    public boolean mayGiveWay() {
+      return true;
+    }
+
+    @Override
     public void foundNoRoom() {
       lacksRoom = true;
     }

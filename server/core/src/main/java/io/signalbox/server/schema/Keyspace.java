@@ -22,7 +22,8 @@ import java.util.HexFormat;
  *                 g               its version: how often it was set
  *                 h               more children ever created: see SequenceReservation
  *                 i               (never there: only a delete clears it)
- *                 x number        a chunk of data too big for b
+ *                 j               (its children are held)                  ChildHolds
+ *                 x number        a chunk of data too big for b            Nodes
  * c     path      a name          (a child)
  * #     stripe    a               a share of the count of nodes            NodeCounts
  * q               a path          the limits of its quota                  Quotas
@@ -93,6 +94,7 @@ final class Keyspace {
   static final char VERSION = 'g';
   static final char CHILDREN_RESERVED = 'h';
   static final char EXISTENCE = 'i';
+  static final char CHILDREN_HELD = 'j';
   static final char CHUNK = 'x';
 
   static final char EPHEMERAL = 'e';

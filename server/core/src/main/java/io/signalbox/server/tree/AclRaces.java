@@ -8,8 +8,8 @@ import java.util.Set;
 /**
  * Notices when new ACLs abort a cleanup or a reaping, which depends on those by which its events
  * go. Whoever may set one could keep a dead client's locks for ever, by setting it again and again.
- * So after one lost race the work places {@code AclHolds} first. Servers of 0.2 ignore those, and
- * beside them it can only stop depending on the ACLs.
+ * So after one lost race the work places {@code AclHolds}. Servers of 0.2 ignore those, and beside
+ * them it can only stop depending on the ACLs.
  *
  * <p>Each unit of work has one, which compares the ACLs that its attempts have read.
  */
@@ -24,6 +24,7 @@ public final class AclRaces {
 
   private final Map<String, Integer> aversions = new HashMap<>();
   private long lostAtVersion;
+  private boolean isUrgent;
 
   public AclRaces() {
     this(new HashSet<>(0));
@@ -46,8 +47,13 @@ public final class AclRaces {
     }
   }
 
-  boolean hasLost() {
-    return !lostTo.isEmpty();
+  /** Has this unit of work place holds though it has not lost yet. */
+  public void takeNoRisk() {
+    isUrgent = true;
+  }
+
+  boolean needsHolds() {
+    return isUrgent || !lostTo.isEmpty();
   }
 
   /** Without holds. */

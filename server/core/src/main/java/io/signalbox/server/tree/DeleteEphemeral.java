@@ -1,8 +1,10 @@
 package io.signalbox.server.tree;
 
 import io.signalbox.protocol.Request;
+import io.signalbox.server.schema.ChildHolds;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Nodes.Aspect;
+import io.signalbox.server.schema.Paths;
 
 /**
  * Deletes a node for a session that has ended, whatever the ACLs, unless the name has since passed
@@ -11,6 +13,7 @@ import io.signalbox.server.schema.Nodes.Aspect;
 public record DeleteEphemeral(String path) {
   public void prefetch(TreeTransaction txn) {
     new Delete(new Request.Delete(path, Request.ANY_VERSION)).prefetch(txn);
+    txn.view().want(ChildHolds.isHeld(Paths.parent(path)));
   }
 
   /** Whether a store that is far past full would refuse this delete alone. It may miss. */

@@ -36,7 +36,11 @@ final class Entry {
 
   /** Whether a transaction like this one would not conflict with it. */
   boolean onlyNumbers() {
-    return isReserved && !used.contains(Aspect.CHILDREN) && !used.contains(Aspect.EVERYTHING);
+    return isReserved && !dependsOnChildren();
+  }
+
+  boolean dependsOnChildren() {
+    return used.contains(Aspect.CHILDREN) || used.contains(Aspect.EVERYTHING);
   }
 
   /** Whether the node still has the ACL that it has in the store. */

@@ -1,6 +1,7 @@
 package io.signalbox.server.tree;
 
 import io.signalbox.protocol.EventType;
+import io.signalbox.server.schema.ChildHolds;
 import io.signalbox.server.schema.Lifespan;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Nodes.Aspect;
@@ -13,6 +14,7 @@ public record Reap(String path) {
   public void prefetch(TreeTransaction txn) {
     txn.want(path, EventType.DELETED);
     txn.want(Paths.parent(path), EventType.CHILDREN_CHANGED);
+    txn.view().want(ChildHolds.isHeld(Paths.parent(path)));
   }
 
   /**

@@ -29,7 +29,7 @@ record SetAcl(Request.SetAcl request) implements Operation {
     if (acl.isEmpty()) {
       return Reply.refusal(ErrorCode.INVALID_ACL);
     }
-    Node node = txn.node(request.path(), Aspect.EVERYTHING);
+    Node node = txn.node(request.path(), Aspect.IDENTITY);
     if (!node.exists()) {
       return Reply.refusal(ErrorCode.NO_NODE);
     }
@@ -52,6 +52,8 @@ record SetAcl(Request.SetAcl request) implements Operation {
     if (txn.lacksRoomFor(request.path(), changed)) {
       return Reply.refusal(ErrorCode.QUOTA_EXCEEDED);
     }
+    // Only for the Stat, so a refusal does not wait for a busy node.
+    txn.node(request.path(), Aspect.EVERYTHING);
     txn.tables().aclHolds().dependOn(request.path(), txn.builder());
     txn.put(request.path(), changed);
     return Reply.withStat(new SetACLResponse(changed.stat()));

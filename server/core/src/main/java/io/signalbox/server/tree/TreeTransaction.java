@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,6 +118,21 @@ public final class TreeTransaction extends Tree {
   /** The node at a valid path as the read view has it. The transaction does not depend on it. */
   public Node stored(String path) {
     return entry(path).stored;
+  }
+
+  /** The nodes at which a child's create or delete would abort it. */
+  public Stream<String> dependsOnChildrenOf() {
+    return entries.keySet().stream().filter(path -> touched(path).dependsOnChildren());
+  }
+
+  /** The nodes whose children it changes. */
+  public Stream<String> parents() {
+    return entries.keySet().stream().filter(path -> !touched(path).touchedChildren.isEmpty());
+  }
+
+  /** For a path that has been looked at. */
+  public boolean keepsAcl(String path) {
+    return touched(path).keepsAcl();
   }
 
   /** Marks the node, if it is still there. */
@@ -268,7 +284,7 @@ public final class TreeTransaction extends Tree {
       for (String path : paths) {
         aclRaces.note(path, touched(path).stored.identity().aversion(), view.version());
       }
-      aclsToHold = mayHoldAcls && aclRaces.hasLost() ? paths : List.of();
+      aclsToHold = mayHoldAcls && aclRaces.needsHolds() ? paths : List.of();
       if ((shareAll || logsForAllWatches) && (mayHoldAcls || aclRaces.mayRiskAnother())) {
         paths.forEach(path -> dependOnAcl(path, builder));
       }

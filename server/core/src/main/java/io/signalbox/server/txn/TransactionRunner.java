@@ -67,6 +67,7 @@ public final class TransactionRunner {
   private final CommitTime commitTime;
   private final Scheduler scheduler;
   private final ReadBudget budget;
+  private final ChildHolder childHolder;
 
   TransactionRunner(
       Loop loop,
@@ -82,6 +83,7 @@ public final class TransactionRunner {
     this.tuning = tuning;
     this.commitTime = store.commitTime();
     this.scheduler = new Scheduler(loop, commitTime);
+    this.childHolder = new ChildHolder(context, commitTime);
     this.budget = new ReadBudget(tuning.readBudgetBytes());
     this.attempts = meters.counter("signalbox.commit.attempts");
     this.conflicted = meters.counter("signalbox.commit.conflicts");
@@ -117,6 +119,10 @@ public final class TransactionRunner {
 
   public CommitTime commitTime() {
     return commitTime;
+  }
+
+  public ChildHolder childHolder() {
+    return childHolder;
   }
 
   public ReadBudget budget() {
@@ -183,6 +189,7 @@ public final class TransactionRunner {
         earlier,
         outcome -> {
           if (outcome instanceof Outcome.Committed) {
+            childHolder.onCommitted(group.txn());
             committedBytes.record(group.builder().sizeBytes());
             grouped.increment(group.works().size() - 1);
           } else if (outcome == Outcome.Aborted.CONFLICT) {
@@ -216,7 +223,7 @@ public final class TransactionRunner {
     /** Null unless its one piece of work is within the budget. */
     private ReadBudget.@Nullable Reservation reservation;
 
-    private final AclHolder aclHolder = new AclHolder(context);
+    private final Holds holds = new Holds(context, childHolder);
     private boolean active;
 
     /** How much of the concurrency limit it holds. */
@@ -295,17 +302,14 @@ public final class TransactionRunner {
         finish(group::reportUnchanged);
       } else if (group.transaction() == null) {
         split(group);
-      } else if (!aclHolder.holds(group.txn().aclsToHold())) {
-        // Work that needs other paths at each run is being disturbed, and must count that.
-        if (aclHolder.holdsNothing()) {
-          group.works().forEach(UnitOfWork::putOff);
+      } else if (!holds.givesWay(group, this::retry)) {
+        holds.place(group);
+        if (key == null && group.works().size() == 1) {
+          group.works().getFirst().whenDue(() -> send(group, null));
+        } else {
+          send(group, null);
+          lookAhead(group);
         }
-        aclHolder.hold(group.txn().aclsToHold(), this::retry);
-      } else if (key == null && group.works().size() == 1) {
-        group.works().getFirst().whenDue(() -> send(group, null));
-      } else {
-        send(group, null);
-        lookAhead(group);
       }
     }
 
@@ -411,8 +415,8 @@ public final class TransactionRunner {
     private void onConflict() {
       int size = requireNonNull(current).works().size();
       current.works().forEach(UnitOfWork::conflicted);
+      boolean isHeld = holds.onConflict(current);
       shunsConflicts = true;
-      aclHolder.onConflict();
       ungroup();
       // Unrelated units of work are split up, so that only the one at fault is delayed again.
       while (key == null && waiting.size() > 1) {
@@ -420,9 +424,13 @@ public final class TransactionRunner {
         new CommitQueue(null, gate).retryAlone(waiting.removeLast(), startedNanos);
       }
       if (++conflicts > MAX_CONFLICTS_IN_FULL) {
-        maxWorks = Math.max(1, size / 2);
+        maxWorks = isHeld ? Integer.MAX_VALUE : Math.max(1, size / 2);
       }
-      retry();
+      if (isHeld) {
+        current = nextGroup(committed, true);
+      } else {
+        retry();
+      }
     }
 
     private void retryAlone(UnitOfWork work, long sinceNanos) {
@@ -473,7 +481,7 @@ public final class TransactionRunner {
 
     /** With more to do, it goes to the back of the line. */
     private void makeRoom() {
-      aclHolder.release();
+      holds.release();
       gate.leave(share, loop.nowNanos() - startedNanos);
       if (waiting.isEmpty()) {
         byKey.remove(key);
