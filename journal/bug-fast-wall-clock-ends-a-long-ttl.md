@@ -1,6 +1,6 @@
 # One server's fast wall clock ended a long TTL
 
-2027-01-05 · current
+2027-01-06 · current
 
 With one server's clock a day ahead, a node with a TTL of four minutes went after two.
 
@@ -9,7 +9,6 @@ With one server's clock a day ahead, a node with a TTL of four minutes went afte
 **Fix.** Each tick carries its server's wall clock, and the reaper goes by the time that most live servers have reached (`AgreedWallClock`).
 
 That still trusted a server that ran alone, and the `mtime` of a slow one. So the `StoreClock` now remembers versions for good, each to within a fiftieth of its age, and a node whose date has passed goes only if its age agrees.
-If the slowest live wall clock gives an age within that roughness, it decides, so that good clocks end a TTL on time. Otherwise the store's clock does, which is never early.
 To take the `mtime` from the agreed clock would have mended only a slow minority.
 
 **Cost.** Eight bytes in a tick, from the format of 0.3 on. Up to 100 more published ages each time that the cluster's age grows by a factor of e. An outage no longer counts against a long TTL, since a lone server that
@@ -17,7 +16,12 @@ comes back a day later looks just like one that comes back at once with a fast c
 
 **Tests.** `ReapingTest.oneServersFastClockDoesNotEndItEarly`, `norDoesTheSlowClockOfTheServerThatTookIt` and `norAJumpOfTheOnlyServersClockThoughAnotherThenTakesItsPlace`.
 
-**Still open.** An error within the roughness is not noticed unless a live server's clock still shows it (`ReapingTest.norAJumpOfAFewSeconds`, expected to fail). To go by the store's clock alone would make every long TTL
-up to 2% late, with the best of clocks. A node that was last set before a load, or before the ages were kept, has only its `mtime`.
+**Errors within that roughness** still ended a TTL early, by up to 7 s or 2%, since the wall clocks decided there. Reading the fix found that. To go by the rough age alone would make every long TTL 2% late, with the best of clocks.
+So there is now a *store time*, which one server advances every 15 s by what its store clock has run (`LongClock`). Two minutes after a set, while its age is still sharp, the reaper dates it in that time and keeps the date with the node.
+Each step is a lower bound, so no wall clock can make a TTL early. The tests are `ReapingTest.norAJumpOfAFewSeconds` and `setsThroughASlowServerThatHasGoneCountFromWhenTheyCame`.
 
-**Attempts to break it.** In virtual time, TTLs of 3 to 40 minutes ended at most 1.3 s late through some twenty kills of one server of two, or of the only one. With both replaced each time, and their clocks an hour further ahead, none was early, and the longest was 28 s late.
+It costs one write of some 20 kB every 15 s. Each set of such a node writes a candidate, which is scanned for two minutes, and then 16 bytes. Every change of the server on duty makes a TTL a fraction of a second later, and every outage by its length.
+A set that could not be dated in time goes by the rough age: before the upgrade is confirmed, or if children of its node were deleted every few seconds for minutes after it.
+A node that was last set before a load, or before the ages were kept, has only its `mtime`. Nothing else says how old it is.
+
+**Attempts to break it.** Before the store time, in virtual time, TTLs of 3 to 40 minutes ended at most 1.3 s late through some twenty kills of one server of two, or of the only one. With both replaced each time, and their clocks an hour further ahead, none was early, and the longest was 28 s late.

@@ -70,7 +70,9 @@ class ParentWriteTest {
   }
 
   @Test
-  @ExpectedToFail(value = "An expiry that has no time to spare does not give way", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "An expiry that has no time to spare does not give way",
+      withExceptions = AssertionError.class)
   void amongExpiriesWhileACommitTakesASecond() {
     rig.store.setSyncTime(ofMillis(500));
     List<Client> owners = IntStream.range(0, 200).mapToObj(i -> rig.connect(i % 2)).toList();

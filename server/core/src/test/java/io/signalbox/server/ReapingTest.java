@@ -24,7 +24,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Containers and TTL nodes, with three servers that all reap. */
 class ReapingTest {
@@ -198,9 +197,8 @@ class ReapingTest {
     assertThat(late.call(exists("/t", false)).error()).isEqualTo(ErrorCode.NO_NODE);
   }
 
-  /** So old an age is known only to within several seconds. */
+  /** So old a versionstamp's age is known only to within several seconds. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void norAJumpOfAFewSeconds() {
     Rig alone = new Rig(1, 0);
     var ahead = new AtomicReference<>(Duration.ZERO);
@@ -216,6 +214,34 @@ class ReapingTest {
     alone.runFor(ofMinutes(10).minusSeconds(21));
 
     assertThat(owner.call(list("/", false)).children()).hasSize(21);
+  }
+
+  /** The versionstamps' ages alone would make some of them half a minute late. */
+  @Test
+  void setsThroughASlowServerThatHasGoneCountFromWhenTheyCame() {
+    Rig pair = new Rig(1, 1);
+    Client owner = pair.connect(pair.startServer(ServerSettings.DEFAULTS, ofSeconds(-8)));
+    owner.must(Client.times(10, i -> withTtl("/t" + i, ofMinutes(25))));
+    owner.must(create("/t0/child", PERSISTENT));
+    pair.runFor(ofMinutes(3));
+    Duration first = pair.now();
+    for (int i = 0; i < 10; i++) {
+      owner.must(set("/t" + i, "alive"));
+      pair.runFor(ofSeconds(4));
+    }
+    pair.server(1).kill();
+    pair.runFor(ofMinutes(15));
+    pair.server(0).kill();
+    Client late = pair.connect(pair.startServer());
+    late.must(delete("/t0/child"));
+
+    for (int i = 0; i < 10; i++) {
+      pair.runFor(first.plusMinutes(25).plusSeconds(4L * i).minusMillis(100).minus(pair.now()));
+      late.must(exists("/t" + i, false));
+      pair.runFor(ofSeconds(3));
+      assertThat(late.call(exists("/t" + i, false)).error()).isEqualTo(ErrorCode.NO_NODE);
+    }
+    assertThat(pair.keys(key -> key.startsWith("n/t") || key.startsWith("r"))).isEmpty();
   }
 
   @Test

@@ -13,7 +13,6 @@ import java.util.stream.LongStream;
 public final class AgreedWallClock implements InstantSource {
   private final InstantSource own;
   private Instant agreed = Instant.EPOCH;
-  private long slowestMillis;
 
   public AgreedWallClock(InstantSource own) {
     this.own = own;
@@ -29,12 +28,6 @@ public final class AgreedWallClock implements InstantSource {
     LongStream theirs = others.stream().flatMapToLong(tick -> tick.wallMillis().stream());
     long[] all = LongStream.concat(LongStream.of(own.millis()), theirs).sorted().toArray();
     agreed = Instant.ofEpochMilli(all[(all.length - 1) / 2]);
-    slowestMillis = all[0];
-  }
-
-  /** The time that all of them had reached. */
-  public long slowestMillis() {
-    return slowestMillis;
   }
 
   @Override

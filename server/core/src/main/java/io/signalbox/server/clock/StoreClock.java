@@ -148,9 +148,9 @@ public final class StoreClock {
     return observations.beginBefore(versionstamp);
   }
 
-  /** By how much such an age may be too low, if there was no outage. */
-  public long roughnessNanos(long ageNanos) {
-    return spacingAtAge(ageNanos) + MAX_STEP.toNanos();
+  /** For how long it had run when it last moved. */
+  long nanosRun() {
+    return clockNanos + coastedNanos;
   }
 
   /** The newest version that was at least this old at the last tick, or zero. */

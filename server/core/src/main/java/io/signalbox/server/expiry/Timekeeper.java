@@ -2,6 +2,7 @@ package io.signalbox.server.expiry;
 
 import io.signalbox.runtime.Release;
 import io.signalbox.server.clock.AgreedWallClock;
+import io.signalbox.server.clock.LongClock;
 import io.signalbox.server.clock.StoreClock;
 import io.signalbox.server.clock.Ticker;
 import io.signalbox.server.maintenance.NodeReaper;
@@ -62,6 +63,7 @@ public final class Timekeeper {
   private final Consumer<ClusterView> clusterViews;
   private final StoreClock clock;
   private final AgreedWallClock wallClock;
+  private final LongClock longClock;
   private final Ticker ticker;
   private final SessionExpirer expirer;
   private final TransferMonitor transfers;
@@ -95,11 +97,13 @@ public final class Timekeeper {
     this.clusterViews = clusterViews;
     this.clock = new StoreClock(context.settings().tuning().markLifetime());
     this.wallClock = new AgreedWallClock(ownWallClock);
+    this.longClock = new LongClock(context, clock);
     this.ticker = new Ticker(context, random, this::writeMembership, this::onConfirmed);
     this.transfers = new TransferMonitor(context, clock);
     this.quotas = new QuotaMonitor(context);
     this.expirer =
-        new SessionExpirer(context, clock, new NodeReaper(context, clock, wallClock), random);
+        new SessionExpirer(
+            context, clock, new NodeReaper(context, clock, longClock, wallClock), random);
     this.tickedNanos = context.loop().nowNanos();
   }
 
@@ -188,6 +192,7 @@ public final class Timekeeper {
     }
     expirer.expireDue();
     announce(membership, others, tick.sentNanos());
+    longClock.onTick(tickedVersion, hasLowestId());
     quotas.onTick(hasLowestId() && !resigned && !transfers.isLocked());
   }
 

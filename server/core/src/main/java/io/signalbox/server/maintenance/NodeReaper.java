@@ -3,6 +3,7 @@ package io.signalbox.server.maintenance;
 import io.micrometer.core.instrument.Counter;
 import io.signalbox.server.audit.AuditEvent;
 import io.signalbox.server.clock.AgreedWallClock;
+import io.signalbox.server.clock.LongClock;
 import io.signalbox.server.clock.StoreClock;
 import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.Lifespan;
@@ -26,13 +27,10 @@ import org.jspecify.annotations.Nullable;
  * no harm.
  *
  * <p>A time to live is measured by the {@link StoreClock}, like a session's timeout. That is rough
- * beyond {@link #MAX_AGE}, so the wall clocks say when a longer one ends, as long as they agree
- * with it.
+ * for a long one, which the {@link LongClock} measures. The wall clocks say when to look at it, and
+ * can make it late but not early.
  */
 public final class NodeReaper {
-  /** The longest time that is measured with no wall clock. */
-  private static final Duration MAX_AGE = Duration.ofMinutes(2);
-
   /** Bounds how long a candidate outlives a node that somebody has deleted. */
   private static final Duration MAX_POSTPONEMENT = Duration.ofHours(1);
 
@@ -42,17 +40,20 @@ public final class NodeReaper {
   private final StoreContext context;
   private final ReapCandidates candidates;
   private final StoreClock clock;
+  private final LongClock longClock;
   private final AgreedWallClock wallClock;
   private final Counter reaped;
   private final boolean[] reaping = new boolean[ExpiryIndex.SLICES];
 
-  public NodeReaper(StoreContext context, StoreClock clock, AgreedWallClock wallClock) {
+  public NodeReaper(
+      StoreContext context, StoreClock clock, LongClock longClock, AgreedWallClock wallClock) {
     this.context = context;
     this.candidates = context.tables().candidates();
     this.clock = clock;
+    this.longClock = longClock;
     this.wallClock = wallClock;
     this.reaped = context.meters().counter("signalbox.nodes.reaped");
-    clock.extendHorizon(MAX_AGE.toNanos());
+    clock.extendHorizon(Lifespan.MAX_SHORT_TTL.toNanos());
     clock.extendHorizon(context.settings().containerGrace().toNanos());
   }
 
@@ -68,53 +69,45 @@ public final class NodeReaper {
     Duration wait =
         delay.equals(Lifespan.CONTAINER)
             ? context.settings().containerGrace()
-            : Duration.ofMillis(Math.min(delay.ttlMillis(), MAX_AGE.toMillis()));
+            : Duration.ofMillis(Math.min(delay.ttlMillis(), Lifespan.MAX_SHORT_TTL.toMillis()));
     return clock.nanosSince(versionstamp) >= wait.toNanos();
   }
 
   /**
-   * When to come back to a candidate, unless its time has come. The zxids of an import or a restore
-   * are another service's, and say nothing of age here. So a node that has not been set since then
-   * counts from its candidate, and at the earliest from the end of the load, before which nobody
-   * could set it.
+   * When to come back to a TTL node's candidate, unless its time has come. The zxids of an import
+   * or a restore are another service's, and say nothing of age here. So a node that has not been
+   * set since then counts from its candidate, and at the earliest from the end of the load, before
+   * which nobody could set it.
    */
-  private Optional<Candidate> postponement(
-      Candidate candidate, Node node, long loadedZxid, long opened) {
+  private Optional<Candidate> postponement(Candidate candidate, Node node, TreeTransaction txn) {
     String path = candidate.path();
     Lifespan lifespan = node.identity().lifespan();
-    if (!lifespan.hasTtl()) {
-      return Optional.empty();
-    }
     long mzxid = node.content().mzxid();
-    long since = mzxid > loadedZxid ? mzxid : Math.max(opened, candidate.versionstamp());
-    long nowMillis = wallClock.millis();
-    long endMillis = node.content().mtime() + lifespan.ttlMillis();
-    if (nowMillis >= endMillis && mzxid > loadedZxid && clock.ranBefore(mzxid)) {
-      endMillis = nowMillis + unprovenMillis(node);
+    boolean wasLoaded = mzxid <= txn.view().get(txn.tables().importLock().state()).loadedZxid();
+    long opened = txn.view().get(txn.tables().importLock().opened());
+    long since = wasLoaded ? Math.max(opened, candidate.versionstamp()) : mzxid;
+    boolean hasAged = hasAged(since, lifespan);
+    // An undated one stays so until the set can be dated.
+    if (lifespan.hasLongTtl() && (hasAged || candidate.dateMillis() != ReapCandidates.UNDATED)) {
+      long ttlMillis = lifespan.ttlMillis();
+      long nowMillis = wallClock.millis();
+      long endMillis = node.content().mtime() + ttlMillis;
+      if (!wasLoaded && clock.ranBefore(mzxid)) {
+        long ageMillis =
+            longClock.millisSinceSet(path, mzxid, ttlMillis, txn.view(), txn.builder());
+        endMillis = Math.max(endMillis, nowMillis + ttlMillis - ageMillis);
+      }
+      if (nowMillis < endMillis) {
+        // The path's own moment of the hour: all its candidates meet there, and no others.
+        long periodMillis = MAX_POSTPONEMENT.toMillis();
+        long nextMillis =
+            nowMillis + periodMillis - Math.floorMod(nowMillis - path.hashCode(), periodMillis);
+        return Optional.of(new Candidate(path, Math.min(endMillis, nextMillis), since, lifespan));
+      }
     }
-    if (lifespan.ttlMillis() > MAX_AGE.toMillis() && nowMillis < endMillis) {
-      // The path's own moment of the hour: all its candidates meet there, and no others.
-      long periodMillis = MAX_POSTPONEMENT.toMillis();
-      long nextMillis =
-          nowMillis + periodMillis - Math.floorMod(nowMillis - path.hashCode(), periodMillis);
-      return Optional.of(new Candidate(path, Math.min(endMillis, nextMillis), since, lifespan));
-    }
-    return hasAged(since, lifespan)
+    return hasAged
         ? Optional.empty()
         : Optional.of(new Candidate(path, ReapCandidates.UNDATED, since, lifespan));
-  }
-
-  /**
-   * How much of a time to live may be left though its date has passed. Any server may have taken
-   * the mtime, and a clock may have jumped since, which looks the same as an outage.
-   */
-  private long unprovenMillis(Node node) {
-    long ageNanos = clock.nanosSince(node.content().mzxid());
-    long leastMillis = Duration.ofNanos(ageNanos).toMillis();
-    long mostMillis = Duration.ofNanos(ageNanos + clock.roughnessNanos(ageNanos)).toMillis();
-    long byWallMillis = wallClock.slowestMillis() - node.content().mtime();
-    long ageMillis = byWallMillis > mostMillis ? leastMillis : Math.max(leastMillis, byWallMillis);
-    return node.identity().lifespan().ttlMillis() - ageMillis;
   }
 
   /** One walk through a slice, a page of candidates at a time. */
@@ -209,18 +202,18 @@ public final class NodeReaper {
       }
       candidates.dependOn(candidate, txn.builder());
       candidates.remove(candidate, txn.builder());
-      reap.candidate(txn).ifPresent(node -> reapOrPostpone(node, txn));
-    }
-
-    private void reapOrPostpone(Node node, TreeTransaction txn) {
-      long loadedZxid = txn.view().get(txn.tables().importLock().state()).loadedZxid();
-      long opened = txn.view().get(txn.tables().importLock().opened());
-      Optional<Candidate> later = postponement(candidate, node, loadedZxid, opened);
-      reaps = later.isEmpty();
+      Optional<Node> childless = reap.candidate(txn);
+      // A long time to live must be dated even while the node has children.
+      Optional<Candidate> later =
+          childless
+              .or(() -> reap.longLived(txn))
+              .filter(node -> node.identity().lifespan().hasTtl())
+              .flatMap(node -> postponement(candidate, node, txn));
+      reaps = childless.isPresent() && later.isEmpty();
       if (reaps) {
         txn.raceAcls(aclRaces);
         reap.apply(txn);
-      } else {
+      } else if (later.isPresent()) {
         candidates.dependOn(later.get(), txn.builder());
         candidates.add(later.get(), txn.builder());
       }

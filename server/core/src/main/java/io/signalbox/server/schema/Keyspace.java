@@ -23,6 +23,7 @@ import java.util.HexFormat;
  *                 h               more children ever created: see SequenceReservation
  *                 i               (never there: only a delete clears it)
  *                 j               (its children are held)                  ChildHolds
+ *                 k               mzxid, the store time of that set        StoreTime
  *                 x number        a chunk of data too big for b            Nodes
  * c     path      a name          (a child)
  * #     stripe    a               a share of the count of nodes            NodeCounts
@@ -72,6 +73,7 @@ import java.util.HexFormat;
  *                 c slice         vs of the last claim on it
  *                 p server        its last tick: vs, load, wall clock, address
  *       slice     a               published ages of its long sessions
+ *       time      a, b            vs, store time; that of some versions    StoreTime
  * g               a               the loader at work, the zxid loaded      ImportLock
  *                 b               vs of the end of the last load
  * G     stream    a               how many batches it has loaded
@@ -95,6 +97,7 @@ final class Keyspace {
   static final char CHILDREN_RESERVED = 'h';
   static final char EXISTENCE = 'i';
   static final char CHILDREN_HELD = 'j';
+  static final char LAST_SET = 'k';
   static final char CHUNK = 'x';
 
   static final char EPHEMERAL = 'e';
@@ -118,6 +121,9 @@ final class Keyspace {
   static final char QUOTAS_CHANGED = 'q';
   static final char MARKED = 'u';
   static final char FORMAT = 'v';
+
+  static final char READING = 'a';
+  static final char VERSIONS_SEEN = 'b';
 
   static final char NODES_USED = 'a';
   static final char BYTES_USED = 'b';
@@ -253,6 +259,10 @@ final class Keyspace {
 
   static Key agesOfSlice(int slice) {
     return key('y', Integer.toString(slice), AGES);
+  }
+
+  static Key storeTime(char item) {
+    return key('y', "time", item);
   }
 
   static Key opened() {

@@ -1,5 +1,6 @@
 package io.signalbox.server.schema;
 
+import java.time.Duration;
 import java.util.Optional;
 
 /**
@@ -11,6 +12,9 @@ import java.util.Optional;
 public record Lifespan(long code) {
   public static final Lifespan UNLIMITED = new Lifespan(0);
   public static final Lifespan CONTAINER = new Lifespan(-1);
+
+  /** The longest time to live that the age of a versionstamp measures by itself. */
+  public static final Duration MAX_SHORT_TTL = Duration.ofMinutes(2);
 
   /** ZooKeeper's bound, which is some 34 years. */
   private static final long MAX_TTL_MILLIS = (1L << 40) - 1;
@@ -32,6 +36,10 @@ public record Lifespan(long code) {
 
   public boolean hasTtl() {
     return code > 0;
+  }
+
+  public boolean hasLongTtl() {
+    return code > MAX_SHORT_TTL.toMillis();
   }
 
   /** For a lifespan that {@linkplain #hasTtl has one}. */

@@ -48,6 +48,9 @@ public final class ReapCandidates {
     } else if (lifespan.isLimited() && after.children().deleted() > before.children().deleted()) {
       // Even if it seems to have other children: they may be going at this very moment.
       add(Candidate.drafted(path, Lifespan.CONTAINER), into);
+    } else if (lifespan.hasLongTtl() && !after.sharesContentWith(before)) {
+      // So that the set is dated in store time while its age is sharp.
+      add(Candidate.drafted(path, lifespan), into);
     }
   }
 

@@ -28,6 +28,12 @@ public record Reap(String path) {
         .filter(node -> node.identity().lifespan().hasTtl() || node.children().created() > 0);
   }
 
+  /** The node, if it has a long time to live. */
+  public Optional<Node> longLived(TreeTransaction txn) {
+    return Optional.of(txn.node(path, Aspect.EXISTENCE))
+        .filter(node -> node.exists() && node.identity().lifespan().hasLongTtl());
+  }
+
   /** Deletes a {@linkplain #candidate candidate}. */
   public void apply(TreeTransaction txn) {
     txn.nextSlot();

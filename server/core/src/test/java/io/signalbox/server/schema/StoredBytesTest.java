@@ -333,6 +333,11 @@ class StoredBytesTest {
     show(
         "Ages of a slice's long sessions",
         into -> expiry.publish(7, List.of(new ExpiryIndex.Age(OLD_ZXID, 2_000_000_000, 0)), into));
+    show("The store time", into -> tables.storeTime().write(9000, Map.of(OLD_ZXID, 7000L), into));
+    show(
+        "The store time of a set",
+        into -> tables.storeTime().write("/a", new StoreTime.LastSet(OLD_ZXID, 7000), into));
+    show("A hold on a node's children", into -> ChildHolds.place("/a", into));
     show("A claim", into -> expiry.claim(7, into));
     show("What a heartbeat reads of its server", into -> expiry.dependOnMembership(SESSION, into));
   }

@@ -1,0 +1,121 @@
+package io.signalbox.server.clock;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.signalbox.contract.Outcome;
+import io.signalbox.runtime.Release;
+import io.signalbox.server.schema.ExpiryIndex.Age;
+import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.StoreTime;
+import io.signalbox.server.schema.StoreTime.LastSet;
+import io.signalbox.server.schema.StoreTime.Reading;
+import io.signalbox.server.schema.TransactionBuilder;
+import io.signalbox.server.txn.StoreContext;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Tells how long ago a node was set, at least, and sharply however long ago that is. While the
+ * {@link StoreClock} still knows the set's age well, it is dated in {@link StoreTime}.
+ *
+ * <p>One server advances that time by what its own clock has run. Whoever takes over counts from
+ * the last reading's commit, and so loses a moment.
+ */
+public final class LongClock {
+  /** A reading must itself stay well within the sharp span. */
+  private static final Duration INTERVAL = StoreClock.SHARP_SPAN.dividedBy(8);
+
+  /** A new server knows ages least well, and no set is dated so soon. */
+  private static final Duration FIRST_WAIT = StoreClock.SHARP_SPAN.dividedBy(2);
+
+  private final StoreContext context;
+  private final StoreTime table;
+  private final StoreClock clock;
+  private long dueNanos;
+
+  /** Of the last reading that this server wrote, and how far that was ahead of its own clock. */
+  private long ownVersionstamp;
+
+  private long leadMillis;
+
+  public LongClock(StoreContext context, StoreClock clock) {
+    this.context = context;
+    this.table = context.tables().storeTime();
+    this.clock = clock;
+    this.dueNanos = context.loop().nowNanos() + FIRST_WAIT.toNanos();
+  }
+
+  /** Advances the store time if that is due, and this server's duty. Two would do no harm. */
+  public void onTick(long version, boolean isOnDuty) {
+    long nowNanos = context.loop().nowNanos();
+    if (isOnDuty && nowNanos - dueNanos >= 0 && context.tail().format() >= Release.FORMAT_0_3) {
+      dueNanos = nowNanos + INTERVAL.toNanos();
+      context
+          .readRunner()
+          .read(
+              version,
+              () -> true,
+              view -> Map.entry(view.version(), view.get(table.reading())),
+              read -> advance(read.getValue(), read.getKey()));
+    }
+  }
+
+  private void advance(Optional<Reading> last, long version) {
+    long ownMillis = NANOSECONDS.toMillis(clock.nanosRun());
+    long nowMillis = last.map(this::nowMillis).orElse(0L);
+    Map<Long, Long> versions = new TreeMap<>();
+    for (Age age : clock.toPublish()) {
+      versions.put(age.version(), nowMillis - NANOSECONDS.toMillis(age.nanos()));
+    }
+    TransactionBuilder reading = new TransactionBuilder();
+    table.write(nowMillis, versions, reading);
+    context
+        .store()
+        .commit(
+            reading.toTransaction(version, 1),
+            outcome -> {
+              if (outcome instanceof Outcome.Committed committed) {
+                ownVersionstamp = committed.firstVersionstamp();
+                leadMillis = nowMillis - ownMillis;
+              }
+            });
+  }
+
+  private long nowMillis(Reading last) {
+    long millis = last.millis() + NANOSECONDS.toMillis(clock.nanosSince(last.versionstamp()));
+    return last.versionstamp() == ownVersionstamp
+        ? Math.max(millis, NANOSECONDS.toMillis(clock.nanosRun()) + leadMillis)
+        : millis;
+  }
+
+  /**
+   * How long ago the node was set, at least. It may miss.
+   *
+   * @param neededMillis below this age the set is dated, if it has not been, for the next time
+   */
+  public long millisSinceSet(
+      String path, long mzxid, long neededMillis, ReadView view, TransactionBuilder into) {
+    long roughMillis = NANOSECONDS.toMillis(clock.nanosSince(mzxid));
+    Optional<Reading> reading = view.get(table.reading());
+    long misses = view.misses();
+    Optional<LastSet> kept = view.get(table.lastSet(path)).filter(it -> it.mzxid() == mzxid);
+    if (reading.isEmpty() || view.misses() != misses) {
+      return roughMillis;
+    }
+    Optional<LastSet> set = kept.or(() -> date(mzxid, view));
+    long millis =
+        Math.max(roughMillis, set.map(it -> nowMillis(reading.get()) - it.millis()).orElse(0L));
+    if (kept.isEmpty() && millis < neededMillis) {
+      set.ifPresent(it -> table.write(path, it, into));
+    }
+    return millis;
+  }
+
+  private Optional<LastSet> date(long mzxid, ReadView view) {
+    return view.get(table.versions())
+        .map(versions -> versions.ceilingEntry(mzxid))
+        .map(first -> new LastSet(mzxid, first.getValue()));
+  }
+}
