@@ -1,6 +1,6 @@
 # A stranger could stop all creates in a protected subtree
 
-2027-01-05 · current
+2027-01-06 · current
 
 **How it showed.** `/` and `/locks` were closed. A stranger gave `/locks` a quota with `countHardLimit=0`, under an ACL of its own. Nobody could take a lock, and the owner could not delete the quota.
 
@@ -16,8 +16,17 @@ One transaction can look at some 2,000 nodes, 4 MB or 8 levels. A larger subtree
 
 **The tests.** `QuotaTest.onlyAnAdministratorOfASubtreeCanPutAHardLimitOnIt`, `aHardLimitOnAnOpenNodeDoesNotStopAProtectedSubtreeBelowIt` and the two after it.
 
-**Still open.** While `/` is open too, a stranger can hide the protected subtree behind thousands of nodes (`QuotaTest.aHardLimitDoesNotStopAProtectedSubtreeBehindThousandsOfOpenNodes`, expected to fail).
-To refuse every large subtree would take quotas from all who use no ACLs. To accept the limit and exempt protected nodes would let any tenant escape by closing a child: an operator who has not logged in sends the very requests of a stranger.
-An index of the nodes that are not open would close it, at the price of a new table that every such create writes.
+**Behind thousands of nodes.** While `/` was open too, a stranger could hide the protected subtree behind them. Reading the fix found that. To refuse every large subtree would take quotas from all who use no ACLs,
+and to exempt all protected nodes would let any tenant escape by closing a child.
+
+So whoever tightens a limit on a large subtree now leaves a *claim*, with their ids and the earlier limits (`QuotaClaim`). A write that the limit would refuse is held only to those earlier limits if its node, or a create's parent, is closed to that author.
+The background recount removes the claim once it has found no such node, and from then on closing a child does not help. That is the rule for a small subtree, applied a few seconds later.
+It costs one more round of reads for a refusal at a protected node. An operator who has no rights on a part of a large subtree no longer limits that part, nor any that is closed later, unless they are a super user.
+
+The look could outlast its version if reads were slow, and the limit then got `BADARGUMENTS`. `QuotaTest.aSubtreeThatOutlastsItsVersionIsStillCounted` showed that at a change of timing. It now stops half way, and leaves a claim (`aHardLimitIsSetThoughReadsAreTooSlow...`).
+
+The tests are `QuotaTest.aHardLimitDoesNotStopAProtectedSubtreeBehindThousandsOfOpenNodes` and the three after it.
+
+**Still open.** A backup has no claims, so after a restore the limit holds everywhere (`QuotaTest.aStrangersLimitStopsNoProtectedSubtreeAfterARestore`, expected to fail). That takes a new kind of item in backups, and has not been tried.
 
 **Attempts to break it.** The look through the subtree [escaped the budget for reads](bug-a-hard-limit-read-outside-the-budget.md).

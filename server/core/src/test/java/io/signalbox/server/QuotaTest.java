@@ -26,6 +26,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.zookeeper.data.ACL;
+import org.apache.zookeeper.data.Id;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -213,6 +215,16 @@ class QuotaTest {
   }
 
   @Test
+  void aHardLimitIsSetThoughReadsAreTooSlowToLookThroughThousandsOfNodes() {
+    plant(40, 200);
+    rig.store.setMaxDelay(Duration.ofMillis(170));
+
+    setQuota("countHardLimit=1");
+
+    assertThat(other.call(create("/q/last", PERSISTENT)).error()).isEqualTo(QUOTA_EXCEEDED);
+  }
+
+  @Test
   void aServerThatStartsLaterKnowsTheQuotaAndNonsenseSetsNoLimit() {
     setQuota("countHardLimit=1");
     Client late = rig.connect(rig.startServer());
@@ -343,7 +355,6 @@ class QuotaTest {
   }
 
   @Test
-  @ExpectedToFail("everybody administers an open root")
   void aHardLimitDoesNotStopAProtectedSubtreeBehindThousandsOfOpenNodes() {
     plant(6, 500);
     client.must(
@@ -352,6 +363,69 @@ class QuotaTest {
     other.call(create(LIMITS, "countHardLimit=0".getBytes(UTF_8), PERSISTENT));
 
     client.must(create("/q/5/locks/a", PERSISTENT));
+  }
+
+  @Test
+  void norWhenItsAuthorHasTakenTheRootOrChangesItAgain() {
+    plant(6, 500);
+    other.must(
+        Client.auth("digest", "eve:secret"), setAcl("/", new ACL(AclTest.ALL, new Id("auth", ""))));
+    closeToAllButAnn("/q/5/499");
+    other.must(create(LIMITS, "countHardLimit=0;byteHardLimit=0".getBytes(UTF_8), PERSISTENT));
+    other.must(
+        multi(
+            set(LIMITS, "byteHardLimit=0"),
+            set(LIMITS, "countHardLimit=1;byteHardLimit=1"),
+            set(LIMITS, "countHardLimit=2;byteHardLimit=2")));
+    other.must(set(LIMITS, "countHardLimit=3;byteHardLimit=3"));
+    rig.runFor(ROUND.multipliedBy(2));
+
+    client.must(create("/q/5/499/a", PERSISTENT), set("/q/5/499", "more than there was"));
+    assertThat(client.call(create("/q/5/a", PERSISTENT)).error()).isEqualTo(QUOTA_EXCEEDED);
+  }
+
+  @Test
+  void toCloseANodeLaterIsNoWayPastALimitOnThousandsNorIsItsBeingLowered() {
+    plant(6, 500);
+    other.must(create(LIMITS, "countHardLimit=3008".getBytes(UTF_8), PERSISTENT));
+    rig.runFor(ROUND);
+    closeToAllButAnn("/q/5/499");
+    Op oneMore = create("/q/5/499/n-", SEQUENTIAL);
+    assertThat(client.outcomes(oneMore, oneMore)).containsExactly(OK, QUOTA_EXCEEDED);
+
+    other.must(set(LIMITS, "countHardLimit=5"));
+
+    assertThat(client.call(oneMore).error()).isEqualTo(QUOTA_EXCEEDED);
+  }
+
+  @Test
+  void aLimitOnThousandsHoldsAtOnceInItsAuthorsOwnProtectedNodes() {
+    plant(6, 500);
+    closeToAllButAnn("/q/5/499");
+
+    setQuota("countHardLimit=0");
+
+    assertThat(client.call(create("/q/5/499/a", PERSISTENT)).error()).isEqualTo(QUOTA_EXCEEDED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A backup does not say who set a limit",
+      withExceptions = AssertionError.class)
+  void aStrangersLimitStopsNoProtectedSubtreeAfterARestore() {
+    plant(6, 500);
+    closeToAllButAnn("/q/5/499");
+    other.must(create(LIMITS, "countHardLimit=0".getBytes(UTF_8), PERSISTENT));
+    Rig restored = new Rig(1);
+
+    restored.await(new Copy(rig).finish().beginToLoad(restored).outcome::isDone);
+    restored.runFor(ROUND);
+
+    restored.connect(0).must(AclTest.AS_ANN, create("/q/5/499/a", PERSISTENT));
+  }
+
+  private void closeToAllButAnn(String path) {
+    client.must(AclTest.AS_ANN, setAcl(path, AclTest.ANN_ALL));
   }
 
   private void plant(int directories, int nodesInEach) {
