@@ -1,7 +1,11 @@
 package io.signalbox.importer;
 
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
+import org.apache.zookeeper.ZooDefs.OpCode;
 import org.apache.zookeeper.txn.TxnDigest;
+import org.apache.zookeeper.txn.TxnHeader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * with each write to a path outside ASCII, so beside such paths digests count only once they have
  * agreed. Without digests, a node's version or count of children may show that it has skipped a
  * change.
+ *
+ * <p>Digests leave sessions out. One whose beginning is missing shows if it creates an ephemeral
+ * and never ends. If it does end, it may only have been left out of a snapshot that was under way.
  */
 final class EpochEnds {
   private final ObservedTree tree;
@@ -26,9 +33,13 @@ final class EpochEnds {
 
   private boolean isContradicted;
   private boolean hasSameCharset;
+  private @Nullable String firstElection;
+  private final Set<Long> knownSessions;
+  private final Set<Long> unknownOwners = new HashSet<>();
 
-  /** For a tree that has just been loaded. */
-  EpochEnds(ObservedTree tree) {
+  /** For a tree that has just been loaded, and the sessions that came with it. */
+  EpochEnds(ObservedTree tree, Set<Long> sessions) {
+    this.knownSessions = new HashSet<>(sessions);
     this.tree = tree;
     difference = tree.snapshotDigest().map(this::differenceFrom).orElse(0L);
     tree.snapshotDigest().ifPresent(this::learnCharset);
@@ -37,10 +48,12 @@ final class EpochEnds {
   /** Call it before an epoch's first transaction is applied. */
   void onElection(String gap) {
     open = open == null ? gap : open;
+    firstElection = firstElection == null ? gap : firstElection;
   }
 
   /** Call it after each transaction. */
-  void onApplied(@Nullable TxnDigest digest) {
+  void onApplied(TxnHeader header, @Nullable TxnDigest digest) {
+    noteSession(header);
     boolean hasSkipped = tree.takeSkip();
     if (digest == null || !isComparable(digest)) {
       isContradicted |= open != null && hasSkipped;
@@ -56,7 +69,19 @@ final class EpochEnds {
 
   /** The first of the gaps in which writes must be missing, if any are. */
   Optional<String> gap() {
-    return Optional.ofNullable(isContradicted ? open : null);
+    return Optional.ofNullable(
+        !unknownOwners.isEmpty() ? firstElection : isContradicted ? open : null);
+  }
+
+  private void noteSession(TxnHeader header) {
+    long session = header.getClientId();
+    boolean ownsMore = tree.takeNewOwner(session);
+    if (header.getType() == OpCode.createSession || header.getType() == OpCode.closeSession) {
+      knownSessions.add(session);
+      unknownOwners.remove(session);
+    } else if (ownsMore && firstElection != null && !knownSessions.contains(session)) {
+      unknownOwners.add(session);
+    }
   }
 
   private boolean isComparable(TxnDigest digest) {

@@ -31,6 +31,7 @@ final class ObservedTree extends DataTree {
 
   private Optional<Long> snapshotDigest = Optional.empty();
   private boolean hasSkipped;
+  private final Set<Long> newOwners = new HashSet<>();
   private final Set<String> nonAsciiPaths = new HashSet<>();
 
   /** The digest that came with the snapshot, if nothing was written while that was taken. */
@@ -43,6 +44,13 @@ final class ObservedTree extends DataTree {
     boolean had = hasSkipped;
     hasSkipped = false;
     return had;
+  }
+
+  /** Whether the session has created an ephemeral, since this was last asked of any. */
+  boolean takeNewOwner(long session) {
+    boolean has = session != 0 && newOwners.contains(session);
+    newOwners.clear();
+    return has;
   }
 
   /** Whether its digest depends on the character set, in whose bytes each path is summed. */
@@ -97,6 +105,7 @@ final class ObservedTree extends DataTree {
       Stat created)
       throws NoNodeException, NodeExistsException {
     announceWithParent(path);
+    newOwners.add(owner);
     if (parentCversion != -1 && olderNode(parentOf(path), zxid) instanceof DataNode parent) {
       hasSkipped |= parentCversion - parent.stat.getCversion() > 1;
     }

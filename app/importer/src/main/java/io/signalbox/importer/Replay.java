@@ -61,7 +61,7 @@ final class Replay implements Closeable {
       tree.addConfigNode();
     }
     log = new TransactionLog(files, zxid, mayBeIncomplete);
-    EpochEnds epochEnds = new EpochEnds(tree);
+    EpochEnds epochEnds = new EpochEnds(tree, timeoutsMillis.keySet());
     long transactions = 0;
     for (Optional<TxnLogEntry> next; (next = log.next()).isPresent(); ) {
       long itsZxid = next.get().getHeader().getZxid();
@@ -75,7 +75,7 @@ final class Replay implements Closeable {
       }
       notInLog.remove(itsZxid);
       apply(next.get());
-      epochEnds.onApplied(next.get().getDigest());
+      epochEnds.onApplied(next.get().getHeader(), next.get().getDigest());
       progress.accept(new Progress("Replaying the log", ++transactions, 0));
     }
     epochEnds

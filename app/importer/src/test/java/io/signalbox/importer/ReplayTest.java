@@ -21,6 +21,7 @@ import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
+import org.apache.zookeeper.txn.CreateSessionTxn;
 import org.apache.zookeeper.txn.CreateTxn;
 import org.apache.zookeeper.txn.SetDataTxn;
 import org.apache.zookeeper.txn.TxnDigest;
@@ -220,6 +221,42 @@ class ReplayTest {
     Files.delete(folder.resolve("log.4"));
 
     checkIsRefused("gap between the zxids 0x3 and 0x100000001");
+  }
+
+  @Test
+  void aMissingLogThatOnlyOpenedASessionIsFoundByItsLock() throws Exception {
+    Leader leader = new Leader(true, 0);
+    leader.commit(3, ZooDefs.OpCode.createSession, new CreateSessionTxn(4000));
+    log.rollLog();
+    var lock = new CreateTxn("/lock", null, ZooDefs.Ids.OPEN_ACL_UNSAFE, true, 3);
+    leader.commit(0x1_0000_0001L, ZooDefs.OpCode.create, lock);
+    checkIsTaken();
+
+    Files.delete(folder.resolve("log.3"));
+
+    checkIsRefused("gap between the zxids 0x2 and 0x100000001");
+  }
+
+  /** No reader could refuse the one and take the other. */
+  @Test
+  void aMissingLogOnWhichNothingDependsLeavesTheFilesOfASoundHistory() throws Exception {
+    try (FileTxnLog sound = new FileTxnLog(elsewhere.toFile())) {
+      append(sound, 1, 10);
+      append(sound, 2, 10);
+      sound.rollLog();
+      append(sound, 0x1_0000_0001L, 10);
+    }
+    log.rollLog();
+    append(log, 3, 10);
+    log.rollLog();
+    append(log, 0x1_0000_0001L, 10);
+
+    Files.delete(folder.resolve("log.3"));
+
+    assertThat(folder.toFile().list()).containsExactlyInAnyOrder(elsewhere.toFile().list());
+    for (String name : folder.toFile().list()) {
+      assertThat(folder.resolve(name)).hasSameBinaryContentAs(elsewhere.resolve(name));
+    }
   }
 
   /** The files that are left are those of a history in which that write never came. */
