@@ -27,6 +27,6 @@ The look could outlast its version if reads were slow, and the limit then got `B
 
 The tests are `QuotaTest.aHardLimitDoesNotStopAProtectedSubtreeBehindThousandsOfOpenNodes` and the three after it.
 
-**Still open.** A backup has no claims, so after a restore the limit holds everywhere (`QuotaTest.aStrangersLimitStopsNoProtectedSubtreeAfterARestore`, expected to fail). That takes a new kind of item in backups, and has not been tried.
+A backup keeps a claim with its node, in a new kind of item (`aStrangersLimitStopsNoProtectedSubtreeAfterARestore`). A limit that comes from ZooKeeper, or from before the upgrade was confirmed, has none and holds everywhere.
 
 **Attempts to break it.** The look through the subtree [escaped the budget for reads](bug-a-hard-limit-read-outside-the-budget.md).

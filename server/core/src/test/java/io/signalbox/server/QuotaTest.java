@@ -30,7 +30,6 @@ import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Quotas are exact where writes do not race, cause no conflict, and mend their own counts. */
 class QuotaTest {
@@ -409,9 +408,6 @@ class QuotaTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A backup does not say who set a limit",
-      withExceptions = AssertionError.class)
   void aStrangersLimitStopsNoProtectedSubtreeAfterARestore() {
     plant(6, 500);
     closeToAllButAnn("/q/5/499");

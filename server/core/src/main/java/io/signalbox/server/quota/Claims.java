@@ -56,8 +56,7 @@ public final class Claims {
   /** After the node at a path has been written. */
   public void write(String nodePath, Node node, TransactionBuilder into) {
     if (node.exists() && drafted.get(node.content()) instanceof Optional<QuotaClaim> claim) {
-      String path = Quotas.limitedBy(nodePath).orElseThrow();
-      claim.ifPresentOrElse(it -> it.write(path, into), () -> QuotaClaim.remove(path, into));
+      QuotaClaim.replace(Quotas.limitedBy(nodePath).orElseThrow(), claim, into);
     }
   }
 

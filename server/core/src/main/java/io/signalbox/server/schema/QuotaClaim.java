@@ -36,21 +36,28 @@ public record QuotaClaim(Credentials author, String provenLimits) {
         rows -> rows.stream().findFirst().map(row -> decode(ByteBuffer.wrap(row.value()))));
   }
 
-  /** The ids are written as those of an ACL. */
   public void write(String path, TransactionBuilder into) {
+    into.add(new Mutation.Set(key(path), encode()));
+  }
+
+  /** The ids are written as those of an ACL. */
+  public byte[] encode() {
     byte[] limits = provenLimits.getBytes(UTF_8);
     List<ACL> entries = author.ids().stream().map(id -> new ACL(0, id)).toList();
     byte[] ids = Acls.keep(entries).orElseThrow();
     ByteBuffer value = ByteBuffer.allocate(Short.BYTES + limits.length + ids.length);
-    value.putShort((short) limits.length).put(limits).put(ids);
-    into.add(new Mutation.Set(key(path), value.array()));
+    return value.putShort((short) limits.length).put(limits).put(ids).array();
+  }
+
+  public static void replace(String path, Optional<QuotaClaim> claim, TransactionBuilder into) {
+    claim.ifPresentOrElse(it -> it.write(path, into), () -> remove(path, into));
   }
 
   public static void remove(String path, TransactionBuilder into) {
     into.add(new Mutation.Clear(key(path)));
   }
 
-  private static QuotaClaim decode(ByteBuffer value) {
+  public static QuotaClaim decode(ByteBuffer value) {
     byte[] limits = new byte[value.getShort()];
     byte[] ids = new byte[value.get(limits).remaining()];
     value.get(ids);
