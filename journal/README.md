@@ -313,3 +313,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A late handshake dropped a live client's watches](bug-a-late-handshake-dropped-live-watches.md)
 - [A heartbeat that waited for the one before it kept a dead client's lock](bug-a-heartbeat-waited-for-the-one-before.md)
 - [A read was hedged only once](bug-a-read-was-hedged-only-once.md)
+- [A persistent watch misses changes after a load](bug-a-load-brings-no-persistent-watches.md)

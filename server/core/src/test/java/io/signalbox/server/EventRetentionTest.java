@@ -11,12 +11,17 @@ import static io.signalbox.server.Client.get;
 import static io.signalbox.server.Client.set;
 import static io.signalbox.server.Client.setAcl;
 import static io.signalbox.server.Client.times;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Transaction;
+import io.signalbox.fakes.ModelStore;
 import io.signalbox.wireclient.Op;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -290,6 +295,32 @@ class EventRetentionTest extends MovingWatcher {
     listener.connect(2);
     listener.must(listener.setPersistentWatches(NONE, List.of("/a")), exists("/", false));
     assertThat(listener.events().size()).as("it may have had none of them").isEqualTo(600);
+  }
+
+  @Test
+  void packingConflictsWithNoneOfTheListenersOwnWrites() {
+    watcher.must(addWatch("/a", false));
+    Predicate<Transaction> packs =
+        transaction ->
+            transaction.mutations().stream()
+                    .anyMatch(
+                        it ->
+                            it instanceof Mutation.ClearRange
+                                && it.leastKey().toString().startsWith("l"))
+                && transaction.mutations().size() == 2;
+    ModelStore.Hold pack = rig.store.holdNext(packs);
+    writer.must(times(100, _ -> set("/a", "v")));
+    rig.await(pack::hasCaught);
+    int write = watcher.send(set("/b", "v"));
+    rig.runFor(ofMillis(100));
+
+    ModelStore.Hold retry = rig.store.holdNext(packs);
+    pack.release();
+    watcher.reply(write);
+    rig.runFor(ofSeconds(1));
+
+    assertThat(retry.hasCaught()).isFalse();
+    assertThat(logOf(watcher)).hasSizeLessThan(10);
   }
 
   /** The second connection packs around the first one's packs, and the client's zxid is in one. */

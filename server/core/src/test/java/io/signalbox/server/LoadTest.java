@@ -37,6 +37,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Loading one store's items into another, whose versionstamps are far lower. */
 class LoadTest {
@@ -98,6 +99,20 @@ class LoadTest {
     assertThat(created.path()).isEqualTo("/queue/0000000002");
     assertThat(created.zxid()).isGreaterThan(copy.zxid.join());
     assertThat(client.call(set("/a", "three", 2)).stat().getVersion()).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail("A load brings no subscriptions, so nothing is logged until a watch is listed")
+  void aPersistentWatchHearsOfAChangeThatCameBeforeItsClientWasBack() {
+    owner.must(Client.addWatch("/a", true));
+    assertThat(new Copy(old).finish().load(rig)).isCompleted();
+    rig.connect(0).must(create("/a/new", PERSISTENT));
+
+    Client client = resume(owner);
+    client.connect(1);
+    client.must(client.setPersistentWatches(List.of(), List.of("/a")), exists("/", false));
+
+    assertThat(client.events()).containsExactly("CREATED /a/new");
   }
 
   @ParameterizedTest

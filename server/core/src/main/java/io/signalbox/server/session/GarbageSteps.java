@@ -45,7 +45,12 @@ final class GarbageSteps {
     this.gc = gc;
     Fence fence = new Fence(lease.session(), lease.epoch());
     this.eventKeeper = new EventKeeper(context, fence, connection::isOpen);
-    this.logPacker = new LogPacker(context, fence, connection::isOpen);
+    this.logPacker = new LogPacker(context, fence, connection::isOpen, connection::flush);
+  }
+
+  /** Whether a step should begin even if calls are waiting. */
+  boolean isDue() {
+    return gc.isDue(false) || logPacker.isReady();
   }
 
   /**
@@ -57,6 +62,11 @@ final class GarbageSteps {
     if (!watches.hasUndeliveredThrough(steps.cursor()) && gc.takeReplay()) {
       Step step = steps.begin(List.of());
       eventKeeper.save(gc.replayedThrough(steps.cursor()), steps.cursor(), at -> end(step, at));
+      return true;
+    }
+    if (logPacker.isReady()) {
+      Step step = steps.begin(List.of());
+      logPacker.commit(steps.cursor(), at -> end(step, at));
       return true;
     }
     if (!isListOpen) {

@@ -188,7 +188,7 @@ final class Session implements FeedReader.Listener {
         && connection.isReady()
         && writeGate.isOpen()
         && !catchUp.isDue()
-        && !subscriptionGc.isDue(false)) {
+        && !garbageSteps.isDue()) {
       requests.overlap();
     }
   }

@@ -1,16 +1,19 @@
 package io.signalbox.server.watch;
 
+import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.ChangeFeeds.Fence;
 import io.signalbox.server.schema.LogPosition;
-import io.signalbox.server.schema.WatchTables;
 import io.signalbox.server.schema.WatchTables.Run;
 import io.signalbox.server.txn.StoreContext;
+import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 
 /**
  * Packs the part of a session's log that has been sent, and is kept only in case it has not
  * arrived. So minutes of a busy listener's events take less of the store than seconds of new ones.
- * A log reads the same packed or not, so the session does not wait for this.
+ * A log reads the same packed or not, so the session waits only for each commit, which would
+ * conflict with its own writes.
  */
 public final class LogPacker {
   private static final int MIN_ROWS = 16;
@@ -18,15 +21,21 @@ public final class LogPacker {
   private final StoreContext context;
   private final Fence connection;
   private final BooleanSupplier wanted;
+  private final Runnable wake;
   private final PageSize pageSize;
   private LogPosition packed = new LogPosition.EndOf(0);
   private long throughZxid;
   private boolean isPacking;
 
+  /** The entries of the next pack, once they have been read. */
+  private List<Change> ready = List.of();
+
   /** Few long entries fill a pack, and the rest of a page would be read again. */
   private int maxRows = Integer.MAX_VALUE;
 
-  public LogPacker(StoreContext context, Fence connection, BooleanSupplier wanted) {
+  /** The task is run when a pack is ready. */
+  public LogPacker(StoreContext context, Fence connection, BooleanSupplier wanted, Runnable wake) {
+    this.wake = wake;
     this.context = context;
     this.connection = connection;
     this.wanted = wanted;
@@ -61,7 +70,7 @@ public final class LogPacker {
             page -> {
               pageSize.adaptTo(page);
               if (!page.isOverweight() && page.result().isPresent()) {
-                pack(page.result().get(), page.version());
+                take(page.result().get());
               } else if (page.isOverweight() || through < throughZxid) {
                 readOn();
               } else {
@@ -70,23 +79,38 @@ public final class LogPacker {
             });
   }
 
-  private void pack(Run run, long version) {
+  private void take(Run run) {
     packed = run.last();
     maxRows = 2 * Math.max(MIN_ROWS, run.entries().size());
     if (run.entries().size() < 2) {
       readOn();
-      return;
+    } else {
+      ready = run.entries();
+      wake.run();
     }
-    WatchTables tables = context.tables().watchTables();
+  }
+
+  public boolean isReady() {
+    return !ready.isEmpty();
+  }
+
+  /** Commits the pack that is ready, and then reads on. */
+  public void commit(long version, LongConsumer done) {
+    List<Change> entries = ready;
+    ready = List.of();
     context
         .transactionRunner()
         .submit(
             new SessionUpdate(
                 connection,
                 version,
-                run.entries().stream().mapToInt(it -> it.path().length() + it.acl().length).sum(),
+                entries.stream().mapToInt(it -> it.path().length() + it.acl().length).sum(),
                 wanted,
-                (_, into) -> tables.pack(connection.session(), run.entries(), into),
-                _ -> readOn()));
+                (_, into) ->
+                    context.tables().watchTables().pack(connection.session(), entries, into),
+                committed -> {
+                  readOn();
+                  done.accept(committed);
+                }));
   }
 }
