@@ -23,6 +23,8 @@ An expiry gives way only while it has time to spare before its deadline, and not
 | 50 ms | 1.1 s | 71 and 311 ms | 1.8 and 1.8 s |
 | 300 ms | 4.2 s | 0.5 and 2.3 s | 2.5 and 3.0 s |
 
+With syncs of 300 ms, a `setACL` or `delete` among expiries has waited 9 s, and one of forty writers for over 10.
+
 **Not chosen.** The store's outcome could complete the Stat, as it does a version. But `pzxid` would need something new on both stores, and a `setACL` would still starve behind holds. And if deletes went to the parent's owner, locks would depend on that server's backlog.
 
 **The tests.** `CleanupTest.aStreamOfClosesStarvesNoSetAclOfTheParent` and `norItsSetData`, and `ParentWriteTest`.
