@@ -1,10 +1,10 @@
 package io.signalbox.netty;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
@@ -416,7 +416,8 @@ final class NettyLink implements Link {
   /** The text is null if it could not be had. */
   private void sayAndClose(@Nullable String text) {
     if (text != null && !closed) {
-      socket().writeAndFlush(ByteBufUtil.writeUtf8(socket().alloc(), text));
+      // Netty would encode it char by char, which took seconds for a crowd on a cold, busy server.
+      socket().writeAndFlush(Unpooled.wrappedBuffer(text.getBytes(UTF_8)));
     }
     close();
   }
