@@ -23,6 +23,9 @@ To put first the locks that somebody waits on would not do, since a stranger can
 
 It costs four bytes a session, in the format 0.3, and one more read for each owner that expires. Until that format is confirmed, only the paths count.
 
+**Why the rest cannot be fixed.** Swap a lock's holder with any session of a flood from its own host, in its own directory, and the server sees the same run. So it would have to end them all in time, and each commit
+has room for only what the `ReadBudget` can hold. In the test, with 4 MB and nodes of 10 kB, that is 65 sessions, and 3,000 take 46 commits of a second in a row. More memory only calls for a larger flood.
+
 **Not traced.** In five more runs of the first flood, with five nodes on two to four busy cores, 119 locks of 120 went by T + 3 s. One went at T + 6.8 s, behind 296,000 empty sessions, and no node logged anything.
 In an earlier run on four cores a server stopped accepting connections during the flood. Its log was lost, and that has not happened again.
 

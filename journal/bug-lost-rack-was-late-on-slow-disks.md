@@ -24,6 +24,8 @@ These are the last times at which a read showed an ephemeral, in three runs each
 At 500 ms a commit takes longer than the second for which the deadline is promised. Between 9 and 64 of the 60,000 ephemerals were late. Those terminations had met [a false conflict](bug-a-racks-cleanups-aborted-each-other.md): a session is
 due at T + 1.5 s, the clock moves in steps of one sync, and two commits in a row take 3.4 s.
 
+In a later run at 500 ms, with a write taking 1.9 s, the last was shown at T + 4.0 s, and at 250 ms at T + 2.8 s.
+
 The history checker could not have seen any of this, since it took every gap of 500 ms between writes for an outage. A gap of up to a second now counts against a cleanup, unless it meets a fault other than slow disks.
 
 **The cost.** On a store that is slow or behind, other clients feel a lost rack more, and for a shorter time.
@@ -34,4 +36,4 @@ The history checker could not have seen any of this, since it took every gap of 
 The rack also goes in time beside 10,000 empty containers and 1,500 writers, on unequal disks (`LostRackTest`). With everything on four cores the processors are the limit, even on quick disks: T + 4.3 to 6.9 s, and 4.8 to 6.8 in version 0.2.
 The head start made [locks late when a server died](bug-locks-were-late-when-a-server-died.md).
 
-**The tests.** `CleanupDeadlineTest`: `aLostRackGoesInTime`, `aRackIsReadBeforeItIsDue` and `onSlowDisksServersDoNotEndTheSameSessions`.
+**The tests.** `CleanupDeadlineTest`: `aLostRackGoesInTime`, `aRackIsReadBeforeItIsDue` and `onSlowDisksServersDoNotEndTheSameSessions`. Over 60 seeds and phases of the sync, the second ended between T + 4.0 and 4.8 s.

@@ -34,6 +34,17 @@ The clock also leaves out what one gap between ticks has over 0.5 s, since that 
 The first commit counts because a date rests on a tick, which other servers see only once it has committed. One that rested on a fresh version would gain about a second. We did not build it: on such disks
 [a short lease has no second to spare](bug-a-late-answer-leaves-no-time-to-move.md), and that commit is all the time that a live client has to move.
 
+**Why no queue is to blame.** These are the two tests that are expected to fail, each over at least 24 phases of the sync. The times are in seconds.
+
+| | heartbeat | slack | left out by the clock | cleanup | measured |
+|---|---|---|---|---|---|
+| `andItIsInTimeEvenIfACommitTakesTwoSeconds`, syncs of 1.1 s | 1.1 to 2.2 | 1.5 | 0.6 | 1.1 to 2.2 | about T + 6.3 |
+| `CleanupDeadlineTest.evenOnTheSlowestDisks`, syncs of 0.85 s and one conflict | not counted | 1.5 | 0.35 | twice 1.7 | T + 5.3 |
+
+Neither wait can go. An expirer that sees a tick appear cannot tell whether it was sent two seconds ago, or just now by a server whose answer will take as long. In the second run the client has two more seconds to live.
+Nor can it tell a gap between ticks from an outage, in which nobody may age. A date that rested on a fresh version would not help on the built-in store: with syncs of 500 ms such a version took 0.5 to 0.9 s itself.
+With those syncs a write takes up to 1.6 s, and 720 locks on real processes, some beside a server's death, were last shown by T + 4.9 s. Their waiters' events came up to 0.9 s after that.
+
 **Tests.** In `AbsenceTest`: `aDeadClientsHandshakeThatIsHeldUpCountsFromItsArrival`, `aHandshakeThatIsHeldUpDoesNotShortenTheLeaseOfTheConnectionBeforeIt` and `aClientThatGivesUpOnEveryHandshakeKeepsItsSession`.
 In `HeartbeatDateTest`: `wheneverInASyncItDies` and `aLockOutlastsItsTimeoutOnlyByTheSlackAndTwoCommits`.
 
