@@ -12,4 +12,6 @@ In virtual time, with that fault and threads that stall for up to 250 ms, one se
 
 **Cost.** At most one more query every 150 ms for each that is stuck, and never two hedges at once.
 
+**Not explained.** In each of six real runs, one of them with the fix, one server still answered no read for 1.4 to 2.0 s, while writes were stopped for the handover. That is within the limit, and has not been traced.
+
 **Test.** `ClientTest.aReadThatOneNodeNeverGetsGoesToAnotherThatWasNotReadyAtFirst`.
