@@ -12,6 +12,7 @@ In virtual time, with that fault and threads that stall for up to 250 ms, one se
 
 **Cost.** At most one more query every 150 ms for each that is stuck, and never two hedges at once.
 
-**Not explained.** In each of six real runs, one of them with the fix, one server still answered no read for 1.4 to 2.0 s, while writes were stopped for the handover. That is within the limit, and has not been traced.
+**What is left.** In each of seven real runs, two of them with the fix, one server still answered no read for 1.4 to 2.0 s, while writes were stopped for the handover. That is within the limit.
+In the one run that we traced, no read of the store took over 0.4 s meanwhile. So the wait is in the server, probably that of a session whose lease is due, and needs a commit.
 
 **Test.** `ClientTest.aReadThatOneNodeNeverGetsGoesToAnotherThatWasNotReadyAtFirst`.
