@@ -314,3 +314,5 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A heartbeat that waited for the one before it kept a dead client's lock](bug-a-heartbeat-waited-for-the-one-before.md)
 - [A read was hedged only once](bug-a-read-was-hedged-only-once.md)
 - [A persistent watch misses changes after a load](bug-a-load-brings-no-persistent-watches.md)
+- [A fixed password held up a stock client's writes](bug-a-fixed-password-held-up-writes.md)
+- [A client with SASL and many watches was never served again](bug-a-login-waited-for-the-watches.md)

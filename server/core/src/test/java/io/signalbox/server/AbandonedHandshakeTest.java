@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A handshake that arrives after its client has given up on it, and one that only looks so. */
 class AbandonedHandshakeTest {
@@ -214,6 +215,31 @@ class AbandonedHandshakeTest {
 
     owner.connect(server);
     assertThat(owner.call(set("/route", "new")).stat().getVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void withAFixedPasswordALateWriteIsDroppedToo() {
+    int server = startExportableServer();
+    owner.connect(server);
+    Client abandoned = abandonAHandshake(0, owner.lastZxid);
+    owner.connect(server);
+    rig.network.healAll();
+    rig.runFor(ofSeconds(1));
+    abandoned.send(set("/route", "old"));
+    rig.runFor(TIMEOUT.minusSeconds(5));
+
+    assertThat(observer.call(exists("/route", false)).stat().getVersion()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("Frame for frame, it is that late write")
+  void butAClientThatWasIdleThroughTwoReconnectsWritesAtOnce() {
+    int server = startExportableServer();
+    owner.connect(server);
+    Client idle = owner.sameSession(owner.lastZxid);
+    idle.connect(server);
+
+    idle.must(set("/route", "new"));
   }
 
   @Test

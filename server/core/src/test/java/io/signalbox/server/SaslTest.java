@@ -42,21 +42,19 @@ class SaslTest {
   /** Kerberos logins that the test has yet to decide. */
   private final List<Consumer<SaslExchange.Outcome>> waitingLogins = new ArrayList<>();
 
-  private final Rig rig =
-      new Rig(
-          1,
-          1,
-          new ServerSettings(
-              USUAL.minSessionTimeout(),
-              USUAL.maxSessionTimeout(),
-              USUAL.containerGrace(),
-              new Secrets(
-                  Optional.empty(),
-                  Set.of(),
-                  Map.of("sam", "secret", "sue", "another"),
-                  Optional.of(() -> (_, then) -> waitingLogins.add(then))),
-              USUAL.limits(),
-              USUAL.tuning()));
+  private final ServerSettings settings =
+      new ServerSettings(
+          USUAL.minSessionTimeout(),
+          USUAL.maxSessionTimeout(),
+          USUAL.containerGrace(),
+          new Secrets(
+              Optional.empty(),
+              Set.of(),
+              Map.of("sam", "secret", "sue", "another"),
+              Optional.of(() -> (_, then) -> waitingLogins.add(then))),
+          USUAL.limits(),
+          USUAL.tuning());
+  private final Rig rig = new Rig(1, 1, settings);
   private final Client client = rig.connect(0);
 
   @Test
@@ -159,6 +157,23 @@ class SaslTest {
     waitingLogins.getFirst().accept(new SaslExchange.Proved(null, "ann@HOME"));
 
     assertThat(users()).doesNotContain("ann@HOME");
+  }
+
+  /** The Java client sends no ping until it has logged in. */
+  @Test
+  void aLoginDoesNotWaitForTheSessionsWatchesToBeRestored() throws SaslException {
+    client.outcomes(Client.times(20_000, i -> Client.exists("/" + i, true)));
+    int other = rig.startServer(settings);
+    rig.runFor(Duration.ofSeconds(1));
+    rig.store.setSyncTime(Duration.ofMillis(300));
+    client.pinging = false;
+    assertThat(client.connect(other)).isTrue();
+    Duration welcomed = rig.now();
+
+    send(client, samsAnswer(null));
+    assertThat(rig.now().minus(welcomed)).isLessThan(Duration.ofSeconds(1));
+    client.pinging = true;
+    assertThat(users()).contains("sam");
   }
 
   /** Asks for a challenge, and works out the right answer. */

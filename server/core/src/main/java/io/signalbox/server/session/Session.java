@@ -74,6 +74,7 @@ final class Session implements FeedReader.Listener {
   /** The version at which its list showed that it cannot be served, until that is acted on. */
   private long lostTrackAt;
 
+  private boolean isProving;
   private boolean wasFull;
   private long offeredThrough;
 
@@ -180,9 +181,10 @@ final class Session implements FeedReader.Listener {
       steps.noteListEnded();
       return;
     }
-    if (steps.isIdle() && connection.isReady()) {
+    if (steps.isIdle() && connection.isReady() && !isProving) {
       beginStep();
     }
+    proveWhileRestoring();
     // A session whose steps always overlapped would never get round to anything else.
     if (!steps.isIdle()
         && connection.isReady()
@@ -287,7 +289,7 @@ final class Session implements FeedReader.Listener {
       // No client heeds an error here, and it must not wait for events that will never come.
       case Request.SetWatches _ -> refuseAndHangUp(ErrorCode.BAD_ARGUMENTS);
       case Request.Close _ -> close(call);
-      case Request.Proof proof -> prove(proof);
+      case Request.Proof proof -> prove(proof, steps::finish);
       case Request.WhoAmI _ ->
           observe(
               ReadRunner.FRESH,
@@ -392,7 +394,19 @@ final class Session implements FeedReader.Listener {
             });
   }
 
-  private void prove(Request.Proof proof) {
+  /** A client sends no ping until it has logged in, so its lease would not last out that wait. */
+  private void proveWhileRestoring() {
+    if (steps.isRestoring()
+        && !isProving
+        && connection.isReady()
+        && !writeGate.awaitsFirstXid()
+        && nextRequest() instanceof Request.Proof proof) {
+      prove(proof, connection::flush);
+    }
+  }
+
+  private void prove(Request.Proof proof, Runnable then) {
+    isProving = true;
     connection
         .login()
         .answer(
@@ -400,17 +414,18 @@ final class Session implements FeedReader.Listener {
             context.loop(),
             Duration.ofNanos(lease.timeoutNanos()),
             connection::isOpen,
-            reply -> reply.ifPresentOrElse(this::proved, this::dismissed));
+            reply -> reply.ifPresentOrElse(it -> proved(it, then), this::dismissed));
   }
 
-  private void proved(Reply reply) {
+  private void proved(Reply reply, Runnable then) {
+    isProving = false;
     connection.answer(0, reply);
     setWatchesHandler.noteAnswered();
     if (!reply.isOk()) {
       context.meters().counter("signalbox.auth.failed").increment();
       connection.closeAfterQueued();
     }
-    steps.finish();
+    then.run();
   }
 
   /** Answers a call that needs nothing of the store. */

@@ -62,6 +62,10 @@ final class WriteGate {
     this.awaitsFirstXid = resumedAtXid > 0;
   }
 
+  boolean awaitsFirstXid() {
+    return awaitsFirstXid;
+  }
+
   /** A call has its turn. Tells whether its xid must first be {@linkplain #save saved}. */
   boolean noteCall(int xid) {
     if (!awaitsFirstXid || xid < 0) {
