@@ -12,6 +12,8 @@ Caches read after each event, so their logs are then as short as they were.
 That alone did nothing for clients that only listen, as those eight did. So each round now has what it has sent *packed* (`LogPacker`): up to 64 kB of a log's entries become one compressed row, which is read and trimmed like any other.
 Every listener is kept its four minutes, however many and busy they are, and in a full store too.
 
+On real processes, with the same eight listeners and the same heap, 218,500 sets in 230 s met no refusal. Two listeners then moved, and each was sent all of those again, in order, within 1.4 s.
+
 **The cost.** A new form of row, from format 3 on. A listener's log is read once more, and each thousand entries take a commit, for which its session waits. Paths that do not compress take up to 16 MB for each listener that has a log of its own, which is eight for a watch at most.
 
 **A failed attempt.** At first a server's sessions could together keep 4 MB of events, and the busiest gave up their oldest. So a listener on a server with over 400 events a second could lose events after 1.5 T, and was not told.

@@ -219,6 +219,23 @@ class PersistentWatchTest {
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /a/b", "DELETED /a/b");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void norMoreThanTheLastOfAThousandEvents(int others) {
+    crowd(others, "/a");
+    watcher.must(addWatch("/a", true));
+    writer.must(Client.times(1000, _ -> set("/a/b", "old")));
+    rig.runFor(ofSeconds(285));
+    watcher.cut();
+    watcher.frames.clear();
+    writer.must(delete("/a/b"));
+
+    watcher.connect(2);
+    watcher.must(watcher.setPersistentWatches(List.of(), List.of("/a")), exists("/", false));
+
+    assertThat(watcher.events()).hasSizeLessThan(210).endsWith("DATA_CHANGED /a/b", "DELETED /a/b");
+  }
+
   @Test
   void aListenerThatGetsAnEventNowAndThenIsToldAgainOnlyThoseOfTheLastMinutes() {
     watcher.must(addWatch("/a", true));
