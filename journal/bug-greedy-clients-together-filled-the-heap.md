@@ -57,6 +57,9 @@ Each row below is one run of all kinds together, with tracing and a quicker prep
 | the first two fixes, in a stage of 9 s | 4.6 |
 | the first three | 3.8 |
 | all four | 2.2 |
+| all four, under a profiler | 12.1 |
+
+In that last run a loop spent 4.6 s on 126 long answers to a word, which were encoded char by char. They are now encoded in one step. That has no test, since only its speed differs.
 
 **Cost.** While a server holds greedy clients back, a pipeline of small writes to nodes of 16 kB is served ten nodes at a time, where it was 256. A write that is still unread in a flood of long frames is lost if its client closes without waiting for the answer, as it would be in a reset.
 
@@ -65,6 +68,19 @@ Each row below is one run of all kinds together, with tracing and a quicker prep
 **Tests.** `GreedyPeersTest`, `SocketLineTest` and `HeavyPipelineTest.borrowNothingWhileGreedyClientsAreBeingHeldBack`.
 
 ## Still open
+
+`bench greedy --seed 9301` still fails when the bench and three nodes share four cores of a crowded machine. These are all the runs without tracing.
+
+| run | longest honest wait, s | wrong answers |
+|---|---|---|
+| the whole bench, before the last fix: each kind alone | 0.44 | 0 |
+| the same run: 17 kinds together | 3.8 | 2 |
+| 17 kinds together | 3.6 | 24 |
+| the 11 kinds of the first case | 2.5 | 1, whose text was not kept |
+| the same again, to see that text | 6.2 | 433, and those that we read were waits |
+
+No collection left the heap full in the last two, where each loop waited under a second for memory. In the whole bench the heap did fill, and loops stalled for up to 0.8 s.
+We did not trace those runs. In the traced ones a turn still takes up to 0.7 s, largely for the rows of heavy pipelines, and a request needs several. One queue that remains can be shown in virtual time.
 
 Every session may read 170 kB at once without a loan, and the link to the store serves reads in order. With 400 such sessions and a link of 10 MB a second, a small write waits 11 s in virtual time: `HeavyPipelineTest.inTheirHundredsKeepNoSmallRequestWaitingForThreeSeconds` is expected to fail.
 To send heavy pipelines to the loop for large requests would not end that, since a client can stay just within its allowance. It takes turns by bytes in the store's client and in its nodes, which we have not tried.
