@@ -14,6 +14,9 @@ them while they claim them. The worst case is now T + 4.5 s.
 So while commits take over 400 ms, servers also greet each other ten times a second, on the port for forwarded writes (`PeerProbes`). One whose link closes, or that misses five greetings, loses its slices at once.
 It is suspected for 3.5 s at most, so that servers which cannot reach each other do not fight over slices.
 
+Greetings are answered by the loops that serve clients, which a lost rack's events keep busy. So at first a busy server lost its slices, and 600 sessions took 970 attempts. While a crowd is being ended, only a closed link now counts
+(`CleanupDeadlineTest.norDoTheyIfOneIsBusyWithARacksEvents`).
+
 This is the latest of 120 locks, with 500 ms added to each sync and a server killed as they fell due.
 
 | | before | after |

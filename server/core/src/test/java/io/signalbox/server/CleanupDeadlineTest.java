@@ -111,6 +111,24 @@ class CleanupDeadlineTest {
     assertThat(rig.count("commit.attempts") - before).isLessThan(630);
   }
 
+  /** It is slow to answer other servers' greetings, but its own cleanups go on. */
+  @Test
+  void norDoTheyIfOneIsBusyWithARacksEvents() {
+    servers = 3;
+    rig = new Rig(servers);
+    List<Client> rack = owners("/rack", 600, 1);
+    rig.store.setSyncTime(ofMillis(500));
+    Duration died = die(rack);
+    rig.runFor(TIMEOUT.plusMillis(1000));
+    double before = rig.count("commit.attempts");
+
+    rig.server(2).process().pause();
+    runUntilPromised(died);
+
+    assertThat(children("/rack")).isZero();
+    assertThat(rig.count("commit.attempts") - before).isLessThan(630);
+  }
+
   @ParameterizedTest
   @CsvSource({"400, 1500", "500, 1250", "500, 1500"})
   void aServerThatDiesAsLocksFallDueKeepsNoneOfThem(int syncMillis, int millisAfterTimeout) {

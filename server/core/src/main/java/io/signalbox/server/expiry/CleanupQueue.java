@@ -123,6 +123,11 @@ final class CleanupQueue {
     return slices.get(slice).isBusy();
   }
 
+  /** Whether as many owners are being ended as a quick store gets at once. */
+  boolean hasCrowd() {
+    return line(Kind.OWNER).underWay >= Kind.OWNER.fewest;
+  }
+
   /** The clock has moved. */
   void onTick() {
     List<Runnable> decided = awaitingTick;
@@ -141,7 +146,7 @@ final class CleanupQueue {
    * A crowd has the store almost to itself, but no longer than a rack needs, nor twice in a row.
    */
   private boolean ownersGoAlone() {
-    if (line(Kind.OWNER).underWay < Kind.OWNER.fewest) {
+    if (!hasCrowd()) {
       return false;
     }
     long nowNanos = context.loop().nowNanos();

@@ -85,6 +85,10 @@ final class SessionExpirer {
     this.queue = new CleanupQueue(context, clock);
   }
 
+  boolean hasCrowd() {
+    return queue.hasCrowd();
+  }
+
   /** The clock has moved. */
   void expireDue() {
     queue.onTick();

@@ -147,7 +147,8 @@ public final class Timekeeper {
     boolean isSlow = context.transactionRunner().commitTime().nanos() > SLOW_COMMIT.toNanos();
     probes.greet(alive.stream().filter(it -> isSlow && !resigned && !it.equals(self)).toList());
     List<Member> known = suspects;
-    suspects = probes.suspects();
+    // A crowd's events keep the loops busy that answer greetings, and two would end it more slowly.
+    suspects = probes.suspects(expirer.hasCrowd());
     if (lastMembership != null && !known.containsAll(suspects)) {
       expirer.inherit(lastMembership, tickedVersion, shares(lastMembership));
     }

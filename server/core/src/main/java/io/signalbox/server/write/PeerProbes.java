@@ -37,9 +37,16 @@ public final class PeerProbes {
     members.forEach(member -> probes.computeIfAbsent(member, Probe::new).greet());
   }
 
-  /** Those that had been answering, and have just stopped. */
-  public List<Member> suspects() {
-    return probes.values().stream().filter(Probe::isSuspect).map(it -> it.member).toList();
+  /**
+   * Those that had been answering, and have just stopped.
+   *
+   * @param mayBeBusy whether only a closed link counts, and not silence
+   */
+  public List<Member> suspects(boolean mayBeBusy) {
+    return probes.values().stream()
+        .filter(it -> it.isSuspect(mayBeBusy))
+        .map(it -> it.member)
+        .toList();
   }
 
   private final class Probe {
@@ -65,8 +72,8 @@ public final class PeerProbes {
       }
     }
 
-    boolean isSuspect() {
-      return hasAnswered && (line == null || silentRounds > ROUNDS_TO_SUSPECT);
+    boolean isSuspect(boolean mayBeBusy) {
+      return hasAnswered && (line == null || (!mayBeBusy && silentRounds > ROUNDS_TO_SUSPECT));
     }
 
     void close() {
