@@ -45,8 +45,9 @@ Neither wait can go. An expirer that sees a tick appear cannot tell whether it w
 Nor can it tell a gap between ticks from an outage, in which nobody may age. A date that rested on a fresh version would not help on the built-in store: with syncs of 500 ms such a version took 0.5 to 0.9 s itself.
 With those syncs a write takes up to 1.6 s, and 720 locks on real processes, some beside a server's death, were last shown by T + 4.9 s. Their waiters' events came up to 0.9 s after that.
 
-Those clients had the cluster to themselves. Beside a mixed load, on three cores of a crowded machine, the promise check found 58 of 444 locks late, by up to 2.2 s, and after these fixes 18 of 233, by up to 1.8 s. That has not been traced.
-One conflict would be enough, since it costs a third commit.
+Those clients had the cluster to themselves. Beside a mixed load, on three cores of a crowded machine, the promise check found 58 of 444 locks late, by up to 2.2 s, and after these fixes 18 of 233, by up to 1.8 s. One conflict with a new watch costs a third commit.
+So while commits take over a second, an expiry ignores watches from its first attempt, unless it is deep in a crowd (`CleanupDeadlineTest.onThoseACleanupMeetsNoConflictWithWatchers`). It then logs more events.
+One run of that, without the exception for crowds, left 1 of 250 late, by 0.9 s, which has not been traced.
 
 **Tests.** In `AbsenceTest`: `aDeadClientsHandshakeThatIsHeldUpCountsFromItsArrival`, `aHandshakeThatIsHeldUpDoesNotShortenTheLeaseOfTheConnectionBeforeIt` and `aClientThatGivesUpOnEveryHandshakeKeepsItsSession`.
 In `HeartbeatDateTest`: `wheneverInASyncItDies` and `aLockOutlastsItsTimeoutOnlyByTheSlackAndTwoCommits`.

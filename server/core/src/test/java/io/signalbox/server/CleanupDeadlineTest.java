@@ -162,6 +162,25 @@ class CleanupDeadlineTest {
     }
   }
 
+  /** There a new watch must not cost it an attempt. */
+  @Test
+  void onThoseACleanupMeetsNoConflictWithWatchers() {
+    List<Client> watchers = connect(6);
+    List<Client> holders = owners("/locks", 1, 1);
+    rig.store.setSyncTime(ofMillis(950));
+    rig.runFor(ofSeconds(5));
+    Duration died = die(holders);
+    rig.runFor(TIMEOUT);
+
+    for (Client watcher : watchers) {
+      watcher.send(Client.list("/locks", true));
+      rig.runFor(ofMillis(400));
+    }
+    runUntilPromised(died);
+
+    assertThat(children("/locks")).isZero();
+  }
+
   private void assertThatALockGoesInTimeAfterAConflict(Duration sync) {
     List<Client> holders = owners("/locks", 1, 1);
     rig.store.setSyncTime(sync);

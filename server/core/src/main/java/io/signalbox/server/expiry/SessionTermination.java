@@ -60,6 +60,12 @@ public final class SessionTermination implements UnitOfWork {
   /** And a session with many nodes needs so much more. */
   private static final Duration TIME_FOR_STEPS = Duration.ofMillis(1500);
 
+  /** With slower commits an expiry ignores watches from the start, as if it had conflicted. */
+  private static final Duration NO_TIME_TO_RETRY = Duration.ofSeconds(1);
+
+  /** That logs more, so it is only for the first hundred or so of a crowd. */
+  private static final int MAX_WARY_RANK = 300;
+
   /** Decides whether a live session ends, and makes the transaction depend on why. */
   interface Cause {
     boolean ends(SessionState state, TreeTransaction txn);
@@ -192,6 +198,9 @@ public final class SessionTermination implements UnitOfWork {
         new SessionTermination(context, silence.session(), minVersion, silence, expired);
     termination.provedLarge = provedLarge;
     termination.rank = rank;
+    termination.hasConflicted =
+        rank <= MAX_WARY_RANK
+            && context.transactionRunner().commitTime().nanos() > NO_TIME_TO_RETRY.toNanos();
     if (seemsEmpty) {
       termination.urgency = Urgency.NO_NODES;
       termination.lookItems = 1;
