@@ -363,7 +363,8 @@ final class Client {
       if (got.xid > 0) {
         replies.put(got.xid, got);
       }
-      if (got.xid > 0 && got.zxid > 0) {
+      // What was left unread on an earlier connection may be older than this one's replies.
+      if (got.xid > 0 && got.zxid > 0 && (wire == this || got.zxid >= lastZxid)) {
         assertThat(got.zxid).as("a reply's zxid never falls").isGreaterThanOrEqualTo(lastZxid);
         lastZxid = got.zxid;
       }
