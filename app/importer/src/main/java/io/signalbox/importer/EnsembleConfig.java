@@ -83,9 +83,11 @@ record EnsembleConfig(String text, boolean isCertain) {
     return !isCertain || voters > (NO_MAJORITY.matcher(text).find() ? 0 : voters().count() / 2);
   }
 
+  /** All that decides who makes a quorum. */
   private Set<String> roles() {
-    return members().stream()
-        .map(member -> member.id + " " + member.votes + " " + member.peerPorts)
+    return Stream.concat(
+            members().stream().map(it -> it.id + " " + it.votes + " " + it.electionAddresses),
+            text.lines().filter(line -> line.startsWith("group.") || line.startsWith("weight.")))
         .collect(Collectors.toSet());
   }
 

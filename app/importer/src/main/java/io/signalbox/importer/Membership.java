@@ -4,9 +4,12 @@ import io.signalbox.cli.common.CommandFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
@@ -31,7 +34,7 @@ final class Membership {
   private record Configured(Properties settings, Instant changed) {
     static Configured read(Path file, Function<String, Path> resolve) throws IOException {
       Properties settings = load(file);
-      Instant changed = Files.getLastModifiedTime(file).toInstant();
+      Instant changed = lastChange(file);
       if (settings.getProperty("dynamicConfigFile") instanceof String name) {
         Configured dynamic = read(resolve.apply(name.strip()), resolve);
         settings.putAll(dynamic.settings);
@@ -108,6 +111,13 @@ final class Membership {
     } catch (IOException | IllegalArgumentException anothersOrGone) {
       return Optional.empty();
     }
+  }
+
+  /** A file that is moved or copied into place may keep its old time of modification. */
+  private static Instant lastChange(Path file) throws IOException {
+    var ofLink = (FileTime) Files.getAttribute(file, "unix:ctime", LinkOption.NOFOLLOW_LINKS);
+    var ofFile = (FileTime) Files.getAttribute(file, "unix:ctime");
+    return Collections.max(List.of(ofLink, ofFile, Files.getLastModifiedTime(file))).toInstant();
   }
 
   private static Properties load(Path file) throws IOException {

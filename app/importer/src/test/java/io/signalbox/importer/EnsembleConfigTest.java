@@ -49,6 +49,8 @@ class EnsembleConfigTest {
 
     assertThat(file.electionAddresses()).hasSize(3);
     assertThat(file.hasSameMembersAs(new EnsembleConfig(node, false))).isTrue();
+    assertThat(file.hasSameMembersAs(new EnsembleConfig(node.replace("=b:", "=d:"), false)))
+        .isFalse();
   }
 
   @Test

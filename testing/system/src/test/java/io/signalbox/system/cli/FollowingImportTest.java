@@ -185,12 +185,15 @@ class FollowingImportTest {
 
   @Test
   void aConfigurationThatHasChangedSinceTheStartIsBelievedOnlyIfItIsNamed() throws Exception {
+    Instant started = Instant.now();
     int leader = ensemble.awaitLeader();
     Clients.create(ensemble.address(leader), "/before");
     Path file = ensemble.dataDirectory(leader).resolve("zoo.cfg");
     Path inUse = Files.copy(file, directory.resolve("zoo.cfg"));
+    // What changes in a server's first moments may have been read.
+    Eventually.holds(() -> assertThat(Instant.now()).isAfter(started.plusSeconds(3)));
     Files.writeString(file, "server.4=127.0.0.1:1:2\nserver.5=127.0.0.1:3:4\n", APPEND);
-    Files.setLastModifiedTime(file, FileTime.from(Instant.now().plusSeconds(60)));
+    Files.setLastModifiedTime(file, FileTime.from(Instant.EPOCH));
     follow(leader);
     Trees.awaitLine(importing, "the members are not known");
     importing.destroyForcibly().waitFor();
