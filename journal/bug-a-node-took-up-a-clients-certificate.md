@@ -8,4 +8,7 @@
 
 **Fix.** On every port, it also checks that the certificate's key usages allow a server (`TlsFiles.mayServe`). If not, the old one stays in use.
 
-**Test.** `CertificateReloadTest`.
+**Attempts to break it.** A key on P-521, and Netscape's old mark of a client, still got through. So a node's files are now tried against themselves in a real handshake, in memory (`TrialHandshake`).
+That cannot be done for the other ports, whose clients' authorities and engines we do not know. A start has no older files to fall back on, and takes what it finds.
+
+**Tests.** `CertificateWatcherTest`; `CertificateReloadTest`.

@@ -46,22 +46,38 @@ public final class Tls {
   public void reload(TlsFiles files) {
     try {
       SslContext forAccepting =
-          SslContextBuilder.forServer(files.key(), files.chain())
-              .trustManager(files.authorities())
-              .protocols("TLSv1.3", "TLSv1.2")
-              .clientAuth(requiresCertificate ? ClientAuth.REQUIRE : ClientAuth.OPTIONAL)
-              .build();
-      connecting =
-          SslContextBuilder.forClient()
-              .keyManager(files.key(), files.chain())
-              .trustManager(files.authorities())
-              .protocols("TLSv1.3")
-              .endpointIdentificationAlgorithm(null)
-              .build();
+          accepting(files, requiresCertificate ? ClientAuth.REQUIRE : ClientAuth.OPTIONAL);
+      connecting = connecting(files);
       accepting = forAccepting;
     } catch (SSLException e) {
       throw new UncheckedIOException("cannot use the certificate of " + files + ": " + e, e);
     }
+  }
+
+  /** Why two ends that both had these files would not accept each other, if they would not. */
+  public static Optional<String> tryAgainstItself(TlsFiles files) {
+    try {
+      return TrialHandshake.between(connecting(files), accepting(files, ClientAuth.REQUIRE));
+    } catch (SSLException e) {
+      return Optional.of(e.toString());
+    }
+  }
+
+  private static SslContext accepting(TlsFiles files, ClientAuth auth) throws SSLException {
+    return SslContextBuilder.forServer(files.key(), files.chain())
+        .trustManager(files.authorities())
+        .protocols("TLSv1.3", "TLSv1.2")
+        .clientAuth(auth)
+        .build();
+  }
+
+  private static SslContext connecting(TlsFiles files) throws SSLException {
+    return SslContextBuilder.forClient()
+        .keyManager(files.key(), files.chain())
+        .trustManager(files.authorities())
+        .protocols("TLSv1.3")
+        .endpointIdentificationAlgorithm(null)
+        .build();
   }
 
   /** Both ends must show a certificate. */

@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
-import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.CertificateException;
@@ -27,8 +26,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLException;
-import javax.net.ssl.TrustManagerFactory;
-import javax.net.ssl.X509TrustManager;
 
 /**
  * What one end of TLS needs, from three PEM files that are named as Kubernetes names them.
@@ -65,24 +62,6 @@ public record TlsFiles(
         key(directory.resolve(KEY), chain.getFirst()),
         chain,
         certificates(directory.resolve(AUTHORITY)));
-  }
-
-  /** Whether two ends that both had these files would accept each other. */
-  public boolean trustsItself() {
-    try {
-      KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-      trusted.load(null, null);
-      for (X509Certificate authority : authorities) {
-        trusted.setCertificateEntry(Integer.toString(trusted.size()), authority);
-      }
-      var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      factory.init(trusted);
-      var judge = (X509TrustManager) factory.getTrustManagers()[0];
-      judge.checkClientTrusted(chain.toArray(X509Certificate[]::new), key.getAlgorithm());
-      return true;
-    } catch (GeneralSecurityException | IOException _) {
-      return false;
-    }
   }
 
   /** Whether the uses that the certificate lists, if it lists any, include that of a server. */

@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.signalbox.cli.common.CommandFailure;
+import io.signalbox.netty.Tls;
 import io.signalbox.netty.TlsFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -158,8 +159,8 @@ public final class CertificateWatcher {
       if (start.isAfter(Instant.now())) {
         throw new CommandFailure(TlsFiles.CERTIFICATE + " is not valid before " + start);
       }
-      if (use == Use.CLUSTER && !next.trustsItself()) {
-        throw new CommandFailure("no node with this ca.crt would accept this tls.crt");
+      if (use == Use.CLUSTER && Tls.tryAgainstItself(next).orElse(null) instanceof String why) {
+        throw new CommandFailure("no node with this ca.crt would accept this tls.crt: " + why);
       }
       if (!next.mayServe()) {
         throw new CommandFailure("the key usages of tls.crt lack serverAuth or digitalSignature");

@@ -1,0 +1,68 @@
+package io.signalbox.cli.tls;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.cli.tls.CertificateWatcher.Use;
+import io.signalbox.netty.TlsFiles;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Date;
+import java.util.List;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CertificateWatcherTest {
+  @TempDir private Path directory;
+
+  /** The JDK accepts a key on P-521, but BoringSSL makes no handshake with it. */
+  @ParameterizedTest
+  @EnabledOnOs(OS.LINUX)
+  @CsvSource({"secp384r1, 1", "secp521r1, 0"})
+  void aNodeTakesUpOnlyWhatItsEngineCanUse(String curve, int reloads) throws Exception {
+    writeSelfSigned("secp256r1");
+    var watcher = new CertificateWatcher();
+    List<TlsFiles> taken = watcher.watch(Use.CLUSTER, directory, _ -> new ArrayList<>(), List::add);
+
+    writeSelfSigned(curve);
+    watcher.reloadChanged();
+    watcher.reloadChanged();
+
+    assertThat(taken).hasSize(reloads);
+  }
+
+  private void writeSelfSigned(String curve) throws Exception {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(new ECGenParameterSpec(curve));
+    KeyPair keys = generator.generateKeyPair();
+    var name = new X500Principal("CN=node");
+    Date end = Date.from(Instant.now().plus(Duration.ofDays(1)));
+    Object certificate =
+        new JcaX509v3CertificateBuilder(
+                name, BigInteger.ONE, Date.from(Instant.EPOCH), end, name, keys.getPublic())
+            .build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate()));
+    write(TlsFiles.KEY, new JcaPKCS8Generator(keys.getPrivate(), null));
+    write(TlsFiles.CERTIFICATE, certificate);
+    write(TlsFiles.AUTHORITY, certificate);
+  }
+
+  private void write(String file, Object item) throws Exception {
+    try (var writer = new JcaPEMWriter(Files.newBufferedWriter(directory.resolve(file)))) {
+      writer.writeObject(item);
+    }
+  }
+}
