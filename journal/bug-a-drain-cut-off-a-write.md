@@ -12,6 +12,8 @@ A server that lost the store during its drain also hung up on everybody, and the
 **Fix.** The shedder has no deadline. Shedding is optional, so it waits for every request that it has taken. The deadline was there because a retiring connection heard no pings, and [now it does](bug-drain-expires-a-live-session.md).
 A server that has lost the store must still let its clients go, so its drain now ends with the warning that requests were left unanswered.
 
+**Attempts to break it.** A tester found that a server whose requests took seconds stopped shedding for an hour. Nobody had left when its round was judged, so they seemed to have nowhere to go. A client now counts once it has left (`clientsThatAreSlowToLeaveAreNotTakenToHaveNowhereToGo`).
+
 **Cost.** A client with a long pipeline, or on an overloaded server, moves only when that has been answered. Its later requests wait as long for their `CONNECTIONLOSS`.
 
 **Tests.** `SheddingTest.sheddingWaitsForAWriteHoweverLongItTakesAndLaterOnesHaveNoEffect` and `aDrainAnswersTheWritesOfAConnectionThatWasBeingShed`; `DrainTest.aServerThatLosesTheStoreAndHangsUpDoesNotSayThatAllWasAnswered`.

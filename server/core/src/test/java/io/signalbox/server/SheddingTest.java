@@ -129,6 +129,26 @@ class SheddingTest {
   }
 
   @Test
+  void clientsThatAreSlowToLeaveAreNotTakenToHaveNowhereToGo() {
+    connect(0, 100, true);
+    roamers.getFirst().client.must(create("/a", PERSISTENT));
+    rig.store.setSyncTime(ofMillis(300));
+    for (Roamer slow : roamers) {
+      IntStream.range(0, 60)
+          .forEach(
+              i ->
+                  slow.client.send(
+                      i % 2 == 0 ? Client.set("/absent", "v") : Client.list("/", false)));
+    }
+    connect(0, 800, true);
+    run(ofSeconds(20));
+    rig.store.setSyncTime(Duration.ZERO);
+    run(ofSeconds(120));
+
+    assertThat(sessions()).allMatch(count -> count >= 200 && count <= 400);
+  }
+
+  @Test
   void aDrainAnswersTheWritesOfAConnectionThatWasBeingShed() {
     connect(0, 1, true);
     Client oldest = roamers.getFirst().client;

@@ -132,6 +132,9 @@ final class Balancer {
   private long starvedUntilNanos;
   private @Nullable Round round;
   private long shedInRound;
+  private long knownShed;
+
+  /** When it last sent a client away, or one left, which waits for its last answers. */
   private long lastShedNanos;
 
   Balancer(long nowNanos) {
@@ -156,6 +159,10 @@ final class Balancer {
   int step(Own own, List<LastTick> others, long nowNanos) {
     boolean wasAway = nowNanos - steppedNanos > MAX_STEP.toNanos();
     steppedNanos = nowNanos;
+    if (own.shed > knownShed) {
+      knownShed = own.shed;
+      lastShedNanos = nowNanos;
+    }
     boolean quiet = isQuiet(own, others.size(), nowNanos);
     if (areWorseOff(others, own, STARVED)) {
       // It is needed after all, however slow it is.

@@ -7,6 +7,7 @@ import io.signalbox.server.txn.ReadRunner;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -36,7 +37,7 @@ public final class LoadShedder {
   /** A minute after the last shedding, closed candidates are left to the collector. */
   private static final int IDLE_REPORTS = 600;
 
-  /** {@code shed} counts from the loop's start. */
+  /** {@code shed} counts those that have left since the loop's start. */
   public record Report(int sessions, int lagMillis, int latencyMillis, long shed) {}
 
   private final StoreContext context;
@@ -47,6 +48,9 @@ public final class LoadShedder {
    * Those that have not been looked at yet, oldest first, so that nobody is moved twice running.
    */
   private final Deque<Connection> candidates = new ArrayDeque<>(0);
+
+  /** Those that will close once they have been answered. */
+  private final List<Connection> retiring = new ArrayList<>(0);
 
   private boolean isOnTrip;
   private long tripNanos;
@@ -81,9 +85,11 @@ public final class LoadShedder {
               if (++idleReports == IDLE_REPORTS) {
                 candidates.clear();
               }
+              shed += retiring.stream().filter(it -> !it.isOpen()).count();
+              retiring.removeIf(it -> !it.isOpen());
               listener.accept(
                   new Report(
-                      registry.greeted(),
+                      registry.greeted() - retiring.size(),
                       (int) (lagNanos / 1_000_000),
                       (int) (latencyNanos / 1_000_000),
                       shed));
@@ -159,7 +165,7 @@ public final class LoadShedder {
               if (paths.size() == MAX_EPHEMERALS || paths.stream().anyMatch(Paths::looksNumbered)) {
                 look(looksLeft - 1);
               } else {
-                shed++;
+                retiring.add(candidate);
                 shedCounter.increment();
                 candidate.retire();
               }
