@@ -252,12 +252,16 @@ class AbandonedHandshakeTest {
   }
 
   /** The log no longer reaches back to that list, but its client has moved on since. */
-  @Test
-  void anOldListOfWatchesCostsALiveClientNoSession() {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 28})
+  void anOldListOfWatchesCostsALiveClientNoSession(int secondsToComeBack) {
     Client abandoned = fallBehind();
     abandoned.connect(0);
     abandoned.send(abandoned.setPersistentWatches(List.of("/route"), List.of()));
-    rig.runFor(ofSeconds(2));
+    for (int second = 0; second < secondsToComeBack; second++) {
+      abandoned.send(exists("/", false));
+      rig.runFor(ofSeconds(1));
+    }
 
     assertThat(owner.connect(1)).isTrue();
     rig.runFor(TIMEOUT.plusSeconds(10));
@@ -271,7 +275,8 @@ class AbandonedHandshakeTest {
     behind.pinging = !isTooBusyToPing;
     behind.connect(0);
     behind.send(behind.setPersistentWatches(List.of("/route"), List.of()));
-    for (int second = 0; second < TIMEOUT.toSeconds() * 2 / 3 && behind.isConnected(); second++) {
+    for (int second = 0; second < TIMEOUT.toSeconds() + 5 && behind.isConnected(); second++) {
+      assertThat(rig.now().minus(behind.lastHeard)).as("it would leave").isLessThan(ofSeconds(20));
       behind.send(exists("/", false));
       rig.runFor(ofSeconds(1));
     }

@@ -175,6 +175,8 @@ final class Session implements FeedReader.Listener {
       new EventKeeper(context, fence(), connection::isOpen)
           .giveUpSession(lostTrackAt, connection::close);
       lostTrackAt = 0;
+    } else if (lostTrackAt > 0) {
+      connection.liveness().keepClientWaiting();
     }
     tallyKeeper.noteProgress(steps.cursor());
     if (steps.awaitsList() && decideOnList()) {

@@ -96,10 +96,11 @@ final class WriteGate {
 
   /**
    * Whether what the client has listed is what it knows now. One that is too busy to ping shows
-   * that by going on: had it left this connection, it would have been back on another long since.
+   * that by going on: had it left this connection, it would be back on another by now, or have
+   * expired.
    */
   boolean isSurelyNewest() {
-    return isOpen() || liveness.hasBeenHeardForHalfATimeout();
+    return isOpen() || liveness.hasBeenHeardForALifetime();
   }
 
   /** A write is waiting. Tells whether the gate is still likely to open. */
