@@ -316,3 +316,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A persistent watch misses changes after a load](bug-a-load-brings-no-persistent-watches.md)
 - [A fixed password held up a stock client's writes](bug-a-fixed-password-held-up-writes.md)
 - [A client with SASL and many watches was never served again](bug-a-login-waited-for-the-watches.md)
+- [Several C clients lost their batches together](bug-c-writers-lost-their-batches.md)

@@ -30,6 +30,7 @@ So the allowance now covers only what a stranger gets for nothing, the probes fo
 That costs something: a stranger who can keep calls waiting, as on an overloaded server, can keep those two busy, with as much padding as it reads.
 
 We looked again for a plainer way. A session that owns no ephemeral could be kept alive with no proof, but its batch may create one later. TCP's window would show reading sooner, but Java does not tell it, and a proxy hides it too.
+The first of those was built after all, when [a dozen clients lost their batches together](bug-c-writers-lost-their-batches.md).
 
 **Still open.** Buffers that hold a whole probe make a paused client look alive for another T/3, so `BacklogTest.soDoesOneBehindBuffersThatHoldAWholeProbe` is expected to fail. No fix is possible that still answers the batch. This client writes nothing until its last call is answered,
 so all that a server sees is that its bytes are taken. Behind such buffers that is the same for a client that reads, which must get its replies, and for one that is paused, which must lose its lock.

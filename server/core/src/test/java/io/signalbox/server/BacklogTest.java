@@ -31,6 +31,7 @@ class BacklogTest {
   private final Rig rig = new Rig(2);
   private final Client owner = rig.connect(0);
   private final Client observer = rig.connect(1);
+  private final List<Client> strangers = new ArrayList<>();
 
   /** Each of them is within its own bound, and together they would fill any heap. */
   @Test
@@ -320,12 +321,12 @@ class BacklogTest {
   }
 
   private long countProbes() {
-    ClientStats stats = rig.ask(rig.server(0).admin()::clientStats);
-    return stats.sent() / ((40 << 20) / (32 << 10));
+    return Math.ceilDiv(strangers.stream().mapToLong(it -> it.paddingBytes).sum(), 40 << 20);
   }
 
   private Client outdatedStranger() {
     Client stranger = rig.connect(0);
+    strangers.add(stranger);
     stranger.must(exists("/", false));
     byte[] first = stranger.password;
     stranger.connect(0);

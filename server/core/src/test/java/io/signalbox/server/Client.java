@@ -105,6 +105,7 @@ final class Client {
   boolean pinging = true;
   Duration lastSent;
   Duration lastHeard;
+  long paddingBytes;
   private Wire wire;
 
   /** The last xid. The C library begins at the Unix time. */
@@ -359,6 +360,8 @@ final class Client {
           new Frame(frame.xid(), frame.zxid(), ErrorCode.ofCode(frame.error()), frame.body());
       if (got.xid != -2) {
         frames.add(got);
+      } else {
+        paddingBytes += got.body.remaining();
       }
       if (got.xid > 0) {
         replies.put(got.xid, got);

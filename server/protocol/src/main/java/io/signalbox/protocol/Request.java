@@ -57,9 +57,13 @@ public sealed interface Request {
       return withStat() ? OpCode.CREATE2 : OpCode.CREATE;
     }
 
-    /** The flags are an enumeration, not bits. */
     public boolean isEphemeral() {
-      return (flags == 1 || flags == 3) && form != Form.CONTAINER;
+      return isEphemeralFlag(flags) && form != Form.CONTAINER;
+    }
+
+    /** The flags are an enumeration, not bits. */
+    static boolean isEphemeralFlag(int flags) {
+      return flags == 1 || flags == 3;
     }
 
     public boolean hasTtlFlag() {

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,22 +73,30 @@ final class Backlog {
   /** Decodes the first piece of a watch list, after the logins that are ahead of it. */
   List<Call> loginsAndWatchList() {
     List<Call> calls = new ArrayList<>();
+    anyFrame(
+        frame -> {
+          boolean isList = Call.isWatchList(frame);
+          if (isList || (Call.isAuth(frame) && calls.size() < MAX_LOGINS_AHEAD)) {
+            Call.decode(frame).ifPresent(calls::add);
+          }
+          return isList;
+        });
+    return calls;
+  }
+
+  /** Looks at the frames, oldest first, until one matches. */
+  boolean anyFrame(Predicate<ByteBuffer> matches) {
     for (ByteBuffer chunk : chunks) {
       for (int at = chunk.position(); at < chunk.limit(); ) {
         int length = chunk.getInt(at + Long.BYTES);
         at += Long.BYTES + Integer.BYTES;
-        ByteBuffer frame = chunk.slice(at, length);
+        if (matches.test(chunk.slice(at, length))) {
+          return true;
+        }
         at += length;
-        boolean isList = Call.isWatchList(frame);
-        if (isList || (Call.isAuth(frame) && calls.size() < MAX_LOGINS_AHEAD)) {
-          Call.decode(frame).ifPresent(calls::add);
-        }
-        if (isList) {
-          return calls;
-        }
       }
     }
-    return calls;
+    return false;
   }
 
   int frames() {

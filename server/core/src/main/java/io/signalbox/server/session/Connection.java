@@ -3,6 +3,7 @@ package io.signalbox.server.session;
 import static java.util.Objects.requireNonNull;
 
 import io.signalbox.protocol.Call;
+import io.signalbox.protocol.FrameScan;
 import io.signalbox.protocol.Frames;
 import io.signalbox.protocol.Handshake;
 import io.signalbox.protocol.Reply;
@@ -147,7 +148,7 @@ final class Connection implements Link.Receiver {
   }
 
   private void enter(Call call, long sinceNanos) {
-    library.noteCall(call.xid());
+    liveness.noteCall(call.xid());
     inbox.add(new Waiting(call, heardNanos(), sinceNanos));
     waitingBytes += call.weightBytes();
     registry.noteWaiting(call.weightBytes());
@@ -280,6 +281,11 @@ final class Connection implements Link.Receiver {
   /** Whether the client waits for a reply, or for the answer to its handshake. */
   boolean owesAnswer() {
     return isServing() && (hasCalls() || outbox.hasReply() || outbox.sentFrames() == 0);
+  }
+
+  boolean mayCreateEphemeral() {
+    return inbox.stream().anyMatch(waiting -> FrameScan.mayCreateEphemeral(waiting.call.frame()))
+        || backlog.anyFrame(FrameScan::mayCreateEphemeral);
   }
 
   Backlog backlog() {

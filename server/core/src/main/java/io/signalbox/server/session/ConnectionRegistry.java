@@ -11,7 +11,6 @@ import io.signalbox.server.limits.Backpressure;
 import io.signalbox.server.limits.BufferBudget;
 import io.signalbox.server.limits.ClientWork;
 import io.signalbox.server.limits.FairShare;
-import io.signalbox.server.limits.ProbeAllowance;
 import io.signalbox.server.limits.ServerLimits;
 import io.signalbox.server.limits.WatchBudget;
 import io.signalbox.server.report.ClientStats;
@@ -21,6 +20,7 @@ import io.signalbox.server.report.SessionQuery;
 import io.signalbox.server.schema.Acls;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.LongAcls;
+import io.signalbox.server.txn.ReadRunner;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.util.Arrays;
@@ -28,6 +28,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,9 +74,6 @@ public final class ConnectionRegistry {
 
   private static final int MIN_HUGE_CALL_BYTES = 1 << 20;
 
-  /** Each of {@link Liveness}'s probes keeps a loop and its network busy for some milliseconds. */
-  private static final int MAX_PROBES = 4;
-
   private record Verdict(byte[] acl, Credentials watcher, boolean isVisible) {}
 
   private final Loop loop;
@@ -90,13 +88,13 @@ public final class ConnectionRegistry {
   private final ClientWork work;
   private final DecodingTurns decoding;
   private final WatchBudget watchBudget;
-  private final ProbeAllowance strangersProbes;
+  private final ProbeQueue probes;
+  private final StoreContext context;
   private final Counter tooLong;
   private final Latencies reads = new Latencies();
   private final Latencies writes = new Latencies();
   private final HotPaths readPaths = new HotPaths();
   private final HotPaths writtenPaths = new HotPaths();
-  private int probes;
   private Verdict lastVerdict = new Verdict(Acls.OPEN, Credentials.NONE, true);
   private long waitingBytes;
   private long smallCallBytes;
@@ -123,7 +121,8 @@ public final class ConnectionRegistry {
     this.work = new ClientWork(context, buffers, server);
     this.decoding = new DecodingTurns(loop, server.backpressure());
     this.watchBudget = server.watches();
-    this.strangersProbes = server.strangersProbes();
+    this.probes = new ProbeQueue(loop, server.strangersProbes());
+    this.context = context;
     this.backpressure = server.backpressure();
     this.tooLong = context.meters().counter("signalbox.requests.oversized");
     this.nextComplaintNanos = loop.nowNanos();
@@ -171,23 +170,24 @@ public final class ConnectionRegistry {
     }
   }
 
-  /**
-   * Counts one more probe, if there is room for it. Half of the room is kept for connections that
-   * have changed something, since the others may be anybody's.
-   *
-   * @param isOnDemand whether the client drew it by a suspect handshake, which costs it nothing,
-   *     and not by calls that kept the server busy
-   */
-  boolean beginProbe(boolean hasWritten, boolean isOnDemand) {
-    boolean hasRoom =
-        probes < (hasWritten ? MAX_PROBES : MAX_PROBES / 2)
-            && (!isOnDemand || strangersProbes.take(loop.nowNanos()));
-    probes += hasRoom ? 1 : 0;
-    return hasRoom;
+  ProbeQueue probes() {
+    return probes;
   }
 
-  void endProbe() {
-    probes--;
+  /** Runs the task if a fresh read, which waits behind no client's, finds no ephemeral of it. */
+  void ifOwnsNoEphemeral(long session, BooleanSupplier wanted, Runnable task) {
+    context
+        .readRunner()
+        .forHandshakes()
+        .read(
+            ReadRunner.FRESH,
+            wanted,
+            view -> view.get(context.tables().nodes().ephemerals(session, "", 1)),
+            owned -> {
+              if (owned.isEmpty() && wanted.getAsBoolean()) {
+                task.run();
+              }
+            });
   }
 
   BufferBudget buffers() {

@@ -241,7 +241,8 @@ final class Session implements FeedReader.Listener {
       steps.finish();
     } else if (!garbageSteps.begin(call == null, setWatchesHandler.isOpen())
         && call != null
-        && !awaitsList(call.request())) {
+        && !awaitsList(call.request())
+        && !connection.liveness().yieldsToProbes()) {
       serve(call);
     }
   }
