@@ -10,7 +10,8 @@
 What a receipt has over 512 bytes counts against [the store's second mark](bug-cleanup-under-a-long-acl-killed-the-store.md), where the request gets `QUOTAEXCEEDED` and a small receipt.
 A large multi of deletes frees more than its receipt takes, and so always passes.
 
-**Cost.** The compressed form needs the format of 0.3. A pipeline of refused writes and large reads takes more commits.
+**Cost.** The compressed form needs the format of 0.3. A pipeline of refused writes and large reads takes more commits (`Batching.endsBeforeUnearned`).
+A tester of the stock clients measured that once: 1,500 pipelined pairs of a refused create and a get of a 3 kB node took 4.9 s, against 0.2 s on 0.2.
 
 **Attempts to break it.** It held. Beside `bench greedy --kinds refused-multis` an honest request waited 0.9 s at most.
 
