@@ -35,6 +35,7 @@ final class Connection {
   long lastReceivedNanos;
   long closedNanos = Session.NEVER;
   boolean wasDropped;
+  boolean wasWelcomed;
 
   /** Null unless the handshake succeeded, or had a request behind it and named a known session. */
   Session session;

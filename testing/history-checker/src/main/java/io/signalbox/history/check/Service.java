@@ -123,9 +123,7 @@ final class Service {
     long fromNanos = frame.sentNanos();
     // A server may hang up on a client, but it must then let it come back.
     boolean wasTurnedAway =
-        fromNanos == connection.handshakeNanos
-            && connection.wasDropped
-            && !connection.handshakeAnswered;
+        fromNanos == connection.handshakeNanos && connection.wasDropped && !connection.wasWelcomed;
     long openNanos = fromNanos + NOTICE_NANOS;
     return !deafness.get(connection.opened.server()).meet(fromNanos, fromNanos + HEARTBEAT_NANOS)
         && (wasTurnedAway

@@ -144,6 +144,7 @@ final class Transcript {
     }
     Session session = sessions.computeIfAbsent(welcome.getSessionId(), Session::new);
     connection.join(session);
+    connection.wasWelcomed = true;
     session.timeoutNanos =
         Math.min(session.timeoutNanos, TimeUnit.MILLISECONDS.toNanos(welcome.getTimeOut()));
     session.honouredNanos.add(connection.handshakeNanos);
