@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -88,6 +89,48 @@ class SocketFloodTest {
     }
 
     assertThat(owner.connect(0)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4000, 2, 4500", "4000, 3, 4500", "6000, 2, 5000", "10000, 2, 8000"})
+  void soDoesOneWhoseHandshakesWaitForAboutItsTimeout(
+      int timeoutMillis, int addresses, int waitMillis) {
+    Client holder = new Client(rig, timeoutMillis);
+    holder.connect(0);
+    holder.must(create("/held", EPHEMERAL));
+    holder.pinging = false;
+    holder.cut();
+    for (int tries = 0; tries < 20; tries++) {
+      flood(ofMillis(Math.min(waitMillis, 2000 + 500 * tries)));
+      holder.beginToConnect(FLOODED);
+      rig.runFor(ofMillis(timeoutMillis / addresses));
+      holder.hangUp();
+    }
+    Duration lastTry = rig.now().minusMillis(timeoutMillis / addresses);
+    observer.must(exists("/held", true));
+
+    rig.await(() -> observer.events().contains("DELETED /held"));
+    assertThat(rig.now().minus(lastTry)).isLessThan(ofMillis(timeoutMillis + 5000));
+  }
+
+  @Test
+  @ExpectedToFail("A server learns of it only when a dead client's lock must have gone")
+  void andOneWhoseHandshakesWaitForMuchLonger() {
+    soDoesOneWhoseHandshakesWaitForAboutItsTimeout(4000, 2, 7000);
+  }
+
+  /** What the server's socket has no room for stays in the client's, until the first is read. */
+  @Test
+  @ExpectedToFail("That rest looks just like the next request of a live client")
+  void aDeadClientThatSentMuchBehindItsHandshakeLosesItsLockInTime() {
+    flood(ofSeconds(4));
+    Duration died = rig.now();
+    owner.beginToConnect(FLOODED);
+    rig.runFor(ofSeconds(4));
+    owner.send(get("/lock", false));
+
+    rig.await(() -> !observer.events().isEmpty());
+    assertThat(rig.now().minus(died)).isLessThanOrEqualTo(TIMEOUT.plusSeconds(5));
   }
 
   @Test

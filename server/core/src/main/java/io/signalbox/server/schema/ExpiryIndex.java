@@ -116,6 +116,16 @@ public final class ExpiryIndex {
       return leftNanos;
     }
 
+    /** That date, or a later one if it would else shorten the shared row by replacing it. */
+    public HeartbeatDate notBeforeSharedRow(HeartbeatDate date) {
+      for (Beat beat : beats) {
+        if (beat.owner == SHARED_ROW) {
+          return date.notBefore(beat.date.orElse(new HeartbeatDate(0, 0, 0, beat.versionstamp)));
+        }
+      }
+      return date;
+    }
+
     private Heartbeat with(Heartbeat other) {
       Heartbeat newest = other.versionstamp > versionstamp ? other : this;
       return new Heartbeat(

@@ -22,6 +22,15 @@ public record HeartbeatDate(long epoch, long tickVersion, int afterMillis, long 
         : Math.min(nanos, nanosSince.applyAsLong(leastVersionstamp));
   }
 
+  /** One that is at least as late as both. */
+  HeartbeatDate notBefore(HeartbeatDate other) {
+    return new HeartbeatDate(
+        epoch,
+        Math.max(tickVersion, other.tickVersion),
+        Math.max(afterMillis, other.afterMillis),
+        Math.max(leastVersionstamp, other.leastVersionstamp));
+  }
+
   byte[] encode() {
     int longs = leastVersionstamp == 0 ? 2 : 3;
     ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES + longs * Long.BYTES);

@@ -1,7 +1,5 @@
 package io.signalbox.server.session;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.signalbox.runtime.Release;
 import io.signalbox.server.auth.ZooKeeperPasswords;
 import io.signalbox.server.config.MigrationSettings;
@@ -209,8 +207,8 @@ final class SessionAttach implements UnitOfWork {
 
   /**
    * A client that gave up on its handshake was alive when it sent it, and is trying elsewhere. One
-   * that waited long to be read needs a date, and so must not replace a heartbeat that may be
-   * newer.
+   * that waited long to be read needs a date, which must not shorten the heartbeat that it
+   * replaces.
    */
   private void countAsHeartbeat(SessionState state, TreeTransaction txn) {
     ExpiryIndex expiry = txn.tables().expiry();
@@ -218,17 +216,17 @@ final class SessionAttach implements UnitOfWork {
     long ageNanos = nowNanos - claim.arrival.nanos;
     long maxDelayNanos = PauseDetector.MAX_HANDSHAKE_DELAY.toNanos();
     if (nowNanos - claim.arrival.readNanos >= maxDelayNanos
-        || ageNanos >= Math.max(maxDelayNanos, MILLISECONDS.toNanos(state.timeoutMillis()))) {
+        || ageNanos >= ExpiryIndex.lifetimeNanos(state.timeoutMillis())) {
       return;
     }
-    long dateNanos = pauseDetector.timeOfHandshake(claim.arrival.nanos, state.timeoutMillis());
-    Optional<HeartbeatDate> date =
-        pauseDetector.date(dateNanos, state.epoch(), 0).filter(_ -> ageNanos >= maxDelayNanos);
+    long dateNanos = pauseDetector.timeOfAbandoned(claim.arrival.nanos, state.timeoutMillis());
     for (Heartbeat last : txn.view().get(expiry.heartbeat(claim.session))) {
+      Optional<HeartbeatDate> date =
+          pauseDetector
+              .date(dateNanos, state.epoch(), 0)
+              .filter(_ -> ageNanos >= maxDelayNanos)
+              .map(last.in(state)::notBeforeSharedRow);
       if (date.isPresent()) {
-        if (last.versionstamp() > claim.arrival.version) {
-          return;
-        }
         expiry.dependOnHeartbeat(claim.session, state.epoch(), txn.builder());
       }
       pauseDetector.guard(txn.builder());
