@@ -24,4 +24,8 @@ It costs one write of some 20 kB every 15 s. Each set of such a node writes a ca
 A set that could not be dated in time goes by the rough age: before the upgrade is confirmed, or if children of its node were deleted every few seconds for minutes after it.
 A node that was last set before a load, or before the ages were kept, has only its `mtime`. Nothing else says how old it is.
 
+**A clock that was put right again** kept such nodes for as long as it had been ahead: a day, after an error of 20 s. A tester of the fix found that. The reaper had dated its next visit by the wrong clock.
+Now no visit is dated after `mtime` + TTL, and what is left of the TTL by then is waited out on the store clock (`ReapingTest.aClockThatWasAheadForAWhileDoesNotMakeItLate`).
+That costs most such nodes one more visit, and one every two minutes while the wall clocks are past their end. A set that took its `mtime` from the wrong clock still waits for that date, as in ZooKeeper.
+
 **Attempts to break it.** Before the store time, in virtual time, TTLs of 3 to 40 minutes ended at most 1.3 s late through some twenty kills of one server of two, or of the only one. With both replaced each time, and their clocks an hour further ahead, none was early, and the longest was 28 s late.

@@ -216,6 +216,27 @@ class ReapingTest {
     assertThat(owner.call(list("/", false)).children()).hasSize(21);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {300, 86_400})
+  void aClockThatWasAheadForAWhileDoesNotMakeItLate(int seconds) {
+    Rig alone = new Rig(1, 0);
+    var ahead = new AtomicReference<>(Duration.ZERO);
+    alone.startServer(ServerSettings.DEFAULTS, ahead::get);
+    alone.runFor(ofSeconds(1));
+    Client owner = alone.connect(0);
+    owner.must(withTtl("/t", ofMinutes(6)));
+    alone.runFor(ofSeconds(110));
+    ahead.set(ofSeconds(seconds));
+    alone.runFor(ofSeconds(20));
+    ahead.set(Duration.ZERO);
+
+    alone.runFor(ofSeconds(230).minusMillis(100));
+    owner.must(exists("/t", false));
+    alone.runFor(ofSeconds(3));
+
+    assertThat(owner.call(exists("/t", false)).error()).isEqualTo(ErrorCode.NO_NODE);
+  }
+
   /** The versionstamps' ages alone would make some of them half a minute late. */
   @Test
   void setsThroughASlowServerThatHasGoneCountFromWhenTheyCame() {

@@ -92,17 +92,21 @@ public final class NodeReaper {
       long ttlMillis = lifespan.ttlMillis();
       long nowMillis = wallClock.millis();
       long endMillis = node.content().mtime() + ttlMillis;
-      if (!wasLoaded && clock.ranBefore(mzxid)) {
-        long ageMillis =
-            longClock.millisSinceSet(path, mzxid, ttlMillis, txn.view(), txn.builder());
-        endMillis = Math.max(endMillis, nowMillis + ttlMillis - ageMillis);
-      }
+      long ageMillis =
+          !wasLoaded && clock.ranBefore(mzxid)
+              ? longClock.millisSinceSet(path, mzxid, ttlMillis, txn.view(), txn.builder())
+              : ttlMillis;
       if (nowMillis < endMillis) {
         // The path's own moment of the hour: all its candidates meet there, and no others.
         long periodMillis = MAX_POSTPONEMENT.toMillis();
         long nextMillis =
             nowMillis + periodMillis - Math.floorMod(nowMillis - path.hashCode(), periodMillis);
         return Optional.of(new Candidate(path, Math.min(endMillis, nextMillis), since, lifespan));
+      }
+      if (ageMillis < ttlMillis) {
+        // The wall clocks are ahead, and a later date by them would be late once they are right.
+        Lifespan rest = Lifespan.ofCode(ttlMillis - ageMillis);
+        return Optional.of(Candidate.drafted(path, rest).dated(endMillis));
       }
     }
     return hasAged

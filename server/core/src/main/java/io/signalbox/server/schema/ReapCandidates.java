@@ -38,6 +38,10 @@ public final class ReapCandidates {
     public static Candidate drafted(String path, Lifespan delay) {
       return new Candidate(path, UNDATED, Versionstamps.pending(0), delay);
     }
+
+    public Candidate dated(long millis) {
+      return new Candidate(path, Math.max(UNDATED, millis), versionstamp, delay);
+    }
   }
 
   /** Leaves the candidate, if any, that a change to an existing or new node calls for. */
