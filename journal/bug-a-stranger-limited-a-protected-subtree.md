@@ -16,17 +16,19 @@ One transaction can look at some 2,000 nodes, 4 MB or 8 levels. A larger subtree
 
 **The tests.** `QuotaTest.onlyAnAdministratorOfASubtreeCanPutAHardLimitOnIt`, `aHardLimitOnAnOpenNodeDoesNotStopAProtectedSubtreeBelowIt` and the two after it.
 
-**Behind thousands of nodes.** While `/` was open too, a stranger could hide the protected subtree behind them. Reading the fix found that. To refuse every large subtree would take quotas from all who use no ACLs,
-and to exempt all protected nodes would let any tenant escape by closing a child.
+**Slow reads.** The look could outlast its version, and the limit then got `BADARGUMENTS`. `QuotaTest.aSubtreeThatOutlastsItsVersionIsStillCounted` showed that at a change of timing. For an administrator of `/` it now stops half way (`aHardLimitIsSetThoughReadsAreTooSlow...`).
 
-So whoever tightens a limit on a large subtree now leaves a *claim*, with their ids and the earlier limits (`QuotaClaim`). A write that the limit would refuse is held only to those earlier limits if its node, or a create's parent, is closed to that author.
-The background recount removes the claim once it has found no such node, and from then on closing a child does not help. That is the rule for a small subtree, applied a few seconds later.
-It costs one more round of reads for a refusal at a protected node. An operator who has no rights on a part of a large subtree no longer limits that part, nor any that is closed later, unless they are a super user.
+**Still open.** While `/` is open too, a stranger can hide the protected subtree behind thousands of nodes (`QuotaTest.aHardLimitDoesNotStopAProtectedSubtreeBehindThousandsOfOpenNodes`, expected to fail). Reading the fix found that.
 
-The look could outlast its version if reads were slow, and the limit then got `BADARGUMENTS`. `QuotaTest.aSubtreeThatOutlastsItsVersionIsStillCounted` showed that at a change of timing. It now stops half way, and leaves a claim (`aHardLimitIsSetThoughReadsAreTooSlow...`).
+Take a large open subtree with one private node in it, under an open `/`. In one run its operator sets a hard limit, which must hold in the private node too, or any tenant escapes. In the other a stranger sends the same requests, and the private node must be spared.
+Nothing tells them apart. Nor does an ACL that names the author on `/` or on the subtree's top, since a stranger gets that with one `setACL`.
 
-The tests are `QuotaTest.aHardLimitDoesNotStopAProtectedSubtreeBehindThousandsOfOpenNodes` and the three after it.
+What is left is to refuse both, as for a small subtree. That takes a walk of any length before the reply, or an index of the nodes that are not open, and was not tried: with one private ephemeral
+in a large subtree, only a super user could limit it, and by default there is none.
 
-A backup keeps a claim with its node, in a new kind of item (`aStrangersLimitStopsNoProtectedSubtreeAfterARestore`). A limit that comes from ZooKeeper, or from before the upgrade was confirmed, has none and holds everywhere.
+**A fix that was undone.** We accepted such a limit, kept its author's ids with it, and let it hold only where they had rights, until a recount found that they had them throughout.
+A tester of that fix showed that limits which had been answered with OK then did not hold, with no sign of it: of 300 creates in a private directory all were let in, instead of 38. One read-only leaf was enough, or a node that was closed just after the reply.
+A super user who raised the limit did not mend it. That is worse than the bug, since plain use meets it and no ACL on `/` prevents it.
+`aLimitThatWasAcceptedHoldsInAPrivateNodeBehindThousandsAndWhenItsOwnerRaisesIt` and the test after it fail with that fix.
 
 **Attempts to break it.** The look through the subtree [escaped the budget for reads](bug-a-hard-limit-read-outside-the-budget.md).

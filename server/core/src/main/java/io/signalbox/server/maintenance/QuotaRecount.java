@@ -1,11 +1,7 @@
 package io.signalbox.server.maintenance;
 
 import io.signalbox.runtime.Invariant;
-import io.signalbox.server.auth.Caller;
 import io.signalbox.server.quota.SubtreeCount;
-import io.signalbox.server.schema.Node;
-import io.signalbox.server.schema.Nodes.Aspect;
-import io.signalbox.server.schema.QuotaClaim;
 import io.signalbox.server.schema.Quotas;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Usage;
@@ -13,7 +9,6 @@ import io.signalbox.server.tree.TreeTransaction;
 import io.signalbox.server.txn.ReadRunner;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,11 +20,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A subtree may be too large to read before the version is too old. The count then goes on at
  * newer ones, and may be off by what changed meanwhile. It is used only if the counters stood
  * still, or if the quota has had no count at all.
- *
- * <p>It also removes the quota's {@link QuotaClaim}, if no node is closed to its author.
  */
 final class QuotaRecount implements UnitOfWork {
-  private record Start(long version, Quotas.Baseline baseline, Usage counters, long limitsZxid) {}
+  private record Start(long version, Quotas.Baseline baseline, Usage counters) {}
 
   private final StoreContext context;
   private final Quotas table;
@@ -40,16 +33,13 @@ final class QuotaRecount implements UnitOfWork {
   private long version;
   private @Nullable Usage error;
 
-  /** Of the claim, until a node is closed to them. */
-  private @Nullable Caller author;
-
   /** The count is given once any correction has been made. */
   QuotaRecount(StoreContext context, String path, Consumer<Usage> counted) {
     this.context = context;
     this.table = context.tables().quotas();
     this.path = path;
     this.counted = counted;
-    this.count = new SubtreeCount(path, this::examine);
+    this.count = new SubtreeCount(path);
   }
 
   void start() {
@@ -58,39 +48,16 @@ final class QuotaRecount implements UnitOfWork {
         .read(
             ReadRunner.FRESH,
             () -> true,
-            at -> Map.entry(startAt(at), at.get(QuotaClaim.on(path))),
+            at -> new Start(at.version(), at.get(table.baseline(path)), table.usage(path, at)),
             found -> {
-              start = found.getKey();
-              author = found.getValue().map(claim -> new Caller(0, claim.author())).orElse(null);
-              walkAt(start.version);
+              start = found;
+              walkAt(found.version);
             });
-  }
-
-  private Start startAt(ReadView view) {
-    return new Start(
-        view.version(), view.get(table.baseline(path)), table.usage(path, view), limitsZxid(view));
-  }
-
-  private long limitsZxid(ReadView view) {
-    Node limits = view.node(Quotas.limitsNode(path));
-    return limits.exists() ? limits.content().mzxid() : 0;
-  }
-
-  /**
-   * Every node counts. One step with too much of ACLs would hold up the clock, and proves nothing.
-   */
-  private boolean examine(Node node) {
-    if (author != null
-        && (author.effort() > Caller.MAX_EFFORT / 4 || QuotaClaim.isClosedTo(author, node))) {
-      author = null;
-    }
-    return true;
   }
 
   /** Each step has a read view of its own, since a read view keeps all that it has read. */
   private void walkAt(long atVersion) {
     version = atVersion;
-    author = author == null ? null : new Caller(0, author.credentials());
     if (count.isDone()) {
       context.readRunner().read(version, () -> true, at -> table.usage(path, at), this::conclude);
     } else {
@@ -116,9 +83,6 @@ final class QuotaRecount implements UnitOfWork {
     error = count.total().minus(start.counters);
     boolean isExact = version == start.version || countersNow.equals(start.counters);
     if (start.baseline.isCounted() && (!isExact || error.equals(Usage.ZERO))) {
-      error = null;
-    }
-    if (error == null && author == null) {
       counted.accept(count.total());
     } else {
       context.transactionRunner().submit(this);
@@ -140,14 +104,10 @@ final class QuotaRecount implements UnitOfWork {
    */
   @Override
   public void apply(TreeTransaction txn) {
-    Invariant.check(start != null, "only a concluded recount is written");
+    Invariant.check(start != null && error != null, "only a concluded recount is written");
     Quotas.Baseline now = txn.view().get(table.baseline(path));
-    if (error != null && now.versionstamp() != 0 && now.equals(start.baseline)) {
+    if (now.versionstamp() != 0 && now.equals(start.baseline)) {
       table.correct(path, error, txn.builder());
-    }
-    if (author != null && limitsZxid(txn.view()) == start.limitsZxid) {
-      txn.tables().nodes().dependOn(Quotas.limitsNode(path), Aspect.CONTENT, txn.builder());
-      QuotaClaim.remove(path, txn.builder());
     }
   }
 

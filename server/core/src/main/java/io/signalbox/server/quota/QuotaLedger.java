@@ -35,7 +35,6 @@ public final class QuotaLedger {
   private final ReadView view;
   private final QuotaCache cache;
   private final Quotas table;
-  private final Claims claims;
 
   /** By the path of the quota. */
   private final Map<String, Usage> changes = new LinkedHashMap<>(0);
@@ -55,11 +54,6 @@ public final class QuotaLedger {
     this.view = view;
     this.cache = cache;
     this.table = view.tables().quotas();
-    this.claims = new Claims(view);
-  }
-
-  public Claims claims() {
-    return claims;
   }
 
   /** Asks ahead of need for the quotas that a change to the path counts against. */
@@ -87,22 +81,15 @@ public final class QuotaLedger {
     return needsFreshVersion;
   }
 
-  /**
-   * Whether a hard limit forbids the change from one state of a path to another. It may miss.
-   *
-   * @param guard the node whose ACL has allowed it
-   */
-  public boolean refuses(String path, Node before, Node after, Node guard) {
+  /** Whether a hard limit forbids the change from one state of a path to another. It may miss. */
+  public boolean refuses(String path, Node before, Node after) {
     if (!before.exists() && Quotas.limitedBy(path).orElse(null) instanceof String limited) {
       return limited.length() > Quotas.MAX_PATH_CHARS
           || cache.count(view) + newQuotas >= Quotas.MAX_QUOTAS;
     }
     for (Quota quota : over(path)) {
       Usage change = Usage.of(after).minus(Usage.of(before));
-      if (quota.restricts(change)
-          && quota.refuses(change, usage(quota.path()))
-          && (guard.identity().acl().length == 0
-              || claims.limitsAt(quota.path(), guard).refuses(change, usage(quota.path())))) {
+      if (quota.restricts(change) && quota.refuses(change, usage(quota.path()))) {
         return true;
       }
     }

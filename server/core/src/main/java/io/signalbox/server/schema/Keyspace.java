@@ -24,7 +24,6 @@ import java.util.HexFormat;
  *                 i               (never there: only a delete clears it)
  *                 j               (its children are held)                  ChildHolds
  *                 k               mzxid, the store time of that set        StoreTime
- *                 l               earlier limits, ids of who set these     QuotaClaim
  *                 x number        a chunk of data too big for b            Nodes
  * c     path      a name          (a child)
  * #     stripe    a               a share of the count of nodes            NodeCounts
@@ -99,7 +98,6 @@ final class Keyspace {
   static final char EXISTENCE = 'i';
   static final char CHILDREN_HELD = 'j';
   static final char LAST_SET = 'k';
-  static final char QUOTA_CLAIM = 'l';
   static final char CHUNK = 'x';
 
   static final char EPHEMERAL = 'e';

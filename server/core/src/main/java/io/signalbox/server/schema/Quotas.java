@@ -58,11 +58,6 @@ public final class Quotas {
     return subject(nodePath, LIMITS);
   }
 
-  /** The node that holds the limits on the path. */
-  public static String limitsNode(String path) {
-    return TREE + path + LIMITS;
-  }
-
   /** The path whose usage this node shows. Any other node gives nothing. */
   public static Optional<String> reportedBy(String nodePath) {
     return subject(nodePath, STATS);

@@ -112,14 +112,9 @@ public final class Inventory {
   }
 
   private long hash(Item item) {
+    // A session's limit is kept with its heartbeat, which it gets only once all is verified.
     ByteBuffer bytes =
-        ItemFormat.encode(
-            switch (item) {
-              // Its limit is kept with its heartbeat, which it gets only once all is verified.
-              case Item.Session session -> session.unlimited();
-              // A recount may remove a claim at any time, and ZooKeeper's files have none.
-              case Item.Node node -> node.claim() == null ? node : node.with(null);
-            });
+        ItemFormat.encode(item instanceof Item.Session session ? session.unlimited() : item);
     return hasher.hashBytesToLong(bytes.array(), bytes.arrayOffset(), bytes.limit());
   }
 

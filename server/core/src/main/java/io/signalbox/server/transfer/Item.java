@@ -2,7 +2,6 @@ package io.signalbox.server.transfer;
 
 import io.signalbox.server.schema.ItemId;
 import io.signalbox.server.schema.Lifespan;
-import io.signalbox.server.schema.QuotaClaim;
 import java.util.List;
 import org.apache.zookeeper.data.ACL;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +16,6 @@ public sealed interface Item {
    * @param data may be null
    * @param owner the session of an ephemeral node, or zero
    * @param childrenCreated how many it has ever had, which is the next sequential suffix
-   * @param claim null unless it holds the limits of a quota that has one
    */
   record Node(
       String path,
@@ -33,61 +31,8 @@ public sealed interface Item {
       int version,
       int aversion,
       long childrenCreated,
-      long children,
-      @Nullable QuotaClaim claim)
+      long children)
       implements Item {
-    public Node(
-        String path,
-        byte @Nullable [] data,
-        List<ACL> acl,
-        long owner,
-        Lifespan lifespan,
-        long czxid,
-        long mzxid,
-        long pzxid,
-        long ctime,
-        long mtime,
-        int version,
-        int aversion,
-        long childrenCreated,
-        long children) {
-      this(
-          path,
-          data,
-          acl,
-          owner,
-          lifespan,
-          czxid,
-          mzxid,
-          pzxid,
-          ctime,
-          mtime,
-          version,
-          aversion,
-          childrenCreated,
-          children,
-          null);
-    }
-
-    Node with(@Nullable QuotaClaim other) {
-      return new Node(
-          path,
-          data,
-          acl,
-          owner,
-          lifespan,
-          czxid,
-          mzxid,
-          pzxid,
-          ctime,
-          mtime,
-          version,
-          aversion,
-          childrenCreated,
-          children,
-          other);
-    }
-
     /** One of the nodes that an empty store has, as it has it. */
     public static Node builtIn(String path) {
       return Items.builtIn(path);

@@ -3,7 +3,6 @@ package io.signalbox.server.transfer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.signalbox.server.schema.Lifespan;
-import io.signalbox.server.schema.QuotaClaim;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -25,9 +24,6 @@ final class ItemFormat {
 
   /** Since 0.3. The same, for one that was restored. */
   private static final byte RESTORED_SESSION = 'R';
-
-  /** Since 0.3. It has a node's fields, and then the bytes of its claim. */
-  private static final byte CLAIMED_NODE = 'C';
 
   /** More than the fields of a fixed size take, in either kind. */
   private static final int FIXED_BYTES = 128;
@@ -53,9 +49,22 @@ final class ItemFormat {
   /** Throws {@link BufferUnderflowException} if the bytes are not an item's. */
   static Item decode(ByteBuffer in) {
     return switch (in.get()) {
-      case NODE -> decodeNode(in);
-      case CLAIMED_NODE ->
-          decodeNode(in).with(QuotaClaim.decode(ByteBuffer.wrap(required(bytes(in)))));
+      case NODE ->
+          new Item.Node(
+              required(text(in)),
+              bytes(in),
+              acl(in),
+              in.getLong(),
+              Lifespan.ofCode(in.getLong()),
+              in.getLong(),
+              in.getLong(),
+              in.getLong(),
+              in.getLong(),
+              in.getLong(),
+              in.getInt(),
+              in.getInt(),
+              in.getLong(),
+              in.getLong());
       case SESSION -> decodeSession(in);
       case LIMITED_SESSION -> decodeSession(in).limitedTo(in.getLong(), false);
       case RESTORED_SESSION -> decodeSession(in).limitedTo(in.getLong(), true);
@@ -70,7 +79,6 @@ final class ItemFormat {
       bytes +=
           Integer.BYTES + maxBytes(entry.getId().getScheme()) + maxBytes(entry.getId().getId());
     }
-    bytes += node.claim() == null ? 0 : node.claim().encode().length;
     return bytes + (node.data() == null ? 0 : node.data().length);
   }
 
@@ -79,8 +87,7 @@ final class ItemFormat {
   }
 
   private static ByteBuffer encodeNode(Item.Node node) {
-    ByteBuffer out =
-        ByteBuffer.allocate(maxBytes(node)).put(node.claim() == null ? NODE : CLAIMED_NODE);
+    ByteBuffer out = ByteBuffer.allocate(maxBytes(node)).put(NODE);
     putBytes(putText(out, node.path()), node.data()).putInt(node.acl().size());
     for (ACL entry : node.acl()) {
       putText(out.putInt(entry.getPerms()), entry.getId().getScheme());
@@ -89,26 +96,7 @@ final class ItemFormat {
     out.putLong(node.owner()).putLong(node.lifespan().code());
     out.putLong(node.czxid()).putLong(node.mzxid()).putLong(node.pzxid());
     out.putLong(node.ctime()).putLong(node.mtime()).putInt(node.version()).putInt(node.aversion());
-    out.putLong(node.childrenCreated()).putLong(node.children());
-    return node.claim() == null ? out : putBytes(out, node.claim().encode());
-  }
-
-  private static Item.Node decodeNode(ByteBuffer in) {
-    return new Item.Node(
-        required(text(in)),
-        bytes(in),
-        acl(in),
-        in.getLong(),
-        Lifespan.ofCode(in.getLong()),
-        in.getLong(),
-        in.getLong(),
-        in.getLong(),
-        in.getLong(),
-        in.getLong(),
-        in.getInt(),
-        in.getInt(),
-        in.getLong(),
-        in.getLong());
+    return out.putLong(node.childrenCreated()).putLong(node.children());
   }
 
   private static Item.Session decodeSession(ByteBuffer in) {

@@ -5,8 +5,6 @@ import io.signalbox.server.schema.ItemId;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Paths;
-import io.signalbox.server.schema.QuotaClaim;
-import io.signalbox.server.schema.Quotas;
 import io.signalbox.server.schema.ReadView;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -130,7 +128,7 @@ final class ItemScan {
           Node node = view.get(rangeRead);
           return node.exists() && !node.content().isAtHand()
               ? () -> addBigNode(path, node.content().length(), withDescendants)
-              : onNode(path, node, null, withDescendants, view);
+              : () -> onNode(path, node, null, withDescendants);
         });
   }
 
@@ -144,26 +142,21 @@ final class ItemScan {
               node.exists() && !node.content().isAtHand()
                   ? view.get(nodes.bigData(path, node.content()))
                   : null;
-          return onNode(path, node, bigData, withDescendants, view);
+          return () -> onNode(path, node, bigData, withDescendants);
         });
   }
 
-  /** Gives what to do with a node that has been read. It may miss. */
-  private Runnable onNode(
-      String path, Node node, byte @Nullable [] bigData, boolean withDescendants, ReadView view) {
+  private void onNode(String path, Node node, byte @Nullable [] bigData, boolean withDescendants) {
     if (!node.exists()) {
-      return () -> found.accept(new ItemId.Path(path), Optional.empty());
+      found.accept(new ItemId.Path(path), Optional.empty());
+      return;
     }
-    var claim = Quotas.limitedBy(path).flatMap(limited -> view.get(QuotaClaim.on(limited)));
-    return () -> {
-      Item.Node item =
-          Items.of(path, node, node.content().isAtHand() ? node.content().data() : bigData);
-      found.accept(new ItemId.Path(path), Optional.of(claim.map(item::with).orElse(item)));
-      long children = node.children().count();
-      if (withDescendants && children > 0) {
-        addChildren(path, "", children);
-      }
-    };
+    byte[] data = node.content().isAtHand() ? node.content().data() : bigData;
+    found.accept(new ItemId.Path(path), Optional.of(Items.of(path, node, data)));
+    long children = node.children().count();
+    if (withDescendants && children > 0) {
+      addChildren(path, "", children);
+    }
   }
 
   private void addChildren(String path, String after, long expected) {

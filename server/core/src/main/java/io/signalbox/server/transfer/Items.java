@@ -8,8 +8,6 @@ import io.signalbox.server.schema.ItemId;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Passwords;
-import io.signalbox.server.schema.QuotaClaim;
-import io.signalbox.server.schema.Quotas;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.ReapCandidates.Candidate;
 import io.signalbox.server.schema.SessionState;
@@ -77,10 +75,6 @@ final class Items {
         Node before = change.before().map(item -> toNode((Item.Node) item, blank)).orElse(blank);
         Node after = change.after().map(item -> toNode((Item.Node) item, blank)).orElse(Node.NONE);
         tables.nodes().write(path, before, sharingParts(before, after), into);
-        if (change.after().orElse(null) instanceof Item.Node item
-            && Quotas.limitedBy(path).orElse(null) instanceof String limited) {
-          QuotaClaim.replace(limited, Optional.ofNullable(item.claim()), into);
-        }
         if (before.exists() && after.exists() && after.identity().lifespan().hasTtl()) {
           // A loaded node's time to live counts from its candidate, and it may have been set.
           tables.candidates().add(Candidate.drafted(path, after.identity().lifespan()), into);

@@ -8,8 +8,6 @@ import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Nodes.Aspect;
 import io.signalbox.server.schema.Paths;
-import io.signalbox.server.schema.QuotaClaim;
-import io.signalbox.server.schema.Quotas;
 import io.signalbox.server.schema.ReadView;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Says who may set a hard limit. It stops others' writes, and the nodes that hold it are open by
  * default, so their own ACLs are not enough. It takes an administrator of the subtree's top node.
  * Since that may be open though a part below it is not, to tighten a limit also takes some right to
- * change each node that it covers. Where those are too many to look at, it leaves a {@link
- * QuotaClaim}.
+ * change each node that it covers.
  */
 final class QuotaRights {
   /** Steps in which a subtree's ACLs are looked at: some 2,000 nodes, or 8 levels. */
@@ -41,45 +38,36 @@ final class QuotaRights {
   /** Asks for what {@link #allow} may look at, so that it is weighed with the request's reads. */
   static void prefetch(TreeTransaction txn, String path, byte @Nullable [] data) {
     QuotaLedger.hardLimitedBy(path, data)
-        .ifPresent(subtree -> lookThrough(txn.view(), subtree, _ -> false));
+        .ifPresent(subtree -> lookThrough(txn.view(), subtree, txn.view().isAging(), _ -> false));
   }
 
   /** Whether the caller may put this node at a path, as far as quotas go. It may miss. */
   static boolean allow(TreeTransaction txn, String path, Node node, Caller caller) {
-    if (!(Quotas.limitedBy(path).orElse(null) instanceof String subtree)) {
-      return true;
-    }
     Node before = txn.node(path, Aspect.IDENTITY);
-    if (QuotaLedger.restrictedBy(path, before, node).isPresent()
-        && !administers(txn, subtree, caller)) {
-      return false;
-    }
-    if (QuotaLedger.tightens(subtree, before, node)) {
-      return mayTighten(txn, subtree, before, node, caller);
-    }
-    txn.quotas().claims().carryOver(subtree, before, node);
-    return true;
+    return QuotaLedger.restrictedBy(path, before, node)
+        .map(
+            subtree ->
+                administers(txn, subtree, caller)
+                    && (!QuotaLedger.tightens(subtree, before, node)
+                        || hasRightsThroughout(txn, subtree, caller)))
+        .orElse(true);
   }
 
   /** A subtree that is too large to look through is left to whoever administers the whole tree. */
-  private static boolean mayTighten(
-      TreeTransaction txn, String subtree, Node before, Node node, Caller caller) {
+  private static boolean hasRightsThroughout(TreeTransaction txn, String subtree, Caller caller) {
     long misses = txn.view().misses();
-    SubtreeCount closed = lookThrough(txn.view(), subtree, it -> isClosedTo(caller, it));
-    if (closed.isDone() || caller.credentials().isSuper() || !txn.usesNewForms()) {
-      txn.quotas().claims().prove(node);
-    } else {
-      txn.quotas().claims().claim(subtree, before, node, caller.credentials());
-    }
-    boolean mayBeSmall = closed.isDone() || (txn.view().isAging() && txn.usesNewForms());
+    // Only those can be spared a part of the look who need not finish it.
+    boolean isHurried = txn.view().isAging() && administers(txn, "/", caller);
+    SubtreeCount closed =
+        lookThrough(txn.view(), subtree, isHurried, node -> isClosedTo(caller, node));
     // An attempt with misses is thrown away. It goes on, to find what else it will have to read.
     return txn.view().misses() != misses
-        || (closed.total().nodes() == 0 && (mayBeSmall || administers(txn, "/", caller)));
+        || (closed.total().nodes() == 0 && (closed.isDone() || administers(txn, "/", caller)));
   }
 
   /** Counts nodes up to the first miss, or until it has seen too many. */
   private static SubtreeCount lookThrough(
-      ReadView view, String subtree, Predicate<Node> isCounted) {
+      ReadView view, String subtree, boolean isHurried, Predicate<Node> isCounted) {
     long[] bytes = {0};
     SubtreeCount count =
         new SubtreeCount(
@@ -90,7 +78,7 @@ final class QuotaRights {
               return isCounted.test(node);
             });
     int steps = 0;
-    int maxSteps = view.isAging() ? FEWEST_STEPS : MAX_STEPS;
+    int maxSteps = isHurried ? FEWEST_STEPS : MAX_STEPS;
     while (steps < maxSteps && bytes[0] < MAX_BYTES && !count.isDone() && count.step(view)) {
       steps++;
     }
@@ -99,7 +87,9 @@ final class QuotaRights {
 
   private static boolean isClosedTo(Caller caller, Node node) {
     caller.addEffort(NODE_EFFORT);
-    return QuotaClaim.isClosedTo(caller, node);
+    return !node.allows(Permission.ADMIN, caller)
+        && !node.allows(Permission.CREATE, caller)
+        && !node.allows(Permission.WRITE, caller);
   }
 
   /** A subtree that is not there yet belongs to whoever may create it. */

@@ -58,7 +58,7 @@ public final class TreeTransaction extends Tree {
   private boolean isStoreFull;
   private boolean logsOnlyForSubscribers;
   private boolean logsForAllWatches;
-  private boolean usesNewForms;
+  private boolean mayHoldAcls;
   private @Nullable AclRaces aclRaces;
   private List<String> aclsToHold = List.of();
 
@@ -192,13 +192,9 @@ public final class TreeTransaction extends Tree {
     fanOut.beFrugal();
   }
 
-  boolean usesNewForms() {
-    return usesNewForms;
-  }
-
-  /** Lets it write what needs the format of 0.3. */
+  /** Lets it hold ACLs and log its changes in the forms that need the format of 0.3. */
   public void useNewForms() {
-    usesNewForms = true;
+    mayHoldAcls = true;
     fanOut.useNewForms();
   }
 
@@ -224,8 +220,7 @@ public final class TreeTransaction extends Tree {
   /** Whether the store or a quota has no room for this node at a path that has been looked at. */
   boolean lacksRoomFor(String path, Node node) {
     Node before = touched(path).node;
-    Node guard = before.exists() ? before : touched(Paths.parent(path)).node;
-    return (isStoreFull && node.outgrows(before)) || quotas.refuses(path, before, node, guard);
+    return (isStoreFull && node.outgrows(before)) || quotas.refuses(path, before, node);
   }
 
   public QuotaLedger quotas() {
@@ -278,7 +273,6 @@ public final class TreeTransaction extends Tree {
         nodes.write(path, entry.stored, entry.node, builder);
       }
       quotas.startIfNew(path, entry.stored, entry.node, builder);
-      quotas.claims().write(path, entry.node, builder);
       if (!entry.keepsAcl() && entry.stored.children().deleted() > 0) {
         acls.takeOut(entry.stored.identity().acl());
       }
@@ -290,8 +284,8 @@ public final class TreeTransaction extends Tree {
       for (String path : paths) {
         aclRaces.note(path, touched(path).stored.identity().aversion(), view.version());
       }
-      aclsToHold = usesNewForms && aclRaces.needsHolds() ? paths : List.of();
-      if ((shareAll || logsForAllWatches) && (usesNewForms || aclRaces.mayRiskAnother())) {
+      aclsToHold = mayHoldAcls && aclRaces.needsHolds() ? paths : List.of();
+      if ((shareAll || logsForAllWatches) && (mayHoldAcls || aclRaces.mayRiskAnother())) {
         paths.forEach(path -> dependOnAcl(path, builder));
       }
     }

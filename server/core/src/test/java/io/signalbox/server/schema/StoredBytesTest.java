@@ -17,7 +17,6 @@ import io.signalbox.protocol.EventType;
 import io.signalbox.protocol.Reply;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Release;
-import io.signalbox.server.auth.Credentials;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.nio.ByteBuffer;
@@ -178,10 +177,6 @@ class StoredBytesTest {
     show(
         "A quota that has been counted",
         into -> tables.quotas().correct("/a", new Usage(2, 300), into));
-    var author = new Credentials(List.of(new Id("digest", "ann:hash")));
-    show(
-        "A claim to limit a large subtree",
-        into -> new QuotaClaim(author, "countHardLimit=5").write("/a", into));
   }
 
   private void showSessions() {

@@ -3,9 +3,7 @@ package io.signalbox.server.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.schema.Lifespan;
-import io.signalbox.server.schema.QuotaClaim;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
@@ -43,15 +41,6 @@ class BackupFormatTest {
             new Item.Session(4, true, 4000, new byte[16], 56, true));
 
     assertThat(read(write(limited))).usingRecursiveComparison().isEqualTo(limited);
-  }
-
-  @Test
-  void andAQuotasClaim() {
-    var claim =
-        new QuotaClaim(new Credentials(List.of(ACL.getFirst().getId())), "countHardLimit=5");
-    List<Item> claimed = List.of(((Item.Node) ITEMS.getFirst()).with(claim));
-
-    assertThat(read(write(claimed))).usingRecursiveComparison().isEqualTo(claimed);
   }
 
   /** Old backups must stay readable, so a change here needs a new number for the format. */
