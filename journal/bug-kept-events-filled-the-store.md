@@ -10,11 +10,17 @@
 Caches read after each event, so their logs are then as short as they were.
 
 That alone did nothing for clients that only listen, as those eight did. So each round now has what it has sent *packed* (`LogPacker`): up to 64 kB of a log's entries become one compressed row, which is read and trimmed like any other.
-Every listener is kept its four minutes, however many and busy they are, and in a full store too.
+So a listener is kept its four minutes, unless what is left is still too much.
+
+**The bound.** Packing at first had none. A tester of the watch fixes filled the store again in three ways: with changes that an ACL hid, which were kept but not counted; with 32 listeners and paths that do not compress; and before an upgrade was confirmed.
+The packer now weighs the rows that it leaves, whatever they are, and a server's sessions share a 24th of its heap in the store (`EventBudget`). No log gives way to a larger one. The shared feed is counted once, as each server reads it, and a session with no event in it just stops holding it back.
+A session with no room *sheds* its oldest rounds. If its last events no longer include all that those had sent, it first notes the zxid, and a client that comes back with less and lists a persistent watch is given up.
+So hidden changes cost a listener nothing, nor does anything that a reply has followed, and the note goes when the events would have gone anyway.
+Until an upgrade is confirmed there is no place for that note, so past the bound a log is kept for 1.5 T, as in 0.2, and the upgrade guide says that such an event can be lost.
 
 On real processes, with the same eight listeners and the same heap, 218,500 sets in 230 s met no refusal. Two listeners then moved, and each was sent all of those again, in order, within 1.4 s.
 
-**The cost.** A new form of row, from format 3 on. A listener's log is read once more, and each thousand entries take a commit, for which its session waits. Paths that do not compress take up to 16 MB for each listener that has a log of its own, which is eight for a watch at most.
+**The cost.** A new form of row, from format 3 on. A listener's log is read once more, and each thousand entries take a commit, for which its session waits. A client that only listens, and is among those that keep most when there is no room, loses its session at a reconnect even if it had every event: [no server can tell](bug-event-lost-on-a-slow-link.md).
 
 **A failed attempt.** At first a server's sessions could together keep 4 MB of events, and the busiest gave up their oldest. So a listener on a server with over 400 events a second could lose events after 1.5 T, and was not told.
 Reading the fix found that. It also counted the events of the shared feed once for each listener, though they are stored once.
@@ -23,4 +29,4 @@ Packs were at first committed beside the session's requests. Reading the fix sho
 
 **Not chosen.** To copy the shared feed's events into each session's packs would let that feed go sooner, but a herd would multiply them by thousands.
 
-**The tests.** `EventRetentionTest`, from `busyListenersAreKeptMinutesOfEventsHoweverMany` to `aPackedLogIsReplayedFromTheClientsLastReply`, and `aStoreThatHasBeenFullKeepsNoEventsThatAReplyHasFollowed` and the one after it.
+**The tests.** `EventRetentionTest`, from `busyListenersAreKeptMinutesOfEventsHoweverMany` to `aPackedLogIsReplayedFromTheClientsLastReply`, and `aStoreThatHasBeenFullKeepsNoEventsThatAReplyHasFollowed` and the one after it; `EventBudgetTest`.

@@ -19,9 +19,19 @@ import org.junit.jupiter.api.BeforeEach;
 abstract class MovingWatcher {
   static final List<String> NONE = List.of();
 
-  final Rig rig = new Rig(3);
-  final Client writer = rig.connect(0);
-  final Client watcher = rig.connect(1);
+  final Rig rig;
+  final Client writer;
+  final Client watcher;
+
+  MovingWatcher() {
+    this(new Rig(3));
+  }
+
+  MovingWatcher(Rig rig) {
+    this.rig = rig;
+    this.writer = rig.connect(0);
+    this.watcher = rig.connect(1);
+  }
 
   @BeforeEach
   void createNodes() {

@@ -111,7 +111,11 @@ final class Rig {
 
   /** Servers that have been upgraded from 0.2, before the operator has confirmed that. */
   static Rig ofOldFormat(int serverCount) {
-    Rig rig = new Rig(0);
+    return ofOldFormat(serverCount, ServerSettings.DEFAULTS);
+  }
+
+  static Rig ofOldFormat(int serverCount, ServerSettings settings) {
+    Rig rig = new Rig(1, 0, settings);
     TransactionBuilder mark = new TransactionBuilder();
     StoredFormat.mark(Release.CURRENT.oldestFormat(), mark);
     Store handle = rig.store.connect(rig.clientLoop);

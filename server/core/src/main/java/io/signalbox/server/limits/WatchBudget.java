@@ -33,11 +33,15 @@ public final class WatchBudget {
   /** A dozen watches, which a session may have even in a full store, so that locks pass on. */
   private static final int MAX_SMALL_BYTES = 6 * 1024;
 
+  /** Sent events may take an eighth as much of the store as watches may of this server. */
+  private static final int EVENTS_DIVISOR = 8;
+
   /** In place of a share's charge, once it has been released or taken over. */
   private static final long SUPERSEDED = -1;
 
   private final long capacityBytes;
   private final StoreAlarm alarm;
+  private final EventBudget eventBudget;
   private final AtomicLong usedBytes = new AtomicLong();
 
   /** The part of that which closed sessions have. Up to half the capacity of it counts as free. */
@@ -57,6 +61,7 @@ public final class WatchBudget {
   WatchBudget(long capacityBytes, StoreAlarm alarm, MeterRegistry meters) {
     this.capacityBytes = capacityBytes;
     this.alarm = alarm;
+    this.eventBudget = new EventBudget(capacityBytes / EVENTS_DIVISOR, alarm);
     this.refused = meters.counter("signalbox.watches.refused");
     Gauge.builder("signalbox.watches.memory.used", () -> (double) countedBytes() / capacityBytes)
         .description("The fraction of this server's memory for watches that is in use")
@@ -95,6 +100,7 @@ public final class WatchBudget {
     private final AtomicLong charged = new AtomicLong();
     private final AtomicLong bytesAbandoned = new AtomicLong();
     private final boolean cameInFlood = isFlooded();
+    private final EventBudget.Share events = eventBudget.new Share();
 
     /** It is charged at least this until it has read all of the session's subscriptions. */
     private long inheritedBytes;
@@ -129,9 +135,8 @@ public final class WatchBudget {
       return fits;
     }
 
-    /** Whether the store has lately been full. */
-    public boolean isStoreShortOfRoom() {
-      return alarm.wasRaisedLately();
+    public EventBudget.Share events() {
+      return events;
     }
 
     public void set(long watches, long pathChars) {

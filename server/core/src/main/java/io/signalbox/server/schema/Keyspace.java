@@ -42,7 +42,7 @@ import java.util.HexFormat;
  *                 a fc            the last events of its persistent watches
  *                 a fd            what its last connection knew of its watches
  *                 a fe vs ordinal the same, kept for a one-shot watch      UnconfirmedEvents
- *                 a ff a, b, c    zxids: sent, forgotten, lost
+ *                 a ff a, b, c, d zxids: sent, forgotten, lost, shed
  * o     session   f kind path     since when it subscribes to that watch
  *                 e path          (an ephemeral that it owns)              Nodes
  * s     session   o               live?, epoch, timeout, feed, origin,     Sessions

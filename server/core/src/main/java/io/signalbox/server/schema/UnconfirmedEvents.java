@@ -32,14 +32,16 @@ public final class UnconfirmedEvents {
 
   private static final byte FORGOTTEN = 'b';
   private static final byte LOST = 'c';
+  private static final byte SHED = 'd';
 
   /**
    * What is known of the events that are not kept.
    *
    * @param sentThrough the events of persistent watches through this zxid have been sent
    * @param mustHaveSeen a client that has seen less may be owed an event that is no longer kept
+   * @param shedThrough the same, for its persistent watches only
    */
-  public record Marks(long sentThrough, long mustHaveSeen) {}
+  public record Marks(long sentThrough, long mustHaveSeen, long shedThrough) {}
 
   private final Versionstamps versionstamps;
 
@@ -121,6 +123,15 @@ public final class UnconfirmedEvents {
     mark(session, LOST, zxid, into);
   }
 
+  /** Notes the last event that may be on its way and had no room. A zero says that none is. */
+  public void noteShed(long session, long zxid, TransactionBuilder into) {
+    if (zxid == 0) {
+      into.add(new Mutation.Clear(Keyspace.log(session).append(MARK, SHED)));
+    } else {
+      mark(session, SHED, zxid, into);
+    }
+  }
+
   public RangeRead<Marks> marks(long session) {
     return new RangeRead<>(
         Range.startingWith(Keyspace.log(session).append(MARK)), RangeRead.ALL, this::decode);
@@ -129,15 +140,16 @@ public final class UnconfirmedEvents {
   private Marks decode(List<Row> rows) {
     long sentThrough = 0;
     long mustHaveSeen = 0;
+    long shedThrough = 0;
     for (Row row : rows) {
       long zxid = versionstamps.get(ByteBuffer.wrap(row.value()));
-      if (row.key().bytes()[row.key().length() - 1] == SENT) {
-        sentThrough = zxid;
-      } else {
-        mustHaveSeen = Math.max(mustHaveSeen, zxid);
+      switch (row.key().bytes()[row.key().length() - 1]) {
+        case SENT -> sentThrough = zxid;
+        case SHED -> shedThrough = zxid;
+        default -> mustHaveSeen = Math.max(mustHaveSeen, zxid);
       }
     }
-    return new Marks(sentThrough, mustHaveSeen);
+    return new Marks(sentThrough, mustHaveSeen, shedThrough);
   }
 
   public void noteTally(long session, Tally tally, TransactionBuilder into) {

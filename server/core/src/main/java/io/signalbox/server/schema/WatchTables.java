@@ -34,6 +34,9 @@ import java.util.Optional;
  * told of the same changes through the {@link ChangeFeeds}.
  */
 public final class WatchTables {
+  /** What an entry takes of a store's heap, besides its value. */
+  private static final int ROW_BYTES = 130;
+
   /** It is no ACL, so to judge a change by it would fail, and not let anyone see the change. */
   private static final byte[] ACL_IS_IN_FEED = {0};
 
@@ -203,8 +206,9 @@ public final class WatchTables {
    *
    * @param entries what one {@link LogPack} has room for, or none if the rows are packs
    * @param last the position of the last of the rows
+   * @param storedBytes about what they take of a store
    */
-  public record Run(List<Change> entries, LogPosition last) {}
+  public record Run(List<Change> entries, LogPosition last, long storedBytes) {}
 
   /** Empty if the log has nothing after the position, through the zxid. */
   public RangeRead<Optional<Run>> run(
@@ -226,19 +230,37 @@ public final class WatchTables {
       entries.add(decode(row, versionstamps));
     }
     if (!entries.isEmpty()) {
-      return new Run(entries, entries.getLast());
+      return new Run(entries, entries.getLast(), storedBytes(rows.subList(0, entries.size())));
     }
-    Key last = rows.get((int) rows.stream().skip(1).takeWhile(LogPack::isPack).count()).key();
+    var packs = rows.subList(0, 1 + (int) rows.stream().skip(1).takeWhile(LogPack::isPack).count());
+    Key last = packs.getLast().key();
     ByteBuffer position = ByteBuffer.wrap(last.bytes()).position(last.groupLength() + 2);
-    return new Run(entries, new LogPosition.At(versionstamps.get(position), position.getInt()));
+    var end = new LogPosition.At(versionstamps.get(position), position.getInt());
+    return new Run(entries, end, storedBytes(packs));
   }
 
-  /** Replaces the entries of a {@link Run} by one row. To do it twice is to do it once. */
-  public void pack(long session, List<Change> entries, TransactionBuilder into) {
+  private static long storedBytes(List<Row> rows) {
+    return rows.stream().mapToLong(row -> ROW_BYTES + row.value().length).sum();
+  }
+
+  /** About what a change takes of a store, in the shared feed and in a history. */
+  public static int sharedBytes(Change change) {
+    return 2 * ROW_BYTES
+        + Paths.sizeBytes(change.path())
+        + Math.min(change.acl().length, LongAcls.MAX_INLINE_BYTES);
+  }
+
+  /**
+   * Replaces the entries of a {@link Run} by one row, and tells about what that takes of a store.
+   * To do it twice is to do it once.
+   */
+  public int pack(long session, List<Change> entries, TransactionBuilder into) {
     Key log = Keyspace.log(session);
     Key last = keyOf(log, entries.getLast());
     into.add(new Mutation.ClearRange(new Range(keyOf(log, entries.getFirst()), last)));
-    into.add(new Mutation.Set(last, LogPack.encode(entries)));
+    byte[] pack = LogPack.encode(entries);
+    into.add(new Mutation.Set(last, pack));
+    return ROW_BYTES + pack.length;
   }
 
   /** Drops the entries up to and including the zxid. */

@@ -1,11 +1,11 @@
 package io.signalbox.server.session;
 
-import io.signalbox.server.limits.WatchBudget;
 import io.signalbox.server.schema.ChangeFeeds.Fence;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.session.StepQueue.Step;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.watch.EventKeeper;
+import io.signalbox.server.watch.KeptLog;
 import io.signalbox.server.watch.LogPacker;
 import io.signalbox.server.watch.Pieces;
 import io.signalbox.server.watch.SessionWatches;
@@ -21,7 +21,6 @@ final class GarbageSteps {
   private final StepQueue steps;
   private final RequestPipeline requests;
   private final SessionWatches watches;
-  private final WatchBudget.Share share;
   private final SubscriptionGc gc;
   private final EventKeeper eventKeeper;
   private final LogPacker logPacker;
@@ -33,7 +32,7 @@ final class GarbageSteps {
       StepQueue steps,
       RequestPipeline requests,
       SessionWatches watches,
-      WatchBudget.Share share,
+      KeptLog keptLog,
       SubscriptionGc gc) {
     this.context = context;
     this.connection = connection;
@@ -41,11 +40,10 @@ final class GarbageSteps {
     this.steps = steps;
     this.requests = requests;
     this.watches = watches;
-    this.share = share;
     this.gc = gc;
     Fence fence = new Fence(lease.session(), lease.epoch());
     this.eventKeeper = new EventKeeper(context, fence, connection::isOpen);
-    this.logPacker = new LogPacker(context, fence, connection::isOpen, connection::flush);
+    this.logPacker = new LogPacker(context, fence, keptLog, connection::isOpen, connection::flush);
   }
 
   /** Whether a step should begin even if calls are waiting. */
@@ -82,11 +80,8 @@ final class GarbageSteps {
   private boolean beginRound() {
     // An idle session's cursor stands still, though the feeds have had nothing for it.
     long quietThrough = watches.hasUndelivered() ? 0 : context.tail().watermark();
-    boolean isShortOfRoom = share.isStoreShortOfRoom() && eventKeeper.canSave();
-    var garbage = gc.begin(Math.max(steps.cursor(), quietThrough), isShortOfRoom);
-    if (eventKeeper.canSave()) {
-      logPacker.packThrough(garbage.packThrough());
-    }
+    var garbage = gc.begin(Math.max(steps.cursor(), quietThrough), eventKeeper.canSave());
+    logPacker.packThrough(garbage.packThrough());
     if (garbage.isEmpty()) {
       lease.noteReceived(garbage.received());
       return false;

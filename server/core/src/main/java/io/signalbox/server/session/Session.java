@@ -21,6 +21,7 @@ import io.signalbox.server.watch.CatchUp;
 import io.signalbox.server.watch.EventKeeper;
 import io.signalbox.server.watch.Examination;
 import io.signalbox.server.watch.FeedReader;
+import io.signalbox.server.watch.KeptLog;
 import io.signalbox.server.watch.Resubscription;
 import io.signalbox.server.watch.SessionWatches;
 import io.signalbox.server.watch.SetWatchesHandler;
@@ -115,6 +116,7 @@ final class Session implements FeedReader.Listener {
             catchUp,
             handshake,
             lease.timeoutNanos());
+    KeptLog keptLog = new KeptLog(share.events(), feedReader);
     this.subscriptionGc =
         new SubscriptionGc(
             id,
@@ -122,10 +124,11 @@ final class Session implements FeedReader.Listener {
             connection::processedNanos,
             writeGate::isSurelyNewest,
             watches,
+            keptLog,
             isResumed);
     this.garbageSteps =
         new GarbageSteps(
-            context, connection, lease, steps, requests, watches, share, subscriptionGc);
+            context, connection, lease, steps, requests, watches, keptLog, subscriptionGc);
     feedReader.enrol(fence(), this);
     backgroundStep = steps.beginRestoring();
   }
@@ -198,8 +201,8 @@ final class Session implements FeedReader.Listener {
   }
 
   @Override
-  public boolean offer(Watch watch, Change change) {
-    subscriptionGc.noteLogged();
+  public boolean offer(Watch watch, Change change, boolean isShared) {
+    subscriptionGc.noteLogged(isShared);
     return watches.offer(watch, change, !steps.isIdle());
   }
 
@@ -476,6 +479,7 @@ final class Session implements FeedReader.Listener {
     setWatchesHandler.close();
     tallyKeeper.close(true);
     watches.close();
+    share.events().keep(0);
     abandoned.begin();
     feedReader.withdraw(fence());
   }

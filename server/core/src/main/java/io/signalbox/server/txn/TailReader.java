@@ -48,7 +48,7 @@ public final class TailReader implements Tail.Listener {
   /**
    * All that the logs gained from the previous watermark through this one.
    *
-   * @param changes of the numbered feed and the shared one
+   * @param changes of the numbered feed
    * @param fences of the numbered feed
    * @param revoked the sessions whose liveness hints are void, the fenced ones among them
    * @param missedFeeds whether the numbered or the shared feed lost entries before they were read
@@ -58,6 +58,7 @@ public final class TailReader implements Tail.Listener {
   public record Update(
       long watermark,
       List<ChangeFeeds.Entry> changes,
+      List<ChangeFeeds.Entry> sharedChanges,
       List<Fence> fences,
       List<Fence> revoked,
       PersistentWatchRegistry.Latest registrations,
@@ -71,7 +72,8 @@ public final class TailReader implements Tail.Listener {
     private Update withShared(Optional<List<ChangeFeeds.Entry>> shared) {
       return new Update(
           watermark,
-          concat(changes, shared.orElse(List.of())),
+          changes,
+          shared.orElse(List.of()),
           fences,
           revoked,
           registrations,
@@ -213,6 +215,7 @@ public final class TailReader implements Tail.Listener {
         new Update(
             version,
             ownNews.entries(),
+            List.of(),
             ownNews.fences(),
             concat(ownNews.fences(), revoked.fences()),
             tables

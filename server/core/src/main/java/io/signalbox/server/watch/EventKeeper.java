@@ -6,6 +6,7 @@ import io.signalbox.server.schema.ChangeFeeds.Fence;
 import io.signalbox.server.schema.UnconfirmedEvents;
 import io.signalbox.server.txn.StoreContext;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
@@ -20,10 +21,15 @@ public final class EventKeeper {
    *
    * @param sentThrough zero if no persistent watch has fired
    * @param lastSent the {@link LastEvents} through that zxid
+   * @param shedThrough the mark for the events that had no room, if it has changed
    * @param forgetThrough the zxid of a reply that was sent long ago, or zero
    */
   public record Update(
-      List<Change> events, long sentThrough, List<Change> lastSent, long forgetThrough) {
+      List<Change> events,
+      long sentThrough,
+      List<Change> lastSent,
+      OptionalLong shedThrough,
+      long forgetThrough) {
     boolean isEmpty() {
       return events.isEmpty() && sentThrough == 0 && forgetThrough == 0;
     }
@@ -72,6 +78,7 @@ public final class EventKeeper {
                   if (isLast && update.sentThrough > 0) {
                     table.noteSent(session, update.sentThrough, into);
                     table.keepLast(session, update.lastSent, into);
+                    update.shedThrough.ifPresent(zxid -> table.noteShed(session, zxid, into));
                   }
                   if (isLast && update.forgetThrough > 0) {
                     table.forget(session, update.forgetThrough, into);

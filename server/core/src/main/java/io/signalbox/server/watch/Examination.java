@@ -136,10 +136,11 @@ public final class Examination {
     boolean trustsLogs = isLong && trimmed <= sinceZxid && sharedTrimmed <= had;
     // A zero is no position. A client that has set a watch has had a reply.
     // Beside servers of 0.2 the shared feed may be trimmed past a session that is owed nothing.
+    boolean canTell = sinceZxid > 0 && context.tail().format() >= Release.FORMAT_0_3;
+    var marks = tables.unconfirmed().marks(session);
     boolean isTooFarBehind =
-        sinceZxid > 0
-            && context.tail().format() >= Release.FORMAT_0_3
-            && (view.get(tables.unconfirmed().marks(session)).mustHaveSeen() > sinceZxid
+        canTell
+            && (view.get(marks).mustHaveSeen() > sinceZxid
                 || sharedTrimmed > Math.max(had, trimmed));
     List<@Nullable Change> evident = new ArrayList<>();
     boolean isLost = false;
@@ -147,7 +148,7 @@ public final class Examination {
     for (Listed each : listed.subList(examined, listed.size())) {
       if (each.kind == Kind.PERSISTENT) {
         evident.add(null);
-        isLost |= isTooFarBehind;
+        isLost |= isTooFarBehind || (canTell && view.get(marks).shedThrough() > sinceZxid);
       } else if (trustsLogs && localOf(each.watch).isLoggedSince(sinceZxid)) {
         evident.add(null);
       } else if (nodes++ < pageSize.items()) {

@@ -4,6 +4,7 @@ import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.ChangeFeeds;
 import io.signalbox.server.schema.ChangeFeeds.Fence;
 import io.signalbox.server.schema.Watch;
+import io.signalbox.server.schema.WatchTables;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.TailReader;
 import java.util.HashMap;
@@ -28,7 +29,7 @@ public final class FeedReader {
 
   public interface Listener {
     /** Takes a change to a watch, and tells whether it wants to hear of the next one too. */
-    boolean offer(Watch watch, Change change);
+    boolean offer(Watch watch, Change change, boolean isShared);
 
     /** The changes that it took are all that there are, through this version. */
     void offeredThrough(long version);
@@ -48,6 +49,8 @@ public final class FeedReader {
    */
   private int aheadOfReads;
 
+  private long sharedBytes;
+
   public FeedReader(StoreContext context) {
     this.context = context;
     context.tail().onUpdate(this::handOut);
@@ -65,6 +68,11 @@ public final class FeedReader {
   /** Whether the listener has taken changes, and is waiting for its turn to give them out. */
   public boolean hasYetToTell(Listener listener) {
     return untold.contains(listener);
+  }
+
+  /** About what the store has taken for all that the shared feed has brought this loop. */
+  long sharedBytes() {
+    return sharedBytes;
   }
 
   void listen(Watch watch, Listener listener) {
@@ -92,18 +100,22 @@ public final class FeedReader {
       }
     }
     boolean telling = !untold.isEmpty();
-    update.changes().forEach(this::offer);
+    update.changes().forEach(entry -> offer(entry, false));
+    for (ChangeFeeds.Entry entry : update.sharedChanges()) {
+      sharedBytes += WatchTables.sharedBytes(entry.change());
+      offer(entry, true);
+    }
     if (!telling && !untold.isEmpty()) {
       aheadOfReads = untold.size();
       context.loop().execute(this::tellSome);
     }
   }
 
-  private void offer(ChangeFeeds.Entry entry) {
+  private void offer(ChangeFeeds.Entry entry, boolean isShared) {
     listeners.computeIfPresent(
         entry.watch(),
         (watch, each) -> {
-          each.removeIf(listener -> !listener.offer(watch, entry.change()));
+          each.removeIf(listener -> !listener.offer(watch, entry.change(), isShared));
           untold.addAll(each);
           return each.isEmpty() ? null : each;
         });

@@ -16,6 +16,7 @@ final class Fired {
   private final LastEvents lastEvents = new LastEvents();
   private long lastRestoredZxid;
   private long lastPersistentZxid;
+  private long lastSentZxid;
   private long persistentBytes;
   private boolean hasReplayed;
   private boolean isListMissing;
@@ -50,6 +51,7 @@ final class Fired {
     lastPersistentZxid = Math.max(lastPersistentZxid, change.zxid());
     hasReplayed |= isRestored;
     if (isSent) {
+      lastSentZxid = Math.max(lastSentZxid, change.zxid());
       persistentBytes += frameBytes(change);
       lastEvents.noteFrame(frameBytes(change));
       lastEvents.add(change);
@@ -78,6 +80,11 @@ final class Fired {
 
   long lastPersistentZxid() {
     return lastPersistentZxid;
+  }
+
+  /** The same, leaving out those that an ACL has hidden. */
+  long lastSentZxid() {
+    return lastSentZxid;
   }
 
   /** Of all the frames that persistent watches have been sent. */

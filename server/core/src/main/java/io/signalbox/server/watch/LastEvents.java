@@ -38,6 +38,7 @@ final class LastEvents {
 
   private List<Sent> events = new ArrayList<>(0);
   private int bytes;
+  private long droppedThrough;
 
   /** Of all frames since the last round. */
   private long frameBytes;
@@ -70,6 +71,8 @@ final class LastEvents {
       if (bytes < MAX_BYTES * 3 / 4 && kinds.add(new Kind(event.type(), event.path()))) {
         kept.add(sent);
         bytes += sizeOf(event);
+      } else {
+        droppedThrough = Math.max(droppedThrough, event.zxid());
       }
     }
     events = new ArrayList<>(kept.reversed());
@@ -87,9 +90,18 @@ final class LastEvents {
 
   /** Those after a reply. A client that lacks the earlier ones is known by its zxid. */
   List<Change> after(long answeredZxid) {
+    for (Sent sent : events) {
+      long zxid = sent.event.zxid();
+      droppedThrough = zxid <= answeredZxid ? Math.max(droppedThrough, zxid) : droppedThrough;
+    }
     events.removeIf(it -> it.event.zxid() <= answeredZxid);
     bytes = events.stream().mapToInt(it -> sizeOf(it.event)).sum();
     return events.stream().map(Sent::event).toList();
+  }
+
+  /** It has all later events that could still be on their way. */
+  long droppedThrough() {
+    return droppedThrough;
   }
 
   private static int sizeOf(Change event) {

@@ -1,5 +1,6 @@
 package io.signalbox.server.watch;
 
+import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.ChangeFeeds.Fence;
 import io.signalbox.server.schema.LogPosition;
@@ -13,12 +14,17 @@ import java.util.function.LongConsumer;
  * Packs the part of a session's log that has been sent, and is kept only in case it has not
  * arrived. So minutes of a busy listener's events take less of the store than seconds of new ones.
  * A log reads the same packed or not, so the session waits only for each commit, which would
- * conflict with its own writes.
+ * conflict with its own writes. It also weighs what it leaves, whether it may pack or not. Only the
+ * log itself shows what the client was not let see, or was not listening for.
  */
 public final class LogPacker {
   private static final int MIN_ROWS = 16;
 
+  /** A handful of entries is not worth a commit. */
+  private static final int MIN_PACKED_BYTES = 1000;
+
   private final StoreContext context;
+  private final KeptLog kept;
   private final Fence connection;
   private final BooleanSupplier wanted;
   private final Runnable wake;
@@ -26,6 +32,7 @@ public final class LogPacker {
   private LogPosition packed = new LogPosition.EndOf(0);
   private long throughZxid;
   private boolean isPacking;
+  private int packBytes;
 
   /** The entries of the next pack, once they have been read. */
   private List<Change> ready = List.of();
@@ -34,7 +41,9 @@ public final class LogPacker {
   private int maxRows = Integer.MAX_VALUE;
 
   /** The task is run when a pack is ready. */
-  public LogPacker(StoreContext context, Fence connection, BooleanSupplier wanted, Runnable wake) {
+  public LogPacker(
+      StoreContext context, Fence connection, KeptLog kept, BooleanSupplier wanted, Runnable wake) {
+    this.kept = kept;
     this.wake = wake;
     this.context = context;
     this.connection = connection;
@@ -82,7 +91,10 @@ public final class LogPacker {
   private void take(Run run) {
     packed = run.last();
     maxRows = 2 * Math.max(MIN_ROWS, run.entries().size());
-    if (run.entries().size() < 2) {
+    if (run.entries().size() < 2
+        || run.storedBytes() < MIN_PACKED_BYTES
+        || context.tail().format() < Release.FORMAT_0_3) {
+      kept.add(packed.zxid(), run.storedBytes());
       readOn();
     } else {
       ready = run.entries();
@@ -96,7 +108,7 @@ public final class LogPacker {
 
   /** Commits the pack that is ready, and then reads on. */
   public void commit(long version, LongConsumer done) {
-    List<Change> entries = ready;
+    List<Change> entries = ready.stream().filter(it -> it.zxid() > kept.trimmedZxid()).toList();
     ready = List.of();
     context
         .transactionRunner()
@@ -107,8 +119,15 @@ public final class LogPacker {
                 entries.stream().mapToInt(it -> it.path().length() + it.acl().length).sum(),
                 wanted,
                 (_, into) ->
-                    context.tables().watchTables().pack(connection.session(), entries, into),
+                    packBytes =
+                        entries.isEmpty()
+                            ? 0
+                            : context
+                                .tables()
+                                .watchTables()
+                                .pack(connection.session(), entries, into),
                 committed -> {
+                  kept.add(packed.zxid(), packBytes);
                   readOn();
                   done.accept(committed);
                 }));

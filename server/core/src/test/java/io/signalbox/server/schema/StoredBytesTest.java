@@ -271,6 +271,7 @@ class StoredBytesTest {
           unconfirmed.forget(SESSION, OLD_ZXID - 1, into);
           unconfirmed.noteLost(SESSION, OLD_ZXID, into);
         });
+    show("The mark of shed events", into -> tables.unconfirmed().noteShed(SESSION, OLD_ZXID, into));
     List<Change> last = List.of(new Change(OLD_ZXID, 3, EventType.DELETED, "/a/b", ACL));
     show("The last persistent events", into -> tables.unconfirmed().keepLast(SESSION, last, into));
     Tally tally = new Tally(5, true, OLD_ZXID, 2, 1, Tally.filterOf(List.of(Watch.data("/a"))));

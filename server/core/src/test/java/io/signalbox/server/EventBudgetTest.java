@@ -1,0 +1,151 @@
+package io.signalbox.server;
+
+import static io.signalbox.server.AclTest.ANN_ALL;
+import static io.signalbox.server.Client.EPHEMERAL;
+import static io.signalbox.server.Client.PERSISTENT;
+import static io.signalbox.server.Client.addWatch;
+import static io.signalbox.server.Client.create;
+import static io.signalbox.server.Client.exists;
+import static io.signalbox.server.Client.set;
+import static io.signalbox.server.Client.setAcl;
+import static io.signalbox.server.Client.times;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.server.config.ClientLimits;
+import io.signalbox.server.config.MemoryShares;
+import io.signalbox.server.config.ServerSettings;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Servers whose listeners may keep 128 kB each in the store, and a writer that makes 12 kB/s. */
+class EventBudgetTest extends MovingWatcher {
+  private static final ServerSettings SMALL =
+      ServerSettings.DEFAULTS.withLimits(
+          ClientLimits.DEFAULTS.withMemory(new MemoryShares(64 << 20, 1 << 20, 64 << 20)));
+
+  private final Random random = new Random(1);
+
+  EventBudgetTest() {
+    super(new Rig(1, 3, SMALL));
+  }
+
+  /** With nine others the events are in the shared feed, which is kept for 83 s anyway. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 9})
+  void aListenerWhoseEventsHadNoRoomIsToldThatItHasExpired(int others) {
+    crowd(others, addWatch("/a", true));
+    watcher.must(create("/lock", EPHEMERAL), addWatch("/a", true));
+
+    churn(220);
+
+    assertThat(storedBytes(rig)).as("of 2.6 MB").isLessThan(others == 0 ? 600_000 : 1_500_000);
+    assertExpiresAt(watcher.setPersistentWatches(NONE, List.of("/a")));
+  }
+
+  @Test
+  void notIfAReplyHasFollowedThem() {
+    watcher.must(addWatch("/a", true));
+    churn(100);
+    watcher.must(exists("/", false));
+
+    assertGetsTheNextEvent("/a");
+  }
+
+  @Test
+  void norOnceTheyWouldHaveGoneAnyway() {
+    watcher.must(addWatch("/a", true));
+    churn(100);
+    rig.runFor(ofSeconds(280));
+
+    assertGetsTheNextEvent("/a");
+  }
+
+  @Test
+  void hiddenChangesAreCountedAndCostTheListenerNothing() {
+    List<String> paths = createLongPaths(writer);
+    paths.forEach(path -> writer.must(setAcl(path, ANN_ALL)));
+    watcher.must(addWatch("/a", true));
+    watcher.stopReading();
+    writer.must(set("/a", "v"));
+
+    churn(writer, rig, 200, paths);
+
+    assertThat(storedBytes(rig)).isLessThan(600_000);
+    moveWith(watcher.setPersistentWatches(NONE, List.of("/a")));
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  /**
+   * It has more than its last events could hold, and the others have one log or the shared feed.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 9})
+  void aModestListenerGivesWayToNoGreedyOne(int others) {
+    crowd(others, addWatch("/a", true));
+    watcher.must(addWatch("/b", true));
+    watcher.stopReading();
+    writer.must(times(500, i -> create("/b/" + i, PERSISTENT)));
+
+    churn(200);
+
+    assertThat(storedBytes(rig)).isLessThan(1_800_000);
+    moveWith(watcher.setPersistentWatches(NONE, List.of("/b")));
+    assertThat(watcher.events()).hasSize(500);
+  }
+
+  @Test
+  void logsAreBoundedBeforeAnUpgradeIsConfirmedToo() {
+    Rig old = Rig.ofOldFormat(1, SMALL);
+    Client owner = old.connect(0);
+    owner.must(create("/a", PERSISTENT));
+    old.connect(0).must(addWatch("/a", true));
+
+    churn(owner, old, 200, createLongPaths(owner));
+
+    assertThat(storedBytes(old)).isLessThan(600_000);
+  }
+
+  private void assertGetsTheNextEvent(String path) {
+    watcher.cut();
+    writer.must(set(path, "v"));
+    moveWith(watcher.setPersistentWatches(NONE, List.of(path)));
+    assertThat(watcher.events()).last().isEqualTo("DATA_CHANGED " + path);
+  }
+
+  private List<String> createLongPaths(Client client) {
+    List<String> paths = new ArrayList<>();
+    while (paths.size() < 60) {
+      byte[] name = new byte[2000];
+      random.nextBytes(name);
+      paths.add("/a/" + HexFormat.of().formatHex(name));
+      client.must(create(paths.getLast(), PERSISTENT));
+    }
+    return paths;
+  }
+
+  private void churn(int seconds) {
+    churn(writer, rig, seconds, createLongPaths(writer));
+  }
+
+  private static void churn(Client client, Rig cluster, int seconds, List<String> paths) {
+    for (int second = 0; second < seconds; second++) {
+      int first = 3 * second;
+      client.must(times(3, i -> set(paths.get((first + i) % paths.size()), "v")));
+      cluster.runFor(ofSeconds(1));
+    }
+  }
+
+  /** Of the sessions' logs and the shared feed. */
+  private static int storedBytes(Rig cluster) {
+    return cluster.store.contents().entrySet().stream()
+        .filter(row -> row.getKey().toString().matches("[l~].*"))
+        .mapToInt(row -> row.getValue().length)
+        .sum();
+  }
+}
