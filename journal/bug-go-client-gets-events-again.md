@@ -21,5 +21,8 @@ that lost it have then sent the same bytes, and the second is owed it before the
 
 **Attempts to break it.** [A client that imitates Go with short pieces got events late](bug-short-pieces-behind-a-request.md). The remainder is inherent only while replies keep their order: Go matches them by xid, so a full piece could be answered ahead of the request. That was not done, since it would break the promise that replies keep their order.
 
+A tester of the watch fixes found that one lost reply voided the tally, which was used only at the zxid of the last reply. So spent watches fired again, and piled up on short connections. A tally now also says at which zxid each of the last thousand
+spent watches was known to be gone, in 16 bytes each, and so holds for any reply of its connection (`WatchListTest.norIfTheLostReplyHadALaterZxid`, `ShortConnectionsTest.spentWatchesGoEvenIfEachOfThoseConnectionsLosesAReply`).
+
 **A bug in the fix.** `ResizingChaosTest` once saw a repeat. A handshake had waited 2.5 s for the store, which counted as time in which the client should have pinged. So its ping seemed overdue half a second
 after the answer, and its watches were presumed held. That time now runs from the answer or the last ping (`LateWatchListTest.theWaitForAHandshakesAnswerDoesNotMakeAPingOverdue`).

@@ -207,6 +207,22 @@ class ShortConnectionsTest extends MovingWatcher {
   }
 
   @Test
+  void spentWatchesGoEvenIfEachOfThoseConnectionsLosesAReply() {
+    watcher.likeGo = true;
+    for (int second = 1; second <= 200; second++) {
+      watcher.outcomes(exists("/lock-" + second, true), create("/lock-" + second, EPHEMERAL));
+      watcher.stopReading();
+      writer.must(set("/b", "v"));
+      watcher.send(exists("/", false));
+      rig.runFor(ofSeconds(1));
+      watcher.cut();
+      watcher.connect(second % 3);
+    }
+
+    assertThat(rig.keys(key -> key.startsWith("D/lock-"))).hasSizeLessThan(65);
+  }
+
+  @Test
   void spentWatchesGoEvenIfGoNeverStaysUntilItsFirstPingAfterACrash() {
     watcher.likeGo = true;
     watcher.outcomes(exists("/x", true), create("/x", PERSISTENT));

@@ -238,6 +238,32 @@ class WatchListTest extends MovingWatcher {
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "CHILDREN_CHANGED /");
   }
 
+  /** The event of one more watch is lost too, and the reply that followed it. */
+  @Test
+  void norIfTheLostReplyHadALaterZxid() {
+    List<String> paths = IntStream.range(0, 5).mapToObj(i -> "/" + "x".repeat(30) + i).toList();
+    watcher.likeGo = true;
+    watcher.must(get("/a", true));
+    watcher.outcomes(times(5, i -> exists(paths.get(i), true)));
+    writer.must(times(4, i -> create(paths.get(i), PERSISTENT)));
+    watcher.must(exists("/", false));
+    watcher.frames.clear();
+    watcher.stopReading();
+    writer.must(times(4, i -> set(paths.get(i), "v")));
+    writer.must(create(paths.getLast(), PERSISTENT));
+    watcher.send(exists("/", false));
+    rig.runFor(ofMillis(100));
+    watcher.cut();
+    rig.runFor(ofMillis(100));
+
+    watcher.connect(2);
+    watcher.send(exists("/", false));
+    watcher.must(watcher.setWatches(List.of("/a"), List.of(paths.getLast()), NONE));
+
+    assertThat(watcher.events()).containsExactly("CREATED " + paths.getLast());
+    assertThat(watcher.frames.getFirst().isEvent()).as("it is ahead of the read").isTrue();
+  }
+
   @ParameterizedTest
   @CsvSource({"3, false", "3, true", "300, false", "300, true"})
   void goWhoseRequestOvertakesItsListGetsNoEventForItsSpentWatches(int held, boolean crashes) {

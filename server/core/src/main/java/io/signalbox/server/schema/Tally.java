@@ -1,11 +1,14 @@
 package io.signalbox.server.schema;
 
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
  * What a connection knew of its client's watches, which tells the next one what list to expect. It
- * is of use only if the client comes back with the same zxid.
+ * tells most if the client comes back with the same zxid.
  *
  * @param isFinal the connection had ended, and so fired no watch afterwards
  * @param answeredZxid that of the last reply
@@ -15,7 +18,13 @@ import java.util.stream.IntStream;
  *     followed
  */
 public record Tally(
-    long epoch, boolean isFinal, long answeredZxid, int held, int openLists, byte[] filter) {
+    long epoch,
+    boolean isFinal,
+    long answeredZxid,
+    int held,
+    int openLists,
+    byte[] filter,
+    Earlier earlier) {
   public static final int UNKNOWN = -1;
 
   /** So one spent watch in 25,000 passes for held, which can only make its client wait. */
@@ -24,13 +33,59 @@ public record Tally(
   private static final int PROBES = 8;
   private static final int MAX_FILTER_BYTES = 64 * 1024;
 
-  public static byte[] filterOf(Collection<Watch> watches) {
-    byte[] filter = new byte[Math.min(MAX_FILTER_BYTES, BYTES_A_WATCH * (watches.size() + 1))];
-    for (Watch watch : watches) {
-      bitsOf(watch, filter)
-          .forEach(bit -> filter[bit / Byte.SIZE] |= (byte) (1 << (bit % Byte.SIZE)));
+  /** A client that has had a reply with the zxid does not hold the watch with this fingerprint. */
+  public record Gone(long fingerprint, long zxid) {
+    public Gone(Watch watch, long zxid) {
+      this(WatchFilter.fingerprint(watch), zxid);
     }
+  }
+
+  /**
+   * For a client that has lost the last replies. Any other zxid than these may be from another
+   * connection, and so from a reply that set a watch of which this one knew nothing.
+   *
+   * @param handshakeZxid it holds for a client that has seen just this
+   * @param fromZxid and for one that has seen this or more
+   * @param gone the watches that were left out of the filter, and that such a client may hold
+   */
+  public record Earlier(long handshakeZxid, long fromZxid, List<Gone> gone) {
+    private static final int MAX_GONE = 1000;
+
+    /** Keeps the last ones, if there are many. */
+    public static Earlier of(long handshakeZxid, long attachedZxid, List<Gone> gone) {
+      if (gone.size() <= MAX_GONE) {
+        return new Earlier(handshakeZxid, attachedZxid, gone);
+      }
+      var last = gone.stream().sorted(Comparator.comparingLong(Gone::zxid).reversed()).toList();
+      long from = Math.max(attachedZxid, last.get(MAX_GONE).zxid);
+      return new Earlier(from, from, last.subList(0, MAX_GONE));
+    }
+  }
+
+  /** It has room for so many more. */
+  public static byte[] filterOf(Collection<Watch> watches, int spare) {
+    int count = watches.size() + spare + 1;
+    byte[] filter = new byte[Math.min(MAX_FILTER_BYTES, BYTES_A_WATCH * count)];
+    watches.forEach(watch -> add(WatchFilter.fingerprint(watch), filter));
     return filter;
+  }
+
+  private static void add(long fingerprint, byte[] filter) {
+    bitsOf(fingerprint, filter)
+        .forEach(bit -> filter[bit / Byte.SIZE] |= (byte) (1 << (bit % Byte.SIZE)));
+  }
+
+  /** What it says of a client that has seen this zxid. A lost reply may have set watches too. */
+  public Optional<Tally> asOf(long zxid) {
+    if (zxid == answeredZxid) {
+      return Optional.of(this);
+    }
+    if (zxid > answeredZxid || (zxid < earlier.fromZxid && zxid != earlier.handshakeZxid)) {
+      return Optional.empty();
+    }
+    byte[] wider = filter.clone();
+    earlier.gone.stream().filter(it -> it.zxid > zxid).forEach(it -> add(it.fingerprint, wider));
+    return Optional.of(new Tally(epoch, isFinal, zxid, UNKNOWN, 0, wider, earlier));
   }
 
   /** Whether the connection never learned which of its predecessors' watches were held. */
@@ -40,12 +95,11 @@ public record Tally(
 
   /** False only if the client cannot hold it. */
   public boolean mayHold(Watch watch) {
-    return bitsOf(watch, filter)
+    return bitsOf(WatchFilter.fingerprint(watch), filter)
         .allMatch(bit -> ((filter[bit / Byte.SIZE] >> (bit % Byte.SIZE)) & 1) == 1);
   }
 
-  private static IntStream bitsOf(Watch watch, byte[] filter) {
-    long fingerprint = WatchFilter.fingerprint(watch);
+  private static IntStream bitsOf(long fingerprint, byte[] filter) {
     return IntStream.range(0, PROBES)
         .map(probe -> Math.floorMod(Hashes.mix(fingerprint + probe), filter.length * Byte.SIZE));
   }

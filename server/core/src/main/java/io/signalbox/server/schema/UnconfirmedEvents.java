@@ -153,8 +153,15 @@ public final class UnconfirmedEvents {
   }
 
   public void noteTally(long session, Tally tally, TransactionBuilder into) {
+    Tally.Earlier earlier = tally.earlier();
+    int longs = 4 + 2 * earlier.gone().size();
     ByteBuffer value =
-        ByteBuffer.allocate(2 * Long.BYTES + 2 * Integer.BYTES + 1 + tally.filter().length);
+        ByteBuffer.allocate(longs * Long.BYTES + 3 * Integer.BYTES + 1 + tally.filter().length);
+    value
+        .putLong(earlier.handshakeZxid())
+        .putLong(earlier.fromZxid())
+        .putInt(earlier.gone().size());
+    earlier.gone().forEach(it -> value.putLong(it.fingerprint()).putLong(it.zxid()));
     value.putLong(tally.epoch()).put((byte) (tally.isFinal() ? 1 : 0));
     value.putLong(tally.answeredZxid()).putInt(tally.held()).putInt(tally.openLists());
     value.put(tally.filter());
@@ -170,13 +177,20 @@ public final class UnconfirmedEvents {
 
   private static Tally decodeTally(byte[] stored) {
     ByteBuffer value = ByteBuffer.wrap(stored);
+    long handshakeZxid = value.getLong();
+    long fromZxid = value.getLong();
+    List<Tally.Gone> gone = new ArrayList<>();
+    for (int left = value.getInt(); left > 0; left--) {
+      gone.add(new Tally.Gone(value.getLong(), value.getLong()));
+    }
     return new Tally(
         value.getLong(),
         value.get() != 0,
         value.getLong(),
         value.getInt(),
         value.getInt(),
-        Arrays.copyOfRange(stored, value.position(), stored.length));
+        Arrays.copyOfRange(stored, value.position(), stored.length),
+        new Tally.Earlier(handshakeZxid, fromZxid, gone));
   }
 
   private void mark(long session, byte which, long zxid, TransactionBuilder into) {

@@ -135,6 +135,7 @@ final class Session implements FeedReader.Listener {
 
   /** Picks up where earlier connections left off, at a version that shows this one attached. */
   void start(long version) {
+    tallyKeeper.noteAttached(version);
     var state = context.tables().sessions().state(id);
     var resubscription =
         new Resubscription(

@@ -46,6 +46,7 @@ public final class TallyKeeper {
   private long notedChanges;
   private long nextAllowedNanos;
   private long version;
+  private long attachedZxid = Long.MAX_VALUE;
   private Loop.@Nullable Timer timer;
   private boolean isClosed;
   private boolean hasRead;
@@ -82,10 +83,15 @@ public final class TallyKeeper {
         .read(
             ReadRunner.FRESH,
             () -> !isClosed,
-            view -> view.get(row).filter(it -> it.answeredZxid() == lastZxidSeen),
+            view -> view.get(row),
             found -> {
               hasRead = true;
-              inherited = found.filter(it -> it.epoch() <= previousEpoch).orElse(inherited);
+              inherited =
+                  found
+                      .filter(it -> it.epoch() <= previousEpoch)
+                      .filter(it -> inherited == null || it.answeredZxid() == lastZxidSeen)
+                      .flatMap(it -> it.asOf(lastZxidSeen))
+                      .orElse(inherited);
               if (!isClosed && !isInheritedFinal() && pause.compareTo(LAST_PAUSE) < 0) {
                 nextReading = context.loop().schedule(pause, () -> readAgain(pause, wake));
               }
@@ -111,6 +117,11 @@ public final class TallyKeeper {
   /** Whether no watch has fired between that tally and this connection. */
   boolean isInheritedFinal() {
     return inherited != null && inherited.isFinal() && inherited.epoch() == previousEpoch;
+  }
+
+  /** No earlier connection has sent a reply with this zxid or a later one. */
+  public void noteAttached(long zxid) {
+    attachedZxid = zxid;
   }
 
   /** The session has perhaps sent something, through the version. */
@@ -157,6 +168,7 @@ public final class TallyKeeper {
     }
     long answered = watches.knownZxid();
     List<Watch> mayBeHeld = new ArrayList<>();
+    List<Tally.Gone> gone = new ArrayList<>();
     int fired = 0;
     boolean isListOpen = false;
     Watch anchor = null;
@@ -166,6 +178,8 @@ public final class TallyKeeper {
       fired += !local.isHeld() && local.firedAt > 0 ? 1 : 0;
       if (local.mayBeHeldAt(answered)) {
         mayBeHeld.add(entry.getKey());
+      } else if (local.goneAt > lastZxidSeen) {
+        gone.add(new Tally.Gone(entry.getKey(), local.goneAt));
       }
       anchor = local.stored && (anchor == null || local.isHeld()) ? entry.getKey() : anchor;
     }
@@ -186,8 +200,10 @@ public final class TallyKeeper {
       return;
     }
     if (anchor != null) {
-      byte[] filter = Tally.filterOf(mayBeHeld);
-      Tally tally = new Tally(connection.epoch(), isExact, answered, held, openLists, filter);
+      var earlier = Tally.Earlier.of(lastZxidSeen, attachedZxid, gone);
+      byte[] filter = Tally.filterOf(mayBeHeld, earlier.gone().size());
+      Tally tally =
+          new Tally(connection.epoch(), isExact, answered, held, openLists, filter, earlier);
       context.transactionRunner().submit(new Writing(tally, anchor));
     }
   }
