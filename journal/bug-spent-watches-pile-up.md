@@ -10,6 +10,9 @@
 
 **The cost.** One commit at such a reconnect, ahead of the first request.
 
+A tester of the watch fixes found that it was one for each 400 watches, so that kazoo with 80,000 waited 40 s on slow disks. Those commits now take turns with the client's requests,
+unless a request needs their room (`ShortConnectionsTest.aRequestDoesNotWaitUntilAllOldWatchesHaveGone`).
+
 Go and Node.js send no list if they hold no watch, which [the tally](bug-short-pieces-behind-a-request.md) of their last connection shows. If a crash had left none, only their first ping did, so a client that never stayed for T/3 shed nothing more.
 A tally now names the watches that may be held, and is left even if the list has not ended. The next connection drops the others without waiting for the list. Only those from before the crash stay in doubt, and they do not grow.
 

@@ -201,6 +201,23 @@ class ShortConnectionsTest extends MovingWatcher {
     assertThat(logOf(watcher)).hasSizeLessThan(65);
   }
 
+  /** As kazoo does, it lists none. It sets the last one again before that has had its turn. */
+  @Test
+  void aRequestDoesNotWaitUntilAllOldWatchesHaveGone() {
+    watcher.outcomes(Client.times(10_000, i -> exists("/lock-%04d".formatted(i), true)));
+    watcher.cut();
+    watcher.connect(2);
+
+    watcher.call(exists("/lock-9999", true));
+    assertThat(rig.keys(key -> key.startsWith("D/lock-")).size()).isGreaterThan(5000);
+
+    rig.runFor(ofSeconds(2));
+    assertThat(rig.keys(key -> key.startsWith("D/lock-"))).hasSize(1);
+    writer.must(create("/lock-9999", PERSISTENT));
+    watcher.must(exists("/", false));
+    assertThat(watcher.events()).containsExactly("CREATED /lock-9999");
+  }
+
   @Test
   void spentWatchesGoEvenIfGoNeverStaysUntilItsFirstPing() {
     spentWatchesGoHoweverShortTheConnections(true, 2);

@@ -24,6 +24,7 @@ final class GarbageSteps {
   private final SubscriptionGc gc;
   private final EventKeeper eventKeeper;
   private final LogPacker logPacker;
+  private boolean isCallsTurn;
 
   GarbageSteps(
       StoreContext context,
@@ -48,7 +49,7 @@ final class GarbageSteps {
 
   /** Whether a step should begin even if calls are waiting. */
   boolean isDue() {
-    return gc.isDue(false) || logPacker.isReady();
+    return gc.isDue(false) || gc.hasUnused() || logPacker.isReady();
   }
 
   /**
@@ -67,14 +68,14 @@ final class GarbageSteps {
       logPacker.commit(steps.cursor(), at -> end(step, at));
       return true;
     }
-    if (!isListOpen) {
-      return gc.isDue(isIdle) && beginRound();
+    if (isListOpen) {
+      gc.findLeftOver();
+    } else if (gc.isDue(isIdle) && beginRound()) {
+      return true;
     }
-    List<Watch> leftOver = gc.takeLeftOver();
-    if (!leftOver.isEmpty()) {
-      unsubscribe(steps.begin(List.of()), leftOver, 0);
-    }
-    return !leftOver.isEmpty();
+    boolean yields = isCallsTurn && !isIdle;
+    isCallsTurn = false;
+    return !yields && beginToUnsubscribe();
   }
 
   private boolean beginRound() {
@@ -82,7 +83,7 @@ final class GarbageSteps {
     long quietThrough = watches.hasUndelivered() ? 0 : context.tail().watermark();
     var garbage = gc.begin(Math.max(steps.cursor(), quietThrough), eventKeeper.canSave());
     logPacker.packThrough(garbage.packThrough());
-    if (garbage.isEmpty()) {
+    if (garbage.isEmpty() && !gc.hasUnused()) {
       lease.noteReceived(garbage.received());
       return false;
     }
@@ -93,8 +94,8 @@ final class GarbageSteps {
         steps.cursor(),
         version -> {
           lease.noteReceived(garbage.received());
-          if (garbage.dropsAnything()) {
-            unsubscribe(step, garbage.unused(), garbage.trimThrough());
+          if (garbage.trimThrough() > 0 || gc.hasUnused()) {
+            unsubscribe(step, garbage.trimThrough());
           } else {
             end(step, version);
           }
@@ -102,19 +103,26 @@ final class GarbageSteps {
     return true;
   }
 
-  /** Takes as many batches as it needs, and at least one. */
-  private void unsubscribe(Step step, List<Watch> unused, long trimThrough) {
-    int count = Pieces.countFitting(unused, Session.MAX_UPKEEP_PATH_CHARS);
-    List<Watch> piece = unused.subList(0, count);
+  /** Begins to drop some unused subscriptions, if there are any, and tells whether it has. */
+  boolean beginToUnsubscribe() {
+    boolean hasUnused = gc.hasUnused();
+    if (hasUnused) {
+      unsubscribe(steps.begin(List.of()), 0);
+    }
+    return hasUnused;
+  }
+
+  /** Takes one batch, so that a call waits for no more however many are to go. */
+  private void unsubscribe(Step step, long trimThrough) {
+    List<Watch> piece = gc.takeUnused(Session.MAX_UPKEEP_PATH_CHARS);
+    if (piece.isEmpty() && trimThrough == 0) {
+      context.loop().execute(() -> end(step, steps.cursor()));
+      return;
+    }
+    isCallsTurn = true;
     requests.commitUpkeep(
         new WriteBatch.Upkeep(context.tail().feed(), List.of(), piece, trimThrough, false),
-        version -> {
-          if (count == unused.size()) {
-            end(step, version);
-          } else if (connection.isOpen()) {
-            unsubscribe(step, unused.subList(count, unused.size()), trimThrough);
-          }
-        });
+        version -> end(step, version));
   }
 
   private void end(Step step, long version) {

@@ -323,7 +323,7 @@ final class Session implements FeedReader.Listener {
       requests.serve(calls, asked);
     } else if (calls.size() > 1) {
       serve(Batching.firstAlone(calls));
-    } else {
+    } else if (!garbageSteps.beginToUnsubscribe()) {
       beginBackgroundStep();
       refuse(room);
     }

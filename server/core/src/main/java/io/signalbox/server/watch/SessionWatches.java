@@ -243,22 +243,15 @@ public final class SessionWatches implements HeldWatches {
     return added;
   }
 
-  /** Returns, and forgets, the subscriptions that are of no more use. */
-  List<Watch> drop(Predicate<LocalSubscription> isUnused) {
-    List<Watch> dropped = new ArrayList<>();
-    for (var each = byWatch.entrySet().iterator(); each.hasNext(); ) {
-      var entry = each.next();
-      LocalSubscription local = entry.getValue();
-      if (isUnused.test(local)) {
-        each.remove();
-        setState(local, State.IDLE);
-        pathChars -= entry.getKey().path().length();
-        feedReader.stopListening(entry.getKey(), listener);
-        dropped.add(entry.getKey());
-      }
+  /** Forgets subscriptions that are of no more use. */
+  void drop(List<Watch> unused) {
+    for (Watch watch : unused) {
+      setState(subscriptionTo(watch), State.IDLE);
+      byWatch.remove(watch);
+      pathChars -= watch.path().length();
+      feedReader.stopListening(watch, listener);
     }
     share.set(byWatch.size(), pathChars);
-    return dropped;
   }
 
   /**
