@@ -7,7 +7,6 @@ import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.watch.EventKeeper;
 import io.signalbox.server.watch.KeptLog;
 import io.signalbox.server.watch.LogPacker;
-import io.signalbox.server.watch.Pieces;
 import io.signalbox.server.watch.SessionWatches;
 import io.signalbox.server.watch.SubscriptionGc;
 import io.signalbox.server.write.WriteBatch;
