@@ -25,7 +25,7 @@ public final class EventBudget {
   }
 
   /** The part of one connection's session, which belongs to its loop. */
-  public final class Share {
+  public final class Account {
     private long bytes;
 
     /** Notes how much its log takes, and tells whether there is room for that. */

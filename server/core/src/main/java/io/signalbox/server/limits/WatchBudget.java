@@ -100,7 +100,7 @@ public final class WatchBudget {
     private final AtomicLong charged = new AtomicLong();
     private final AtomicLong bytesAbandoned = new AtomicLong();
     private final boolean cameInFlood = isFlooded();
-    private final EventBudget.Share events = eventBudget.new Share();
+    private final EventBudget.Account events = eventBudget.new Account();
 
     /** It is charged at least this until it has read all of the session's subscriptions. */
     private long inheritedBytes;
@@ -135,7 +135,7 @@ public final class WatchBudget {
       return fits;
     }
 
-    public EventBudget.Share events() {
+    public EventBudget.Account events() {
       return events;
     }
 

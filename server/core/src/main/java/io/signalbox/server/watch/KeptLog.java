@@ -12,14 +12,14 @@ import java.util.Deque;
 public final class KeptLog {
   private record Stretch(long throughZxid, long bytes) {}
 
-  private final EventBudget.Share share;
+  private final EventBudget.Account account;
   private final FeedReader feedReader;
   private final Deque<Stretch> stretches = new ArrayDeque<>(1);
   private long bytes;
   private long trimmedZxid;
 
-  public KeptLog(EventBudget.Share share, FeedReader feedReader) {
-    this.share = share;
+  public KeptLog(EventBudget.Account account, FeedReader feedReader) {
+    this.account = account;
     this.feedReader = feedReader;
   }
 
@@ -45,7 +45,7 @@ public final class KeptLog {
 
   /** Charges the log to its server's budget. */
   boolean hasRoom() {
-    return share.keep(bytes);
+    return account.keep(bytes);
   }
 
   /** Counts all that the shared feed has gained, for whichever session. */
@@ -55,10 +55,10 @@ public final class KeptLog {
 
   /** Takes an earlier value of {@link #sharedBytes}. */
   boolean mayHoldSharedSince(long earlierBytes) {
-    return share.mayHoldShared(sharedBytes() - earlierBytes);
+    return account.mayHoldShared(sharedBytes() - earlierBytes);
   }
 
   boolean isStoreShortOfRoom() {
-    return share.isStoreShortOfRoom();
+    return account.isStoreShortOfRoom();
   }
 }
