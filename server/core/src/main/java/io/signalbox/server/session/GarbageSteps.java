@@ -15,7 +15,6 @@ import java.util.List;
 /** Carries out what a session's {@link SubscriptionGc} decides, as steps of that session. */
 final class GarbageSteps {
   private final StoreContext context;
-  private final Connection connection;
   private final Lease lease;
   private final StepQueue steps;
   private final RequestPipeline requests;
@@ -35,7 +34,6 @@ final class GarbageSteps {
       KeptLog keptLog,
       SubscriptionGc gc) {
     this.context = context;
-    this.connection = connection;
     this.lease = lease;
     this.steps = steps;
     this.requests = requests;
