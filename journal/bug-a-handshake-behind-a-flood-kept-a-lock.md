@@ -11,13 +11,14 @@
 A handshake whose client has hung up still counts as a heartbeat, or a flood at every server would expire live clients that give each a second. If it has waited, it now carries its date, or that of the heartbeat which it replaces if that is later.
 
 **Attempts to break it.** At first such a handshake gave way to any heartbeat that had been committed since it came. That was mostly its own client's earlier handshake, with an older date, and a tester saw 15 of 15 live clients with timeouts of 4 and 6 s expire behind waits of 3 to 5 s.
-It now always counts, from as late as a dead client's deadline allows (`PauseDetector.timeOfAbandoned`). In the same script 7 of 18 then expired, all but one with 4 s, behind waits of up to 5.4 s.
+We then let each count from as late as a dead client's deadline allows. That saved most, but stock Java clients with 10 s still expired behind waits of 8 to 10 s, which they had outlived before the fix.
+So the fix is partly undone: at most a third of the timeout is taken off for the wait (`SessionAttach.date`).
 
 **Still open.** Both have tests that are expected to fail.
 
-- A live client whose handshakes wait for about its timeout or more expires. Until one is read, it looks like a client that died after the one before, whose lock must go.
+- A dead client whose handshake has waited for over T/3 and about 2.5 s keeps its lock too long, by the excess. Until its next handshake has been read, a live client looks just the same, and to expire that is worse.
 - A dead client that sent over 64 kB behind its handshake kept its lock until T + 7 s. Its kernel sends the rest when the server first reads, which is what a live client does that sends its next request then.
 
-**Cost.** One system call for each new connection. A handshake that has waited for longer than its lease is not answered, and its client must try again. Only Linux tells the time, so on other systems a handshake is still dated when it is read.
+**Cost.** One system call for each new connection. Only Linux tells the time, so on other systems a handshake is still dated when it is read.
 
 **Tests.** `SocketFloodTest`, and `NettyNetworkTest.aLinkTellsHowLongItsFrameHasWaitedToBeRead`.

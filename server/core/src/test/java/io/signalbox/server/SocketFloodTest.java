@@ -45,7 +45,7 @@ class SocketFloodTest {
   }
 
   static Stream<Arguments> waits() {
-    return IntStream.rangeClosed(1, 8)
+    return IntStream.rangeClosed(1, 3)
         .boxed()
         .flatMap(step -> Stream.of(arguments(step * 1600, true), arguments(step * 1600, false)));
   }
@@ -66,8 +66,14 @@ class SocketFloodTest {
     assertThat(rig.now().minus(owner.lastSent)).isLessThanOrEqualTo(TIMEOUT.plusSeconds(5));
   }
 
+  @Test
+  @ExpectedToFail("A live client's next handshake would not have been read by then")
+  void evenIfItsHandshakeWaitsForMostOfItsTimeout() {
+    aClientThatDiesMeanwhileLosesItsLockInTime(9600, true);
+  }
+
   @ParameterizedTest
-  @ValueSource(ints = {1000, 2500, 4000})
+  @ValueSource(ints = {1000, 2500, 4000, 7000, 9600})
   void aPatientClientIsAnsweredAndHasTwoThirdsOfItsTimeoutLeft(int waitMillis) {
     flood(ofMillis(waitMillis));
     Duration sent = rig.now();
@@ -92,7 +98,14 @@ class SocketFloodTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4000, 2, 4500", "4000, 3, 4500", "6000, 2, 5000", "10000, 2, 8000"})
+  @CsvSource({
+    "4000, 2, 4500",
+    "4000, 3, 4500",
+    "6000, 2, 5000",
+    "10000, 2, 8000",
+    "4000, 2, 7000",
+    "10000, 2, 14000"
+  })
   void soDoesOneWhoseHandshakesWaitForAboutItsTimeout(
       int timeoutMillis, int addresses, int waitMillis) {
     Client holder = new Client(rig, timeoutMillis);
@@ -105,18 +118,11 @@ class SocketFloodTest {
       holder.beginToConnect(FLOODED);
       rig.runFor(ofMillis(timeoutMillis / addresses));
       holder.hangUp();
+      // The Java client pauses before each of its next tries.
+      rig.runFor(ofSeconds(2));
     }
-    Duration lastTry = rig.now().minusMillis(timeoutMillis / addresses);
-    observer.must(exists("/held", true));
 
-    rig.await(() -> observer.events().contains("DELETED /held"));
-    assertThat(rig.now().minus(lastTry)).isLessThan(ofMillis(timeoutMillis + 5000));
-  }
-
-  @Test
-  @ExpectedToFail("A server learns of it only when a dead client's lock must have gone")
-  void andOneWhoseHandshakesWaitForMuchLonger() {
-    soDoesOneWhoseHandshakesWaitForAboutItsTimeout(4000, 2, 7000);
+    observer.must(exists("/held", false));
   }
 
   /** What the server's socket has no room for stays in the client's, until the first is read. */

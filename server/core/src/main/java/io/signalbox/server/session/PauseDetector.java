@@ -53,11 +53,6 @@ final class PauseDetector {
   /** A handshake's date leaves it this long to be answered, or a commit's time and a half. */
   private static final Duration LEAST_ANSWER_TIME = Duration.ofSeconds(2);
 
-  /** What the promised 5 s leave after the slack, the tolerance and the expirer's next look. */
-  private static final Duration TIME_TO_SPARE = Duration.ofMillis(2500);
-
-  private static final int COMMITS_OF_A_CLEANUP = 3;
-
   enum Verdict {
     FRESH,
     STALE,
@@ -188,19 +183,6 @@ final class PauseDetector {
     long neededNanos = answerNanos - Lease.lengthNanos(timeoutMillis) - fromNanos;
     long mostNanos = Math.min(nowNanos - fromNanos, MAX_HANDSHAKE_DELAY.toNanos());
     return fromNanos + Math.clamp(neededNanos, 0, mostNanos);
-  }
-
-  /**
-   * The same for one that its client has given up. That is as late as a dead client's deadline
-   * allows, since a live one's next handshake will wait as long.
-   */
-  long timeOfAbandoned(long arrivedNanos, int timeoutMillis) {
-    long cleanupNanos = COMMITS_OF_A_CLEANUP * context.transactionRunner().commitTime().nanos();
-    long waitedNanos = context.loop().nowNanos() - arrivedNanos;
-    return arrivedNanos
-        + Math.max(
-            timeOfHandshake(arrivedNanos, timeoutMillis) - arrivedNanos,
-            Math.min(waitedNanos, TIME_TO_SPARE.toNanos() - cleanupNanos));
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.signalbox.server.session;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.signalbox.runtime.Release;
 import io.signalbox.server.auth.ZooKeeperPasswords;
 import io.signalbox.server.config.MigrationSettings;
@@ -198,7 +200,7 @@ final class SessionAttach implements UnitOfWork {
       expiry.writeHeartbeat(claim.session, claim.timeoutMillis, received, txn.builder());
       return new FirstBeat(context.loop().nowNanos(), received, ExpiryIndex.SHARED_ROW, List.of());
     }
-    long dateNanos = pauseDetector.timeOfHandshake(claim.arrival.nanos, claim.timeoutMillis);
+    long dateNanos = date(claim.timeoutMillis);
     var date = pauseDetector.date(dateNanos, epoch, replacedVersionstamp);
     expiry.writeHeartbeat(claim.session, epoch, claim.timeoutMillis, received, date, txn.builder());
     return new FirstBeat(
@@ -215,11 +217,10 @@ final class SessionAttach implements UnitOfWork {
     long nowNanos = context.loop().nowNanos();
     long ageNanos = nowNanos - claim.arrival.nanos;
     long maxDelayNanos = PauseDetector.MAX_HANDSHAKE_DELAY.toNanos();
-    if (nowNanos - claim.arrival.readNanos >= maxDelayNanos
-        || ageNanos >= ExpiryIndex.lifetimeNanos(state.timeoutMillis())) {
+    if (nowNanos - claim.arrival.readNanos >= maxDelayNanos) {
       return;
     }
-    long dateNanos = pauseDetector.timeOfAbandoned(claim.arrival.nanos, state.timeoutMillis());
+    long dateNanos = date(state.timeoutMillis());
     for (Heartbeat last : txn.view().get(expiry.heartbeat(claim.session))) {
       Optional<HeartbeatDate> date =
           pauseDetector
@@ -240,6 +241,16 @@ final class SessionAttach implements UnitOfWork {
           date,
           txn.builder());
     }
+  }
+
+  /**
+   * Of its wait to be read, a third of the timeout counts at most. A live client's next handshake
+   * will wait as long, and its session matters more than a dead one's deadline.
+   */
+  private long date(int timeoutMillis) {
+    long waitedNanos = claim.arrival.readNanos - claim.arrival.nanos;
+    long countedNanos = Math.min(waitedNanos, MILLISECONDS.toNanos(timeoutMillis) / 3);
+    return pauseDetector.timeOfHandshake(claim.arrival.readNanos - countedNanos, timeoutMillis);
   }
 
   /** Whether it has outwaited an absence of this server, or the session has moved since it came. */
