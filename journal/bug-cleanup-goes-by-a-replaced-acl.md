@@ -25,3 +25,14 @@ Only a step's first hold is now free, and the others count as attempts (`Cleanup
 **Holds made a lock late.** The simulator, seed 7100324, had a cleanup take five commits in a row on slow disks, since each step placed a hold and waited for it. One hold for all steps would have left four, and steps have different paths.
 So a hold is now sent just ahead of an attempt, which does not wait for it. And a cleanup of several steps that has no time to spare sends one with its first attempt. That leaves three commits, and costs an attempt that may be wasted.
 The tests are `CleanupTest.aCleanupDoesNotWaitForItsHolds` and `CleanupDeadlineTest.aCleanupOfSeveralStepsGoesInTimeBesideNewAcls`.
+
+## Still open
+
+A tester of that fix kept setting the ACLs of 17 nodes in each of three dead sessions of 5,000, on a crowded machine whose writes took 0.9 s. They were there until T + 5.4 and 6.1 s, against 4.6 s if left alone, and 4.6 s with writes of 0.77 s.
+A hold does not stop a `setACL` that commits just before it. So the first step can lose once, and the steps that wait for it once more: four commits.
+`CleanupDeadlineTest.andBesideNewAclsOfItsOwnNodesInEveryStep` shows that at half of its ten moments, and is expected to fail.
+
+**Tried.** On slow disks the first step only ended the session, and all others sent holds with their first attempts. In virtual time that left three commits, and T + 4.5 s in place of 5.5. On real processes it gave T + 6.5, 5.4 and 5.6 s,
+which is no better: the undisturbed cleanup has less than one commit to spare there. It also wrote holds for every node of every large session on such disks, so it was not kept.
+
+**Not tried.** Holds could be placed a commit's time before the session is due, so that no attempt loses. They would have to cover all its nodes, and would delay the `setACL`s of a session that may yet prove alive.

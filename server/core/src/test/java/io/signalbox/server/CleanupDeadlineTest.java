@@ -216,6 +216,32 @@ class CleanupDeadlineTest {
     assertThat(children("/locks")).isZero();
   }
 
+  /** Whether its first step loses too depends on the moment, so many are tried. */
+  @Test
+  @ExpectedToFail(
+      value = "The first step and the others may each lose once, which makes four commits in a row",
+      withExceptions = AssertionError.class)
+  void andBesideNewAclsOfItsOwnNodesInEveryStep() {
+    for (int waitMillis = 0; waitMillis < 1000; waitMillis += 100) {
+      rig = new Rig(servers);
+      List<Client> owner = owners("/locks", 1, 5000);
+      Client setter = rig.connect(0);
+      setter.must(Client.addWatch("/locks", true));
+      rig.store.setSyncTime(ofMillis(500));
+      rig.runFor(ofSeconds(5).plusMillis(waitMillis));
+      Duration promised = die(owner).plus(PROMISED);
+
+      while (rig.now().compareTo(promised) < 0) {
+        for (int from = 0; from < 5000; from += 500) {
+          setter.send(Client.setAcl("/locks/" + owner.getFirst().session + "-" + from + "-0"));
+        }
+        rig.runFor(ofMillis(100));
+      }
+
+      assertThat(children("/locks")).isZero();
+    }
+  }
+
   /** Each step takes two reads in a row, and only so many steps read at once. */
   @Test
   void aRackIsReadBeforeItIsDue() {
