@@ -12,11 +12,11 @@ A handshake whose client has hung up still counts as a heartbeat, or a flood at 
 
 **Attempts to break it.** At first such a handshake gave way to any heartbeat that had been committed since it came. That was mostly its own client's earlier handshake, with an older date, and a tester saw 15 of 15 live clients with timeouts of 4 and 6 s expire behind waits of 3 to 5 s.
 We then let each count from as late as a dead client's deadline allows. That saved most, but stock Java clients with 10 s still expired behind waits of 8 to 10 s, which they had outlived before the fix.
-So the fix is partly undone: at most a third of the timeout is taken off for the wait (`SessionAttach.date`).
+So the fix is partly undone: only what a live client can spare is taken off for the wait (`SessionAttach.date`). That is T/2 - 3 s, and T/3 at most. A plain T/3 still lost most clients with 6 s.
 
 **Still open.** Both have tests that are expected to fail.
 
-- A dead client whose handshake has waited for over T/3 and about 2.5 s keeps its lock too long, by the excess. Until its next handshake has been read, a live client looks just the same, and to expire that is worse.
+- A dead client whose handshake has waited for about 2.5 s more than that keeps its lock too long, by the excess. Until its next handshake has been read, a live client looks just the same, and to expire that is worse.
 - A dead client that sent over 64 kB behind its handshake kept its lock until T + 7 s. Its kernel sends the rest when the server first reads, which is what a live client does that sends its next request then.
 
 **Cost.** One system call for each new connection. Only Linux tells the time, so on other systems a handshake is still dated when it is read.

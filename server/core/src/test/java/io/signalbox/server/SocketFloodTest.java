@@ -119,7 +119,7 @@ class SocketFloodTest {
       rig.runFor(ofMillis(timeoutMillis / addresses));
       holder.hangUp();
       // The Java client pauses before each of its next tries.
-      rig.runFor(ofSeconds(2));
+      rig.runFor(ofSeconds(3));
     }
 
     observer.must(exists("/held", false));

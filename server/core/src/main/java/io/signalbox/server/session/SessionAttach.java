@@ -15,6 +15,7 @@ import io.signalbox.server.schema.Tables;
 import io.signalbox.server.tree.TreeTransaction;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -75,6 +76,9 @@ final class SessionAttach implements UnitOfWork {
     /** The session has been given up, but it would not be true yet to say that it has expired. */
     void awaitsExpiry();
   }
+
+  /** With two addresses, the Java client tries one again after half its timeout and this long. */
+  private static final Duration PAUSES_OF_A_CLIENT = Duration.ofSeconds(3);
 
   private final StoreContext context;
   private final PauseDetector pauseDetector;
@@ -244,12 +248,15 @@ final class SessionAttach implements UnitOfWork {
   }
 
   /**
-   * Of its wait to be read, a third of the timeout counts at most. A live client's next handshake
-   * will wait as long, and its session matters more than a dead one's deadline.
+   * Of its wait to be read, only so much counts as a live client can spare, whose next handshake
+   * will wait as long. Its session matters more than a dead one's deadline.
    */
   private long date(int timeoutMillis) {
     long waitedNanos = claim.arrival.readNanos - claim.arrival.nanos;
-    long countedNanos = Math.min(waitedNanos, MILLISECONDS.toNanos(timeoutMillis) / 3);
+    long timeoutNanos = MILLISECONDS.toNanos(timeoutMillis);
+    long spareNanos =
+        Math.clamp(timeoutNanos / 2 - PAUSES_OF_A_CLIENT.toNanos(), 0, timeoutNanos / 3);
+    long countedNanos = Math.min(waitedNanos, spareNanos);
     return pauseDetector.timeOfHandshake(claim.arrival.readNanos - countedNanos, timeoutMillis);
   }
 
