@@ -138,6 +138,64 @@ class ForcedSkipTest {
         .isEqualTo(answersOf(story, 2, 4));
   }
 
+  /**
+   * The follower fails as the writes are given up, so that is decided only long after the leader
+   * has had them from the node that returns, and has been due for checkpoints.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aForfeitThatCommitsLateLeavesACopyOfEveryPartition(boolean leaderRestarts) {
+    for (int millis = 0; millis < 2000; millis += 50) {
+      Story story = new Story(3, SimulatedCluster.TINY);
+      SimulatedCluster cluster = story.cluster;
+      story.write(300);
+      cluster.losePower(2);
+      loseSections(story, 0, 1);
+      story.letPass(2000);
+      story.storeOperator().forceRejoin(_ -> {});
+      story.letPass(millis);
+      int leader = leaderAsKnownTo(story, 0);
+      cluster.losePower(1 - leader);
+      story.letPass(1000);
+      if (leaderRestarts) {
+        cluster.losePower(leader);
+        cluster.start(leader);
+      }
+      cluster.start(2);
+      story.letPass(5000);
+      cluster.wipe(1 - leader);
+      cluster.start(1 - leader);
+      story.letPass(10_000);
+
+      assertThat(story.status().lostPartitions()).as("after %d ms", millis).isEmpty();
+    }
+  }
+
+  /** At some of these moments there is a notice, and then nobody asks for its forfeit. */
+  @Test
+  void checkpointsGoOnIfTheWritesTurnUpInTheMomentOfTheForce() {
+    for (int millis = 1000; millis < 1600; millis += 25) {
+      Story story = new Story(3, SimulatedCluster.TINY);
+      story.write(3);
+      story.letPass(1000);
+      story.cluster.process(2).pause();
+      loseSections(story, 0, 1);
+      story.letPass(2000);
+      story.storeOperator().forceRejoin(_ -> {});
+      story.letPass(millis);
+      story.cluster.process(2).resume();
+      story.letPass(5000);
+      long round = story.view().highestRound();
+
+      story.write(600);
+      story.letPass(1000);
+
+      assertThat(story.view().checkpointedByMajority())
+          .as("after %d ms", millis)
+          .isGreaterThan(round);
+    }
+  }
+
   @Test
   void aForcedNodeThatIsLaterGivenAnOlderDiskAnswersAsItsPeersDo() {
     Story story = new Story(3, Story.NO_CHECKPOINTS);

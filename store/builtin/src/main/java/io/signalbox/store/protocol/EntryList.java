@@ -93,7 +93,20 @@ public final class EntryList {
     return layouts.size() < 2 ? base.round() : layouts.lowerKey(layouts.lastKey());
   }
 
-  /** By round, those after one and through another. Nobody else may change them. */
+  /** Whether a {@link Forfeit} may yet commit, for all that is known at this round. */
+  public boolean hasOpenNotice(long commitRound) {
+    Position committed = positionAt(commitRound);
+    return forfeits.tailMap(layouts.floorKey(committed.round()), true).entrySet().stream()
+        .anyMatch(
+            it ->
+                it.getKey() > committed.round()
+                    || (it.getValue().isNotice()
+                        && positionAt(it.getKey()).term() == committed.term()));
+  }
+
+  /**
+   * By round, those after one and through another, with their notices. Nobody else may change them.
+   */
   public SortedMap<Long, Forfeit> forfeits(long afterRound, long throughRound) {
     return forfeits.subMap(afterRound, false, Math.max(afterRound, throughRound), true);
   }

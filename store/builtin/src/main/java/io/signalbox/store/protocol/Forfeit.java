@@ -10,6 +10,12 @@ import java.util.stream.Stream;
  * it passes them over, whether or not it has them. What a partition was between the first of them
  * and this entry counts no longer, since it may have been made without that knowledge.
  *
+ * <p>Some copy from before must therefore outlast it, however late it commits. So a <i>notice</i>,
+ * which names no bundles, comes first. While that is open, a node that has it keeps its checkpoints
+ * and logs as they are. The next layout or the next term closes it. The forfeit can only be that
+ * next layout, and is made only for a replica that has both the notice and such a checkpoint on
+ * disk.
+ *
  * <p>A store that has lost a node cannot confirm an upgrade, so this cannot wait for a new format.
  * In the log it has the form of empty bundles of no client, which version 0.2 passes over.
  *
@@ -35,6 +41,14 @@ public record Forfeit(List<Integer> silent, List<Integer> partitions, List<Long>
     return Stream.of(fields(NODE, silent), fields(PARTITION, partitions), fields(BUNDLE, bundles))
         .flatMap(List::stream)
         .toList();
+  }
+
+  public Forfeit notice() {
+    return new Forfeit(silent, partitions, List.of());
+  }
+
+  public boolean isNotice() {
+    return bundles.isEmpty();
   }
 
   public long firstRound() {

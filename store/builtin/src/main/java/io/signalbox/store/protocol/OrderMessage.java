@@ -111,9 +111,13 @@ public sealed interface OrderMessage extends Message {
   @Tag(75)
   record Held(long incarnation, List<SectionId> sections) implements OrderMessage {}
 
-  /** A forced replica asks the leader for an entry, to go on without some writes. */
+  /**
+   * A forced replica asks the leader for an entry, to go on without some writes.
+   *
+   * @param knownRound it has the log through this round, committed and on its own disk
+   */
   @Tag(76)
-  record AskForfeit(Forfeit forfeit) implements OrderMessage {}
+  record AskForfeit(Forfeit forfeit, long knownRound) implements OrderMessage {}
 
   /** Answers a process whose place another has taken. Its stamp says by which number. */
   @Tag(79)

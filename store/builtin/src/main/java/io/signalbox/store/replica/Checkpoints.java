@@ -157,7 +157,7 @@ final class Checkpoints {
   }
 
   private void next() {
-    if (busy || applier.isLoading() || view.isEmpty()) {
+    if (busy || applier.isLoading() || view.isEmpty() || forfeits.keepsCheckpoints()) {
       return;
     }
     OptionalInt unwanted =
@@ -211,7 +211,8 @@ final class Checkpoints {
               long switched =
                   placement.replicas().contains(context.self()) ? placement.switchedRound() : 0;
               long required = Math.max(dueRound, switched <= applied ? switched : 0);
-              return localPartitions.file(partition).round() < required;
+              return localPartitions.file(partition).round()
+                  < Math.max(required, forfeits.leastFileRound());
             });
   }
 

@@ -15,12 +15,19 @@ import java.util.function.Predicate;
 final class Forfeits {
   private final int self;
   private final EntryList log;
+  private final LocalPartitions localPartitions;
   private final BiConsumer<Integer, OrderMessage> toLeader;
   private long commitRound;
+  private long leastFileRound;
 
-  Forfeits(int self, EntryList log, BiConsumer<Integer, OrderMessage> toLeader) {
+  Forfeits(
+      int self,
+      EntryList log,
+      LocalPartitions localPartitions,
+      BiConsumer<Integer, OrderMessage> toLeader) {
     this.self = self;
     this.log = log;
+    this.localPartitions = localPartitions;
     this.toLeader = toLeader;
   }
 
@@ -28,7 +35,7 @@ final class Forfeits {
   List<Forfeit> commit(long round) {
     long before = commitRound;
     commitRound = round;
-    return List.copyOf(log.forfeits(before, round).values());
+    return log.forfeits(before, round).values().stream().filter(it -> !it.isNotice()).toList();
   }
 
   /** Asks the leader for one, and tells whether it may come: version 0.2 makes none. */
@@ -36,11 +43,26 @@ final class Forfeits {
     if (view.leader().filter(it -> knowsNone(it, view)).isPresent()) {
       return false;
     }
+    // What it has only in memory may not last until the forfeit commits.
+    if (partitions.stream().anyMatch(it -> localPartitions.file(it).round() < log.base().round())) {
+      leastFileRound = log.base().round();
+      return true;
+    }
     List<Integer> silent = view.layout().ids().stream().filter(view::isSilent).toList();
     List<Long> bundles = parts.stream().map(it -> it.step().versionstampOf(it.bundle)).toList();
-    var ask = new OrderMessage.AskForfeit(new Forfeit(silent, partitions, bundles));
+    var ask = new OrderMessage.AskForfeit(new Forfeit(silent, partitions, bundles), commitRound);
     view.leader().ifPresent(it -> toLeader.accept(it, ask));
     return true;
+  }
+
+  /** Whether no checkpoint may be replaced, since a forfeit could yet make the new one void. */
+  boolean keepsCheckpoints() {
+    return log.hasOpenNotice(commitRound);
+  }
+
+  /** It needs checkpoints from this round or later before it can ask. */
+  long leastFileRound() {
+    return leastFileRound;
   }
 
   /** The partitions that do without this bundle. */
@@ -74,7 +96,10 @@ final class Forfeits {
   /** The round of the partition's last such forfeit, or zero. */
   private long lastRound(int partition, Predicate<Forfeit> isWanted) {
     for (Map.Entry<Long, Forfeit> it : log.forfeits(0, commitRound).reversed().entrySet()) {
-      if (isWanted.test(it.getValue()) && it.getValue().partitions().contains(partition)) {
+      Forfeit forfeit = it.getValue();
+      if (!forfeit.isNotice()
+          && isWanted.test(forfeit)
+          && forfeit.partitions().contains(partition)) {
         return it.getKey();
       }
     }
