@@ -12,6 +12,9 @@ import java.util.List;
  * unless the file has been truncated since that was appended.
  */
 public interface Disk {
+  /** The file in which an operator finds the {@linkplain #note note}. It is never listed. */
+  String LOCK_NAME = "lock";
+
   /** The names of all files, sorted. */
   List<String> list();
 
@@ -34,6 +37,9 @@ public interface Disk {
   void note(long number);
 
   long lastNote();
+
+  /** Makes the note zero, and waits until no earlier one can come back. */
+  void clearNote();
 
   /** About how many more bytes it would take. */
   long freeBytes();

@@ -38,11 +38,7 @@ import org.slf4j.LoggerFactory;
 public final class FileDisk implements Disk, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
 
-  /**
-   * This file also holds the note, followed by its complement so that junk is not taken for one.
-   */
-  private static final String LOCK_NAME = "lock";
-
+  /** The note is followed by its complement, so that junk is not taken for one. */
   private static final int NOTE_BYTES = 2 * Long.BYTES;
 
   /** A store's files hold every node's data, and the passwords of live sessions. */
@@ -130,6 +126,12 @@ public final class FileDisk implements Disk, AutoCloseable {
   public void note(long number) {
     ByteBuffer note = ByteBuffer.allocate(NOTE_BYTES).putLong(number).putLong(~number).flip();
     perform("write the lock file of", directory, () -> lock.write(note, 0));
+  }
+
+  @Override
+  public void clearNote() {
+    note(0);
+    perform("sync the lock file of", directory, () -> lock.force(false));
   }
 
   @Override

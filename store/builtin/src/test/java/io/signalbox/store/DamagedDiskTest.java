@@ -83,6 +83,25 @@ class DamagedDiskTest {
     story.awaitCaughtUp();
   }
 
+  @Test
+  void evenIfThePowerFailsBeforeItsNextWrite() {
+    Story story = idleAfterWriting(1, 100);
+    story.cluster.process(0).kill();
+    SimulatedDisk disk = story.cluster.disks[0];
+    // As if every file but the lock had been put back from an old copy.
+    disk.note(Long.MAX_VALUE - 1);
+    disk.note(Long.MAX_VALUE);
+    assertStops(story, "the file 'lock' shows");
+    disk.delete("committed");
+    story.cluster.start(0);
+    story.letPass(2000);
+
+    story.cluster.crash();
+    story.cluster.start(0);
+
+    story.awaitCaughtUp();
+  }
+
   private static void assertStopsWithoutItsLastWrite(Consumer<SimulatedCluster> end) {
     Story story = idleAfterWriting(1, 100);
     SimulatedDisk disk = story.cluster.disks[0];

@@ -25,6 +25,7 @@ public final class SimulatedDisk implements Disk {
   private long capacityBytes = Long.MAX_VALUE;
   private long changesBeforeFailure = Long.MAX_VALUE;
   private long note;
+  private long earlierNote;
   private Runnable onSync = () -> {};
   private Runnable awaitDurability = () -> {};
 
@@ -41,7 +42,7 @@ public final class SimulatedDisk implements Disk {
   public long losePower() {
     files.values().removeIf(contents -> !contents.named && random.nextBoolean());
     changesBeforeFailure = Long.MAX_VALUE;
-    note = 0;
+    note = earlierNote;
     long lostBytes = 0;
     for (Contents contents : files.values()) {
       lostBytes += contents.losePower();
@@ -103,7 +104,14 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public void note(long number) {
+    earlierNote = note;
     note = number;
+  }
+
+  @Override
+  public void clearNote() {
+    earlierNote = 0;
+    note = 0;
   }
 
   @Override

@@ -42,6 +42,11 @@ record SlowDisk(Disk disk, Supplier<Duration> syncDelay) implements Disk {
   }
 
   @Override
+  public void clearNote() {
+    disk.clearNote();
+  }
+
+  @Override
   public long lastNote() {
     return disk.lastNote();
   }

@@ -34,15 +34,19 @@ final class CommitFile {
   /** Throws {@link CorruptionException} if the log, which ends at this round, once went further. */
   void requireReached(long lastRound) {
     if (!disk.list().contains(NAME)) {
-      disk.note(0);
+      disk.clearNote();
       return;
     }
-    long round = Math.max(BlockFile.readFirstBlock(disk, NAME).getLong(), disk.lastNote());
+    requireReached(lastRound, BlockFile.readFirstBlock(disk, NAME).getLong(), NAME);
+    requireReached(lastRound, disk.lastNote(), Disk.LOCK_NAME);
+  }
+
+  private static void requireReached(long lastRound, long round, String witness) {
     if (lastRound < round) {
       throw new CorruptionException(
           "order.log.*",
           "it ends at round %d, but the file '%s' shows that it had committed round %d"
-              .formatted(lastRound, NAME, round));
+              .formatted(lastRound, witness, round));
     }
   }
 

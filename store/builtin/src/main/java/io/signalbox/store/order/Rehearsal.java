@@ -226,6 +226,9 @@ public final class Rehearsal {
     public void note(long number) {}
 
     @Override
+    public void clearNote() {}
+
+    @Override
     public long lastNote() {
       return 0;
     }
