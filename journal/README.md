@@ -317,3 +317,5 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A fixed password held up a stock client's writes](bug-a-fixed-password-held-up-writes.md)
 - [A client with SASL and many watches was never served again](bug-a-login-waited-for-the-watches.md)
 - [Several C clients lost their batches together](bug-c-writers-lost-their-batches.md)
+- [A forfeit that committed late left no copy of a partition](bug-a-late-forfeit-voided-every-copy.md)
+- [A stale note stopped a lone node, with the wrong reason](bug-a-stale-note-stopped-a-lone-node.md)
