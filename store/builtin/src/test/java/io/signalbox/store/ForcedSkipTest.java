@@ -174,7 +174,7 @@ class ForcedSkipTest {
   /** At some of these moments there is a notice, and then nobody asks for its forfeit. */
   @Test
   void checkpointsGoOnIfTheWritesTurnUpInTheMomentOfTheForce() {
-    for (int millis = 1000; millis < 1600; millis += 25) {
+    for (int millis = 0; millis < 2000; millis += 50) {
       Story story = new Story(3, SimulatedCluster.TINY);
       story.write(3);
       story.letPass(1000);
