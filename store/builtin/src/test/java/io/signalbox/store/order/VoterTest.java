@@ -81,6 +81,16 @@ class VoterTest {
   }
 
   @Test
+  void itTellsTheOperatorIfALeadersLogJumpsOverCommittedEntries() {
+    voter.append(1, 1, START, FIRST, SECOND);
+    voter.receive(1, new OrderMessage.Synced(1, 2));
+    assertThat(voter.commitRound()).isEqualTo(2);
+
+    assertThatThrownBy(() -> voter.append(2, 2, FIRST, new Position(2, 9)))
+        .hasMessageContaining("wipe it if force-rejoin gave them up");
+  }
+
+  @Test
   void aNewLeadersCommitRoundCoversOnlyEntriesKnownToBeItsOwn() {
     voter.append(1, 1, START, FIRST, SECOND);
     voter.receive(2, new OrderMessage.Append(2, 0, true, FIRST, 2, List.of()));
