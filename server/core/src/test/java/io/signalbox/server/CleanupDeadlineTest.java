@@ -181,6 +181,24 @@ class CleanupDeadlineTest {
     assertThat(children("/locks")).isZero();
   }
 
+  /** That would take a row for each of its nodes' ancestors, and longer than a second attempt. */
+  @ParameterizedTest
+  @CsvSource({"5000, 2", "500, 10", "20, 25"})
+  void butALargeOrDeepOneLogsNothingThatNobodyWatches(int nodes, int depth) {
+    Client maker = rig.connect(0);
+    IntStream.range(1, depth - 1).forEach(i -> maker.must(create("/d".repeat(i), PERSISTENT)));
+    String parent = "/d".repeat(depth - 1);
+    List<Client> owner = owners(parent, 1, nodes);
+    rig.store.setSyncTime(ofMillis(950));
+    rig.runFor(ofSeconds(5));
+
+    runUntilPromised(die(owner));
+    rig.runFor(ofSeconds(3));
+
+    assertThat(children(parent)).isZero();
+    assertThat(rig.keys(key -> key.matches("[HJKL]/.*")).size()).isZero();
+  }
+
   private void assertThatALockGoesInTimeAfterAConflict(Duration sync) {
     List<Client> holders = owners("/locks", 1, 1);
     rig.store.setSyncTime(sync);

@@ -60,11 +60,14 @@ public final class SessionTermination implements UnitOfWork {
   /** And a session with many nodes needs so much more. */
   private static final Duration TIME_FOR_STEPS = Duration.ofMillis(1500);
 
-  /** With slower commits an expiry ignores watches from the start, as if it had conflicted. */
+  /** With slower commits a small expiry ignores watches from the start. */
   private static final Duration NO_TIME_TO_RETRY = Duration.ofSeconds(1);
 
   /** That logs more, so it is only for the first hundred or so of a crowd. */
   private static final int MAX_WARY_RANK = 300;
+
+  /** It logs each node for each of its ancestors, so their depths must add up to no more. */
+  private static final int MAX_WARY_LEVELS = 100;
 
   /** Decides whether a live session ends, and makes the transaction depend on why. */
   interface Cause {
@@ -119,6 +122,7 @@ public final class SessionTermination implements UnitOfWork {
   private int rank;
   private int attempts;
   private boolean hasConflicted;
+  private boolean isWary;
 
   /** Attempts that would end the live session, and are not known to have been aborted. */
   private int endingAttempts;
@@ -198,7 +202,7 @@ public final class SessionTermination implements UnitOfWork {
         new SessionTermination(context, silence.session(), minVersion, silence, expired);
     termination.provedLarge = provedLarge;
     termination.rank = rank;
-    termination.hasConflicted =
+    termination.isWary =
         rank <= MAX_WARY_RANK
             && context.transactionRunner().commitTime().nanos() > NO_TIME_TO_RETRY.toNanos();
     if (seemsEmpty) {
@@ -255,7 +259,7 @@ public final class SessionTermination implements UnitOfWork {
       tables.feeds().fence(session, state, txn.builder());
       auditEvents.add(new AuditEvent.Ended(session, cause.isExpiry()));
     }
-    if (hasConflicted) {
+    if (hasConflicted || (isWary && isCheapToLog(txn.view().get(firstEphemerals(txn))))) {
       txn.logForAllWatches();
     }
     txn.raceAcls(aclRaces);
@@ -295,6 +299,12 @@ public final class SessionTermination implements UnitOfWork {
   private boolean couldTakeMore(TreeTransaction txn) {
     List<String> paths = txn.view().get(firstEphemerals(txn));
     return lookItems < stepItems && EphemeralDeleter.fitting(paths, context).size() == lookItems;
+  }
+
+  private boolean isCheapToLog(List<String> paths) {
+    return paths.size() < lookItems
+        && paths.stream().flatMapToInt(String::chars).filter(it -> it == '/').count()
+            <= MAX_WARY_LEVELS;
   }
 
   private int maxWatches() {
