@@ -14,4 +14,6 @@ The same runs now end by T + 4.2 to 4.7 s after a ping, and by T + 4.9 s after a
 
 **The cost.** On a slow store a busy session has up to eight heartbeats under way, and so writes as many as on a quick one. A batch that is overtaken by 300 ms or more is aborted, and sent again.
 
+**Attempts to break it.** A tester froze a server, paused one again and again, and reset its links to the store, on real processes with syncs of up to 400 ms. No live session was lost, and no lock went early. Some [were still late](bug-queued-handshake-keeps-a-lock.md).
+
 **The tests.** `HeartbeatDateTest.aLastHeartbeatDoesNotWaitForTheOneBeforeIt` and `norDoesOneThatTheNextHasOvertaken`.

@@ -24,6 +24,9 @@ This is the latest of 120 locks, with 500 ms added to each sync and a server kil
 | Real processes, T = 4 to 15 s | T + 5.6 to 6.4 s | T + 4.5 to 4.9 s, as with no death |
 | Virtual time, 200 runs | T + 6.0 s | T + 3.5 s, or 4.0 s if it freezes |
 
+**Attempts to break it.** A tester lost 600 sessions on slow disks and killed or unplugged a server, and no lock was late. With that server frozen, 48 went at up to T + 5.8 s in one run, and none with syncs of 300 ms:
+in a crowd only ticks show a freeze. A partition between the servers that came and went gave T + 5.5 s, which was no worse than without it.
+
 **The cost.** If a server only pauses for that long, two may begin on the same sessions. That wastes work, and is safe. On a slow store each server has one more link to each other one.
 
 **The tests.** `CleanupDeadlineTest.aServerThatDiesAsLocksFallDueKeepsNoneOfThem`; `HeartbeatDateTest.locksGoInTimeOnSlowDisksThoughTheirExpirerDiesAsTheyFallDue`.

@@ -18,7 +18,7 @@ And with a third of reads failing, half of the dead clients' locks were late, by
 - For 5 s after a failure, a batch of heartbeats is sent again every 100 ms, like a tick (`Heartbeats`). The copies are one transaction that conflicts with itself, so only one commits.
   A batch of unknown outcome is now aborted by its own key. To clear a range had aborted every other batch and handshake of that server.
 - The timekeeper's reads are hedged likewise (`HedgedReads`), so neither a tick nor a cleanup starts again at each failure.
-- A store that fails over 55% of its commits, or 42% of its reads, is out. Half a second of each gap used to count, which ran the clock at half speed while no handshake got through. Now 1.5 s of the whole spell does.
+- A store that fails over 55% of its commits, or 42% of its reads, is taken to be out. Half a second of each gap used to count, which ran the clock at half speed while no handshake got through. Now 1.5 s of the whole spell does.
 
 These are runs of 200 s in virtual time, with sixty stock clients of 4 s, or one dead client of 40 s.
 
@@ -39,5 +39,11 @@ To count a failed tick's time in full would let short outages of a part of the s
 
 **The cost.** Up to nine more attempts for each tick that fails. After a failure, up to ten copies of each batch and eight of each read, of which a loop has at most 4,000 heartbeats or 32 reads under way.
 From about 45% of commits failing, more and more of the time counts as an outage, in which dead clients keep their locks too. No rate of failures makes a long run of them impossible, so the alternative is to expire the living.
+
+**Attempts to break it.** A tester reset 3% of the servers' packets to the store, on real processes. No live session was lost, where three had been before the fix, and no lock went early. With syncs of up to 100 ms none was late.
+With 200 ms, 128 of 540 were, at up to T + 8.0 s, against 67 before. With only one server's packets reset the latest went at T + 6.8 s, against 5.4. The rate of failed calls was not measured.
+
+**Still open.** Such a store still answers clients, so those locks are late, and stay for as long as most calls fail. We had written into the guarantees that it is out. The tester pointed out that this weakened the promise, so it is a known issue again.
+Also, 1.5 s of such a spell ages a session, where the guarantees allow half a second of an outage. `ExpiryClockTest.aLockGoesInTimeThoughMostCommitsFail` and `aLockGoesInTimeThoughHalfOfAllReadsFail` are expected to fail.
 
 **The tests.** In `ExpiryClockTest`: `aStoreThatFailsAThirdOfItsCommitsIsNotOut`, `norIsOneThatFailsAThirdOfItsReads`, `theLivingOutlastAStoreThatFailsAlmostHalfOfItsCommits` and `soDoStockClientsHoweverManyCallsFail`.

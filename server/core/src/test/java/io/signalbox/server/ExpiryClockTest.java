@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sessions age while the store is slow, and do not while any part that they need is out. */
 class ExpiryClockTest {
@@ -101,6 +102,32 @@ class ExpiryClockTest {
 
       assertThat(rig.keys(key -> key.startsWith("n/lock"))).isEmpty();
     }
+  }
+
+  /** Such a store still answers clients that try again. */
+  @Test
+  @ExpectedToFail("The clock stops, since a live client's heartbeats might not get through either")
+  void aLockGoesInTimeThoughMostCommitsFail() {
+    assertThatALockGoesInTimeBeside(ModelStore.Fault.REFUSED_COMMIT, 0.6);
+  }
+
+  @Test
+  @ExpectedToFail("The clock stops, since a live client's handshakes might not get through either")
+  void aLockGoesInTimeThoughHalfOfAllReadsFail() {
+    assertThatALockGoesInTimeBeside(ModelStore.Fault.FAILED_READ, 0.5);
+  }
+
+  private static void assertThatALockGoesInTimeBeside(ModelStore.Fault fault, double rate) {
+    Rig rig = new Rig(3);
+    Client owner = new Client(rig, 40_000);
+    owner.connect(0);
+    owner.must(create("/lock", EPHEMERAL));
+    owner.cut();
+
+    rig.store.setProbability(fault, rate);
+    rig.runFor(ofSeconds(45));
+
+    assertThat(rig.keys(key -> key.startsWith("n/lock"))).isEmpty();
   }
 
   @Test
