@@ -51,7 +51,7 @@ One run of that, without the exception for crowds, left 1 of 250 late, by 0.9 s,
 
 **That made large cleanups later.** A tester who tried to break it let 20 sessions of 500 nodes die, 10 levels deep, with syncs of 350 to 400 ms. They went at T + 4.7 to 13.3 s, against 4.9 to 6.4 s before.
 Each delete was logged for a possible watch on each ancestor, and only the sessions were counted. Now an expiry does so only if one step ends it, and its nodes' depths add up to 100 at most.
-Any other waits for a conflict, as before (`CleanupDeadlineTest.butALargeOrDeepOneLogsNothingThatNobodyWatches`). Beside repeated `setACL`s the tester found nothing.
+Any other waits for a conflict, as before (`CleanupDeadlineTest.butALargeOrDeepOneLogsNothingThatNobodyWatches`). The same 20 sessions now went at T + 3.6, 4.9 and 7.4 s, on a crowded machine. Beside repeated `setACL`s the tester found nothing.
 
 **The same tester's late locks,** on two cores of a crowded machine: with syncs of 400 ms, a median write of 1.4 s and no fault, 5 of 180 went at up to T + 6.0 s. A session of thousands of nodes went at up to T + 6.3 s with 350 ms,
 and a hundred sessions of 200 nodes once at T + 7.9 s. With the store's leader killed a lock went at T + 7.8 s, which includes the outage. None of these has been traced.
