@@ -192,7 +192,8 @@ class FollowingImportTest {
     Path inUse = Files.copy(file, directory.resolve("zoo.cfg"));
     // What changes in a server's first moments may have been read.
     Eventually.holds(() -> assertThat(Instant.now()).isAfter(started.plusSeconds(3)));
-    Files.writeString(file, "server.4=127.0.0.1:1:2\nserver.5=127.0.0.1:3:4\n", APPEND);
+    // That it still agrees with the config node shows nothing, since both may be old.
+    Files.writeString(file, "# restored\n", APPEND);
     Files.setLastModifiedTime(file, FileTime.from(Instant.EPOCH));
     follow(leader);
     Trees.awaitLine(importing, "the members are not known");
