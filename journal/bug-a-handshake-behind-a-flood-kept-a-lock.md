@@ -13,6 +13,7 @@ A handshake whose client has hung up still counts as a heartbeat, or a flood at 
 **Attempts to break it.** At first such a handshake gave way to any heartbeat that had been committed since it came. That was mostly its own client's earlier handshake, with an older date, and a tester saw 15 of 15 live clients with timeouts of 4 and 6 s expire behind waits of 3 to 5 s.
 We then let each count from as late as a dead client's deadline allows. That saved most, but stock Java clients with 10 s still expired behind waits of 8 to 10 s, which they had outlived before the fix.
 So the fix is partly undone: only what a live client can spare is taken off for the wait (`SessionAttach.date`). That is T/2 - 3 s, and T/3 at most. A plain T/3 still lost most clients with 6 s.
+Now no stock client expired behind waits of 5.5 s. Behind 7.5 s most with 6 s did, as before the fix. Of those with 10 s, 3 of 16 did in a run whose waits reached 9.6 s, and none in another.
 
 **Still open.** Both have tests that are expected to fail.
 

@@ -45,7 +45,9 @@ final class Membership {
 
     /** ZooKeeper writes a reconfig's members to a file of their own, named for its version. */
     boolean mayBeReconfigured() {
-      return settings.getProperty("dynamicConfigFile", "").matches(".*\\.dynamic\\.\\p{XDigit}+\\s*");
+      return settings
+          .getProperty("dynamicConfigFile", "")
+          .matches(".*\\.dynamic\\.\\p{XDigit}+\\s*");
     }
 
     EnsembleConfig members() {
@@ -111,7 +113,9 @@ final class Membership {
       }
       Instant readAt = process.info().startInstant().orElse(Instant.EPOCH).plus(START_ERROR);
       EnsembleConfig config = configured.members();
-      boolean isInUse = configured.changed.isBefore(readAt) || (configured.mayBeReconfigured() && config.hasSameMembersAs(node));
+      boolean isInUse =
+          configured.changed.isBefore(readAt)
+              || (configured.mayBeReconfigured() && config.hasSameMembersAs(node));
       return Optional.of(isInUse ? config : config.uncertain());
     } catch (IOException | IllegalArgumentException anothersOrGone) {
       return Optional.empty();
