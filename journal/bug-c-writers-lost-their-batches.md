@@ -29,6 +29,14 @@ While writers wait for room, the calls of the clients in the queue wait too, whi
 
 **Failed attempts.** The queue with a shared buffer for padding served 8 of 12. Larger frames alone served 6, and larger parts alone 4. Both together served all on a quiet server, but 3 while it removed the watches of an earlier run. That took the waiting of calls.
 
+**A tester of the fix** paused 42 stock clients, most of which owned a lock or took one in their batch (by create, create2, a sequential create or a multi). The last lock went at T + 1.6 s, and at T + 1.7 s when a session that the server
+had pinged for was resumed elsewhere. Beside 20 to 30 paused holders with T = 40 s, a healthy one lost its batch in one run of five, and before the fix in both of two. The tester also found two new bugs.
+
+- **A store stall of 1.5 s disconnected 359 to 434 of 500 holders** that had only four calls each. All joined the queue after 1.1 s, which made it a crowd, so their calls waited, and they could not leave it by finishing.
+  Now a client joins early, and its calls wait, only if they would not be answered in time for it to ping (`BatchPace`). A stall does not count towards that. None of the 500 is disconnected, and 14 MB are sent in place of 4 GB.
+  The twelve batches above still end whole. On a crowded machine 15 to 24 of 24 did, and 18 to 22 without this change.
+- **A suspect connection with no ephemeral, whose events were gone, got only pongs for ever.** Its session is given up only once the connection is known to be the newest, and the server's own pings do not show that. Now it is probed, as for a write. It is hung up on even if that fails.
+
 **Cost.** A read of one key for each silence of over 1.1 s, and a link that is being probed holds up to 2 MB. In a crowd a holder is probed up to every 1.2 s, and its calls wait meanwhile: the twelve batches take 8 to 13 s.
 A link that is too slow gets padding until its lease ends, and not only for 1.5 s. A paused C client with no ephemeral keeps its session until its batch has been served, as in ZooKeeper.
 
@@ -37,4 +45,5 @@ Some such limit is inherent. A reply makes a client trust its lock for 2T/3, and
 Until more has been sent than its sockets can hold, a run in which it reads and a run in which it is paused look the same. So every holder costs that many bytes in that time, and some number of them exceeds any server. A faster probe would only move the limit.
 `SilentCrowdTest.soDoMoreOfThemThanCanBeProbedInALease` is expected to fail.
 
-**Tests.** `SilentCrowdTest`. `BacklogTest` now counts strangers' probes by the bytes that they get, and no longer by frames.
+**Tests.** `SilentCrowdTest`, with `holdersWhoseCallsMeetAStallNeedNoPadding` for the stall, and `AbandonedHandshakeTest.soIsASilentCClientWithNoLock`.
+`BacklogTest` now counts strangers' probes by the bytes that they get, and no longer by frames. At first it rounded up, which the tester saw had weakened its lower bound. It no longer rounds.

@@ -286,6 +286,27 @@ class AbandonedHandshakeTest {
     rig.await(() -> observer.events().contains("DELETED /lock"));
   }
 
+  /** The server's pings for it do not show which connection is its newest. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsASilentCClientWithNoLock(boolean reads) {
+    owner.must(Client.delete("/lock"));
+    Client behind = fallBehind();
+    behind.pinging = false;
+    behind.xids = 1_800_000_000;
+    behind.connect(0);
+    behind.send(behind.setPersistentWatches(List.of("/route"), List.of()));
+    behind.send(exists("/", false));
+    if (!reads) {
+      behind.stopReading();
+    }
+    rig.runFor(TIMEOUT.dividedBy(2));
+    behind.resumeReading();
+    rig.runFor(ofSeconds(1));
+
+    assertThat(behind.isConnected()).isFalse();
+  }
+
   /** It has no name for the error of a refusal, and pings however busy it is. */
   @Test
   void aBusyGoClientThatMissedAnAnswerGetsItsWriteThrough() {

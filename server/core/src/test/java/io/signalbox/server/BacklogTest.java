@@ -181,7 +181,7 @@ class BacklogTest {
       rig.runFor(ofMillis(100));
     }
 
-    assertThat(countProbes()).isBetween(1L, 2 + rig.now().minus(start).toSeconds());
+    assertThat(countProbes()).isBetween(1.0, 2.0 + rig.now().minus(start).toSeconds());
   }
 
   @Test
@@ -192,7 +192,7 @@ class BacklogTest {
     }
     rig.runFor(ofSeconds(5));
 
-    assertThat(countProbes()).isBetween(1L, 7L);
+    assertThat(countProbes()).isBetween(1.0, 7.0);
   }
 
   @Test
@@ -320,8 +320,9 @@ class BacklogTest {
     clients.forEach(client -> client.reply(client.xids));
   }
 
-  private long countProbes() {
-    return Math.ceilDiv(strangers.stream().mapToLong(it -> it.paddingBytes).sum(), 40 << 20);
+  /** A part of a probe counts as that part. */
+  private double countProbes() {
+    return strangers.stream().mapToDouble(it -> it.paddingBytes).sum() / (40 << 20);
   }
 
   private Client outdatedStranger() {

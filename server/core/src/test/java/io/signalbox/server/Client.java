@@ -47,6 +47,9 @@ import org.apache.zookeeper.proto.WatcherEvent;
 
 /** A client that does only what its test tells it to, and keeps every frame that it gets. */
 final class Client {
+  /** An xid, a zxid and an error. */
+  private static final int REPLY_HEAD_BYTES = 16;
+
   static final int PERSISTENT = 0;
   static final int EPHEMERAL = 1;
   static final int SEQUENTIAL = 2;
@@ -361,7 +364,7 @@ final class Client {
       if (got.xid != -2) {
         frames.add(got);
       } else {
-        paddingBytes += got.body.remaining();
+        paddingBytes += got.body.hasRemaining() ? REPLY_HEAD_BYTES + got.body.remaining() : 0;
       }
       if (got.xid > 0) {
         replies.put(got.xid, got);

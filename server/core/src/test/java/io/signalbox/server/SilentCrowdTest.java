@@ -68,6 +68,26 @@ class SilentCrowdTest {
     assertAllGetTheirBatches(holders(40, 4000), set("/absent", "v"));
   }
 
+  /** Serving them takes less time than probing them would, and then they ping by themselves. */
+  @ParameterizedTest
+  @CsvSource({"4, 10000", "30, 10000", "150, 30000"})
+  void holdersWhoseCallsMeetAStallNeedNoPadding(int calls, int timeoutMillis) {
+    List<Client> crowd = holders(100, timeoutMillis);
+    rig.network.setDelay(ofMillis(5), ofMillis(5));
+    crowd.forEach(client -> client.send(exists("/", false)));
+    crowd.forEach(client -> client.reply(client.xids));
+    rig.server(0).handles().forEach(handle -> handle.setExtraDelay(ofMillis(1500)));
+    for (Client client : crowd) {
+      IntStream.range(0, calls)
+          .forEach(i -> client.send(i % 2 == 0 ? set(lockOf(client), "v") : list("/", false)));
+    }
+    rig.runFor(ofMillis(1400));
+    rig.server(0).handles().forEach(handle -> handle.setExtraDelay(Duration.ZERO));
+
+    crowd.forEach(client -> client.reply(client.xids));
+    assertThat(crowd).allMatch(client -> client.paddingBytes == 0);
+  }
+
   /** As one does that has thousands of replies to read first. */
   @Test
   void aHolderThatIsLateForOneProbeGetsAnother() {

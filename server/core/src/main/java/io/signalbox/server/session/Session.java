@@ -180,6 +180,7 @@ final class Session implements FeedReader.Listener {
           .giveUpSession(lostTrackAt, connection::close);
       lostTrackAt = 0;
     } else if (lostTrackAt > 0) {
+      connection.liveness().askForWelcome();
       connection.liveness().keepClientWaiting();
     }
     tallyKeeper.noteProgress(steps.cursor());
