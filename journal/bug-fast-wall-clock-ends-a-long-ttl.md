@@ -29,3 +29,8 @@ Now no visit is dated after `mtime` + TTL, and what is left of the TTL by then i
 That costs most such nodes one more visit, and one every two minutes while the wall clocks are past their end. A set that took its `mtime` from the wrong clock still waits for that date, as in ZooKeeper.
 
 **Attempts to break it.** Before the store time, in virtual time, TTLs of 3 to 40 minutes ended at most 1.3 s late through some twenty kills of one server of two, or of the only one. With both replaced each time, and their clocks an hour further ahead, none was early, and the longest was 28 s late.
+
+**Two tests that this fix upset.** With its first call to the store at a server's start, a test's client saw a zxid fall. That was an old reply on a connection which it had left, and the test's client now checks each connection apart.
+`TimeToMoveTest` failed at some other seeds too, with or without this fix. Since [heartbeats overlap](bug-a-heartbeat-waited-for-the-one-before.md) it has passed at five other seeds, and with that call at the start.
+
+**Still open** for a node that was last set before a load or in the old format, since no store time is known for that set. `LoadTest.aLoadedTtlNodeDoesNotGoEarlyWhenTheWallClockJumps` is expected to fail. Left to try: dating such a set from the load, by the wall clocks as they are then.

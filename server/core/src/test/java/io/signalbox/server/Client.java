@@ -312,6 +312,7 @@ final class Client {
   }
 
   private final class Wire implements ClientConnection.Listener {
+    private long repliedZxid = lastZxid;
     private final ClientConnection connection;
     private boolean answered;
     private boolean granted;
@@ -369,10 +370,12 @@ final class Client {
       if (got.xid > 0) {
         replies.put(got.xid, got);
       }
-      // What was left unread on an earlier connection may be older than this one's replies.
-      if (got.xid > 0 && got.zxid > 0 && (wire == this || got.zxid >= lastZxid)) {
-        assertThat(got.zxid).as("a reply's zxid never falls").isGreaterThanOrEqualTo(lastZxid);
-        lastZxid = got.zxid;
+      if (got.xid > 0 && got.zxid > 0) {
+        // What was left unread on an earlier connection may be older than this one's replies.
+        long least = wire == this ? lastZxid : repliedZxid;
+        assertThat(got.zxid).as("a reply's zxid never falls").isGreaterThanOrEqualTo(least);
+        repliedZxid = got.zxid;
+        lastZxid = Math.max(lastZxid, got.zxid);
       }
     }
 

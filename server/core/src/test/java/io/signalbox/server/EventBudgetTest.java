@@ -22,6 +22,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Servers whose listeners may keep 128 kB each in the store, and a writer that makes 12 kB/s. */
 class EventBudgetTest extends MovingWatcher {
@@ -53,6 +54,15 @@ class EventBudgetTest extends MovingWatcher {
     watcher.must(addWatch("/a", true));
     churn(100);
     watcher.must(exists("/", false));
+
+    assertGetsTheNextEvent("/a");
+  }
+
+  @Test
+  @ExpectedToFail("It sends just what one does that lacks them")
+  void norIfItHasHadThemAll() {
+    watcher.must(addWatch("/a", true));
+    churn(220);
 
     assertGetsTheNextEvent("/a");
   }

@@ -16,6 +16,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.signalbox.contract.Store;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.runtime.Loop;
+import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.report.TreeSizeEstimator;
 import io.signalbox.server.schema.ItemId;
 import io.signalbox.server.schema.NodeCounts;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -329,6 +331,20 @@ class LoadTest {
     complete(load.open());
 
     checkIsReapedAfterTwentySeconds("/t");
+  }
+
+  @Test
+  @ExpectedToFail("Its last set has no date but that of a wall clock")
+  void aLoadedTtlNodeDoesNotGoEarlyWhenTheWallClockJumps() {
+    owner.must(Client.withTtl("/t", Duration.ofMinutes(10)));
+    Rig next = new Rig(1, 0);
+    var ahead = new AtomicReference<>(Duration.ZERO);
+    next.startServer(ServerSettings.DEFAULTS, ahead::get);
+    assertThat(new Copy(old).finish().load(next)).isCompleted();
+    ahead.set(Duration.ofDays(1));
+    next.runFor(Duration.ofMinutes(5));
+
+    next.connect(0).must(Client.exists("/t", false));
   }
 
   @Test

@@ -97,32 +97,52 @@ class SocketFloodTest {
     assertThat(owner.connect(0)).isTrue();
   }
 
+  /** The Java client pauses for up to 3 s before it tries an address again. */
   @ParameterizedTest
   @CsvSource({
-    "4000, 2, 4500",
-    "4000, 3, 4500",
-    "6000, 2, 5000",
-    "10000, 2, 8000",
-    "4000, 2, 7000",
-    "10000, 2, 14000"
+    "4000, 2, 4500, 0",
+    "4000, 3, 4500, 0",
+    "6000, 2, 5000, 0",
+    "10000, 2, 8000, 0",
+    "4000, 2, 7000, 0",
+    "4000, 2, 4500, 3",
+    "4000, 3, 4500, 3",
+    "6000, 2, 5000, 3",
+    "10000, 2, 8000, 3",
+    "4000, 2, 7000, 3",
+    "10000, 2, 14000, 3"
   })
   void soDoesOneWhoseHandshakesWaitForAboutItsTimeout(
-      int timeoutMillis, int addresses, int waitMillis) {
+      int timeoutMillis, int addresses, int waitMillis, int pauseSeconds) {
     Client holder = new Client(rig, timeoutMillis);
     holder.connect(0);
     holder.must(create("/held", EPHEMERAL));
     holder.pinging = false;
     holder.cut();
-    for (int tries = 0; tries < 20; tries++) {
+    Duration lastTry = rig.now();
+    for (int tries = 0; tries < 30; tries++) {
       flood(ofMillis(Math.min(waitMillis, 2000 + 500 * tries)));
+      lastTry = rig.now();
       holder.beginToConnect(FLOODED);
       rig.runFor(ofMillis(timeoutMillis / addresses));
       holder.hangUp();
-      // The Java client pauses before each of its next tries.
-      rig.runFor(ofSeconds(3));
+      rig.runFor(ofSeconds(pauseSeconds));
     }
+    observer.must(exists("/held", true));
 
-    observer.must(exists("/held", false));
+    rig.await(() -> observer.events().contains("DELETED /held"));
+    assertThat(rig.now().minus(lastTry)).isLessThan(ofMillis(waitMillis + timeoutMillis + 2500));
+  }
+
+  @Test
+  @ExpectedToFail("No server has heard of it when its session is due")
+  void andOneWhoseFirstHandshakeWaitsForLongerThanThat() {
+    flood(TIMEOUT.plusSeconds(3));
+
+    owner.beginToConnect(FLOODED);
+    rig.runFor(TIMEOUT.plusSeconds(4));
+
+    observer.must(exists("/lock", false));
   }
 
   /** What the server's socket has no room for stays in the client's, until the first is read. */

@@ -22,7 +22,8 @@ class SeedsTest {
    * a seed does, so each bug has a scripted test of its own as well.
    */
   private static final long[] ONCE_FAILED = {
-    6, 61, 72, 372, 385, 839, 1565, 2521, 3750, 6932, 8034, 12652, 13400, 29620, 3011029, 3640640
+    6, 61, 72, 372, 385, 839, 1565, 2521, 3750, 6932, 8034, 12652, 13400, 29620, 3011029, 3640640,
+    7100324
   };
 
   private static final List<String> RARE_PATHS =
@@ -106,7 +107,7 @@ class SeedsTest {
   void theFirstSeedsKeepEveryPromiseAndReachEveryRarePath() {
     Coverage coverage = new Coverage();
     LongStream.rangeClosed(1, FIRST_SEEDS)
-        .forEach(seed -> coverage.add(seed == LATE_SEED ? passButForCleanups(seed) : pass(seed)));
+        .forEach(seed -> coverage.add(seed == LATE_SEED ? passButForOneCleanup(seed) : pass(seed)));
 
     Stream<String> promises = Stream.of(Promise.values()).map(promise -> "promise: " + promise);
     assertThat(Stream.concat(promises, RARE_PATHS.stream()))
@@ -136,11 +137,12 @@ class SeedsTest {
     LongStream.of(ONCE_FAILED).forEach(SeedsTest::pass);
   }
 
-  private static Result passButForCleanups(long seed) {
+  private static Result passButForOneCleanup(long seed) {
     Result result = Run.of(seed);
     assertThat(result.failures())
         .withFailMessage(result::explanation)
-        .allMatch(failure -> failure.invariant().equals(Promise.PROMPT_CLEANUP.toString()));
+        .allMatch(failure -> failure.invariant().equals(Promise.PROMPT_CLEANUP.toString()))
+        .allMatch(failure -> failure.evidence().contains("of client 7 had been silent from 31."));
     return result;
   }
 
