@@ -174,6 +174,7 @@ The new store is among [the shaping decisions](#the-decisions-that-shaped-the-sy
 
 - [The promises that we check](promises.md), as they were worded when the round began
 - [Checking the third round's fixes against the promises](third-round-checks.md), on real processes
+- [Testers tried to break the system, and then each fix](third-round-testers.md)
 - [What the fixes cost](third-round-costs.md), in speed
 
 ## The bugs of version 0.2

@@ -258,6 +258,11 @@ Kafka and SolrCloud passed at `26a54fa9`.
 The cases that first showed this round's bugs then ran again, beside two test suites. Three that should pass did not. [An export's test](bug-an-export-depended-on-the-librarys-settings.md) has been mended. All greedy clients together kept an honest request waiting for 3.1 s.
 And with a leader that loses large packets, one server answered no read for 7.2 s, where 6 are allowed. To look for a regression we ran that three times more on this commit and three times on `afeabfa5`. No server then went 2 s without a read. The first run has not been traced.
 
+## The repeat at `520c9a4d`
+
+The same scripts found no lost write, stale read or live expiry. **P7, P11, P19, P28, P38 and P56** were broken. With syncs of 500 ms, 31 of 90 locks were late, up to T + 5.7 s. An honest request waited 8.5 s, and one connection of 28 was cut off in a drain.
+[Later checks](third-round-testers.md) used new scripts.
+
 ## On FoundationDB
 
 None of this round's fixes had run on FoundationDB. These runs used 7.3.79, compiled with little optimisation, at a load of 65 to 250. Whoever ran them also wrote the adapter's fixes.
@@ -272,3 +277,5 @@ None of this round's fixes had run on FoundationDB. These runs used 7.3.79, comp
 | `903ccf73` | twelve of the scripts that first showed this round's bugs, on one process of FoundationDB | Eleven passed. **P11:** beside 6 and 24 MB of long paths, a dead client's lock went at T + 10.1 and 7.2 s. |
 
 So **P54** held, except for that late cleanup, which has not been traced. FoundationDB, the server and the client shared four cores at a load of 250. A second run, at a load of 140, **failed** too, with T + 6.3 and 6.7 s. We have no run on a quiet machine. The scripts for slow disks and for floods were not run, and no link to FoundationDB was cut.
+
+At `520c9a4d` that script passed on eight cores at a load of 56, with T + 4.6 and 4.4 s.
