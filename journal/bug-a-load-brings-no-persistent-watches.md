@@ -6,16 +6,11 @@
 
 **The cause.** Neither a backup nor ZooKeeper's files hold subscriptions, so nothing is logged for a watch until its client lists it. A one-shot watch is compared with its node. A persistent one has only its log.
 
-**The fix.** A load that brings live sessions leaves a mark, which every server's tail reads. While it is there, each change goes to the history of every persistent watch that could exist, as a starved writer's does.
-A watch that is listed late has always been sent its history. The mark goes after two of the longest timeouts, which is 83 s. A transaction whose histories would be too large writes only the shared feed.
+**Not fixed.** To end the session of each client that lists an unknown persistent watch would cost every cache its locks at a migration. To compare the subtree with the client's zxid names no deleted node.
 
-**The cost.** A new key, from format 3 on. For those 83 s a change writes a row for each ancestor, and every server reads it.
-
-**Not chosen.** To end the session of each client that lists an unknown persistent watch would cost every cache its locks at a migration. To compare the subtree with the client's zxid names no deleted node. To put subscriptions into backups would not mend an import.
-
-**What is left** is an event that the old service still owed. Take a node that was created and deleted just before the files were written, and a listener that had both events in one run and neither in the other. The files are the same, and so is all that the client sends.
-Neither names the node, and to end the session would end every healthy listener's whose subtree has changed since its last request.
+**A failed attempt.** For 83 s after a load, we logged each change for every persistent watch that could exist. The listener then heard of the node. But a tester's plain writes, 5,000 a second, filled a store of 512 MB in that time, and a listener was expired for what they had logged.
+That is worse just after a cut-over, so we took it out. Still to try: put persistent subscriptions into backups, which mends a move but not an import.
 
 **After a disaster** a client that has only had events from after the backup keeps its session too. That cannot be fixed: no stock client moves its zxid at an event, so it sends the same bytes as one that had none.
 
-**The tests.** `LoadTest`, from `aPersistentWatchHearsOfAChangeThatCameBeforeItsClientWasBack` on. `aPersistentWatchHearsOfAChangeThatItHadMissedBeforeTheLoad` is expected to fail.
+**The test.** `LoadTest.aPersistentWatchHearsOfAChangeThatCameBeforeItsClientWasBack` is expected to fail.

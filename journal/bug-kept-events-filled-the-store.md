@@ -30,3 +30,8 @@ Packs were at first committed beside the session's requests. Reading the fix sho
 **Not chosen.** To copy the shared feed's events into each session's packs would let that feed go sooner, but a herd would multiply them by thousands.
 
 **The tests.** `EventRetentionTest`, from `busyListenersAreKeptMinutesOfEventsHoweverMany` to `aPackedLogIsReplayedFromTheClientsLastReply`, and `aStoreThatHasBeenFullKeepsNoEventsThatAReplyHasFollowed` and the one after it; `EventBudgetTest`.
+
+**Still open after the last attack,** which came too late for a fix. Each has a test in `EventBudgetTest` that is expected to fail.
+
+- A listener with five events a second, on a watch that nine shared, was expired beside 1,200 sets a second on another shared watch. It is charged for the whole shared feed. Left to try: copying its own events to its own log first.
+- One that was a minute behind lost 13 of 185 events in silence over two reconnects. Its shed events were all among its last ones, so no mark was written, and the next connection thinned those out. Left to try: keeping `lastShed` with the last events.

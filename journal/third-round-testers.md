@@ -37,3 +37,7 @@ Each group of fixes then had a new tester for half an hour. **Every group had at
 | Handshakes behind a flood | Live clients expired. | Partly undone. |
 | Expiries on slow disks | Large cleanups were later. | Mended. |
 | Crowds of C clients | A short stall disconnected them. | Mended. |
+| Persistent watches after a load | Plain writes filled the store. | Undone. |
+| The bound on listeners' events | A modest listener was expired, and a slow one lost events over two reconnects. | [Open](bug-kept-events-filled-the-store.md). |
+
+The last changes to the import's members, to the flood's dates and to C clients' batches have not been attacked again.

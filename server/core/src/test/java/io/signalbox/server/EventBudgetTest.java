@@ -110,6 +110,38 @@ class EventBudgetTest extends MovingWatcher {
   }
 
   @Test
+  @ExpectedToFail("It is charged for the whole shared feed")
+  void evenIfItsOwnWatchIsShared() {
+    crowd(9, addWatch("/b", true));
+
+    aModestListenerGivesWayToNoGreedyOne(9);
+  }
+
+  @Test
+  @ExpectedToFail("The second connection does not know that its last events stand for shed ones")
+  void eventsThatHadNoRoomAreNotLostInSilenceOverTwoReconnects() {
+    crowd(9, addWatch("/a", true), addWatch("/b", true));
+    watcher.must(addWatch("/b", true));
+    watcher.stopReading();
+    writer.must(create("/b/first", PERSISTENT));
+    churn(150);
+    watcher.cut();
+    writer.must(times(500, i -> create("/b/" + i, PERSISTENT)));
+    Client brief = watcher.sameSession(watcher.lastZxid);
+    brief.connect(2);
+    brief.must(brief.setPersistentWatches(NONE, List.of("/b")));
+    rig.runFor(ofSeconds(1));
+    brief.cut();
+
+    watcher.password = brief.password;
+    watcher.connect(0);
+    watcher.send(watcher.setPersistentWatches(NONE, List.of("/b")));
+    rig.runFor(ofSeconds(2));
+
+    assertThat(watcher.events().contains("CREATED /b/first") || !watcher.isConnected()).isTrue();
+  }
+
+  @Test
   void logsAreBoundedBeforeAnUpgradeIsConfirmedToo() {
     Rig old = Rig.ofOldFormat(1, SMALL);
     Client owner = old.connect(0);

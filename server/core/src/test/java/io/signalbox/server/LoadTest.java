@@ -104,6 +104,7 @@ class LoadTest {
   }
 
   @Test
+  @ExpectedToFail("A load brings no subscriptions, so nothing is logged until a watch is listed")
   void aPersistentWatchHearsOfAChangeThatCameBeforeItsClientWasBack() {
     owner.must(Client.addWatch("/a", true));
     assertThat(new Copy(old).finish().load(rig)).isCompleted();
@@ -114,55 +115,6 @@ class LoadTest {
     client.must(client.setPersistentWatches(List.of(), List.of("/a")), exists("/", false));
 
     assertThat(client.events()).containsExactly("CREATED /a/new");
-  }
-
-  @Test
-  @ExpectedToFail("The files hold no events, and a client that had this one sends the same bytes")
-  void aPersistentWatchHearsOfAChangeThatItHadMissedBeforeTheLoad() {
-    owner.must(Client.addWatch("/a", true));
-    owner.stopReading();
-    old.connect(0).must(create("/a/new", PERSISTENT));
-    assertThat(new Copy(old).finish().load(rig)).isCompleted();
-
-    Client client = resume(owner);
-    client.connect(1);
-    client.must(client.setPersistentWatches(List.of(), List.of("/a")), exists("/", false));
-
-    assertThat(client.events()).containsExactly("CREATED /a/new");
-  }
-
-  /** The multi's histories would be too large for a transaction. */
-  @Test
-  void soItDoesOfEveryKindAndOfALargeMulti() {
-    assertThat(new Copy(old).finish().load(rig)).isCompleted();
-    Client writer = rig.connect(0);
-    writer.must(create("/a/new", PERSISTENT), Client.delete("/a/new"), set("/a", "three"));
-    String deep = "/box";
-    for (int depth = 0; depth < 30; depth++) {
-      deep += "/" + "d".repeat(10);
-      writer.must(create(deep, PERSISTENT));
-    }
-    String parent = deep;
-    writer.must(Client.multi(Client.times(2000, i -> create(parent + "/" + i, PERSISTENT))));
-
-    Client client = resume(owner);
-    client.connect(1);
-    client.must(client.setPersistentWatches(List.of("/a"), List.of(deep)), exists("/", false));
-
-    assertThat(client.events())
-        .startsWith("CHILDREN_CHANGED /a", "CHILDREN_CHANGED /a", "DATA_CHANGED /a")
-        .endsWith("CREATED " + deep + "/1999")
-        .hasSize(3 + 1 + 2000);
-  }
-
-  @Test
-  void changesAreLoggedForNobodyOnlyUntilTheLoadsClientsHaveHadTheirTime() {
-    assertThat(copy.load(rig)).isCompleted();
-    rig.runFor(Duration.ofSeconds(100));
-
-    rig.connect(0).must(create("/a/new", PERSISTENT));
-
-    assertThat(rig.keys(key -> key.startsWith("L/a"))).isEmpty();
   }
 
   @ParameterizedTest

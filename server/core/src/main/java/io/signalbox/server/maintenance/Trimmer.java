@@ -7,7 +7,6 @@ import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Tables;
-import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.util.Iterator;
@@ -101,18 +100,12 @@ public final class Trimmer {
     }
   }
 
-  /** Trims what belongs to no slice: the shared feed, the registrations, and the mark of a load. */
+  /** Trims what belongs to no slice: the shared feed and the registrations. */
   public void trimShared(long version) {
     if (!trimmingShared) {
       trimSharedFeed(version);
     }
     registrations.step(version);
-    long loadedAt = context.tail().recentLoadAt();
-    if (loadedAt > 0 && loadedAt <= clock.versionAged(sharedRetention)) {
-      TransactionBuilder builder = new TransactionBuilder();
-      context.tables().importLock().unmarkRecent(builder);
-      context.store().commit(builder.toTransaction(version, 1), _ -> {});
-    }
   }
 
   private void trimSharedFeed(long version) {

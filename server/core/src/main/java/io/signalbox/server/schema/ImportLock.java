@@ -14,7 +14,6 @@ import java.util.List;
  */
 public final class ImportLock {
   private final Versionstamps versionstamps;
-  private final Key recentMarker = Keyspace.registrations(Keyspace.RECENT_LOAD);
 
   ImportLock(Versionstamps versionstamps) {
     this.versionstamps = versionstamps;
@@ -77,27 +76,6 @@ public final class ImportLock {
       byte[] kind = isRestore ? new byte[] {1} : Keyspace.PRESENT;
       into.add(new Mutation.SetVersionstampedValue(Keyspace.opened(), 0, kind));
     }
-  }
-
-  /**
-   * A load brings no subscriptions. So until its clients have had time to list their persistent
-   * watches, each change is logged for every such watch that could exist.
-   */
-  public void markRecent(TransactionBuilder into) {
-    into.add(new Mutation.SetVersionstampedValue(recentMarker, 0, Keyspace.PRESENT));
-  }
-
-  public void unmarkRecent(TransactionBuilder into) {
-    into.dependOn(recentMarker);
-    into.add(new Mutation.Clear(recentMarker));
-  }
-
-  /** The versionstamp of that mark, or zero, given the markers of the registry's log. */
-  public long recentAt(List<Row> markers) {
-    return markers.stream()
-        .filter(row -> row.key().equals(recentMarker))
-        .mapToLong(row -> versionstamps.get(ByteBuffer.wrap(row.value())))
-        .sum();
   }
 
   /** Whether the last load is known to have come from a backup. */

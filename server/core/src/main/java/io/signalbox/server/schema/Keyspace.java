@@ -54,7 +54,6 @@ import java.util.HexFormat;
  *                 n               how many of those have lapsed
  *                 p               (a backup is running)                    BackupChangeLog
  *                 q               vs of the last quota's change            Quotas
- *                 r               vs of a load whose clients may yet come  ImportLock
  *                 u               vs of the mark below
  *                 v               the format that the servers use          StoredFormat
  * W     hash, or none             (never there: a conflict key)
@@ -120,7 +119,6 @@ final class Keyspace {
 
   static final char BACKING_UP = 'p';
   static final char QUOTAS_CHANGED = 'q';
-  static final char RECENT_LOAD = 'r';
   static final char MARKED = 'u';
   static final char FORMAT = 'v';
 

@@ -247,10 +247,6 @@ public final class BulkLoad {
           if (importLock.isLocked() || importLock.loadedZxid() != expected.zxid()) {
             requireOwn(importLock, builder);
             tables.importLock().open(expected.zxid(), isRestore, ending.format.orElse(0), builder);
-            if (ending.format.orElse(0) >= Release.FORMAT_0_3
-                && expected.sessions().stream().anyMatch(Item.Session::live)) {
-              tables.importLock().markRecent(builder);
-            }
           }
           return builder;
         },

@@ -182,11 +182,6 @@ public final class TreeTransaction extends Tree {
     logsForAllWatches = true;
   }
 
-  /** Logs its changes for the persistent watches that a load's clients have yet to list. */
-  public void logForUnlistedWatches() {
-    fanOut.logForUnlisted();
-  }
-
   /**
    * Makes the transaction leave as little in the store as it can.
    *

@@ -63,7 +63,6 @@ public final class TailReader implements Tail.Listener {
       List<Fence> revoked,
       PersistentWatchRegistry.Latest registrations,
       boolean isBackingUp,
-      long recentLoadAt,
       long quotasChangedAt,
       int format,
       boolean missedFeeds,
@@ -79,7 +78,6 @@ public final class TailReader implements Tail.Listener {
           revoked,
           registrations,
           isBackingUp,
-          recentLoadAt,
           quotasChangedAt,
           format,
           missedFeeds || shared.isEmpty(),
@@ -224,7 +222,6 @@ public final class TailReader implements Tail.Listener {
                 .registrations()
                 .latest(registrations.takeThrough(version), registrations.markers),
             tables.changeLog().isRunning(registrations.markers),
-            tables.importLock().recentAt(registrations.markers),
             tables.quotas().changedAt(registrations.markers),
             format,
             hasGap(own) || hasGap(shared),

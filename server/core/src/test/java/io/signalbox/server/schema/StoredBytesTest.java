@@ -348,7 +348,6 @@ class StoredBytesTest {
   private void showTransfers() {
     show("A held import lock", into -> tables.importLock().emptyAndLock(SESSION, OLD_ZXID, into));
     show("The end of a load", into -> tables.importLock().open(OLD_ZXID, false, 3, into));
-    show("The mark of a recent load", into -> tables.importLock().markRecent(into));
     show("The end of a restore", into -> tables.importLock().open(OLD_ZXID, true, 3, into));
     show("A loader's progress", into -> tables.importLock().writeBatches(7, 41, into));
     show("A backup", into -> tables.changeLog().start(SESSION, into));
