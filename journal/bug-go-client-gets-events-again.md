@@ -26,3 +26,8 @@ spent watches was known to be gone, in 16 bytes each, and so holds for any reply
 
 **A bug in the fix.** `ResizingChaosTest` once saw a repeat. A handshake had waited 2.5 s for the store, which counted as time in which the client should have pinged. So its ping seemed overdue half a second
 after the answer, and its watches were presumed held. That time now runs from the answer or the last ping (`LateWatchListTest.theWaitForAHandshakesAnswerDoesNotMakeAPingOverdue`).
+
+**Two wider cases,** which the last check of the promises found with a client that has Go's habits. Neither has had a fix tried, and each has a test in `WatchListTest` that is expected to fail.
+
+- A server that is never told of a connection's end leaves no final tally. Spent watches of 100 characters in all then look like a further piece, however short the list. One connection got over 25 such events.
+- Two reads are answered at one zxid, and the second reply, which set a watch, is lost. The tally counts that watch as held, so the next reply waits T/2 for it to be listed, and its event is sent.

@@ -41,3 +41,21 @@ Each group of fixes then had a new tester for half an hour. **Every group had at
 | The bound on listeners' events | A modest listener was expired, and a slow one lost events over two reconnects. | [Open](bug-kept-events-filled-the-store.md). |
 
 The last changes to the import's members, to the flood's dates and to C clients' batches have not been attacked again.
+
+## The last check
+
+Somebody else ran all 34 scripts and one more on `99fd7eb8`, unchanged, on 22 cores at a load of 29 to 149. One change to the code came later, which undid the logging after a load.
+
+**No acknowledged write or event was lost, and no read was stale.** Both abandoned handshakes now do no harm. P54 was not checked.
+
+| Broken | By |
+|---|---|
+| P6, P7, P20 | The known repeats to persistent watches, and [two wider cases for Go](bug-go-client-gets-events-again.md). |
+| P11 | Slow disks: 15 of 436 locks, up to T + 5.7 s. A server that lost 30% of its packets: 3 of 219, up to T + 5.4 s. Greedy clients: 1 of 348, at T + 5.5 s. |
+| P19 | A saved first password, with no pings. |
+| P28 | 0.57 s after the leader froze. |
+| P36 | 6.5 s, where the script allows 7. |
+
+One live session expired after two faults of servers in a row, which no promise covers.
+
+On FoundationDB, the tests of chaos, of an upgrade and of the comparison with ZooKeeper passed on the same commit.

@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sessions leave a server that has too many, is starved, or has lost the store. */
 class SheddingTest {
@@ -322,13 +323,13 @@ class SheddingTest {
 
   @Test
   void soDoesOneThatHasLostTheOtherServersToo() {
-    connect(0, 10, true);
-    rig.server(0).setCut(true);
-    rig.network.cut("server-0", "server-1");
-    rig.network.cut("server-0", "server-2");
-    run(ofSeconds(7));
+    assertAllAreSentOnWithin(ofSeconds(7));
+  }
 
-    assertThat(sessions().getFirst()).isZero();
+  @Test
+  @ExpectedToFail("Its silence, its looks and their confirmations add up to more")
+  void andThatWithinSixSeconds() {
+    assertAllAreSentOnWithin(ofSeconds(6));
   }
 
   @Test
@@ -350,6 +351,16 @@ class SheddingTest {
     run(ofSeconds(5));
 
     assertThat(moves()).isZero();
+  }
+
+  private void assertAllAreSentOnWithin(Duration time) {
+    connect(0, 10, true);
+    rig.server(0).setCut(true);
+    rig.network.cut("server-0", "server-1");
+    rig.network.cut("server-0", "server-2");
+    run(time);
+
+    assertThat(sessions().getFirst()).isZero();
   }
 
   /** Returns what ends that. */

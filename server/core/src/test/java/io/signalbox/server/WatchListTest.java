@@ -238,6 +238,41 @@ class WatchListTest extends MovingWatcher {
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "CHILDREN_CHANGED /");
   }
 
+  @Test
+  @ExpectedToFail("Its zxid is the same whether or not it had the reply that set the watch")
+  void goIsNotSentTheEventOfAWatchWhoseReplyWasLost() {
+    watcher.likeGo = true;
+    watcher.must(get("/a", true), get("/b", true));
+    watcher.outcomes(get("/a", false), exists("/c", true));
+    watcher.cut();
+    rig.runFor(ofMillis(100));
+
+    watcher.connect(2);
+    watcher.must(watcher.setWatches(List.of("/a", "/b"), NONE, NONE));
+    writer.must(create("/c", PERSISTENT));
+    watcher.must(get("/a", false));
+
+    assertThat(watcher.events()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("A server that was never told of the end leaves no final tally")
+  void norThoseOfSpentWatchesIfItsLastServerDidNotSeeItLeave() {
+    List<String> paths = IntStream.range(0, 5).mapToObj(i -> "/" + "x".repeat(30) + i).toList();
+    watcher.likeGo = true;
+    watcher.must(get("/a", true));
+    paths.forEach(path -> watcher.outcomes(exists(path, true), create(path, PERSISTENT)));
+    watcher.must(get("/b", false));
+    rig.network.cut("clients", "server-1");
+    rig.server(1).pause();
+    paths.forEach(path -> writer.must(set(path, "v")));
+
+    watcher.connect(2);
+    watcher.must(get("/b", false), watcher.setWatches(List.of("/a"), NONE, NONE));
+
+    assertThat(watcher.events()).hasSize(paths.size());
+  }
+
   /** The event of one more watch is lost too, and the reply that followed it. */
   @Test
   void norIfTheLostReplyHadALaterZxid() {
