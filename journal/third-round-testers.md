@@ -44,7 +44,7 @@ The last changes to the import's members, to the flood's dates and to C clients'
 
 ## The last check
 
-Somebody else ran all 34 scripts and one more on `99fd7eb8`, unchanged, on 22 cores at a load of 29 to 149. One change to the code came later, which undid the logging after a load.
+Somebody else ran all 34 scripts and one more on `99fd7eb8`, unchanged, on 22 cores at a load of 29 to 149. Two changes to the code came later. One undid the logging after a load, and the other lets an import watch an open log for longer.
 
 **No acknowledged write or event was lost, and no read was stale.** Both abandoned handshakes now do no harm. P54 was not checked.
 
@@ -58,4 +58,4 @@ Somebody else ran all 34 scripts and one more on `99fd7eb8`, unchanged, on 22 co
 
 One live session expired after two faults of servers in a row, which no promise covers.
 
-On FoundationDB, the tests of chaos, of an upgrade and of the comparison with ZooKeeper passed on the same commit.
+On FoundationDB, the tests of chaos, of an upgrade and of the comparison with ZooKeeper passed on the same commit. [One of the import's failed](bug-import-of-a-running-zookeeper-is-served.md).

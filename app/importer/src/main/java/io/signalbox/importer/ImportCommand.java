@@ -14,6 +14,7 @@ import io.signalbox.server.transfer.Item;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -32,6 +33,8 @@ import picocli.CommandLine.Parameters;
       "No client is served until all is there. If it is interrupted, run it again."
     })
 public final class ImportCommand implements Runnable {
+  private static final Duration STILLNESS_OF_AN_OPEN_LOG = Duration.ofSeconds(3);
+
   @Mixin HelpOption help;
   @Mixin private ClusterOptions cluster;
 
@@ -121,7 +124,8 @@ public final class ImportCommand implements Runnable {
     }
   }
 
-  private Inventory load(DataFiles files, Target target, Report report) throws IOException {
+  private Inventory load(DataFiles files, Target target, Report report)
+      throws IOException, InterruptedException {
     try (ZooKeeperData data = read(files, report)) {
       List<Item> items = data.takeItems(report);
       data.takeWarnings().forEach(Report::warn);
@@ -132,7 +136,7 @@ public final class ImportCommand implements Runnable {
       Inventory inventory = Inventory.of(data.zxid(), items.iterator());
       BulkLoad load = target.newLoad(inventory, report);
       target.await(() -> load.fill(items.iterator(), 0));
-      if (data.hasMovedOn()) {
+      if (isStillWritten(data, files)) {
         String loss =
             "ZooKeeper is still running, and what it has written since is not in the store";
         if (!mayBeIncomplete) {
@@ -144,6 +148,18 @@ public final class ImportCommand implements Runnable {
       target.await(load::open);
       return inventory;
     }
+  }
+
+  /** A small tree loads within a pause between two writes, so a log that is open gets longer. */
+  private static boolean isStillWritten(ZooKeeperData data, DataFiles files)
+      throws IOException, InterruptedException {
+    if (data.hasMovedOn()) {
+      return true;
+    }
+    if (LocalProcesses.withFileOpenIn(files.logFolder().toRealPath()).isPresent()) {
+      Thread.sleep(STILLNESS_OF_AN_OPEN_LOG);
+    }
+    return data.hasMovedOn();
   }
 
   private Inventory follow(DataFiles files, Target target, Report report)
