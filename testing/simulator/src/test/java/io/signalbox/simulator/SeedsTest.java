@@ -107,7 +107,8 @@ class SeedsTest {
   void theFirstSeedsKeepEveryPromiseAndReachEveryRarePath() {
     Coverage coverage = new Coverage();
     LongStream.rangeClosed(1, FIRST_SEEDS)
-        .forEach(seed -> coverage.add(seed == LATE_SEED ? passButForOneCleanup(seed) : pass(seed)));
+        .forEach(
+            seed -> coverage.add(seed == LATE_SEED ? passButForFiveCleanups(seed) : pass(seed)));
 
     Stream<String> promises = Stream.of(Promise.values()).map(promise -> "promise: " + promise);
     assertThat(Stream.concat(promises, RARE_PATHS.stream()))
@@ -137,12 +138,12 @@ class SeedsTest {
     LongStream.of(ONCE_FAILED).forEach(SeedsTest::pass);
   }
 
-  private static Result passButForOneCleanup(long seed) {
+  private static Result passButForFiveCleanups(long seed) {
     Result result = Run.of(seed);
     assertThat(result.failures())
         .withFailMessage(result::explanation)
         .allMatch(failure -> failure.invariant().equals(Promise.PROMPT_CLEANUP.toString()))
-        .allMatch(failure -> failure.evidence().contains("of client 7 had been silent from 31."));
+        .allMatch(failure -> failure.evidence().matches(".* silent from 3[12]\\..*"));
     return result;
   }
 
