@@ -3,6 +3,7 @@ package io.signalbox.cli.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.signalbox.cli.common.CommandFailure;
+import io.signalbox.cli.config.Settings;
 import io.signalbox.cli.store.StoreQuestion;
 import io.signalbox.cli.transfer.Target;
 import io.signalbox.server.transfer.TransferFailure;
@@ -27,6 +28,9 @@ final class Startup {
   /** How long to hope for service from a cluster that has faults, and so may be right to refuse. */
   private static final Duration MAX_DELAY_WITH_FAULTS = Duration.ofSeconds(5);
 
+  /** Twice what an expiry may take beyond the session's timeout. */
+  private static final Duration MAX_EXPIRY_DELAY = Duration.ofSeconds(10);
+
   private final Cluster cluster;
   private final Map<Node, Process> launched = new LinkedHashMap<>();
 
@@ -40,6 +44,7 @@ final class Startup {
       cluster.nodes().forEach(this::launch);
       cluster.nodes().forEach(node -> require(node, Node::isListening));
       cluster.nodes().forEach(node -> require(node, _ -> serves(node) || isShutOut(node)));
+      awaitAbandonedProbes();
     } catch (CommandFailure | TransferFailure failure) {
       launched.values().forEach(process -> process.destroyForcibly().onExit().join());
       throw failure;
@@ -101,6 +106,20 @@ final class Startup {
             node.name() + " turns clients away until an import or a restore has finished.");
       }
       return shut;
+    }
+  }
+
+  /**
+   * A probe that gives up on a slow handshake leaves a session, for which an import or a restore
+   * would refuse the store. One that outlasts the wait is a client's.
+   */
+  private void awaitAbandonedProbes() {
+    if (cluster.nodes().stream().allMatch(Node::isStore)) {
+      return;
+    }
+    Duration timeout = cluster.configuration().get(Settings.SESSION_MIN_TIMEOUT);
+    try (Target target = new Target(cluster.configuration())) {
+      Waiting.until(() -> !target.holdsOnlySessions(), timeout.plus(MAX_EXPIRY_DELAY));
     }
   }
 

@@ -67,6 +67,12 @@ public final class Target implements AutoCloseable {
     return !occupancy().importLock().admitsClients(awaitImport);
   }
 
+  /** Whether nothing but sessions stands in the way of a load. */
+  public boolean holdsOnlySessions() {
+    Occupancy occupancy = occupancy();
+    return !occupancy.importLock().isLocked() && !occupancy.hasNodes() && occupancy.sessions() > 0;
+  }
+
   /** A load checks this itself. Asking first spares the operator the wait for its source. */
   public void requireEmpty() {
     occupancy().requireEmpty();

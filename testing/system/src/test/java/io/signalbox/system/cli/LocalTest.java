@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.signalbox.system.Launcher;
 import io.signalbox.system.LocalCluster;
 import io.signalbox.system.PortBlock;
+import io.signalbox.wireclient.RawClient;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -95,6 +97,22 @@ class LocalTest {
       cluster.cutOutgoing("store-1");
       assertHeldUntil(client, () -> cluster.heal("store-1"));
       client.close();
+    }
+  }
+
+  /** On a busy machine its own probes leave such sessions, when they give up on a handshake. */
+  @Test
+  void upLeavesNoAbandonedSessionInTheWayOfALoad(@TempDir Path backups) throws Exception {
+    Path backup = backups.resolve("backup");
+    try (LocalCluster cluster = LocalCluster.up(directory, 1, 1, "session.min-timeout=10s")) {
+      Launcher.run("backup", "--dir", directory, backup).orThrow();
+      try (RawClient abandoned = RawClient.connect(cluster.address(1))) {
+        abandoned.openSession(Duration.ZERO);
+        cluster.down();
+      }
+      cluster.up();
+
+      Launcher.run("restore", "--dir", directory, backup).orThrow();
     }
   }
 
