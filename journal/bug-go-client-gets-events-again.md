@@ -27,7 +27,20 @@ spent watches was known to be gone, in 16 bytes each, and so holds for any reply
 **A bug in the fix.** `ResizingChaosTest` once saw a repeat. A handshake had waited 2.5 s for the store, which counted as time in which the client should have pinged. So its ping seemed overdue half a second
 after the answer, and its watches were presumed held. That time now runs from the answer or the last ping (`LateWatchListTest.theWaitForAHandshakesAnswerDoesNotMakeAPingOverdue`).
 
-**Two wider cases,** which the last check of the promises found with a client that has Go's habits. Neither has had a fix tried, and each has a test in `WatchListTest` that is expected to fail.
+**Two wider cases.** The last check of the promises found them, with a client that has Go's habits. Each is mended in part, and `DoubtfulWatchListTest` has the tests.
 
-- A server that is never told of a connection's end leaves no final tally. Spent watches of 100 characters in all then look like a further piece, however short the list. One connection got over 25 such events.
-- Two reads are answered at one zxid, and the second reply, which set a watch, is lost. The tally counts that watch as held, so the next reply waits T/2 for it to be listed, and its event is sent.
+*A server that had not seen the client leave.* It learns that from the new connection, and only then leaves its final tally. A request ahead of a short piece did not wait for that, so spent watches of 100 characters in all
+looked like a further piece. One connection got over 25 such events. The request now waits for the tally, for up to 1.55 s or T/3, which is the cost after a crash. With real processes 8 of 200 such reconnects had repeats, and then none.
+
+If that server has crashed or is frozen, no tally comes. Take one client that has spent five watches, and another that has set them again and lists them in a second piece. To set a watch again writes nothing, so the store is the same, and so are
+their bytes until the request is answered. The second is owed the events first (`aClientThatSetThemAgainGetsTheirEventsThoughThatServerNeverTells`), so `WatchListTest.norThoseOfSpentWatchesIfItsLastServerDidNotSeeItLeave` is expected to fail.
+Only a commit between each event and the next reply, and another at each setting, could tell them apart.
+
+*A lost reply that set a watch, with the zxid of the reply before it.* The tally counts that watch as held, so the next reply waited T/2 for it to be listed, and then it was presumed held. Since the wait could end in no other way, that is now presumed at once.
+The wait stays where a second piece of 100 characters could come and might leave out a spent watch. With real processes it went from 5 s to none.
+
+The event is still sent. All that Go brings back is its password, its list and the zxid of its last reply. So one that lost the reply sends just what a client does that had it, and names the watch in a second piece
+(`aClientThatHadThoseRepliesGetsTheEventAheadOfItsRead`). `WatchListTest.goIsNotSentTheEventOfAWatchWhoseReplyWasLost` is expected to fail. The event is a true one, comes once, and is for a watch that the client asked for.
+
+**A failed attempt.** By its source, stock Go cuts only at 128 kB, so in both cases the second client is not a stock one. We took a short piece for the last, unless a final tally missed 100 characters. Both tests then passed.
+But clients with short pieces, such as those of `chaos` in 0.2 and now, got replies ahead of their events, and 6 of 30 seeds broke *resumable*. That is worse than a spare event, so we took it out.

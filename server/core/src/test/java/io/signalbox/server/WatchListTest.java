@@ -256,7 +256,7 @@ class WatchListTest extends MovingWatcher {
   }
 
   @Test
-  @ExpectedToFail("A server that was never told of the end leaves no final tally")
+  @ExpectedToFail("A frozen server leaves no final tally")
   void norThoseOfSpentWatchesIfItsLastServerDidNotSeeItLeave() {
     List<String> paths = IntStream.range(0, 5).mapToObj(i -> "/" + "x".repeat(30) + i).toList();
     watcher.likeGo = true;

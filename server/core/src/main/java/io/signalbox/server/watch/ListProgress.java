@@ -36,7 +36,12 @@ final class ListProgress {
     /** A known client may send more. */
     POSSIBLE,
     /** The last piece was full, or a watch that has not fired has not been named. */
-    LIKELY
+    LIKELY,
+    /**
+     * A watch that has not fired has not been named, and no known client has spent any of the rest.
+     * Either the list is cut short, or the replies that set them were lost, and no more will come.
+     */
+    UNFIRED
   }
 
   private final TallyKeeper tallies;
@@ -120,10 +125,14 @@ final class ListProgress {
   Rest rest() {
     Tally tally = tallies.inherited();
     boolean lacksSome = tally != null && named < tally.held();
-    if ((unnamedChars > 0 && wasFull) || (pieces > 0 && lacksSome && tallies.isInheritedFinal())) {
+    boolean mayBeCut = unnamedChars >= SHORT_PIECE_CHARS && wasShort;
+    if (unnamedChars > 0 && wasFull) {
       return Rest.LIKELY;
     }
-    if ((unnamedChars > 0 && pieces == 0) || (unnamedChars >= SHORT_PIECE_CHARS && wasShort)) {
+    if (tally != null && pieces > 0 && lacksSome && tallies.isInheritedFinal()) {
+      return mayBeCut && named + unnamed.size() > tally.held() ? Rest.LIKELY : Rest.UNFIRED;
+    }
+    if ((unnamedChars > 0 && pieces == 0) || mayBeCut) {
       return Rest.POSSIBLE;
     }
     if (tally == null || lacksSome || tally.isPartial()) {

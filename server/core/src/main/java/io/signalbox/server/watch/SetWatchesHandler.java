@@ -227,11 +227,15 @@ public final class SetWatchesHandler {
       return (next != null || isPieceOverdue()) && presume();
     }
     Rest rest = list.rest();
+    if (rest == Rest.UNFIRED) {
+      // No wait could rule them out, since a further piece may be held up for any time.
+      return presume();
+    }
     if (rest != Rest.POSSIBLE && rest != Rest.LIKELY) {
       return (next != null || hasPinged() || isOver(rest)) && end(false);
     }
     if (hasLookedAhead) {
-      return watches.presumeChanged();
+      return !tallies.expectsFinal() && watches.presumeChanged();
     }
     return isPieceOverdue() && (rest == Rest.LIKELY ? presume() : guessTheEnd());
   }

@@ -31,6 +31,9 @@ public final class TallyKeeper {
   /** The last connection's server may learn of its end only from this one. The pause doubles. */
   private static final Duration FIRST_PAUSE = Duration.ofMillis(50);
 
+  /** A server that has left none after the shorter pauses, 1.55 s in all, has likely crashed. */
+  private static final Duration HOPELESS_PAUSE = Duration.ofMillis(1600);
+
   private static final Duration LAST_PAUSE = Duration.ofSeconds(5);
 
   private final StoreContext context;
@@ -43,6 +46,9 @@ public final class TallyKeeper {
   /** So an idle client's tallies cost no more than its heartbeats. */
   private final long minIntervalNanos;
 
+  /** So the shorter pauses together take under a third of the timeout. */
+  private final long hopelessPauseNanos;
+
   private long notedChanges;
   private long nextAllowedNanos;
   private long version;
@@ -50,6 +56,7 @@ public final class TallyKeeper {
   private Loop.@Nullable Timer timer;
   private boolean isClosed;
   private boolean hasRead;
+  private boolean expectsFinal;
   private @Nullable Tally inherited;
   private Loop.Timer nextReading = () -> {};
 
@@ -67,6 +74,7 @@ public final class TallyKeeper {
     this.watches = watches;
     this.mayListLate = !handshake.hasReadOnlyByte();
     this.minIntervalNanos = timeoutNanos / 3;
+    this.hopelessPauseNanos = Math.min(HOPELESS_PAUSE.toNanos(), timeoutNanos / 6);
     this.nextAllowedNanos = context.loop().nowNanos();
   }
 
@@ -86,6 +94,10 @@ public final class TallyKeeper {
             view -> view.get(row),
             found -> {
               hasRead = true;
+              expectsFinal =
+                  pause.toNanos() < hopelessPauseNanos
+                      && context.tail().format() >= Release.FORMAT_0_3
+                      && found.filter(it -> it.epoch() >= previousEpoch && it.isFinal()).isEmpty();
               inherited =
                   found
                       .filter(it -> it.epoch() <= previousEpoch)
@@ -107,6 +119,11 @@ public final class TallyKeeper {
 
   boolean hasRead() {
     return hasRead;
+  }
+
+  /** Whether the last connection's server may be about to leave one. Another look is then due. */
+  boolean expectsFinal() {
+    return expectsFinal;
   }
 
   /** Null if none has been found that holds for this client's zxid. */

@@ -1,0 +1,119 @@
+package io.signalbox.server;
+
+import static io.signalbox.server.Client.PERSISTENT;
+import static io.signalbox.server.Client.create;
+import static io.signalbox.server.Client.exists;
+import static io.signalbox.server.Client.get;
+import static io.signalbox.server.Client.set;
+import static io.signalbox.server.Client.times;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.wireclient.Op;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A short list from a client like Go may be all of it, or only its first piece. */
+class DoubtfulWatchListTest extends MovingWatcher {
+  private static final List<String> PATHS =
+      IntStream.range(0, 5).mapToObj(i -> "/" + "x".repeat(30) + i).toList();
+
+  @BeforeEach
+  void watchLikeGo() {
+    watcher.likeGo = true;
+    watcher.must(get("/a", true));
+  }
+
+  /** The replies have one zxid, and the client has had only the first. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "5, false", "5, true"})
+  void goDoesNotWaitToListTheWatchesWhoseRepliesWereLost(int lost, boolean changesWhileAway) {
+    watchAtOneZxidAndLeave(lost);
+    Op change = create(PATHS.getFirst(), PERSISTENT);
+    writer.must(changesWhileAway ? change : exists("/", false));
+
+    watcher.connect(2);
+    Duration start = rig.now();
+    watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
+    writer.outcomes(change);
+    watcher.must(get("/a", false));
+
+    assertThat(rig.now().minus(start)).isLessThan(ofMillis(200));
+  }
+
+  /** Until its second piece, it sends just what that client does. */
+  @ParameterizedTest
+  @CsvSource({"1, 400", "1, 6000", "5, 400", "5, 6000"})
+  void aClientThatHadThoseRepliesGetsTheEventAheadOfItsRead(int later, int pauseMillis) {
+    watchAtOneZxidAndLeave(later);
+
+    watcher.connect(2);
+    Op secondPiece = watcher.setWatches(NONE, PATHS.subList(0, later), NONE);
+    watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
+    writer.must(create(PATHS.getFirst(), PERSISTENT));
+    int read = watcher.send(get("/a", false));
+    rig.runFor(ofMillis(pauseMillis));
+    watcher.must(secondPiece, exists("/", false));
+
+    assertThat(watcher.events()).hasSize(1);
+    assertThat(watcher.transcript())
+        .containsSubsequence("CREATED " + PATHS.getFirst(), "reply " + read);
+  }
+
+  private void watchAtOneZxidAndLeave(int count) {
+    watcher.outcomes(
+        times(count + 1, i -> i == 0 ? get("/a", false) : exists(PATHS.get(i - 1), true)));
+    watcher.cut();
+    rig.runFor(ofMillis(100));
+  }
+
+  /** That server learns of the end only from the new connection, and leaves its tally then. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1000})
+  void goGetsNoEventOfASpentWatchIfItsLastServerIsLateToSeeItLeave(int lateMillis) {
+    spendTheWatchesAndVanish(false);
+
+    watcher.connect(2);
+    watcher.send(get("/b", false));
+    int list = watcher.send(watcher.setWatches(List.of("/a"), NONE, NONE));
+    rig.runFor(ofMillis(lateMillis));
+    rig.server(1).resume();
+    watcher.reply(list);
+    watcher.must(get("/b", false));
+
+    assertThat(watcher.events()).hasSize(PATHS.size());
+  }
+
+  /** Setting them again has left no trace in the store, so it looks just like that client. */
+  @Test
+  void aClientThatSetThemAgainGetsTheirEventsThoughThatServerNeverTells() {
+    spendTheWatchesAndVanish(true);
+
+    watcher.connect(2);
+    Duration start = rig.now();
+    Op secondPiece = watcher.setWatches(PATHS, NONE, NONE);
+    int read = watcher.send(get("/b", false));
+    watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
+    watcher.must(secondPiece);
+
+    assertThat(rig.now().minus(start)).isLessThan(ofSeconds(2));
+    assertThat(watcher.events()).hasSize(2 * PATHS.size());
+    assertThat(watcher.transcript())
+        .containsSequence("DATA_CHANGED " + PATHS.getLast(), "reply " + read);
+  }
+
+  private void spendTheWatchesAndVanish(boolean setsThemAgain) {
+    PATHS.forEach(path -> watcher.outcomes(exists(path, true), create(path, PERSISTENT)));
+    watcher.must(times(PATHS.size(), i -> get(PATHS.get(i), setsThemAgain)));
+    rig.network.cut("clients", "server-1");
+    rig.server(1).pause();
+    writer.must(times(PATHS.size(), i -> set(PATHS.get(i), "v")));
+  }
+}
