@@ -22,7 +22,7 @@ Each step is a lower bound, so no wall clock can make a TTL early. The tests are
 
 It costs one write of some 20 kB every 15 s. Each set of such a node writes a candidate, which is scanned for two minutes, and then 16 bytes. Every change of the server on duty makes a TTL a fraction of a second later, and every outage by its length.
 A set that could not be dated in time goes by the rough age: before the upgrade is confirmed, or if children of its node were deleted every few seconds for minutes after it.
-A node that was last set before a load, or before the ages were kept, has only its `mtime`. Nothing else says how old it is.
+A node that was last set before a load, or before the ages were kept, has only its `mtime`: see below.
 
 **A clock that was put right again** kept such nodes for as long as it had been ahead: a day, after an error of 20 s. A tester of the fix found that. The reaper had dated its next visit by the wrong clock.
 Now no visit is dated after `mtime` + TTL, and what is left of the TTL by then is waited out on the store clock (`ReapingTest.aClockThatWasAheadForAWhileDoesNotMakeItLate`).
@@ -33,4 +33,13 @@ That costs most such nodes one more visit, and one every two minutes while the w
 **Two tests that this fix upset.** With its first call to the store at a server's start, a test's client saw a zxid fall. That was an old reply on a connection which it had left, and the test's client now checks each connection apart.
 `TimeToMoveTest` failed at some other seeds too, with or without this fix. Since [heartbeats overlap](bug-a-heartbeat-waited-for-the-one-before.md) it has passed at five other seeds, and with that call at the start.
 
-**Still open** for a node that was last set before a load or in the old format, since no store time is known for that set. `LoadTest.aLoadedTtlNodeDoesNotGoEarlyWhenTheWallClockJumps` is expected to fail. Left to try: dating such a set from the load, by the wall clocks as they are then.
+**A node that was last set before a load or in the old format** still went by the wall clocks alone, since no store time is known for that set. Reading the fix found that.
+Now the first reading of the store time, and the first after each load, note what the wall clocks show (`StoreTime.Origin`). Such a node's age is its age by them at that moment, plus the store time since.
+The note can come a minute late, so it takes the least that the clocks have shown in the last minute or two, measured against the monotonic clock (`SteadyWallClock`).
+A first attempt made nodes late by a whole outage: for its first second, a new server takes a dead one's last tick for the present. So only ticks of the last second count.
+
+The tests are `InheritedTtlTest` and `LoadTest.aLoadedTtlNodeDoesNotGoEarlyWhenTheWallClockJumps`. It costs one key. Clocks that were behind in those two minutes make such a node late by as much, but by no more than its TTL, and an outage now does too.
+
+**What no server can tell** is whether most clocks were ahead already, at the load or the confirmation, or in the first seconds of a server that starts only after the load.
+A backup of a minute ago under clocks that are a day ahead has the same bytes and shows the same times as one of yesterday under good clocks. The first must keep its nodes, and the second must not.
+To give each node its whole TTL again would be safe, but would make every load late by that much, with the best of clocks. Until the upgrade is confirmed nothing can be noted.

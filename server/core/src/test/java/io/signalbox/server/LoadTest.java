@@ -286,7 +286,6 @@ class LoadTest {
   }
 
   @Test
-  @ExpectedToFail("Its last set has no date but that of a wall clock")
   void aLoadedTtlNodeDoesNotGoEarlyWhenTheWallClockJumps() {
     owner.must(Client.withTtl("/t", Duration.ofMinutes(10)));
     Rig next = new Rig(1, 0);

@@ -116,16 +116,21 @@ final class Rig {
 
   static Rig ofOldFormat(int serverCount, ServerSettings settings) {
     Rig rig = new Rig(1, 0, settings);
-    TransactionBuilder mark = new TransactionBuilder();
-    StoredFormat.mark(Release.CURRENT.oldestFormat(), mark);
-    Store handle = rig.store.connect(rig.clientLoop);
-    long version = rig.<OptionalLong>ask(handle::freshVersion).orElseThrow();
-    rig.<Outcome>ask(done -> handle.commit(mark.toTransaction(version, 1), done));
+    rig.commit(into -> StoredFormat.mark(Release.CURRENT.oldestFormat(), into));
     for (int i = 0; i < serverCount; i++) {
       rig.startServer();
     }
     rig.runFor(Duration.ofSeconds(1));
     return rig;
+  }
+
+  /** Writes to the store, past the servers. */
+  void commit(Consumer<TransactionBuilder> write) {
+    TransactionBuilder builder = new TransactionBuilder();
+    write.accept(builder);
+    Store handle = store.connect(clientLoop);
+    long version = this.<OptionalLong>ask(handle::freshVersion).orElseThrow();
+    this.<Outcome>ask(done -> handle.commit(builder.toTransaction(version, 1), done));
   }
 
   static ServerSettings withMinTimeout(Duration least) {

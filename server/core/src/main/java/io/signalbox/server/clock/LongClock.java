@@ -5,13 +5,16 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.signalbox.contract.Outcome;
 import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.ExpiryIndex.Age;
+import io.signalbox.server.schema.ExpiryIndex.LastTick;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.StoreTime;
 import io.signalbox.server.schema.StoreTime.LastSet;
+import io.signalbox.server.schema.StoreTime.Origin;
 import io.signalbox.server.schema.StoreTime.Reading;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -22,6 +25,10 @@ import java.util.TreeMap;
  *
  * <p>One server advances that time by what its own clock has run. Whoever takes over counts from
  * the last reading's commit, and so loses a moment.
+ *
+ * <p>A set from before a load, or before the store clock ran, has only its {@code mtime}. So the
+ * first reading, and the first after a load, note what the wall clocks show: the {@link Origin}.
+ * What those do from then on makes no such set older.
  */
 public final class LongClock {
   /** A reading must itself stay well within the sharp span. */
@@ -33,6 +40,7 @@ public final class LongClock {
   private final StoreContext context;
   private final StoreTime table;
   private final StoreClock clock;
+  private final SteadyWallClock wallClock;
   private long dueNanos;
 
   /** Of the last reading that this server wrote, and how far that was ahead of its own clock. */
@@ -40,16 +48,18 @@ public final class LongClock {
 
   private long leadMillis;
 
-  public LongClock(StoreContext context, StoreClock clock) {
+  public LongClock(StoreContext context, StoreClock clock, AgreedWallClock agreed) {
     this.context = context;
     this.table = context.tables().storeTime();
     this.clock = clock;
+    this.wallClock = new SteadyWallClock(agreed, context.loop().nowNanos());
     this.dueNanos = context.loop().nowNanos() + FIRST_WAIT.toNanos();
   }
 
   /** Advances the store time if that is due, and this server's duty. Two would do no harm. */
-  public void onTick(long version, boolean isOnDuty) {
+  public void onTick(long version, List<LastTick> others, boolean isOnDuty) {
     long nowNanos = context.loop().nowNanos();
+    wallClock.onTicks(version, others, nowNanos);
     if (isOnDuty && nowNanos - dueNanos >= 0 && context.tail().format() >= Release.FORMAT_0_3) {
       dueNanos = nowNanos + INTERVAL.toNanos();
       context
@@ -57,24 +67,29 @@ public final class LongClock {
           .read(
               version,
               () -> true,
-              view -> Map.entry(view.version(), view.get(table.reading())),
-              read -> advance(read.getValue(), read.getKey()));
+              view -> new Found(view.version(), view.get(table.reading()), origin(view)),
+              this::advance);
     }
   }
 
-  private void advance(Optional<Reading> last, long version) {
+  private record Found(long version, Optional<Reading> last, Optional<Origin> origin) {}
+
+  private void advance(Found found) {
     long ownMillis = NANOSECONDS.toMillis(clock.nanosRun());
-    long nowMillis = last.map(this::nowMillis).orElse(0L);
+    long nowMillis = found.last.map(this::nowMillis).orElse(0L);
     Map<Long, Long> versions = new TreeMap<>();
     for (Age age : clock.toPublish()) {
       versions.put(age.version(), nowMillis - NANOSECONDS.toMillis(age.nanos()));
     }
     TransactionBuilder reading = new TransactionBuilder();
     table.write(nowMillis, versions, reading);
+    if (found.origin.isEmpty()) {
+      table.writeOrigin(wallClock.millis(context.loop().nowNanos()) - nowMillis, reading);
+    }
     context
         .store()
         .commit(
-            reading.toTransaction(version, 1),
+            reading.toTransaction(found.version, 1),
             outcome -> {
               if (outcome instanceof Outcome.Committed committed) {
                 ownVersionstamp = committed.firstVersionstamp();
@@ -111,6 +126,26 @@ public final class LongClock {
       set.ifPresent(it -> table.write(path, it, into));
     }
     return millis;
+  }
+
+  /** How long ago a set was that only its {@code mtime} dates. It may miss. */
+  public long millisSinceMtime(long mtime, long mzxid, ReadView view) {
+    Optional<Reading> reading = view.get(table.reading());
+    Optional<Origin> origin = origin(view);
+    if (reading.isEmpty() || origin.isEmpty()) {
+      return wallClock.millis(context.loop().nowNanos()) - mtime;
+    }
+    // The wall clocks may have been years behind at the origin.
+    long leastNanos = clock.nanosSince(Math.max(mzxid, origin.get().versionstamp()));
+    return Math.max(
+        NANOSECONDS.toMillis(leastNanos),
+        origin.get().wallMillis() + nowMillis(reading.get()) - mtime);
+  }
+
+  /** One from before a load will not do, since the store time leaves out every outage since. */
+  private Optional<Origin> origin(ReadView view) {
+    long opened = view.get(context.tables().importLock().opened());
+    return view.get(table.origin()).filter(it -> it.versionstamp() > opened);
   }
 
   private Optional<LastSet> date(long mzxid, ReadView view) {

@@ -85,7 +85,10 @@ public final class NodeReaper {
     long mzxid = node.content().mzxid();
     boolean wasLoaded = mzxid <= txn.view().get(txn.tables().importLock().state()).loadedZxid();
     long opened = txn.view().get(txn.tables().importLock().opened());
-    long since = wasLoaded ? Math.max(opened, candidate.versionstamp()) : mzxid;
+    // One for the rest of a long time to live is left only once the node has aged.
+    boolean isForRest =
+        candidate.dateMillis() != ReapCandidates.UNDATED && !candidate.delay().equals(lifespan);
+    long since = wasLoaded ? Math.max(opened, isForRest ? 0 : candidate.versionstamp()) : mzxid;
     boolean hasAged = hasAged(since, lifespan);
     // An undated one stays so until the set can be dated.
     if (lifespan.hasLongTtl() && (hasAged || candidate.dateMillis() != ReapCandidates.UNDATED)) {
@@ -95,7 +98,7 @@ public final class NodeReaper {
       long ageMillis =
           !wasLoaded && clock.ranBefore(mzxid)
               ? longClock.millisSinceSet(path, mzxid, ttlMillis, txn.view(), txn.builder())
-              : ttlMillis;
+              : longClock.millisSinceMtime(node.content().mtime(), mzxid, txn.view());
       if (nowMillis < endMillis) {
         // The path's own moment of the hour: all its candidates meet there, and no others.
         long periodMillis = MAX_POSTPONEMENT.toMillis();
@@ -103,7 +106,7 @@ public final class NodeReaper {
             nowMillis + periodMillis - Math.floorMod(nowMillis - path.hashCode(), periodMillis);
         return Optional.of(new Candidate(path, Math.min(endMillis, nextMillis), since, lifespan));
       }
-      if (ageMillis < ttlMillis) {
+      if (hasAged && ageMillis < ttlMillis) {
         // The wall clocks are ahead, and a later date by them would be late once they are right.
         Lifespan rest = Lifespan.ofCode(ttlMillis - ageMillis);
         return Optional.of(Candidate.drafted(path, rest).dated(endMillis));

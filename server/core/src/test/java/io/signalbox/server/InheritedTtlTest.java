@@ -1,0 +1,157 @@
+package io.signalbox.server;
+
+import static io.signalbox.server.Client.exists;
+import static io.signalbox.server.Client.withTtl;
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.protocol.ErrorCode;
+import io.signalbox.runtime.Release;
+import io.signalbox.server.config.ServerSettings;
+import io.signalbox.server.schema.StoredFormat;
+import io.signalbox.server.schema.Tables;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A long time to live that began before a load or an upgrade, and that only its mtime dates. */
+class InheritedTtlTest {
+  /** Wall clocks show the time since their rig began, and so the node is set at about zero. */
+  private static final Duration TTL = ofMinutes(20);
+
+  private Rig rig = new Rig(1, 0);
+  private Duration ahead = Duration.ZERO;
+  private int server;
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 86400", "30, 5"})
+  void aLoadedNodeHasJustTheTimeThatWasLeft(int secondsUntilJump, int secondsAhead) {
+    ahead = ofMinutes(12);
+    startServer();
+    load();
+    rig.runFor(ofSeconds(secondsUntilJump));
+    ahead = ahead.plusSeconds(secondsAhead);
+
+    checkGoesAt(ofMinutes(8));
+  }
+
+  @Test
+  void soItHasIfNoServerRanDuringTheLoadAndTheFirstIsReplaced() {
+    load();
+    ahead = ofMinutes(12);
+    startServer();
+    rig.runFor(ofSeconds(10));
+    ahead = ofDays(1);
+    rig.runFor(ofMinutes(3));
+    rig.server(server).kill();
+    startServer();
+
+    checkGoesAt(ofMinutes(8));
+  }
+
+  @Test
+  void anOutageBeforeTheLoadDoesNotMakeItLate() {
+    startServer();
+    rig.runFor(ofMinutes(2));
+    rig.server(server).kill();
+    rig.runFor(ofMinutes(10));
+    startServer();
+    load();
+
+    checkGoesAt(TTL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-600, 600})
+  void oneWrongClockOfThreeAtTheLoadChangesNothing(int secondsAhead) {
+    ahead = ofMinutes(15);
+    rig.startServer(ServerSettings.DEFAULTS, ahead.plusSeconds(secondsAhead));
+    startServer();
+    startServer();
+    rig.runFor(ofMinutes(2));
+    load();
+    ahead = ofDays(1);
+
+    checkGoesAt(ofMinutes(5));
+  }
+
+  @Test
+  void clocksThatWereYearsBehindAtTheLoadCostItsWholeTimeAtMost() {
+    startServer();
+    load(ofDays(1000));
+    rig.runFor(ofMinutes(3));
+    ahead = ofDays(1000).plusMinutes(5);
+
+    rig.runFor(TTL.minusMinutes(1));
+
+    assertThat(rig.connect(server).call(exists("/t", false)).error()).isEqualTo(ErrorCode.NO_NODE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 86400"})
+  void oneFromBeforeAnUpgradeHasWhatWasLeftAtItsConfirmation(int secondsUntilJump, int seconds) {
+    rig = Rig.ofOldFormat(0);
+    startServer();
+    rig.connect(server).must(withTtl("/t", TTL));
+    rig.runFor(ofMinutes(12));
+    rig.server(server).kill();
+    // Version 0.2 keeps the ages of versionstamps for only some minutes.
+    Tables tables = Tables.of(rig.store.connect(rig.clientLoop).versionstamps());
+    rig.commit(into -> tables.expiry().publish(List.of(), into));
+    startServer();
+    rig.runFor(ofSeconds(3));
+    confirm();
+    rig.runFor(ofSeconds(secondsUntilJump));
+    ahead = ofSeconds(seconds);
+
+    checkGoesAt(TTL.plusSeconds(3));
+  }
+
+  /** Such a load has left no note of its end. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 86_400})
+  void soHasOneThatWasLoadedInTheOldFormat(int secondsAhead) {
+    rig = Rig.ofOldFormat(0);
+    ahead = ofMinutes(12);
+    startServer();
+    load();
+    confirm();
+    ahead = ahead.plusSeconds(secondsAhead);
+
+    checkGoesAt(ofMinutes(8));
+  }
+
+  private void startServer() {
+    server = rig.startServer(ServerSettings.DEFAULTS, () -> ahead);
+    rig.runFor(ofSeconds(1));
+  }
+
+  private void load() {
+    load(Duration.ZERO);
+  }
+
+  private void load(Duration aheadAtTheSet) {
+    Rig old = new Rig(1, 0);
+    old.startServer(ServerSettings.DEFAULTS, aheadAtTheSet);
+    old.runFor(ofSeconds(1));
+    old.connect(0).must(withTtl("/t", TTL));
+    assertThat(new Copy(old).finish().load(rig)).isCompleted();
+  }
+
+  private void confirm() {
+    rig.commit(into -> StoredFormat.mark(Release.FORMAT_0_3, into));
+  }
+
+  private void checkGoesAt(Duration end) {
+    rig.runFor(end.minusSeconds(1).minus(rig.now()));
+    Client client = rig.connect(server);
+    client.must(exists("/t", false));
+    rig.runFor(ofSeconds(8));
+    assertThat(client.call(exists("/t", false)).error()).isEqualTo(ErrorCode.NO_NODE);
+  }
+}
