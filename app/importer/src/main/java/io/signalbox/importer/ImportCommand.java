@@ -14,7 +14,6 @@ import io.signalbox.server.transfer.Item;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -33,8 +32,6 @@ import picocli.CommandLine.Parameters;
       "No client is served until all is there. If it is interrupted, run it again."
     })
 public final class ImportCommand implements Runnable {
-  private static final Duration STILLNESS_OF_AN_OPEN_LOG = Duration.ofSeconds(3);
-
   @Mixin HelpOption help;
   @Mixin private ClusterOptions cluster;
 
@@ -136,7 +133,8 @@ public final class ImportCommand implements Runnable {
       Inventory inventory = Inventory.of(data.zxid(), items.iterator());
       BulkLoad load = target.newLoad(inventory, report);
       target.await(() -> load.fill(items.iterator(), 0));
-      if (isStillWritten(data, files)) {
+      Activity activity = Activity.of(data, files, Thread::sleep);
+      if (activity == Activity.WRITING) {
         String loss =
             "ZooKeeper is still running, and what it has written since is not in the store";
         if (!mayBeIncomplete) {
@@ -144,22 +142,14 @@ public final class ImportCommand implements Runnable {
               loss + ", which is not served. Stop it, use --follow, or rehearse with --incomplete");
         }
         Report.warn(loss);
+      } else if (activity == Activity.IDLE) {
+        Report.warn(
+            "ZooKeeper's log is still open, and what it writes from now on will not be in the store."
+                + " Unless this is a rehearsal, stop it at once");
       }
       target.await(load::open);
       return inventory;
     }
-  }
-
-  /** A small tree loads within a pause between two writes, so a log that is open gets longer. */
-  private static boolean isStillWritten(ZooKeeperData data, DataFiles files)
-      throws IOException, InterruptedException {
-    if (data.hasMovedOn()) {
-      return true;
-    }
-    if (LocalProcesses.withFileOpenIn(files.logFolder().toRealPath()).isPresent()) {
-      Thread.sleep(STILLNESS_OF_AN_OPEN_LOG);
-    }
-    return data.hasMovedOn();
   }
 
   private Inventory follow(DataFiles files, Target target, Report report)

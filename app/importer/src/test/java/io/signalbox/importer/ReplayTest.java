@@ -369,7 +369,7 @@ class ReplayTest {
     }
   }
 
-  private static void append(FileTxnLog to, long zxid, int dataBytes) throws IOException {
+  static void append(FileTxnLog to, long zxid, int dataBytes) throws IOException {
     int type = ZooDefs.OpCode.create;
     var create =
         new CreateTxn("/" + zxid, new byte[dataBytes], ZooDefs.Ids.OPEN_ACL_UNSAFE, false, -1);

@@ -27,7 +27,11 @@ public final class Launcher {
 
   /** Runs a command to its end. */
   public static Result run(Object... arguments) {
-    Process process = start(arguments);
+    return finish(start(arguments));
+  }
+
+  /** Waits for a command to end, and gives what has not been read of its output. */
+  public static Result finish(Process process) {
     try {
       String output = process.inputReader().readAllAsString();
       return new Result(process.onExit().join().exitValue(), output);
@@ -41,6 +45,13 @@ public final class Launcher {
   /** Starts a command. The caller reads its output, which includes its errors, and ends it. */
   public static Process start(Object... arguments) {
     return start(new ProcessBuilder(SCRIPT.toString()), arguments);
+  }
+
+  /** The same, with one more option for its JVM. */
+  public static Process startWithJavaOption(String option, Object... arguments) {
+    var process = new ProcessBuilder(SCRIPT.toString());
+    process.environment().put("SIGNALBOX_JAVA_OPTS", JAVA_OPTIONS + " " + option);
+    return start(process, arguments);
   }
 
   /** Starts a command that may have only so many files open. The caller ends it. */

@@ -171,14 +171,20 @@ class ImportTest {
 
   @Test
   void anImportThatZooKeeperHasOvertakenIsNotServed() throws Exception {
-    Churn churn = new Churn(oldServer());
+    Process held =
+        Launcher.startWithJavaOption(
+            HoldAtVerifying.javaOption(directory), "import", "--dir", cluster.directory(), data);
+    try (var _ = held.getOutputStream()) {
+      Trees.awaitLine(held, HoldAtVerifying.STAGE);
+      Clients.create(oldServer(), "/late");
+    }
 
-    checkRefused(importData(), "ZooKeeper is still running");
+    checkRefused(Launcher.finish(held), "ZooKeeper is still running");
 
     assertThat(Trees.answers(cluster)).isFalse();
     zooKeeper.close();
-    churn.awaitEnd();
     importData().orThrow();
+    assertThat(Clients.exists(cluster.connectString(), "/late")).isTrue();
   }
 
   private static void checkRefused(Launcher.Result result, String reason) {
