@@ -38,6 +38,9 @@ import org.slf4j.LoggerFactory;
 public final class CertificateWatcher {
   private static final Logger LOG = LoggerFactory.getLogger(CertificateWatcher.class);
 
+  private static final String NOT_FOR_A_SERVER =
+      "the key usages of tls.crt lack serverAuth or digitalSignature";
+
   /** What a directory is for. Its setting is this word and {@code .tls-dir}. */
   enum Use {
     CLUSTER,
@@ -61,6 +64,24 @@ public final class CertificateWatcher {
     directories.put(
         use, new Directory(use, path, contents, files, next -> reload.accept(user, next)));
     return user;
+  }
+
+  /** A store node is of no use unless others can connect to it. A server or a command is. */
+  public void requireFitForAStoreNode() {
+    requireMayServe(Use.CLUSTER);
+  }
+
+  void requireMayServe(Use use) {
+    if (directories.get(use) instanceof Directory directory && !directory.files.mayServe()) {
+      throw new CommandFailure(directory.whyUnreachable());
+    }
+  }
+
+  /** For the ports that a node can do without. Call it once all directories are being watched. */
+  public void warnOfUnreachablePorts() {
+    directories.values().stream()
+        .filter(directory -> !directory.files.mayServe())
+        .forEach(directory -> LOG.warn("{}", directory.whyUnreachable()));
   }
 
   /** Looks at every directory once. Call it about once a second. */
@@ -138,6 +159,11 @@ public final class CertificateWatcher {
       this.user = user;
     }
 
+    String whyUnreachable() {
+      return "nobody who checks certificates can connect with TLS to the port of %s.tls-dir (%s): %s"
+          .formatted(use, path, NOT_FOR_A_SERVER);
+    }
+
     /** The files are replaced one at a time, so they must look the same twice before they count. */
     void reloadIfChanged() {
       List<ByteBuffer> before = lastSeen;
@@ -163,7 +189,7 @@ public final class CertificateWatcher {
         throw new CommandFailure("no node with this ca.crt would accept this tls.crt: " + why);
       }
       if (!next.mayServe()) {
-        throw new CommandFailure("the key usages of tls.crt lack serverAuth or digitalSignature");
+        throw new CommandFailure(NOT_FOR_A_SERVER);
       }
       checkApart(use, next);
       user.accept(next);

@@ -71,6 +71,26 @@ class CertificateReloadTest {
     }
   }
 
+  @Test
+  void aNodeDoesNotStartIfItsOnlyUsefulPortHasAClientsCertificate() throws Exception {
+    tls = directory.resolve("tls");
+    try (LocalCluster cluster =
+        LocalCluster.up(directory, 1, 1, "--tls", "server.allow-plaintext=false")) {
+      checkDoesNotStart(cluster, "server-1", "server");
+      checkDoesNotStart(cluster, "store-1", "cluster");
+    }
+  }
+
+  private void checkDoesNotStart(LocalCluster cluster, String node, String use) throws IOException {
+    cluster.kill(node);
+    for (String file : List.of(TlsFiles.CERTIFICATE, TlsFiles.KEY)) {
+      Files.copy(tls.resolve("client-local", file), tls.resolve(use, file), REPLACE_EXISTING);
+    }
+
+    assertThat(cluster.local("start", node).status()).isOne();
+    assertThat(cluster.log(node)).contains("to the port of " + use + ".tls-dir", "lack serverAuth");
+  }
+
   /** Lends the one directory's certificate and key to the other for a while. */
   private void checkIsRefused(LocalCluster cluster, String from, String use, String reason)
       throws Exception {
