@@ -19,3 +19,11 @@ Until the forced replicas have written new checkpoints, that one copy may be the
 For the replica to remember that it has asked would take a new file, and a rule for when a delayed request has lapsed.
 
 **Tests.** `ForcedSkipTest.aForfeitThatCommitsLateLeavesACopyOfEveryPartition`, and `checkpointsGoOnIfTheWritesTurnUpInTheMomentOfTheForce` for a notice that nothing follows.
+
+**Two leads that came to nothing.** Both came from reading and fuzzing this fix.
+
+- *A full disk might hold a notice open,* and so block the checkpoint that would make room. In virtual time, one or both forced nodes ran short of room at 20 moments of a force, 360 runs in all. No notice stayed open.
+  A node that is out of room for sections still logs the order, so it learns of the notice. One that cannot do that stops, and asks no more. Each store served once it had room, and a new force if a node had stopped.
+- *Seed 617 of `ForceAfterRandomLossesTest` needs three forces,* where that test allows two. It wipes two voters and loses the third, which makes three waits: for the identity, for the silent voter, and for the writes that only learners know of.
+  `status` names each, and the last takes a force of its own on purpose (`Rejoin.force`). Given three, the seed passes. The test's limit is unchanged.
+  How many it takes varies: at another seed the same losses needed one force, after which a learner stopped and asked to be wiped.
