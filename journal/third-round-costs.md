@@ -44,3 +44,21 @@ The same, on another such machine, with a last step of `fleet` that offers 100,0
 | `rack-loss`: bystanders' write p99, ms | 170, 206, 206 | 285, 285, 257 |
 
 The servers need about 6% more processor time for the main job, and its peak is about 7% lower. Bystanders of a lost rack wait about a third longer.
+
+## With the testers' finds mended
+
+2027-01-06, the same again. In the first two runs of 0.2 the machine waited 298 and 51 core-seconds for its host, so only its third is like the others, which waited 3 to 6.
+
+| | `8548b163` | `6f7d8750` |
+|---|---|---|
+| `fleet` at 25,000/s: write p99, ms | 35, 25, 13 | 18, 16, 18 |
+| `fleet` at 50,000/s: write p99, ms | 204, 193, 23 | 49, 50, 53 |
+| `fleet` at 50,000/s: read p99, ms | 152, 139, 16 | 35, 39, 40 |
+| `fleet` at 50,000/s: the servers' cores | 10.6, 11.1, 11.2 | 11.9, 12.0, 11.7 |
+| `fleet`, overloaded: thousands of writes a second | 73, 72, 94 | 76, 79, 83 |
+| `storm`: thousands of sequential creates a second | 79, 72, 80 | 80, 78, 79 |
+| `hot-keys`: thousands of sets a second | 443, 414, 424 | 437, 429, 420 |
+| `rack-loss`: seconds from the timeout to the last delete | 3.7, 3.0, 2.8 | 3.0, 3.6, 3.7 |
+| `rack-loss`: bystanders' write p99, ms | 258, 189, 214 | 315, 285, 254 |
+
+The servers need about 7% more processor time for the main job. Beside that third run, its peak is 15% lower and its p99 at 50,000 a second twice as long.
