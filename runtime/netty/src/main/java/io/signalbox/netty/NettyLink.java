@@ -168,7 +168,7 @@ final class NettyLink implements Link {
       return;
     }
     if (queued == null) {
-      queued = new FrameWriter();
+      queued = new FrameWriter(socket != null && Tls.needsRecordPerFrame(socket));
       loop.execute(this::flush);
     }
     unsentBytes += queued.add(head, body);
@@ -270,7 +270,10 @@ final class NettyLink implements Link {
         queued = frames;
         isHoldingBack = true;
       } else {
-        loop.events().noteWritten(write(frames.takeBatch(socket().alloc())));
+        long before = frames.bytes();
+        ByteBuf batch = frames.takeBatch(socket().alloc());
+        loop.events().noteWritten(batch.readableBytes());
+        write(batch, (int) (before - frames.bytes()));
       }
     }
     socket().flush();
@@ -286,7 +289,8 @@ final class NettyLink implements Link {
     try {
       int sent = bare.send(out, 0, out.position());
       if (out.flip().position(sent).hasRemaining()) {
-        write(socket().alloc().directBuffer(out.remaining()).writeBytes(out));
+        int left = out.remaining();
+        write(socket().alloc().directBuffer(left).writeBytes(out), left);
         socket().flush();
       }
       onSent(sent);
@@ -295,9 +299,8 @@ final class NettyLink implements Link {
     }
   }
 
-  /** Returns its size. */
-  private int write(ByteBuf batch) {
-    int batchBytes = batch.readableBytes();
+  /** Its bytes are those for which it counts among the unsent. */
+  private void write(ByteBuf batch, int batchBytes) {
     socket()
         .write(batch)
         .addListener(
@@ -309,7 +312,6 @@ final class NettyLink implements Link {
                 abort(written.cause());
               }
             });
-    return batchBytes;
   }
 
   private void onSent(int bytes) {

@@ -9,6 +9,7 @@ import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.AttributeKey;
 import io.signalbox.runtime.Address;
 import java.io.UncheckedIOException;
 import java.util.Optional;
@@ -29,14 +30,24 @@ public final class Tls {
   /** Begins every TLS handshake, and neither a frame's length nor a word of four letters. */
   private static final byte HANDSHAKE_RECORD = 0x16;
 
+  private static final AttributeKey<Boolean> RECORD_PER_FRAME =
+      AttributeKey.valueOf("record-per-frame");
+
   private volatile SslContext accepting;
   private volatile SslContext connecting;
   private final boolean requiresCertificate;
   private final boolean allowsPlaintext;
+  private final boolean isForClients;
   private final LogRateLimiter logLimiter = new LogRateLimiter();
 
-  /** The two flags concern only the links that are accepted. */
+  /** For the port for clients. The two flags concern only the links that are accepted. */
   public Tls(TlsFiles files, boolean requiresCertificate, boolean allowsPlaintext) {
+    this(files, requiresCertificate, allowsPlaintext, true);
+  }
+
+  private Tls(
+      TlsFiles files, boolean requiresCertificate, boolean allowsPlaintext, boolean isForClients) {
+    this.isForClients = isForClients;
     this.requiresCertificate = requiresCertificate;
     this.allowsPlaintext = allowsPlaintext;
     reload(files);
@@ -82,7 +93,7 @@ public final class Tls {
 
   /** Both ends must show a certificate. */
   public static Tls mutual(TlsFiles files) {
-    return new Tls(files, true, false);
+    return new Tls(files, true, false, false);
   }
 
   void secureOutgoing(Channel socket, Address peer) {
@@ -90,12 +101,25 @@ public final class Tls {
   }
 
   void secureIncoming(Channel socket, Address peer) {
-    socket
-        .pipeline()
-        .addFirst(
-            allowsPlaintext
-                ? new EitherWay(peer)
-                : reporting(accepting.newHandler(socket.alloc()), peer));
+    socket.pipeline().addFirst(allowsPlaintext ? new EitherWay(peer) : accept(socket, peer));
+  }
+
+  private SslHandler accept(Channel socket, Address peer) {
+    SslHandler handler = accepting.newHandler(socket.alloc());
+    if (isForClients) {
+      // Otherwise it joins what is written.
+      handler.setWrapDataSize(0);
+      socket.attr(RECORD_PER_FRAME).set(true);
+    }
+    return reporting(handler, peer);
+  }
+
+  /**
+   * Whether each frame must end a record, as ZooKeeper's do. kazoo and the C library read one frame
+   * and then wait for the socket, so they would not see another that had been decrypted with it.
+   */
+  static boolean needsRecordPerFrame(Channel socket) {
+    return socket.hasAttr(RECORD_PER_FRAME);
   }
 
   static Optional<String> certifiedName(Channel socket) {
@@ -158,8 +182,7 @@ public final class Tls {
     public void channelRead(ChannelHandlerContext context, Object message) {
       ByteBuf input = (ByteBuf) message;
       if (input.getByte(input.readerIndex()) == HANDSHAKE_RECORD) {
-        SslHandler handler = reporting(accepting.newHandler(context.alloc()), peer);
-        context.pipeline().replace(this, null, handler);
+        context.pipeline().replace(this, null, accept(context.channel(), peer));
       } else {
         context.pipeline().remove(this);
       }

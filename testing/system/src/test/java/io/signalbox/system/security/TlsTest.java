@@ -10,6 +10,7 @@ import io.signalbox.netty.TlsFiles;
 import io.signalbox.system.Launcher;
 import io.signalbox.system.LocalCluster;
 import io.signalbox.wireclient.RawClient;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketException;
@@ -18,12 +19,15 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
+import org.apache.zookeeper.ZooDefs.OpCode;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.proto.ExistsRequest;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -76,6 +80,28 @@ class TlsTest {
     assertThat(grantsSession(SocketFactory.getDefault())).isFalse();
     assertThat(grantsSession(showing(theirs.resolve("client-local"), "server"))).isFalse();
     assertThat(cluster.log("server-1")).contains("No TLS with 127.0.0.1");
+  }
+
+  /** kazoo and the C library read one frame, and then wait for the socket and not for TLS. */
+  @Test
+  void noRecordForAClientGoesOnAfterTheEndOfAFrame() throws IOException {
+    SocketFactory sockets = showing(ours.resolve("client-local"), "server");
+    try (var socket = sockets.createSocket("127.0.0.1", cluster.address(1).getPort())) {
+      var out = socket.getOutputStream();
+      var in = new DataInputStream(socket.getInputStream());
+      out.write(RawClient.framed(RawClient.encode(RawClient.newSession(Duration.ofSeconds(40)))));
+      in.skipNBytes(in.readInt());
+      byte[][] calls = new byte[20][];
+      byte[] exists = RawClient.encode(new ExistsRequest("/", false));
+      Arrays.setAll(calls, i -> RawClient.request(i + 1, OpCode.exists, exists));
+
+      out.write(RawClient.concatenate(calls));
+
+      for (int i = 0; i < calls.length; i++) {
+        in.skipNBytes(in.readInt());
+        assertThat(in.available()).as("bytes that are decrypted and unread").isZero();
+      }
+    }
   }
 
   @Test
