@@ -325,3 +325,7 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A cleanup in many small steps is late on slow disks](bug-a-cleanup-in-small-steps-is-late.md)
 - [An isolated server is slow to hang up](bug-an-isolated-server-is-slow-to-hang-up.md)
 - [A new local cluster refused an import](bug-a-new-cluster-refused-an-import.md)
+- [kazoo and the C client stalled over TLS](bug-kazoo-and-c-stalled-over-tls.md)
+- [A refused multi killed the C client](bug-a-refused-multi-killed-the-c-client.md)
+- [A slow login ended the C client](bug-a-slow-login-ended-the-c-client.md)
+- [A full store killed old clients](bug-a-full-store-killed-old-clients.md)

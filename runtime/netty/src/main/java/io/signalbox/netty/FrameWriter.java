@@ -93,7 +93,8 @@ final class FrameWriter {
   private long bytesOfFirstFrame() {
     Iterator<Piece> each = pieces.iterator();
     Piece first = each.next();
-    long left = first.bytes.remaining() + (first.beginsFrame && !isBegun ? Integer.BYTES : 0);
+    long left =
+        first.bytes.remaining() + (first.beginsFrame && !isBegun ? (long) Integer.BYTES : 0);
     if (each.hasNext() && each.next() instanceof Piece body && !body.beginsFrame) {
       left += body.bytes.remaining();
     }

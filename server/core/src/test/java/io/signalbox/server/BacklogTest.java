@@ -26,7 +26,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** However much a client has waiting, its session lives while it does, and no longer. */
 class BacklogTest {
   private static final Duration TIMEOUT = ofSeconds(10);
-  private static final int FIRST_XID_OF_C = 1_800_000_000;
+  static final int FIRST_XID_OF_C = 1_800_000_000;
 
   private final Rig rig = new Rig(2);
   private final Client owner = rig.connect(0);

@@ -39,6 +39,7 @@ import org.apache.zookeeper.proto.GetChildrenRequest;
 import org.apache.zookeeper.proto.GetChildrenResponse;
 import org.apache.zookeeper.proto.GetDataRequest;
 import org.apache.zookeeper.proto.GetDataResponse;
+import org.apache.zookeeper.proto.MultiHeader;
 import org.apache.zookeeper.proto.SetACLRequest;
 import org.apache.zookeeper.proto.SetDataRequest;
 import org.apache.zookeeper.proto.SetWatches;
@@ -77,6 +78,18 @@ final class Client {
 
     String text() {
       return new String(read(new GetDataResponse()).getData(), UTF_8);
+    }
+
+    /** Those of a multi that failed. */
+    List<Integer> stepErrors() {
+      assertThat(error).isEqualTo(ErrorCode.OK);
+      RecordReader reader = new RecordReader();
+      ByteBuffer rest = body.duplicate();
+      List<Integer> errors = new ArrayList<>();
+      while (!reader.next(rest, new MultiHeader()).getDone()) {
+        errors.add(rest.getInt());
+      }
+      return errors;
     }
 
     List<String> children() {

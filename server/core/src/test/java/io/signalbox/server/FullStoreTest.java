@@ -26,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A full store takes no more data, and all else goes on. */
 class FullStoreTest {
@@ -55,6 +56,26 @@ class FullStoreTest {
         .containsExactly(
             QUOTA_EXCEEDED, NODE_EXISTS, QUOTA_EXCEEDED, QUOTA_EXCEEDED, OK, OK, NO_NODE, NO_NODE);
     assertThat(client.call(get("/a", false)).text()).isEqualTo("less");
+  }
+
+  /** That library throws out of its socket's handler at a code for which it has no name. */
+  @Test
+  void nodeJsIsRefusedWithAnErrorThatItKnows() {
+    Client node = new Client(rig, 10_000);
+    node.likeGo = true;
+    node.xids = -1;
+    node.connect(0);
+    node.send(exists("/a", false));
+
+    assertThat(node.call(create("/new", PERSISTENT)).error().code()).isEqualTo(-1);
+    assertThat(node.call(multi(delete("/b"), create("/new", PERSISTENT))).stepErrors())
+        .containsExactly(0, -1);
+  }
+
+  @Test
+  @ExpectedToFail("It sends just what the clients do to which QUOTAEXCEEDED is promised")
+  void andSoIsAnOldKazoo() {
+    assertThat(client.call(create("/new", PERSISTENT)).error()).isNotEqualTo(QUOTA_EXCEEDED);
   }
 
   /** Either way its client holds a watch that has fired, and lists it. */

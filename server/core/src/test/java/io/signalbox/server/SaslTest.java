@@ -105,6 +105,24 @@ class SaslTest {
         .contains("ann@HOME");
   }
 
+  /** That library takes any frame in a login for the reply, and gives up for good if it is not. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theCLibraryIsSentNothingElseDuringASlowLogin(boolean ownsLock) {
+    client.must(Client.create("/lock", ownsLock ? Client.EPHEMERAL : Client.PERSISTENT));
+    client.xids = BacklogTest.FIRST_XID_OF_C;
+    client.pinging = false;
+    client.connect(0);
+    Duration welcomed = client.lastHeard;
+
+    int xid = client.send(KERBEROS_TOKEN);
+    rig.runFor(Duration.ofSeconds(3));
+    assertThat(client.lastHeard).isEqualTo(welcomed);
+
+    waitingLogins.getFirst().accept(new SaslExchange.Proved(null, "ann@HOME"));
+    assertThat(client.reply(xid).error()).isEqualTo(ErrorCode.OK);
+  }
+
   @Test
   void anOverloadedServerHangsUpWithoutTheRefusalThatWouldEndAClient() {
     client.send(KERBEROS_TOKEN);

@@ -38,6 +38,17 @@ class TooLargeTest {
     assertThat(other.call(list("/d", false)).children()).containsExactly("after");
   }
 
+  /** That library reads a multi's steps whatever the header says, and aborts if there are none. */
+  @Test
+  void theCLibraryIsToldSoInTheSteps() {
+    client.xids = BacklogTest.FIRST_XID_OF_C;
+    client.must(create("/d", PERSISTENT));
+
+    assertThat(client.call(multi(creates(5000))).stepErrors())
+        .hasSize(5000)
+        .startsWith(ErrorCode.BAD_ARGUMENTS.code());
+  }
+
   @Test
   void theEphemeralsOfASessionGoInSmallerSteps() {
     client.must(create("/d", PERSISTENT));

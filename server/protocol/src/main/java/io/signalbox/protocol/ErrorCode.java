@@ -3,6 +3,7 @@ package io.signalbox.protocol;
 /** ZooKeeper's error codes, as far as Signalbox uses them. */
 public enum ErrorCode {
   OK(0),
+  SYSTEM_ERROR(-1),
   RUNTIME_INCONSISTENCY(-2),
   CONNECTION_LOSS(-4),
   MARSHALLING_ERROR(-5),

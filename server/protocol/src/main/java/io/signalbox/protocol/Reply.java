@@ -108,6 +108,16 @@ public record Reply(ErrorCode error, byte[] body, int[] statOffsets) {
     return !isOk() || ByteBuffer.wrap(body).getInt() == OpCode.ERROR;
   }
 
+  /** This answer to a multi that failed, with one error of its steps in place of another. */
+  public Reply withStepsError(ErrorCode replaced, ErrorCode by) {
+    ByteBuffer steps = ByteBuffer.allocate(body.length);
+    while (steps.remaining() > STEP_HEADER_BYTES) {
+      int code = ByteBuffer.wrap(body).getInt(steps.position() + STEP_HEADER_BYTES);
+      putFailedStep(steps, code == replaced.code() ? by : ErrorCode.ofCode(code));
+    }
+    return new Reply(error, endMulti(steps), NO_STATS);
+  }
+
   /** The czxid in the Stat with this index. */
   public long czxid(int stat) {
     return ByteBuffer.wrap(body).getLong(statOffsets[stat]);

@@ -1,8 +1,11 @@
 package io.signalbox.server.session;
 
+import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.Handshake;
+import io.signalbox.protocol.Reply;
+import io.signalbox.protocol.Request;
 
-/** Guesses from its frames whether a client is the C library, which the protocol does not say. */
+/** Guesses from its frames which library a client is, which the protocol does not say. */
 final class ClientLibrary {
   /** The C library numbers its calls from the Unix time, and every other client from zero. */
   private static final int LEAST_XID_OF_C = 1 << 30;
@@ -12,6 +15,7 @@ final class ClientLibrary {
 
   private boolean hasShortHandshake;
   private boolean isC;
+  private boolean isNodeJs;
 
   void noteHandshake(Handshake handshake) {
     hasShortHandshake = !handshake.hasReadOnlyByte();
@@ -20,6 +24,25 @@ final class ClientLibrary {
   void noteCall(int xid) {
     isC |=
         xid >= LEAST_XID_OF_C || xid < XID_OF_A_LIST || (xid == XID_OF_A_LIST && hasShortHandshake);
+    // The others that leave out the handshake's last byte begin at one, or later.
+    isNodeJs |= xid == 0 && hasShortHandshake;
+  }
+
+  /**
+   * The reply in a form that does not end this library's process. C reads a multi's steps whatever
+   * the header says, and Node.js throws at an error for which it has no name.
+   */
+  Reply adapt(Request request, Reply reply) {
+    if (isC && request instanceof Request.Multi multi && !reply.isOk()) {
+      return Reply.ofFailedMulti(multi.steps().size(), 0, reply.error());
+    }
+    if (isNodeJs && reply.error() == ErrorCode.QUOTA_EXCEEDED) {
+      return Reply.refusal(ErrorCode.SYSTEM_ERROR);
+    }
+    if (isNodeJs && request instanceof Request.Multi && reply.isOk() && reply.isFailedMulti()) {
+      return reply.withStepsError(ErrorCode.QUOTA_EXCEEDED, ErrorCode.SYSTEM_ERROR);
+    }
+    return reply;
   }
 
   boolean isC() {

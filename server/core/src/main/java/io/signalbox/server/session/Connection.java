@@ -148,7 +148,7 @@ final class Connection implements Link.Receiver {
   }
 
   private void enter(Call call, long sinceNanos) {
-    liveness.noteCall(call.xid());
+    liveness.noteCall(call);
     inbox.add(new Waiting(call, heardNanos(), sinceNanos));
     waitingBytes += call.weightBytes();
     registry.noteWaiting(call.weightBytes());
@@ -337,7 +337,8 @@ final class Connection implements Link.Receiver {
     registry.noteAnswered(answered.call.request(), answered.sinceNanos);
     liveness.noteAnswered(answered.call.request(), reply);
     account.noteReply(reply.body().length);
-    outbox.addReply(answered.call.xid(), zxid, reply, answered.arrivedNanos);
+    Reply adapted = library.adapt(answered.call.request(), reply);
+    outbox.addReply(answered.call.xid(), zxid, adapted, answered.arrivedNanos);
   }
 
   /** The highest zxid of its replies, or zero. */
