@@ -329,3 +329,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A refused multi killed the C client](bug-a-refused-multi-killed-the-c-client.md)
 - [A slow login ended the C client](bug-a-slow-login-ended-the-c-client.md)
 - [A full store killed old clients](bug-a-full-store-killed-old-clients.md)
+- [Many addresses keep a client out on slow disks](bug-many-addresses-keep-a-client-out-on-slow-disks.md)
