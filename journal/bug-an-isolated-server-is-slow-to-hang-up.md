@@ -2,8 +2,10 @@
 
 2027-01-06 · current
 
-**How it shows.** The promise check cut a server off from the store and from the other servers. It closed its connections after 6.2 to 6.8 s, where about six are promised.
+**How it showed.** The promise check cut a server off from the store and from the other servers. It closed its connections after 6.2 to 6.8 s, where about six are promised.
 
-**Cause.** By reading, `IsolationDetector` waits for 3 s of silence, looks every half second, waits for its peers' answers, and wants three confirmations. Those add up to a little over six.
+**Cause.** `IsolationDetector` waits for 3 s of silence, wants three confirmations half a second apart, and waits 2 s for its peers' answers. That makes six. But it looked only every half second, so it began up to that much late.
 
-**Not fixed,** and no fix has been tried. `SheddingTest.andThatWithinSixSeconds` is expected to fail.
+**The fix.** Its first look is timed for the end of the silence. No wait is shorter than it could be before, so an outage of the whole store is no more easily mistaken for this.
+
+**The test.** `SheddingTest.soDoesOneThatHasLostTheOtherServersTooWithinSixSeconds` cuts the server off at five moments between two looks.

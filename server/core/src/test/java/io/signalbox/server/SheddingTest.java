@@ -24,7 +24,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sessions leave a server that has too many, is starved, or has lost the store. */
 class SheddingTest {
@@ -321,15 +322,18 @@ class SheddingTest {
     assertThat(rig.count("sessions.expired")).isZero();
   }
 
-  @Test
-  void soDoesOneThatHasLostTheOtherServersToo() {
-    assertAllAreSentOnWithin(ofSeconds(7));
-  }
+  /** Its looks must not add to that, whenever between two of them it is cut off. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 200, 300, 400})
+  void soDoesOneThatHasLostTheOtherServersTooWithinSixSeconds(int phaseMillis) {
+    connect(0, 10, true);
+    rig.runFor(ofMillis(phaseMillis));
+    rig.server(0).setCut(true);
+    rig.network.cut("server-0", "server-1");
+    rig.network.cut("server-0", "server-2");
+    run(ofSeconds(6));
 
-  @Test
-  @ExpectedToFail("Its silence, its looks and their confirmations add up to more")
-  void andThatWithinSixSeconds() {
-    assertAllAreSentOnWithin(ofSeconds(6));
+    assertThat(sessions().getFirst()).isZero();
   }
 
   @Test
@@ -351,16 +355,6 @@ class SheddingTest {
     run(ofSeconds(5));
 
     assertThat(moves()).isZero();
-  }
-
-  private void assertAllAreSentOnWithin(Duration time) {
-    connect(0, 10, true);
-    rig.server(0).setCut(true);
-    rig.network.cut("server-0", "server-1");
-    rig.network.cut("server-0", "server-2");
-    run(time);
-
-    assertThat(sessions().getFirst()).isZero();
   }
 
   /** Returns what ends that. */

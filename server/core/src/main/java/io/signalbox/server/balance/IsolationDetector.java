@@ -54,11 +54,13 @@ final class IsolationDetector {
     setIsolated(false);
   }
 
+  /** The first look comes just as the silence is long enough. */
   void checkPeriodically() {
-    if (!peers.isEmpty() && loop.nowNanos() - storeNanos >= SILENCE.toNanos()) {
+    Duration untilSilent = SILENCE.minusNanos(loop.nowNanos() - storeNanos);
+    if (!peers.isEmpty() && !untilSilent.isPositive()) {
       ask();
     }
-    loop.schedule(INTERVAL, this::checkPeriodically);
+    loop.schedule(untilSilent.isPositive() ? untilSilent : INTERVAL, this::checkPeriodically);
   }
 
   private void ask() {
