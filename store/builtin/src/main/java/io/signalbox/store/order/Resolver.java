@@ -15,9 +15,10 @@ import java.util.List;
  *
  * <p>Its table is one array. Each bucket holds the latest writes whose hashes fall in it, newest
  * first, each as a round and a few more bits of the hash. A write that was pushed out is no newer
- * than the oldest that remains.
+ * than the oldest that remains. It also leaves its round under its tag, so a reader that finds a
+ * bucket full of newer writes is aborted only if one with a like tag was pushed out since it read.
  *
- * <p>A lost rack makes half a million writes at once, and any bucket that they overflow aborts its
+ * <p>A lost rack makes half a million writes at once, and buckets that they overflow may abort its
  * later transactions. The largest table takes them in buckets of sixteen. A smaller one has wider
  * buckets, which are slower to search but fill so evenly that half of its room can be used.
  */
@@ -45,6 +46,9 @@ final class Resolver {
    */
   private final char[] extraBits;
 
+  /** By the low bits of a tag, the latest round of any write that a bucket has had no room for. */
+  private final long[] pushedOutRounds;
+
   private final int bucketLongs;
   private final int bucketMask;
   private final RecentCounts counts;
@@ -68,6 +72,7 @@ final class Resolver {
         isTiny ? LINE_LONGS : Math.min(MAX_BUCKET_LONGS, USUAL_BUCKET_LONGS * widening);
     this.table = new long[FIRST_BUCKET + longs];
     this.extraBits = new char[table.length];
+    this.pushedOutRounds = new long[Math.min(longs, 1 << TAG_BITS)];
     this.bucketMask = longs / bucketLongs - 1;
     this.oldestKnownRound = oldestKnownRound;
     this.counts = new RecentCounts(Math.max(1 << 12, 2 * buckets));
@@ -79,6 +84,7 @@ final class Resolver {
     // Entries of its own last term were lost, and their rounds will be used again.
     if (lastWriteRound > round) {
       Arrays.fill(table, 0);
+      Arrays.fill(pushedOutRounds, 0);
       counts.clear();
       lastWriteRound = 0;
       lastWideClearRound = 0;
@@ -187,7 +193,7 @@ final class Resolver {
         return true;
       }
     }
-    return true;
+    return pushedOutRounds[pushedOutIndexOf(hash)] > readRound;
   }
 
   /** Puts the write first, and moves the others back as far as an earlier one of the same hash. */
@@ -207,6 +213,16 @@ final class Resolver {
       moved = displaced;
       movedExtra = displacedExtra;
     }
+    long movedRound = moved >>> TAG_BITS;
+    // Most are older than any read version, and so cost no cache miss.
+    if (movedRound > Rounds.oldestAlive(round)) {
+      int index = pushedOutIndexOf(moved);
+      pushedOutRounds[index] = Math.max(pushedOutRounds[index], movedRound);
+    }
+  }
+
+  private int pushedOutIndexOf(long hashOrWrite) {
+    return (int) hashOrWrite & (pushedOutRounds.length - 1);
   }
 
   private static char extraBitsOf(long hash, byte fine) {

@@ -48,7 +48,7 @@ class ResolverTest {
 
   /** All were read before the first commits. With 36 bits of each hash, three would collide. */
   @ParameterizedTest
-  @CsvSource({"1024, 3000", "512, 1500", "256, 1500"})
+  @CsvSource({"1024, 3000", "512, 1500", "256, 1500", "64, 600"})
   void theCleanupsOfALostRackDoNotConflictWithEachOther(long heapMegabytes, int sessions) {
     Resolver resolver = new Resolver(StoreTuning.forHeap(heapMegabytes << 20).conflictBuckets(), 0);
     int conflicts = 0;
@@ -63,6 +63,24 @@ class ResolverTest {
     assertThat(conflicts).isZero();
   }
 
+  /** As for a step of a cleanup on slow disks, where other clients' writes fill half the table. */
+  @Test
+  void aFewFullBucketsSeldomAbortATransactionThatReadsManyKeys() {
+    int conflicts = 0;
+    for (int first = 0; first < 100_000; first += 1000) {
+      Resolver resolver = new Resolver(128, 0);
+      List<Key> keys = IntStream.range(first, first + 300).mapToObj(ResolverTest::key).toList();
+      List<Mutation> clears = keys.stream().<Mutation>map(Mutation.Clear::new).toList();
+      resolver.judge(headerOf(Transaction.blind(clears.subList(50, 300))), 101, new ArrayList<>());
+      var step =
+          new Transaction(
+              Rounds.version(100), keys.subList(0, 50), List.of(), clears.subList(0, 50), 1);
+      var verdict = resolver.judge(headerOf(step), 102, new ArrayList<>());
+      conflicts += verdict == OrderedBundle.Verdict.COMMITTED ? 0 : 1;
+    }
+    assertThat(conflicts).isLessThan(20);
+  }
+
   @Test
   void wideBucketsThatOverflowMissNoWrite() {
     Resolver resolver = new Resolver(StoreTuning.forHeap(32 << 20).conflictBuckets(), 0);
@@ -75,6 +93,18 @@ class ResolverTest {
       assertThat(judge(resolver, key(i), key(i), 100 + i / 100, 3000))
           .isEqualTo(OrderedBundle.Verdict.CONFLICT);
     }
+  }
+
+  @Test
+  void norDoesATableThatHasPushedOutAWriteWhichTheOldestLivingVersionLacks() {
+    Resolver resolver = new Resolver(1, 0);
+    long read = Rounds.firstOfPeriod(3);
+    long last = Rounds.firstOfPeriod(8) - 1;
+    judge(resolver, key(0), key(0), read, read + 1);
+    IntStream.range(1, 9).forEach(i -> judge(resolver, key(i), key(i), last - 2, last - 1));
+
+    assertThat(judge(resolver, key(0), key(0), read, last))
+        .isEqualTo(OrderedBundle.Verdict.CONFLICT);
   }
 
   /** Clients hear of a new format one by one. */
