@@ -367,6 +367,19 @@ class CleanupDeadlineTest {
     assertThat(children("/large")).isZero();
   }
 
+  /** Each step might need more than this whole budget, but holds little of it while it commits. */
+  @ParameterizedTest
+  @CsvSource({"1, 20000, 32", "10, 100, 4"})
+  void cleanupsThatOutgrowTheBudgetDoNotWaitForEachOthersCommits(int sessions, int each, int mb) {
+    rig = new Rig(1, 1, Rig.tuned(mb << 20, ServerTuning.DEFAULTS.feedRetention()));
+    List<Client> owners = owners("/locks", sessions, each);
+    rig.store.setSyncTime(ofMillis(400));
+
+    runUntilPromised(die(owners));
+
+    assertThat(children("/locks")).isZero();
+  }
+
   /** Some of the clients die in place of closing, so the server always has a lock to free. */
   @Test
   void closedSessionsGoAsFastAsTheyCome() {

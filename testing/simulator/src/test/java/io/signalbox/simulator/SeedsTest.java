@@ -7,15 +7,11 @@ import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The fixed set of seeds. */
 class SeedsTest {
   private static final int FIRST_SEEDS = 120;
   private static final int PILE_UP_SEEDS = 12;
-
-  /** Any change of timing may mend this one, and then it goes back among the others. */
-  private static final long LATE_SEED = 10;
 
   /**
    * Every seed that ever failed: journal/simulator.md says why. Any change to the code changes what
@@ -106,19 +102,11 @@ class SeedsTest {
   @Test
   void theFirstSeedsKeepEveryPromiseAndReachEveryRarePath() {
     Coverage coverage = new Coverage();
-    LongStream.rangeClosed(1, FIRST_SEEDS)
-        .forEach(
-            seed -> coverage.add(seed == LATE_SEED ? passButForFiveCleanups(seed) : pass(seed)));
+    LongStream.rangeClosed(1, FIRST_SEEDS).forEach(seed -> coverage.add(pass(seed)));
 
     Stream<String> promises = Stream.of(Promise.values()).map(promise -> "promise: " + promise);
     assertThat(Stream.concat(promises, RARE_PATHS.stream()))
         .allSatisfy(name -> assertThat(coverage.times(name)).as(name).isPositive());
-  }
-
-  @Test
-  @ExpectedToFail("Nine steps that cannot overlap take longer than the deadline on these disks")
-  void aCleanupInManySmallStepsIsInTimeOnSlowDisks() {
-    pass(LATE_SEED);
   }
 
   @Test
@@ -136,15 +124,6 @@ class SeedsTest {
   @Test
   void everySeedThatEverFailedPasses() {
     LongStream.of(ONCE_FAILED).forEach(SeedsTest::pass);
-  }
-
-  private static Result passButForFiveCleanups(long seed) {
-    Result result = Run.of(seed);
-    assertThat(result.failures())
-        .withFailMessage(result::explanation)
-        .allMatch(failure -> failure.invariant().equals(Promise.PROMPT_CLEANUP.toString()))
-        .allMatch(failure -> failure.evidence().matches(".* silent from 3[12]\\..*"));
-    return result;
   }
 
   private static Result pass(long seed) {

@@ -60,7 +60,10 @@ public final class ReadBudget {
     this.freeBytes = bytes;
   }
 
-  /** A request for more than the whole budget is admitted alone. */
+  /**
+   * A request waits for half of the budget at most, and overdraws it if it needs more. Otherwise it
+   * would wait for every commit that is under way, however little those hold.
+   */
   void reserve(Need need, Consumer<Reservation> admitted) {
     lines
         .computeIfAbsent(need.urgency, _ -> new Line())
@@ -95,7 +98,8 @@ public final class ReadBudget {
       long takenBytes = capacityBytes - freeBytes;
       long ceilingBytes =
           line.admitted == 0 ? capacityBytes : need.urgency.ceilingBytes(capacityBytes);
-      if (takenBytes > 0 && takenBytes + need.maxBytes > ceilingBytes) {
+      long awaitedBytes = Math.min(need.maxBytes, capacityBytes / 2);
+      if (takenBytes > 0 && takenBytes + awaitedBytes > ceilingBytes) {
         return;
       }
       waiters--;
