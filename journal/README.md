@@ -330,3 +330,5 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A slow login ended the C client](bug-a-slow-login-ended-the-c-client.md)
 - [A full store killed old clients](bug-a-full-store-killed-old-clients.md)
 - [Many addresses keep a client out on slow disks](bug-many-addresses-keep-a-client-out-on-slow-disks.md)
+- [A lagging server dates a handshake late](bug-a-lagging-server-dates-a-handshake-late.md)
+- [Long paths go late on FoundationDB](bug-long-paths-go-late-on-foundationdb.md)

@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a server reads to clear up after the dead is bounded, however much they left. */
 class CleanupMemoryTest {
@@ -59,6 +60,27 @@ class CleanupMemoryTest {
 
     assertThat(rig.count("sessions.expired")).isOne();
     assertThat(rig.store.scannedBytes() - before).isLessThan(20L * 1000 * LONG_PATH.length());
+  }
+
+  /** That is about the rate at which one process of FoundationDB on a busy machine cleared them. */
+  @Test
+  @ExpectedToFail(
+      value = "Nodes go in the order of their paths, and 24 MB take the store too long",
+      withExceptions = AssertionError.class)
+  void aLockGoesInTimeBehindMegabytesOfPathsOnASlowStore() {
+    Rig rig = new Rig(1);
+    Client dead = rig.connect(0);
+    for (int first = 0; first < 3000; first += 100) {
+      String prefix = LONG_PATH + first + "-";
+      dead.must(times(100, i -> create(prefix + i, EPHEMERAL)));
+    }
+    dead.must(create("/z-lock", EPHEMERAL));
+    dead.cut();
+    rig.server(0).handles().getLast().setBandwidth(6_000_000);
+
+    rig.runFor(ofSeconds(15));
+
+    assertThat(rig.keys(key -> key.startsWith("n/z-lock"))).isEmpty();
   }
 
   @ParameterizedTest

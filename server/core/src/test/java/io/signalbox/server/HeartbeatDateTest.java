@@ -21,8 +21,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A heartbeat counts from when it was sent, but its date never undoes a newer sign of life. */
 class HeartbeatDateTest {
-  private final Rig rig = new Rig(3);
-  private final Client observer = rig.connect(1);
+  private Rig rig = new Rig(3);
+  private Client observer = rig.connect(1);
 
   /** Two handshakes that are decided at one version get the same epoch. Only one can commit. */
   @Test
@@ -217,6 +217,30 @@ class HeartbeatDateTest {
     owner.connect(2);
 
     assertLockLastsItsTimeout(owner, timeout);
+  }
+
+  /** The other servers are well, so sessions age. Much depends on the moment, so many are tried. */
+  @Test
+  @ExpectedToFail(
+      value = "With no later tick confirmed yet, the handshake's wait is taken for an outage",
+      withExceptions = AssertionError.class)
+  void aClientThatDiesAfterItsHandshakeWithALaggingServerLosesItsLockInTime() {
+    Duration timeout = ofSeconds(6);
+    for (int phaseMillis = 0; phaseMillis < 1000; phaseMillis += 50) {
+      rig = new Rig(3);
+      observer = rig.connect(1);
+      Client owner = lockHolder(timeout);
+      rig.server(2).handles().forEach(handle -> handle.setExtraDelay(ofMillis(1400)));
+      rig.runFor(ofMillis(4000 + phaseMillis));
+      owner.pinging = false;
+      owner.must(get("/lock", false));
+      owner.cut();
+      Duration sent = rig.now();
+      owner.beginToConnect(2);
+
+      rig.await(() -> !observer.events().isEmpty());
+      assertThat(rig.now().minus(sent)).isLessThanOrEqualTo(timeout.plusSeconds(5));
+    }
   }
 
   @Test
