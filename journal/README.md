@@ -332,3 +332,5 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [Many addresses keep a client out on slow disks](bug-many-addresses-keep-a-client-out-on-slow-disks.md)
 - [A lagging server dates a handshake late](bug-a-lagging-server-dates-a-handshake-late.md)
 - [Long paths go late on FoundationDB](bug-long-paths-go-late-on-foundationdb.md)
+- [An import lost the children of a node that was made again during a snapshot](bug-import-lost-the-children-of-a-recreated-node.md)
+- [An import died on an ACL that was newer than the snapshot's table](bug-import-died-on-an-acl-newer-than-its-table.md)

@@ -9,6 +9,7 @@
   <logger name="io.signalbox" level="info"/>
   <!-- An import reads ZooKeeper's files with its code, and says itself what is wrong with them. -->
   <logger name="org.apache.zookeeper.server" level="error"/>
+  <logger name="org.apache.zookeeper.server.ReferenceCountedACLCache" level="off"/>
   <root level="warn">
     <appender-ref ref="stderr"/>
   </root>

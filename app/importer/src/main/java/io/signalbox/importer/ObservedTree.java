@@ -2,6 +2,7 @@ package io.signalbox.importer;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.apache.zookeeper.KeeperException.NoNodeException;
 import org.apache.zookeeper.KeeperException.NodeExistsException;
 import org.apache.zookeeper.Quotas;
 import org.apache.zookeeper.data.ACL;
+import org.apache.zookeeper.data.Id;
 import org.apache.zookeeper.data.Stat;
 import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.DataTree;
@@ -21,10 +23,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * ZooKeeper's own tree, which names each node that it is about to change. So nothing here needs to
  * know what a multi or the end of a session does.
+ *
+ * <p>A snapshot is written while writes go on, so it has some nodes from later in the log. What
+ * stands in the way of a create, or lies below a delete, can only be such a one. It is removed,
+ * since the log goes on to make it again, with all that has happened to it.
  */
 final class ObservedTree extends DataTree {
   /** The way of summing that ZooKeeper has had since it first logged digests. */
   static final int DIGEST_VERSION = 2;
+
+  /** Stands for one that the snapshot lacks, until the log tells it. No client can set this. */
+  static final List<ACL> UNKNOWN_ACL = List.of(new ACL(0, new Id("", "unknown")));
 
   /** Null while nobody observes, as during the superclass's constructor. */
   private @Nullable Consumer<String> observer;
@@ -61,10 +70,47 @@ final class ObservedTree extends DataTree {
   @Override
   public void deserialize(InputArchive in, String tag) throws IOException {
     super.deserialize(in, tag);
-    Deque<String> left = new ArrayDeque<>(List.of(""));
+    List<String> withUnknownAcls = new ArrayList<>();
+    walk(
+        "/",
+        path -> {
+          notePath(path);
+          if (!hasKnownAcl(getNode(path))) {
+            withUnknownAcls.add(path);
+          }
+        });
+    // All let go of their numbers first, since the table will give those to other ACLs.
+    replaceAcls(withUnknownAcls, null);
+    replaceAcls(withUnknownAcls, UNKNOWN_ACL);
+  }
+
+  /** Gives the path and all below it, each after its parent. */
+  void walk(String top, Consumer<String> visitor) {
+    Deque<String> left = new ArrayDeque<>(List.of(top));
     while (left.poll() instanceof String path) {
-      notePath(path);
-      getNode(path).getChildren().forEach(child -> left.push(path + "/" + child));
+      visitor.accept(path);
+      String prefix = path.equals("/") ? path : path + "/";
+      getNode(path).getChildren().forEach(name -> left.push(prefix + name));
+    }
+  }
+
+  /** A node names its ACL by a number, in a table that was written before any node. */
+  private boolean hasKnownAcl(DataNode node) {
+    try {
+      getACL(node);
+      return true;
+    } catch (RuntimeException notInTheTable) {
+      return false;
+    }
+  }
+
+  private void replaceAcls(List<String> paths, @Nullable List<ACL> acl) throws IOException {
+    try {
+      for (String path : paths) {
+        setACL(path, acl, getNode(path).stat.getAversion());
+      }
+    } catch (NoNodeException failure) {
+      throw new IOException(failure);
     }
   }
 
@@ -104,6 +150,9 @@ final class ObservedTree extends DataTree {
       long time,
       Stat created)
       throws NoNodeException, NodeExistsException {
+    if (getNode(path) != null) {
+      deleteNode(path, zxid);
+    }
     announceWithParent(path);
     newOwners.add(owner);
     if (parentCversion != -1 && olderNode(parentOf(path), zxid) instanceof DataNode parent) {
@@ -115,6 +164,19 @@ final class ObservedTree extends DataTree {
 
   @Override
   public void deleteNode(String path, long zxid) throws NoNodeException {
+    if (getNode(path) == null) {
+      // Its parent's Stat changes all the same.
+      deleteLeaf(path, zxid);
+      return;
+    }
+    List<String> subtree = new ArrayList<>();
+    walk(path, subtree::add);
+    for (String each : subtree.reversed()) {
+      deleteLeaf(each, zxid);
+    }
+  }
+
+  private void deleteLeaf(String path, long zxid) throws NoNodeException {
     announceWithParent(path);
     super.deleteNode(path, zxid);
     nonAsciiPaths.remove(path);
@@ -131,7 +193,7 @@ final class ObservedTree extends DataTree {
   }
 
   @Override
-  public Stat setACL(String path, List<ACL> acl, int version) throws NoNodeException {
+  public Stat setACL(String path, @Nullable List<ACL> acl, int version) throws NoNodeException {
     announce(path);
     return super.setACL(path, acl, version);
   }

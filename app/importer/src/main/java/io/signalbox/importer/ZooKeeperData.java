@@ -2,6 +2,7 @@ package io.signalbox.importer;
 
 import static java.util.function.Predicate.not;
 
+import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.server.auth.ZooKeeperPasswords;
 import io.signalbox.server.schema.Acls;
 import io.signalbox.server.schema.Lifespan;
@@ -10,9 +11,7 @@ import io.signalbox.server.transfer.ItemChange;
 import io.signalbox.server.transfer.Progress;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,7 +26,6 @@ import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
 import org.apache.zookeeper.data.StatPersisted;
 import org.apache.zookeeper.server.DataNode;
-import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.EphemeralType;
 
 /** A ZooKeeper server's nodes and sessions: first as items, and then as changes to those. */
@@ -41,7 +39,7 @@ final class ZooKeeperData implements Closeable {
   private static final int ENDED = -1;
 
   private final Replay replay;
-  private final DataTree tree;
+  private final ObservedTree tree;
   private final Map<Long, Integer> timeoutsMillis;
   private final boolean mayBeIncomplete;
   private final Set<String> warnings = new LinkedHashSet<>();
@@ -80,13 +78,16 @@ final class ZooKeeperData implements Closeable {
     List<Item> items = new ArrayList<>();
     // The root is there under two names.
     int total = tree.getNodeCount() - 1;
-    Deque<String> paths = new ArrayDeque<>(List.of("/"));
-    while (!paths.isEmpty()) {
-      String path = paths.pop();
-      items.add(node(path).orElseThrow());
-      String prefix = path.equals("/") ? path : path + "/";
-      tree.getNode(path).getChildren().forEach(name -> paths.push(prefix + name));
-      progress.accept(new Progress("Reading the tree", items.size(), total));
+    tree.walk(
+        "/",
+        path -> {
+          items.add(node(path).orElseThrow());
+          progress.accept(new Progress("Reading the tree", items.size(), total));
+        });
+    if (items.size() != total) {
+      throw new CommandFailure(
+          "only %,d of ZooKeeper's %,d nodes can be reached from the root"
+              .formatted(items.size(), total));
     }
     takeSessionChanges().forEach(change -> items.add(change.after().orElseThrow()));
     return items;
@@ -168,7 +169,7 @@ final class ZooKeeperData implements Closeable {
     return new Item.Node(
         path,
         node.getData(),
-        convert(tree.getACL(node)),
+        aclOf(path, node),
         lifespan.isLimited() ? 0 : stat.getEphemeralOwner(),
         lifespan,
         stat.getCzxid(),
@@ -192,6 +193,19 @@ final class ZooKeeperData implements Closeable {
     return ttlMillis >>> TTL_BITS == 0 && !timeoutsMillis.containsKey(owner)
         ? Lifespan.ofTtl(ttlMillis).orElse(Lifespan.UNLIMITED)
         : Lifespan.UNLIMITED;
+  }
+
+  private List<ACL> aclOf(String path, DataNode node) {
+    List<ACL> acl = tree.getACL(node);
+    if (!ObservedTree.UNKNOWN_ACL.equals(acl)) {
+      return convert(acl);
+    }
+    String loss = "neither the snapshot nor the log has the ACL of " + path;
+    if (!mayBeIncomplete) {
+      throw new CommandFailure(loss + " (--incomplete gives it one that allows nothing)");
+    }
+    warnings.add(loss + ", so it allows nothing until a super user sets another");
+    return List.of(new ACL(0, ZooDefs.Ids.ANYONE_ID_UNSAFE));
   }
 
   /** In ZooKeeper an empty list allows anything, and a client may have sent null for "". */
