@@ -55,6 +55,29 @@ class LateWatchListTest extends MovingWatcher {
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
   }
 
+  /** The server drops their subscriptions meanwhile, in a step that must not wait for the list. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aListThatTakesAWhileIsServedAfterManyWatchesWereSpent(boolean likeGo) {
+    watcher.likeGo = likeGo;
+    watcher.must(get("/a", true));
+    watcher.outcomes(times(50, i -> exists("/spent" + i, true)));
+    writer.must(times(50, i -> Client.create("/spent" + i, Client.PERSISTENT)));
+    watcher.must(exists("/", false));
+    rig.runFor(ofSeconds(1));
+    watcher.cut();
+    writer.must(set("/a", "v"));
+
+    watcher.connect(2);
+    rig.runFor(ofMillis(100));
+    watcher.send(watcher.setWatches(List.of("/a"), NONE, NONE));
+    int read = watcher.send(get("/a", false));
+    rig.runFor(ofMillis(500));
+
+    assertThat(watcher.transcript()).containsSubsequence("DATA_CHANGED /a", "reply " + read);
+    assertThat(watcher.events()).hasSize(51);
+  }
+
   private Op missAProtectedChange() {
     watcher.likeGo = true;
     writer.must(setAcl("/a", ANN_ALL));

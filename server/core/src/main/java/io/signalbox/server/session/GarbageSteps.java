@@ -57,12 +57,13 @@ final class GarbageSteps {
   boolean begin(boolean isIdle, boolean isListOpen) {
     if (!watches.hasUndeliveredThrough(steps.cursor()) && gc.takeReplay()) {
       Step step = steps.begin(List.of());
-      eventKeeper.save(gc.replayedThrough(steps.cursor()), steps.cursor(), at -> end(step, at));
+      eventKeeper.save(
+          gc.replayedThrough(steps.cursor()), steps.cursor(), at -> steps.end(step, at));
       return true;
     }
     if (logPacker.isReady()) {
       Step step = steps.begin(List.of());
-      logPacker.commit(steps.cursor(), at -> end(step, at));
+      logPacker.commit(steps.cursor(), at -> steps.end(step, at));
       return true;
     }
     if (isListOpen) {
@@ -94,7 +95,7 @@ final class GarbageSteps {
           if (garbage.trimThrough() > 0 || gc.hasUnused()) {
             unsubscribe(step, garbage.trimThrough());
           } else {
-            end(step, version);
+            steps.end(step, version);
           }
         });
     return true;
@@ -113,16 +114,12 @@ final class GarbageSteps {
   private void unsubscribe(Step step, long trimThrough) {
     List<Watch> piece = gc.takeUnused(Session.MAX_UPKEEP_PATH_CHARS);
     if (piece.isEmpty() && trimThrough == 0) {
-      context.loop().execute(() -> end(step, steps.cursor()));
+      context.loop().execute(() -> steps.end(step, steps.cursor()));
       return;
     }
     isCallsTurn = true;
     requests.commitUpkeep(
         new WriteBatch.Upkeep(context.tail().feed(), List.of(), piece, trimThrough, false),
-        version -> end(step, version));
-  }
-
-  private void end(Step step, long version) {
-    steps.end(step, version, () -> {});
+        version -> steps.end(step, version));
   }
 }

@@ -164,7 +164,7 @@ final class Session implements FeedReader.Listener {
   private void resume(List<Watch> subscriptions, long trimmedZxid, long version) {
     share.noteRestored();
     catchUp.add(subscriptions, lastZxidSeen, version, trimmedZxid);
-    steps.end(backgroundStep, version, () -> {});
+    steps.end(backgroundStep, version);
   }
 
   /** Takes the next step, if one is due and may begin. */
@@ -469,7 +469,7 @@ final class Session implements FeedReader.Listener {
   }
 
   private void endBackgroundStep(long version) {
-    steps.end(backgroundStep, version, () -> {});
+    steps.end(backgroundStep, version);
   }
 
   /** Ends the background step, by looking at the given version or a later one. */
