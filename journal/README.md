@@ -334,3 +334,5 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [Long paths go late on FoundationDB](bug-long-paths-go-late-on-foundationdb.md)
 - [An import lost the children of a node that was made again during a snapshot](bug-import-lost-the-children-of-a-recreated-node.md)
 - [An import died on an ACL that was newer than the snapshot's table](bug-import-died-on-an-acl-newer-than-its-table.md)
+- [A reconnect waited behind its own list of watches](bug-a-reconnect-waited-behind-its-own-list.md)
+- [A paused server stopped kazoo in its login](bug-a-paused-server-stopped-kazoo-in-its-login.md)

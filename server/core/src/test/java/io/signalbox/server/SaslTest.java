@@ -151,6 +151,23 @@ class SaslTest {
     assertThat(users()).contains("ann@HOME");
   }
 
+  /** kazoo sends no ping during its login, and must be left to time out by itself. */
+  @ParameterizedTest
+  @ValueSource(ints = {10_000, 30_000})
+  void aServerThatWasPausedDuringALoginDoesNotHangUpOnIt(int timeoutMillis) {
+    Client kazoo = new Client(rig, timeoutMillis);
+    kazoo.pinging = false;
+    kazoo.connect(0);
+    rig.server(0).process().pause();
+    kazoo.send(new Op(OpCode.SASL, new GetSASLRequest(new byte[0])));
+    rig.runFor(Duration.ofSeconds(3));
+
+    rig.server(0).process().resume();
+    rig.runFor(Duration.ofMillis(timeoutMillis - 3000));
+
+    assertThat(kazoo.isConnected()).isTrue();
+  }
+
   @Test
   void aStoppingServerAnswersNoHandshakeOnlyToHangUpOnTheLogin() {
     client.cut();
