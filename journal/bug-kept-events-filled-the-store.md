@@ -31,7 +31,12 @@ Packs were at first committed beside the session's requests. Reading the fix sho
 
 **The tests.** `EventRetentionTest`, from `busyListenersAreKeptMinutesOfEventsHoweverMany` to `aPackedLogIsReplayedFromTheClientsLastReply`, and `aStoreThatHasBeenFullKeepsNoEventsThatAReplyHasFollowed` and the one after it; `EventBudgetTest`.
 
-**Still open after the last attack,** which came too late for a fix. Each has a test in `EventBudgetTest` that is expected to fail.
+**Shed events were lost over two reconnects.** A tester of the bound had a listener that was a minute behind, and it lost 13 of 185 events in silence. Its shed events were all among its last ones, so no mark was written.
+The next connection sent them again, thinned them out for newer ones, and broke. Reading the code showed that a reply on that connection did the same.
+Now the commit that first replaces them also saves them in a row ahead of the log, which goes when the log is next trimmed. That is when they are four minutes old again, or are shed under the usual rule.
+We did not let the connection inherit the mark instead, since that ends a session whose events fit in 4 kB. It costs that row, and one more range in the first read of a session with a persistent watch.
+The tests are `eventsThatHadNoRoomAreNotLostInSilenceOverTwoReconnects` and the one after it.
+
+**Still open,** with a test in `EventBudgetTest` that is expected to fail.
 
 - A listener with five events a second, on a watch that nine shared, was expired beside 1,200 sets a second on another shared watch. It is charged for the whole shared feed. Left to try: copying its own events to its own log first.
-- One that was a minute behind lost 13 of 185 events in silence over two reconnects. Its shed events were all among its last ones, so no mark was written, and the next connection thinned those out. Left to try: keeping `lastShed` with the last events.

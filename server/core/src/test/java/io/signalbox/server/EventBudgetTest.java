@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -117,28 +118,54 @@ class EventBudgetTest extends MovingWatcher {
     aModestListenerGivesWayToNoGreedyOne(9);
   }
 
-  @Test
-  @ExpectedToFail("The second connection does not know that its last events stand for shed ones")
-  void eventsThatHadNoRoomAreNotLostInSilenceOverTwoReconnects() {
+  /** The event is among its last ones. Later events or a reply take its place there. */
+  @ParameterizedTest
+  @CsvSource({"500, 1, 1, false", "500, 3, 40, false", "0, 1, 40, true"})
+  void eventsThatHadNoRoomAreNotLostInSilenceOverTwoReconnects(
+      int later, int links, int seconds, boolean asks) {
     crowd(9, addWatch("/a", true), addWatch("/b", true));
     watcher.must(addWatch("/b", true));
     watcher.stopReading();
     writer.must(create("/b/first", PERSISTENT));
     churn(150);
     watcher.cut();
-    writer.must(times(500, i -> create("/b/" + i, PERSISTENT)));
+    writer.must(times(later, i -> create("/b/" + i, PERSISTENT)));
+    for (int link = 0; link < links; link++) {
+      connectInVain(seconds, asks);
+    }
+
+    moveWith(watcher.setPersistentWatches(NONE, List.of("/b")));
+
+    assertThat(watcher.events()).startsWith("CREATED /b/first").hasSize(1 + later);
+  }
+
+  @Test
+  void replayedLastEventsGoWithTheLog() {
+    crowd(9, addWatch("/a", true), addWatch("/b", true));
+    watcher.must(addWatch("/b", true));
+    writer.must(create("/b/first", PERSISTENT));
+    churn(150);
+    connectInVain(300, false);
+    watcher.frames.clear();
+
+    moveWith(watcher.setPersistentWatches(NONE, List.of("/b")));
+
+    assertThat(watcher.events()).isEmpty();
+  }
+
+  /** The watcher lists its watch on a connection from which it has nothing but its password. */
+  private void connectInVain(int seconds, boolean asks) {
+    watcher.cut();
     Client brief = watcher.sameSession(watcher.lastZxid);
+    brief.pinging = true;
     brief.connect(2);
     brief.must(brief.setPersistentWatches(NONE, List.of("/b")));
-    rig.runFor(ofSeconds(1));
+    if (asks) {
+      brief.must(exists("/", false));
+    }
+    rig.runFor(ofSeconds(seconds));
     brief.cut();
-
     watcher.password = brief.password;
-    watcher.connect(0);
-    watcher.send(watcher.setPersistentWatches(NONE, List.of("/b")));
-    rig.runFor(ofSeconds(2));
-
-    assertThat(watcher.events().contains("CREATED /b/first") || !watcher.isConnected()).isTrue();
   }
 
   @Test

@@ -89,6 +89,18 @@ public final class UnconfirmedEvents {
   /** Replaces the last events of the session's persistent watches. */
   public void keepLast(long session, List<Change> events, TransactionBuilder into) {
     Key key = Keyspace.log(session).append(LAST_EVENTS);
+    into.add(events.isEmpty() ? new Mutation.Clear(key) : new Mutation.Set(key, encode(events)));
+  }
+
+  /**
+   * Keeps the last events of an earlier connection, which are being sent again. Unlike the other
+   * keys this one lies ahead of every entry of the log, and so goes when that is next trimmed.
+   */
+  public void keepReplayed(long session, List<Change> events, TransactionBuilder into) {
+    into.add(new Mutation.Set(replayedKey(session), encode(events)));
+  }
+
+  private static byte[] encode(List<Change> events) {
     List<byte[]> values = events.stream().map(WatchTables::value).toList();
     int size = values.stream().mapToInt(it -> Long.BYTES + 2 * Integer.BYTES + it.length).sum();
     ByteBuffer all = ByteBuffer.allocate(size);
@@ -96,12 +108,24 @@ public final class UnconfirmedEvents {
       all.putLong(events.get(i).zxid()).putInt(events.get(i).ordinal());
       all.putInt(values.get(i).length).put(values.get(i));
     }
-    into.add(events.isEmpty() ? new Mutation.Clear(key) : new Mutation.Set(key, all.array()));
+    return all.array();
   }
 
   public RangeRead<List<Change>> last(long session) {
+    return eventsAt(Keyspace.log(session).append(LAST_EVENTS));
+  }
+
+  public RangeRead<List<Change>> replayed(long session) {
+    return eventsAt(replayedKey(session));
+  }
+
+  private Key replayedKey(long session) {
+    return versionstamps.at(Keyspace.log(session), 0);
+  }
+
+  private static RangeRead<List<Change>> eventsAt(Key key) {
     return new RangeRead<>(
-        Range.startingWith(Keyspace.log(session).append(LAST_EVENTS)),
+        new Range(key, key.successor()),
         1,
         rows -> rows.isEmpty() ? List.of() : decodeLast(ByteBuffer.wrap(rows.getFirst().value())));
   }

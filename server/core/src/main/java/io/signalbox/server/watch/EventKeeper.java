@@ -21,6 +21,7 @@ public final class EventKeeper {
    *
    * @param sentThrough zero if no persistent watch has fired
    * @param lastSent the {@link LastEvents} through that zxid
+   * @param inherited those that they replace, if these are in no log
    * @param shedThrough the mark for the events that had no room, if it has changed
    * @param forgetThrough the zxid of a reply that was sent long ago, or zero
    */
@@ -28,6 +29,7 @@ public final class EventKeeper {
       List<Change> events,
       long sentThrough,
       List<Change> lastSent,
+      List<Change> inherited,
       OptionalLong shedThrough,
       long forgetThrough) {
     boolean isEmpty() {
@@ -79,6 +81,9 @@ public final class EventKeeper {
                     table.noteSent(session, update.sentThrough, into);
                     table.keepLast(session, update.lastSent, into);
                     update.shedThrough.ifPresent(zxid -> table.noteShed(session, zxid, into));
+                  }
+                  if (isLast && !update.inherited.isEmpty()) {
+                    table.keepReplayed(session, update.inherited, into);
                   }
                   if (isLast && update.forgetThrough > 0) {
                     table.forget(session, update.forgetThrough, into);

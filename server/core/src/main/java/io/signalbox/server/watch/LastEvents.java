@@ -18,6 +18,9 @@ import java.util.Set;
  * shows that it has had them, so they outlast its log for as long as they could be on their way.
  * When they grow too many, each path keeps its last event of each type, which is enough to show
  * what has become of it.
+ *
+ * <p>Those that a reconnect sends again are on their way anew, and are in no log. So they are also
+ * saved apart, where no later event can crowd them out.
  */
 final class LastEvents {
   /** About a hundred events. Thousands of listeners may each have a copy of the same ones. */
@@ -37,6 +40,7 @@ final class LastEvents {
   private record Sent(Change event, long arrivedByNanos) {}
 
   private List<Sent> events = new ArrayList<>(0);
+  private List<Change> inherited = List.of();
   private int bytes;
   private long droppedThrough;
 
@@ -45,6 +49,18 @@ final class LastEvents {
 
   /** When the slowest link would have carried those before it. */
   private long drainedNanos;
+
+  /** These of an earlier connection stand in for the part of the log that has been trimmed. */
+  void inherit(List<Change> earlier) {
+    inherited = earlier;
+  }
+
+  /** Gives them out once, to be saved when the stored last events are first replaced. */
+  List<Change> takeInherited() {
+    List<Change> taken = inherited;
+    inherited = List.of();
+    return taken;
+  }
 
   /** Any frame can hold up a later event. */
   void noteFrame(int sizeBytes) {

@@ -99,10 +99,15 @@ public final class Resubscription {
         view.get(tables.watchTables().trimmedThrough(session)),
         // A client that has had no reply holds no watch.
         lastZxidSeen > 0 && !view.get(events).isEmpty(),
-        found.size() < pageRows && hasPersistent
-            ? view.get(tables.unconfirmed().last(session))
-            : List.of(),
+        found.size() < pageRows && hasPersistent ? readLast(view) : List.of(),
         view.version());
+  }
+
+  /** Those that a connection has replayed are all that are owed until the log is trimmed again. */
+  private List<Change> readLast(ReadView view) {
+    List<Change> replayed = view.get(context.tables().unconfirmed().replayed(session));
+    List<Change> last = view.get(context.tables().unconfirmed().last(session));
+    return replayed.isEmpty() ? last : replayed;
   }
 
   /** Takes a page, at a version that shows this connection attached, and goes on from there. */
@@ -147,6 +152,7 @@ public final class Resubscription {
         events.stream().filter(it -> it.zxid() > lastZxidSeen && it.zxid() <= trimmedZxid).toList();
     if (!owed.isEmpty()) {
       owed.forEach(watches::add);
+      watches.fired().lastEvents().inherit(owed);
       LogPosition before = new LogPosition.EndOf(owed.getFirst().zxid() - 1);
       watches.subscriptions().values().forEach(local -> local.replayFrom(before));
     }

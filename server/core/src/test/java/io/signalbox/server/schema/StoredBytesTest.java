@@ -274,6 +274,7 @@ class StoredBytesTest {
     show("The mark of shed events", into -> tables.unconfirmed().noteShed(SESSION, OLD_ZXID, into));
     List<Change> last = List.of(new Change(OLD_ZXID, 3, EventType.DELETED, "/a/b", ACL));
     show("The last persistent events", into -> tables.unconfirmed().keepLast(SESSION, last, into));
+    show("Those, once replayed", into -> tables.unconfirmed().keepReplayed(SESSION, last, into));
     var earlier = new Tally.Earlier(3, 4, List.of(new Tally.Gone(6, 7)));
     byte[] filter = Tally.filterOf(List.of(Watch.data("/a")), 0);
     Tally tally = new Tally(5, true, OLD_ZXID, 2, 1, filter, earlier);
