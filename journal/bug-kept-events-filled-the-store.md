@@ -27,7 +27,7 @@ Reading the fix found that. It also counted the events of the shared feed once f
 
 Packs were at first committed beside the session's requests. Reading the fix showed that they then conflicted with its own writes (`packingConflictsWithNoneOfTheListenersOwnWrites`).
 
-**Not chosen.** To copy the shared feed's events into each session's packs would let that feed go sooner, but a herd would multiply them by thousands.
+**Not chosen.** To copy all the shared feed's events into each session's packs would let that feed go sooner, but a herd would multiply them by thousands.
 
 **The tests.** `EventRetentionTest`, from `busyListenersAreKeptMinutesOfEventsHoweverMany` to `aPackedLogIsReplayedFromTheClientsLastReply`, and `aStoreThatHasBeenFullKeepsNoEventsThatAReplyHasFollowed` and the one after it; `EventBudgetTest`.
 
@@ -37,6 +37,11 @@ Now the commit that first replaces them also saves them in a row ahead of the lo
 We did not let the connection inherit the mark instead, since that ends a session whose events fit in 4 kB. It costs that row, and one more range in the first read of a session with a persistent watch.
 The tests are `eventsThatHadNoRoomAreNotLostInSilenceOverTwoReconnects` and the one after it.
 
-**Still open,** with a test in `EventBudgetTest` that is expected to fail.
-
-- A listener with five events a second, on a watch that nine shared, was expired beside 1,200 sets a second on another shared watch. It is charged for the whole shared feed. Left to try: copying its own events to its own log first.
+**A modest listener was expired for others' writes.** The same tester had one with five events a second, on a watch that nine shared, beside 1,200 sets a second on other shared watches. The shared feed can only be held back whole, so its rounds were shed and marked.
+Now a server keeps a plain copy of what each listener was sent (`EventCopies`), for as long as its log would be kept. Where a mark used to be written, the copies are saved instead, and a reconnect reads them as it reads the log.
+They have a budget of their own, with the same rule, so a herd cannot multiply them without bound, and no log gives way to them. Only a listener whose own events have no room there is still marked.
+We did not copy them into its log: they would fall between the entries of its packs, and a log that is not trimmed is trusted to have every change of its one-shot watches too.
+At first a reply dropped the copies before it. A test of the fix showed that a client which missed that reply was then expired, so they stay.
+It costs up to a 24th of a server's heap, as much again of the store once logs are shed, one more encoding of each persistent event, and one more range in that first read.
+The tests are in `EventBudgetTest`, from `evenIfItsOwnWatchIsShared` to `aListenerWhoseInheritedCopiesHadNoRoomIsToldThatItHasExpired`.
+Reading the fix showed that copies grow older only within one connection. So a listener that makes no request, and whose every connection is shed and then ends within four minutes, is sent them all each time, until they have no room. It used to be expired at the first of those reconnects.

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -111,11 +112,88 @@ class EventBudgetTest extends MovingWatcher {
   }
 
   @Test
-  @ExpectedToFail("It is charged for the whole shared feed")
   void evenIfItsOwnWatchIsShared() {
     crowd(9, addWatch("/b", true));
 
     aModestListenerGivesWayToNoGreedyOne(9);
+  }
+
+  /** The second connection sends the copies again, and is then crowded out in its turn. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "150, false"})
+  void aModestListenerOfASharedWatchGetsEveryEventInOrder(int busySeconds, boolean asks) {
+    crowd(9, addWatch("/a", true), addWatch("/b", true));
+    watcher.must(addWatch("/b", true), addWatch("/b/0", false));
+    watcher.stopReading();
+    List<String> paths = createLongPaths(writer);
+    for (int batch = 0; batch < 15; batch++) {
+      int first = 30 * batch;
+      writer.must(times(30, i -> create("/b/" + (first + i), PERSISTENT)));
+      churn(writer, rig, 10, paths);
+    }
+    connectInVain(
+        asks,
+        () -> {
+          churn(writer, rig, busySeconds, paths);
+          rig.runFor(ofSeconds(40));
+        });
+
+    moveWith(watcher.setPersistentWatches(List.of("/b/0"), List.of("/b")));
+
+    assertThat(watcher.events())
+        .isEqualTo(IntStream.range(0, 450).mapToObj(i -> "CREATED /b/" + i).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiesGoWhenTheLogWouldHave(boolean moves) {
+    copyEvents();
+    if (moves) {
+      connectInVain(300, false);
+    } else {
+      rig.runFor(ofSeconds(150));
+    }
+
+    assertThat(copies()).isEmpty();
+  }
+
+  @Test
+  void soTheyDoIfTheWatchIsNotListedAgain() {
+    copyEvents();
+    moveWith(watcher.setWatches(NONE, NONE, NONE));
+    rig.runFor(ofSeconds(1));
+    moveWith(watcher.setWatches(NONE, NONE, NONE));
+    rig.runFor(ofSeconds(50));
+
+    assertThat(copies()).isEmpty();
+  }
+
+  /** It is sent 2 MB of its own after them, and then nothing has room for its oldest events. */
+  @Test
+  void aListenerWhoseInheritedCopiesHadNoRoomIsToldThatItHasExpired() {
+    watcher.must(create("/lock", EPHEMERAL));
+    copyEvents();
+    connectInVain(
+        false,
+        () -> {
+          String prefix = "/b/" + "x".repeat(4000);
+          writer.must(times(500, i -> create(prefix + i, PERSISTENT)));
+          rig.runFor(ofSeconds(25));
+        });
+
+    assertExpiresAt(watcher.setPersistentWatches(NONE, List.of("/b")));
+  }
+
+  private void copyEvents() {
+    crowd(9, addWatch("/a", true), addWatch("/b", true));
+    watcher.must(addWatch("/b", true));
+    writer.must(times(500, i -> create("/b/" + i, PERSISTENT)));
+    churn(150);
+    assertThat(copies()).isNotEmpty();
+  }
+
+  private List<String> copies() {
+    return logOf(watcher).stream().filter(key -> key.contains("a\\xfc\\x")).toList();
   }
 
   /** The event is among its last ones. Later events or a reply take its place there. */
@@ -153,8 +231,12 @@ class EventBudgetTest extends MovingWatcher {
     assertThat(watcher.events()).isEmpty();
   }
 
-  /** The watcher lists its watch on a connection from which it has nothing but its password. */
   private void connectInVain(int seconds, boolean asks) {
+    connectInVain(asks, () -> rig.runFor(ofSeconds(seconds)));
+  }
+
+  /** The watcher lists its watch on a connection from which it has nothing but its password. */
+  private void connectInVain(boolean asks, Runnable meanwhile) {
     watcher.cut();
     Client brief = watcher.sameSession(watcher.lastZxid);
     brief.pinging = true;
@@ -163,7 +245,7 @@ class EventBudgetTest extends MovingWatcher {
     if (asks) {
       brief.must(exists("/", false));
     }
-    rig.runFor(ofSeconds(seconds));
+    meanwhile.run();
     brief.cut();
     watcher.password = brief.password;
   }

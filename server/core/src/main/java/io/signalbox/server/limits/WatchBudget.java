@@ -42,6 +42,10 @@ public final class WatchBudget {
   private final long capacityBytes;
   private final StoreAlarm alarm;
   private final EventBudget eventBudget;
+
+  /** For copies of sent events, which are in this server's heap and may have to be stored. */
+  private final EventBudget copyBudget;
+
   private final AtomicLong usedBytes = new AtomicLong();
 
   /** The part of that which closed sessions have. Up to half the capacity of it counts as free. */
@@ -62,6 +66,7 @@ public final class WatchBudget {
     this.capacityBytes = capacityBytes;
     this.alarm = alarm;
     this.eventBudget = new EventBudget(capacityBytes / EVENTS_DIVISOR, alarm);
+    this.copyBudget = new EventBudget(capacityBytes / EVENTS_DIVISOR, alarm);
     this.refused = meters.counter("signalbox.watches.refused");
     Gauge.builder("signalbox.watches.memory.used", () -> (double) countedBytes() / capacityBytes)
         .description("The fraction of this server's memory for watches that is in use")
@@ -101,6 +106,7 @@ public final class WatchBudget {
     private final AtomicLong bytesAbandoned = new AtomicLong();
     private final boolean cameInFlood = isFlooded();
     private final EventBudget.Account events = eventBudget.new Account();
+    private final EventBudget.Account copies = copyBudget.new Account();
 
     /** It is charged at least this until it has read all of the session's subscriptions. */
     private long inheritedBytes;
@@ -137,6 +143,10 @@ public final class WatchBudget {
 
     public EventBudget.Account events() {
       return events;
+    }
+
+    public EventBudget.Account copies() {
+      return copies;
     }
 
     public void set(long watches, long pathChars) {

@@ -276,6 +276,7 @@ final class LogCompaction {
       }
       if (isLast) {
         tables.watchTables().trim(session, throughZxid, txn.builder());
+        tables.unconfirmed().dropCopies(session, throughZxid, txn.builder());
       }
     }
 

@@ -14,8 +14,9 @@ import java.util.Optional;
 
 /**
  * What is kept for a session when its log is trimmed, since no client confirms an event: the
- * changes that fired its one-shot watches, the last events of its persistent ones, and marks that
- * tell whether anything else is missing. Beside them is the {@link Tally} of its last connection.
+ * changes that fired its one-shot watches, the last events of its persistent ones, copies of those
+ * whose log had no room, and marks that tell whether anything else is missing. Beside them is the
+ * {@link Tally} of its last connection.
  *
  * <p>These keys lie behind every entry of the session's log, under its prefix. So trimming spares
  * them, and a server of any release removes them with the session. They are written only from
@@ -42,6 +43,22 @@ public final class UnconfirmedEvents {
    * @param shedThrough the same, for its persistent watches only
    */
   public record Marks(long sentThrough, long mustHaveSeen, long shedThrough) {}
+
+  /** Events that a session was sent one after another, as one value. */
+  public record Copy(LogPosition first, LogPosition last, byte[] value) {
+    public static Copy of(List<Change> events) {
+      return new Copy(placeOf(events.getFirst()), placeOf(events.getLast()), encode(events));
+    }
+
+    private static LogPosition placeOf(Change event) {
+      return new LogPosition.At(event.zxid(), event.ordinal());
+    }
+
+    /** About what it takes of a store, or of a server's heap. */
+    public int storedBytes() {
+      return WatchTables.ROW_BYTES + value.length;
+    }
+  }
 
   private final Versionstamps versionstamps;
 
@@ -128,6 +145,36 @@ public final class UnconfirmedEvents {
         new Range(key, key.successor()),
         1,
         rows -> rows.isEmpty() ? List.of() : decodeLast(ByteBuffer.wrap(rows.getFirst().value())));
+  }
+
+  /** It lies under its last event, and replaces any of an earlier connection that end within it. */
+  public void keepCopy(long session, Copy copy, TransactionBuilder into) {
+    Key key = copyKey(session, copy.last);
+    if (copy.first.compareTo(copy.last) < 0) {
+      into.add(new Mutation.ClearRange(new Range(copyKey(session, copy.first), key)));
+    }
+    into.add(new Mutation.Set(key, copy.value));
+  }
+
+  /** The events of each of the first copies that end after a position. Copies may overlap. */
+  public RangeRead<List<List<Change>>> copies(long session, LogPosition after, int limit) {
+    return new RangeRead<>(
+        Range.startingWith(Keyspace.log(session).append(LAST_EVENTS))
+            .after(copyKey(session, after)),
+        limit,
+        rows -> rows.stream().map(row -> decodeLast(ByteBuffer.wrap(row.value()))).toList());
+  }
+
+  /** Drops the copies that end by the zxid. */
+  public void dropCopies(long session, long zxid, TransactionBuilder into) {
+    Key last = Keyspace.log(session).append(LAST_EVENTS);
+    into.add(new Mutation.ClearRange(new Range(last.successor(), versionstamps.after(last, zxid))));
+  }
+
+  private Key copyKey(long session, LogPosition position) {
+    return versionstamps
+        .at(Keyspace.log(session).append(LAST_EVENTS), position.zxid())
+        .append(WatchTables.ordinal(position));
   }
 
   private static List<Change> decodeLast(ByteBuffer all) {

@@ -35,7 +35,7 @@ import java.util.Optional;
  */
 public final class WatchTables {
   /** What an entry takes of a store's heap, besides its value. */
-  private static final int ROW_BYTES = 130;
+  static final int ROW_BYTES = 130;
 
   /** It is no ACL, so to judge a change by it would fail, and not let anyone see the change. */
   private static final byte[] ACL_IS_IN_FEED = {0};

@@ -92,8 +92,8 @@ final class GarbageSteps {
         steps.cursor(),
         version -> {
           lease.noteReceived(garbage.received());
-          if (garbage.trimThrough() > 0 || gc.hasUnused()) {
-            unsubscribe(step, garbage.trimThrough());
+          if (garbage.dropsAny() || gc.hasUnused()) {
+            unsubscribe(step, garbage.trimThrough(), garbage.dropCopiesThrough());
           } else {
             steps.end(step, version);
           }
@@ -105,21 +105,22 @@ final class GarbageSteps {
   boolean beginToUnsubscribe() {
     boolean hasUnused = gc.hasUnused();
     if (hasUnused) {
-      unsubscribe(steps.begin(List.of()), 0);
+      unsubscribe(steps.begin(List.of()), 0, 0);
     }
     return hasUnused;
   }
 
   /** Takes one batch, so that a call waits for no more however many are to go. */
-  private void unsubscribe(Step step, long trimThrough) {
+  private void unsubscribe(Step step, long trimThrough, long dropCopiesThrough) {
     List<Watch> piece = gc.takeUnused(Session.MAX_UPKEEP_PATH_CHARS);
-    if (piece.isEmpty() && trimThrough == 0) {
+    if (piece.isEmpty() && trimThrough == 0 && dropCopiesThrough == 0) {
       context.loop().execute(() -> steps.end(step, steps.cursor()));
       return;
     }
     isCallsTurn = true;
     requests.commitUpkeep(
-        new WriteBatch.Upkeep(context.tail().feed(), List.of(), piece, trimThrough, false),
+        new WriteBatch.Upkeep(
+            context.tail().feed(), List.of(), piece, trimThrough, dropCopiesThrough, false),
         version -> steps.end(step, version));
   }
 }

@@ -482,6 +482,7 @@ final class Session implements FeedReader.Listener {
     tallyKeeper.close(true);
     watches.close();
     share.events().keep(0);
+    share.copies().keep(0);
     abandoned.begin();
     feedReader.withdraw(fence());
   }

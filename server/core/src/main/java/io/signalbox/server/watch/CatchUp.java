@@ -52,6 +52,9 @@ public final class CatchUp {
   /** The events that were saved when the log was trimmed. */
   private record Saved(LogPosition after) implements Source {}
 
+  /** The {@link EventCopies} that stand in for the trimmed part of the log. */
+  private record Copies(LogPosition after, long throughZxid) implements Source {}
+
   private record History(Watch watch, LogPosition after, long throughZxid) implements Source {}
 
   /**
@@ -118,6 +121,10 @@ public final class CatchUp {
     owed.forEach(
         watch -> owedAfter.put(watch, watch.isPersistent() ? afterPersistent : afterOneShot));
     sources.add(new SessionLog(after, throughZxid, trimmedZxid, stepRows));
+    long copiedThrough = watches.fired().copies().inheritedThrough();
+    if (afterZxid < copiedThrough) {
+      sources.add(new Copies(after, copiedThrough));
+    }
     if (isMany(owed.size())) {
       long rows = (long) FEED_ROWS_A_HISTORY * owed.size();
       sources.add(new SharedFeed(owedAfter, rows, after, throughZxid));
@@ -214,6 +221,7 @@ public final class CatchUp {
         yield new Page(
             events, () -> events.size() < rows ? List.of() : List.of(new Saved(events.getLast())));
       }
+      case Copies copies -> read(copies, Math.min(rows, MIN_PAGE_ROWS), view);
       case History history -> read(history, rows, view);
       case SharedFeed feed ->
           readFeed(
@@ -236,6 +244,21 @@ public final class CatchUp {
                 view);
       }
     };
+  }
+
+  private Page read(Copies copies, int rows, ReadView view) {
+    var found = view.get(tables.unconfirmed().copies(session, copies.after, rows));
+    List<Change> events =
+        found.stream()
+            .flatMap(List::stream)
+            .filter(it -> it.compareTo(copies.after) > 0 && it.zxid() <= copies.throughZxid)
+            .toList();
+    return new Page(
+        events,
+        () ->
+            found.size() < rows || found.getLast().getLast().zxid() > copies.throughZxid
+                ? List.of()
+                : List.of(new Copies(events.getLast(), copies.throughZxid)));
   }
 
   private Page read(History history, int rows, ReadView view) {

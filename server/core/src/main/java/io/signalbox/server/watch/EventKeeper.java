@@ -4,6 +4,7 @@ import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.ChangeFeeds.Fence;
 import io.signalbox.server.schema.UnconfirmedEvents;
+import io.signalbox.server.schema.UnconfirmedEvents.Copy;
 import io.signalbox.server.txn.StoreContext;
 import java.util.List;
 import java.util.OptionalLong;
@@ -16,9 +17,13 @@ import org.slf4j.LoggerFactory;
 public final class EventKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(EventKeeper.class);
 
+  /** Usually 130 kB. */
+  private static final int MAX_COPIES_A_COMMIT = 32;
+
   /**
    * What a round of garbage collection must record before anything is dropped.
    *
+   * @param copies of the events whose rounds are shed, which must be saved before the rest
    * @param sentThrough zero if no persistent watch has fired
    * @param lastSent the {@link LastEvents} through that zxid
    * @param inherited those that they replace, if these are in no log
@@ -27,12 +32,17 @@ public final class EventKeeper {
    */
   public record Update(
       List<Change> events,
+      List<Copy> copies,
       long sentThrough,
       List<Change> lastSent,
       List<Change> inherited,
       OptionalLong shedThrough,
       long forgetThrough) {
     boolean isEmpty() {
+      return copies.isEmpty() && hasOnlyCopies();
+    }
+
+    private boolean hasOnlyCopies() {
       return events.isEmpty() && sentThrough == 0 && forgetThrough == 0;
     }
   }
@@ -54,11 +64,32 @@ public final class EventKeeper {
 
   /** Takes as many transactions as it needs. If that is none, it ends inside this call. */
   public void save(Update update, long version, LongConsumer done) {
-    if (update.isEmpty() || !canSave()) {
+    if (!canSave()) {
       done.accept(version);
+    } else if (update.hasOnlyCopies()) {
+      saveCopies(update.copies, version, done);
     } else {
-      save(update, 0, version, done);
+      saveCopies(update.copies, version, next -> save(update, 0, next, done));
     }
+  }
+
+  private void saveCopies(List<Copy> left, long version, LongConsumer done) {
+    if (left.isEmpty()) {
+      done.accept(version);
+      return;
+    }
+    List<Copy> piece = left.subList(0, Math.min(MAX_COPIES_A_COMMIT, left.size()));
+    UnconfirmedEvents table = context.tables().unconfirmed();
+    context
+        .transactionRunner()
+        .submit(
+            new SessionUpdate(
+                connection,
+                version,
+                piece.stream().mapToInt(Copy::storedBytes).sum(),
+                wanted,
+                (_, into) -> piece.forEach(it -> table.keepCopy(connection.session(), it, into)),
+                next -> saveCopies(left.subList(piece.size(), left.size()), next, done)));
   }
 
   private void save(Update update, int from, long version, LongConsumer done) {

@@ -1,7 +1,10 @@
 package io.signalbox.server.watch;
 
 import io.signalbox.protocol.Reply;
+import io.signalbox.server.limits.EventBudget;
+import io.signalbox.server.schema.Acls;
 import io.signalbox.server.schema.Change;
+import io.signalbox.server.schema.LongAcls;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.Watch;
 
@@ -14,6 +17,7 @@ final class Fired {
   private static final int MANY_LEFT_OVER = 32;
 
   private final LastEvents lastEvents = new LastEvents();
+  private final EventCopies copies;
   private long lastRestoredZxid;
   private long lastPersistentZxid;
   private long lastSentZxid;
@@ -22,6 +26,10 @@ final class Fired {
   private boolean isListMissing;
   private int leftOver;
   private boolean hasPersistentLeftOver;
+
+  Fired(EventBudget.Account roomForCopies) {
+    this.copies = new EventCopies(roomForCopies);
+  }
 
   /** The client has turned out not to hold this watch of an earlier connection. */
   void noteLeftOver(Watch watch) {
@@ -54,7 +62,11 @@ final class Fired {
       lastSentZxid = Math.max(lastSentZxid, change.zxid());
       persistentBytes += frameBytes(change);
       lastEvents.noteFrame(frameBytes(change));
-      lastEvents.add(change);
+      // The client has been let see it, so a long ACL is not worth its room.
+      Change event =
+          change.acl().length > LongAcls.MAX_INLINE_BYTES ? change.withAcl(Acls.OPEN) : change;
+      lastEvents.add(event);
+      copies.add(event);
     }
   }
 
@@ -72,6 +84,10 @@ final class Fired {
 
   LastEvents lastEvents() {
     return lastEvents;
+  }
+
+  EventCopies copies() {
+    return copies;
   }
 
   long lastRestoredZxid() {

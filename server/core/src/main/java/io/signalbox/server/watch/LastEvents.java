@@ -4,9 +4,7 @@ import static io.signalbox.server.watch.SubscriptionGc.LONGEST_LAG;
 import static io.signalbox.server.watch.SubscriptionGc.MAX_BYTES_IN_FLIGHT;
 
 import io.signalbox.protocol.EventType;
-import io.signalbox.server.schema.Acls;
 import io.signalbox.server.schema.Change;
-import io.signalbox.server.schema.LongAcls;
 import io.signalbox.server.schema.Paths;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -67,9 +65,7 @@ final class LastEvents {
     frameBytes += sizeBytes;
   }
 
-  void add(Change sent) {
-    // The client has been let see it, so a long ACL is not worth its room.
-    Change event = sent.acl().length > LongAcls.MAX_INLINE_BYTES ? sent.withAcl(Acls.OPEN) : sent;
+  void add(Change event) {
     events.add(new Sent(event, Long.MAX_VALUE));
     bytes += sizeOf(event);
     if (bytes > MAX_BYTES) {
@@ -120,7 +116,7 @@ final class LastEvents {
     return droppedThrough;
   }
 
-  private static int sizeOf(Change event) {
+  static int sizeOf(Change event) {
     return EVENT_BYTES + Paths.sizeBytes(event.path()) + event.acl().length;
   }
 }

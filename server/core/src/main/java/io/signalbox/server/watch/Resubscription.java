@@ -37,6 +37,7 @@ public final class Resubscription {
       long trimmedZxid,
       boolean hasEvents,
       List<Change> lastEvents,
+      List<Change> firstCopy,
       long version) {}
 
   /** Hears that all is done. */
@@ -94,12 +95,14 @@ public final class Resubscription {
     boolean hasPersistent =
         Stream.concat(all.stream(), found.stream().map(Subscription::watch))
             .anyMatch(Watch::isPersistent);
+    boolean readsKept = found.size() < pageRows && hasPersistent;
     return new Page(
         found,
         view.get(tables.watchTables().trimmedThrough(session)),
         // A client that has had no reply holds no watch.
         lastZxidSeen > 0 && !view.get(events).isEmpty(),
-        found.size() < pageRows && hasPersistent ? readLast(view) : List.of(),
+        readsKept ? readLast(view) : List.of(),
+        readsKept ? readFirstCopy(view) : List.of(),
         view.version());
   }
 
@@ -108,6 +111,12 @@ public final class Resubscription {
     List<Change> replayed = view.get(context.tables().unconfirmed().replayed(session));
     List<Change> last = view.get(context.tables().unconfirmed().last(session));
     return replayed.isEmpty() ? last : replayed;
+  }
+
+  private List<Change> readFirstCopy(ReadView view) {
+    var first =
+        context.tables().unconfirmed().copies(session, new LogPosition.EndOf(lastZxidSeen), 1);
+    return view.get(first).stream().flatMap(List::stream).toList();
   }
 
   /** Takes a page, at a version that shows this connection attached, and goes on from there. */
@@ -137,7 +146,7 @@ public final class Resubscription {
       context.readRunner().read(version, wanted, at -> read(next, at), this::accept);
       return;
     }
-    restoreLast(page.lastEvents);
+    restoreLast(owed(page.lastEvents), owed(page.firstCopy));
     if (page.hasEvents) {
       readEvents(new LogPosition.EndOf(lastZxidSeen));
     } else {
@@ -146,16 +155,24 @@ public final class Resubscription {
     }
   }
 
-  /** They stand in for the part of the log that was trimmed while the client only listened. */
-  private void restoreLast(List<Change> events) {
-    List<Change> owed =
-        events.stream().filter(it -> it.zxid() > lastZxidSeen && it.zxid() <= trimmedZxid).toList();
-    if (!owed.isEmpty()) {
-      owed.forEach(watches::add);
-      watches.fired().lastEvents().inherit(owed);
-      LogPosition before = new LogPosition.EndOf(owed.getFirst().zxid() - 1);
-      watches.subscriptions().values().forEach(local -> local.replayFrom(before));
-    }
+  private List<Change> owed(List<Change> events) {
+    return events.stream()
+        .filter(it -> it.zxid() > lastZxidSeen && it.zxid() <= trimmedZxid)
+        .toList();
+  }
+
+  /**
+   * They stand in for the part of the log that was trimmed while the client only listened. So do
+   * the copies, which {@link CatchUp} reads.
+   */
+  private void restoreLast(List<Change> last, List<Change> firstCopy) {
+    last.forEach(watches::add);
+    watches.fired().lastEvents().inherit(last);
+    watches.fired().copies().inherit(firstCopy.isEmpty() ? 0 : trimmedZxid);
+    Stream.concat(last.stream(), firstCopy.stream())
+        .min(LogPosition::compareTo)
+        .map(first -> new LogPosition.EndOf(first.zxid() - 1))
+        .ifPresent(before -> watches.subscriptions().values().forEach(it -> it.replayFrom(before)));
   }
 
   private void readEvents(LogPosition after) {

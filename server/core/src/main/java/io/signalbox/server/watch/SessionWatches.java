@@ -58,12 +58,13 @@ public final class SessionWatches implements HeldWatches {
   private long answeredZxid;
   private long lastZxidSeen;
   private long progress;
-  private final Fired fired = new Fired();
+  private final Fired fired;
 
   /** The listener is to pass on what it is offered to {@link #offer}. */
   public SessionWatches(
       FeedReader feedReader, FeedReader.Listener listener, WatchBudget.Share share) {
     this.share = share;
+    this.fired = new Fired(share.copies());
     this.feedReader = feedReader;
     this.listener = listener;
   }

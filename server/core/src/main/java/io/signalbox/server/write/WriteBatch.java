@@ -4,6 +4,8 @@ import io.signalbox.protocol.Call;
 import io.signalbox.server.auth.Caller;
 import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.schema.BatchId;
+import io.signalbox.server.schema.Tables;
+import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.schema.Watch;
 import java.util.List;
 
@@ -26,6 +28,7 @@ public record WriteBatch(
    *
    * @param feed through which it wants to hear of the watches that it subscribes to
    * @param trimThrough how far to trim its log; a zero trims nothing
+   * @param dropCopiesThrough the same for the copies of its events
    * @param clearsReceipt whether the receipt that this batch's replaces may be a big one
    */
   public record Upkeep(
@@ -33,13 +36,23 @@ public record WriteBatch(
       List<Watch> subscribe,
       List<Watch> unsubscribe,
       long trimThrough,
+      long dropCopiesThrough,
       boolean clearsReceipt) {
     public static Upkeep subscribing(int feed, List<Watch> watches) {
-      return new Upkeep(feed, watches, List.of(), 0, false);
+      return new Upkeep(feed, watches, List.of(), 0, 0, false);
+    }
+
+    void dropEvents(long session, Tables tables, TransactionBuilder into) {
+      if (trimThrough > 0) {
+        tables.watchTables().trim(session, trimThrough, into);
+      }
+      if (dropCopiesThrough > 0) {
+        tables.unconfirmed().dropCopies(session, dropCopiesThrough, into);
+      }
     }
 
     public Upkeep clearingReceipt() {
-      return new Upkeep(feed, subscribe, unsubscribe, trimThrough, true);
+      return new Upkeep(feed, subscribe, unsubscribe, trimThrough, dropCopiesThrough, true);
     }
   }
 
