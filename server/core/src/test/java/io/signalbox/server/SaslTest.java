@@ -169,6 +169,24 @@ class SaslTest {
   }
 
   @Test
+  void norWhenTheSessionExpiresBeforeKazooWouldTimeOut() {
+    rig.startServer(settings);
+    Client kazoo = new Client(rig, 10_000);
+    kazoo.pinging = false;
+    kazoo.connect(0);
+    rig.server(0).process().pause();
+    rig.runFor(Duration.ofSeconds(4));
+    kazoo.send(new Op(OpCode.SASL, new GetSASLRequest(new byte[0])));
+    rig.server(0).process().resume();
+
+    rig.runFor(Duration.ofSeconds(10));
+    assertThat(kazoo.isConnected()).isTrue();
+    assertThat(kazoo.frames).isEmpty();
+    rig.runFor(Duration.ofSeconds(5));
+    assertThat(kazoo.isConnected()).isFalse();
+  }
+
+  @Test
   void aStoppingServerAnswersNoHandshakeOnlyToHangUpOnTheLogin() {
     client.cut();
     ModelStore.Hold attach = rig.store.holdNext(Rig.writesFor(client));

@@ -226,7 +226,7 @@ final class Session implements FeedReader.Listener {
   /** The client will reconnect, and learn from the handshake whether its session is still live. */
   @Override
   public void dismissed() {
-    connection.close();
+    connection.liveness().hangUpSafely();
   }
 
   private void beginStep() {
@@ -422,7 +422,7 @@ final class Session implements FeedReader.Listener {
             context.loop(),
             Duration.ofNanos(lease.timeoutNanos()),
             connection::isOpen,
-            reply -> reply.ifPresentOrElse(it -> proved(it, then), this::dismissed));
+            reply -> reply.ifPresentOrElse(it -> proved(it, then), connection::close));
   }
 
   private void proved(Reply reply, Runnable then) {
