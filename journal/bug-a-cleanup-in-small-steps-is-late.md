@@ -21,3 +21,4 @@ A full bucket now aborts a reader only if a write with a like tag has been pushe
 **The cost.** Up to 2 MB on each node of the order log. A write that pushes out one of the last five seconds touches one more cache line, which the largest table sees from about half a million writes a second. We have not measured that.
 
 **The tests.** `CleanupDeadlineTest.cleanupsThatOutgrowTheBudgetDoNotWaitForEachOthersCommits`, `ResolverTest.aFewFullBucketsSeldomAbortATransactionThatReadsManyKeys`, and the heap of 64 MB in `theCleanupsOfALostRackDoNotConflictWithEachOther`. `SeedsTest` excuses no seed any more.
+`TrapsTest.aNodeThatRestartsFromACheckpointHasTheSameDataAsOneThatNeverStopped` needs at least 50 false conflicts to prove anything, and now met 48. It makes up to ten writes between a read and its commit, in place of six, and its bounds and checks are as before.

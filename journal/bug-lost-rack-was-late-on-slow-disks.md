@@ -37,3 +37,6 @@ The rack also goes in time beside 10,000 empty containers and 1,500 writers, on 
 The head start made [locks late when a server died](bug-locks-were-late-when-a-server-died.md).
 
 **The tests.** `CleanupDeadlineTest`: `aLostRackGoesInTime`, `aRackIsReadBeforeItIsDue` and `onSlowDisksServersDoNotEndTheSameSessions`. Over 60 seeds and phases of the sync, the second ended between T + 4.0 and 4.8 s.
+
+**The first case again.** It has three store nodes, three servers and 6,000 clients, with syncs of 120 ms. We ran it on six cores, four of them shared with builds, and noted when the last read was sent that still showed an ephemeral.
+At a load of 9 and 33, `b77e4d4f` was in time, with T + 4.1 and 2.9 s. At 114 to 156 every commit was **late in one run of two**: `520c9a4d` with T + 6.5 s, `b77e4d4f` with T + 5.2 s, and `4966e6e8` with T + 5.2 s. So we saw no regression, but starved cores make a rack late.

@@ -136,7 +136,7 @@ class TrapsTest {
         story.awaitCaughtUp();
       }
       long version = story.tryFreshVersion().orElseThrow();
-      story.write(i % 7);
+      story.write(i % 11);
       var mutations = List.<Mutation>of(new Mutation.Add(Story.key(i % 20), 1));
       Outcome outcome =
           story.commit(new Transaction(version, List.of(Story.key(-1)), List.of(), mutations, 1));
