@@ -336,3 +336,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [An import died on an ACL that was newer than the snapshot's table](bug-import-died-on-an-acl-newer-than-its-table.md)
 - [A reconnect waited behind its own list of watches](bug-a-reconnect-waited-behind-its-own-list.md)
 - [A paused server stopped kazoo in its login](bug-a-paused-server-stopped-kazoo-in-its-login.md)
+- [A following import cut over beside a ZooKeeper that had been started again](bug-a-cut-over-beside-a-restarted-zookeeper.md)

@@ -7,13 +7,15 @@ import java.time.Duration;
 enum Activity {
   NONE,
 
-  /** Some process has its log open, but has added nothing. It may yet. */
+  /** It seems to run, but has logged nothing more. It may yet. */
   IDLE,
 
   /** It has logged something that was not read. */
   WRITING;
 
-  /** A small tree loads within a pause between two writes, so a log that is open gets longer. */
+  /**
+   * A small tree loads within a pause between two writes, so a server that runs is given longer.
+   */
   private static final Duration WATCH = Duration.ofSeconds(3);
 
   interface Sleep {
@@ -25,13 +27,13 @@ enum Activity {
     if (data.hasMovedOn()) {
       return WRITING;
     }
-    boolean isOpen = LocalProcesses.withFileOpenIn(files.logFolder().toRealPath()).isPresent();
-    if (isOpen) {
+    boolean runs = LocalServer.findSign(files).isPresent();
+    if (runs) {
       sleep.sleep(WATCH);
     }
     if (data.hasMovedOn()) {
       return WRITING;
     }
-    return isOpen ? IDLE : NONE;
+    return runs ? IDLE : NONE;
   }
 }

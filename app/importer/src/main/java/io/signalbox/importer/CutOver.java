@@ -73,9 +73,7 @@ final class CutOver implements AutoCloseable {
     if (words().contains(FORCE)) {
       return Optional.empty();
     }
-    return LocalProcesses.withFileOpenIn(files.logFolder().toRealPath())
-        .map(process -> "the process " + process.pid() + " has ZooKeeper's log open")
-        .or(() -> findRunningMember(membership.current(node)));
+    return LocalServer.findSign(files).or(() -> findRunningMember(membership.current(node)));
   }
 
   /**

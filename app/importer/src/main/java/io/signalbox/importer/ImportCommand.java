@@ -144,7 +144,7 @@ public final class ImportCommand implements Runnable {
         Report.warn(loss);
       } else if (activity == Activity.IDLE) {
         Report.warn(
-            "ZooKeeper's log is still open, and what it writes from now on will not be in the store."
+            "ZooKeeper seems to be running, and what it writes from now on will not be in the store."
                 + " Unless this is a rehearsal, stop it at once");
       }
       target.await(load::open);

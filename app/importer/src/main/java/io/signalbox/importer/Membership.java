@@ -2,7 +2,6 @@ package io.signalbox.importer;
 
 import io.signalbox.cli.common.CommandFailure;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -22,8 +21,6 @@ import java.util.stream.Collectors;
  * followed server was started with, or one that the operator names.
  */
 final class Membership {
-  private static final String MAIN_CLASS = "org.apache.zookeeper.server.quorum.QuorumPeerMain";
-
   /** The server may be restarted with another list. */
   private static final Duration REFRESH = Duration.ofSeconds(1);
 
@@ -33,7 +30,7 @@ final class Membership {
   /** What a configuration says, and when the last of its files changed. */
   private record Configured(Properties settings, Instant changed) {
     static Configured read(Path file, Function<String, Path> resolve) throws IOException {
-      Properties settings = load(file);
+      Properties settings = LocalServer.load(file);
       Instant changed = lastChange(file);
       if (settings.getProperty("dynamicConfigFile") instanceof String name) {
         Configured dynamic = read(resolve.apply(name.strip()), resolve);
@@ -101,16 +98,12 @@ final class Membership {
   /** A file that has changed since the server read it is believed only if a reconfig did that. */
   private Optional<EnsembleConfig> configOf(ProcessHandle process, EnsembleConfig node) {
     List<String> command = LocalProcesses.commandOf(process);
-    if (!command.contains(MAIN_CLASS)) {
+    if (!command.contains(LocalServer.MEMBER_CLASS) || !LocalServer.runsOn(process, files)) {
       return Optional.empty();
     }
     Function<String, Path> resolve = name -> LocalProcesses.resolve(process, name);
     try {
       Configured configured = Configured.read(resolve.apply(command.getLast()), resolve);
-      Path data = resolve.apply(configured.settings.getProperty("dataDir", "").strip());
-      if (!Files.isSameFile(data.resolve(DataFiles.FOLDER), files.snapshotFolder())) {
-        return Optional.empty();
-      }
       Instant readAt = process.info().startInstant().orElse(Instant.EPOCH).plus(START_ERROR);
       EnsembleConfig config = configured.members();
       boolean isInUse =
@@ -127,13 +120,5 @@ final class Membership {
     var ofLink = (FileTime) Files.getAttribute(file, "unix:ctime", LinkOption.NOFOLLOW_LINKS);
     var ofFile = (FileTime) Files.getAttribute(file, "unix:ctime");
     return Collections.max(List.of(ofLink, ofFile, Files.getLastModifiedTime(file))).toInstant();
-  }
-
-  private static Properties load(Path file) throws IOException {
-    Properties settings = new Properties();
-    try (InputStream in = Files.newInputStream(file)) {
-      settings.load(in);
-    }
-    return settings;
   }
 }

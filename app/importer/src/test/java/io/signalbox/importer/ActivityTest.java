@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -12,6 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An import that has loaded its tree looks whether ZooKeeper has gone on. */
@@ -67,6 +73,34 @@ class ActivityTest {
     holder.destroyForcibly().onExit().join();
 
     assertThat(Activity.of(data, files, _ -> fail("it waits"))).isEqualTo(Activity.NONE);
+  }
+
+  /** It has no file open until its first write, and no election port if it stands alone. */
+  @ParameterizedTest
+  @CsvSource({
+    "quorum.QuorumPeerMain zoo.cfg, IDLE",
+    "ZooKeeperServerMain zoo.cfg, IDLE",
+    "ZooKeeperServerMain 2181 data 2000, IDLE",
+    "ZooKeeperServerMain 2181 other, NONE",
+    "SnapshotFormatter zoo.cfg, NONE"
+  })
+  void oneThatHasStartedAgainIsNoticedAndHoldsUpACutOver(
+      String command, Activity expected, @TempDir Path home) throws Exception {
+    holder.destroyForcibly().onExit().join();
+    Files.createDirectories(home.resolve("other/version-2"));
+    Files.createSymbolicLink(
+        Files.createDirectory(home.resolve("data")).resolve("version-2"), folder);
+    Files.writeString(home.resolve("zoo.cfg"), "dataDir=data\n");
+    List<String> words = new ArrayList<>(List.of("sh", "-c", "echo; read line"));
+    words.addAll(List.of(("org.apache.zookeeper.server." + command).split(" ")));
+    holder = new ProcessBuilder(words).directory(home.toFile()).start();
+    holder.inputReader().readLine();
+
+    assertThat(Activity.of(data, files, _ -> {})).isEqualTo(expected);
+    var membership = new Membership(files, Optional.empty());
+    try (CutOver cutOver = new CutOver(home.resolve("go"), files, membership, List.of())) {
+      assertThat(cutOver.objection(data.ensemble()).isEmpty()).isEqualTo(expected == Activity.NONE);
+    }
   }
 
   @Test

@@ -1,0 +1,63 @@
+package io.signalbox.importer;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Properties;
+
+/** Finds the ZooKeeper that runs on some files, among the {@link LocalProcesses}. */
+final class LocalServer {
+  /** It stands alone too, if its configuration lists no others. */
+  static final String MEMBER_CLASS = "org.apache.zookeeper.server.quorum.QuorumPeerMain";
+
+  private static final List<String> MAIN_CLASSES =
+      List.of(MEMBER_CLASS, "org.apache.zookeeper.server.ZooKeeperServerMain");
+
+  private LocalServer() {}
+
+  /** A server opens its log only at its first write, so its command line is a sign too. */
+  static Optional<String> findSign(DataFiles files) throws IOException {
+    return LocalProcesses.withFileOpenIn(files.logFolder().toRealPath())
+        .map(process -> "the process " + process.pid() + " has ZooKeeper's log open")
+        .or(
+            () ->
+                LocalProcesses.others()
+                    .filter(process -> runsOn(process, files))
+                    .findFirst()
+                    .map(process -> "the process " + process.pid() + " is ZooKeeper on that data"));
+  }
+
+  /** Its arguments are either a configuration file, or a port, the directory and perhaps more. */
+  static boolean runsOn(ProcessHandle process, DataFiles files) {
+    List<String> arguments =
+        LocalProcesses.commandOf(process).stream()
+            .dropWhile(word -> !MAIN_CLASSES.contains(word))
+            .skip(1)
+            .toList();
+    if (arguments.isEmpty()) {
+      return false;
+    }
+    try {
+      String directory =
+          arguments.size() == 1
+              ? load(LocalProcesses.resolve(process, arguments.getFirst()))
+                  .getProperty("dataDir", "")
+              : arguments.get(1);
+      Path data = LocalProcesses.resolve(process, directory.strip());
+      return Files.isSameFile(data.resolve(DataFiles.FOLDER), files.snapshotFolder());
+    } catch (IOException | IllegalArgumentException anothersOrGone) {
+      return false;
+    }
+  }
+
+  static Properties load(Path configuration) throws IOException {
+    Properties settings = new Properties();
+    try (InputStream in = Files.newInputStream(configuration)) {
+      settings.load(in);
+    }
+    return settings;
+  }
+}
