@@ -6,7 +6,7 @@ A tester of the clients found this. In a full store, one refused create ended a 
 
 **Cause.** Neither library has a name for `QUOTAEXCEEDED`. ZooKeeper sends it only for a hard quota, which their users would not set. Signalbox also sends it for want of room.
 
-**Fix.** Node.js gets `SYSTEMERROR` in its place, in a multi's steps too (`ClientLibrary.adapt`). It shows by its short handshake, and by numbering its calls from zero.
+**Fix.** Node.js gets `SYSTEMERROR` in its place, in a multi's steps too (`ClientLibrary.adapt`). It shows by its short handshake, so Go gets that too, and calls either an unknown error. Telling them apart by a first xid of zero failed an attack, since Node.js counts on after a reconnect.
 
 **Test.** `FullStoreTest.nodeJsIsRefusedWithAnErrorThatItKnows`.
 

@@ -63,9 +63,7 @@ class FullStoreTest {
   void nodeJsIsRefusedWithAnErrorThatItKnows() {
     Client node = new Client(rig, 10_000);
     node.likeGo = true;
-    node.xids = -1;
     node.connect(0);
-    node.send(exists("/a", false));
 
     assertThat(node.call(create("/new", PERSISTENT)).error().code()).isEqualTo(-1);
     assertThat(node.call(multi(delete("/b"), create("/new", PERSISTENT))).stepErrors())

@@ -15,7 +15,6 @@ final class ClientLibrary {
 
   private boolean hasShortHandshake;
   private boolean isC;
-  private boolean isNodeJs;
 
   void noteHandshake(Handshake handshake) {
     hasShortHandshake = !handshake.hasReadOnlyByte();
@@ -24,22 +23,21 @@ final class ClientLibrary {
   void noteCall(int xid) {
     isC |=
         xid >= LEAST_XID_OF_C || xid < XID_OF_A_LIST || (xid == XID_OF_A_LIST && hasShortHandshake);
-    // The others that leave out the handshake's last byte begin at one, or later.
-    isNodeJs |= xid == 0 && hasShortHandshake;
   }
 
   /**
    * The reply in a form that does not end this library's process. C reads a multi's steps whatever
-   * the header says, and Node.js throws at an error for which it has no name.
+   * the header says, and Node.js throws at an error for which it has no name. Go looks the same, and
+   * has a name for neither.
    */
   Reply adapt(Request request, Reply reply) {
     if (isC && request instanceof Request.Multi multi && !reply.isOk()) {
       return Reply.ofFailedMulti(multi.steps().size(), 0, reply.error());
     }
-    if (isNodeJs && reply.error() == ErrorCode.QUOTA_EXCEEDED) {
+    if (mayBeGo() && reply.error() == ErrorCode.QUOTA_EXCEEDED) {
       return Reply.refusal(ErrorCode.SYSTEM_ERROR);
     }
-    if (isNodeJs && request instanceof Request.Multi && reply.isOk() && reply.isFailedMulti()) {
+    if (mayBeGo() && request instanceof Request.Multi && reply.isOk() && reply.isFailedMulti()) {
       return reply.withStepsError(ErrorCode.QUOTA_EXCEEDED, ErrorCode.SYSTEM_ERROR);
     }
     return reply;
