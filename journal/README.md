@@ -337,3 +337,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A reconnect waited behind its own list of watches](bug-a-reconnect-waited-behind-its-own-list.md)
 - [A paused server stopped kazoo in its login](bug-a-paused-server-stopped-kazoo-in-its-login.md)
 - [A following import cut over beside a ZooKeeper that had been started again](bug-a-cut-over-beside-a-restarted-zookeeper.md)
+- [An interrupted removal kept a local cluster down](bug-an-interrupted-removal-kept-a-local-cluster-down.md)

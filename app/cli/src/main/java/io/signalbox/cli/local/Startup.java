@@ -33,6 +33,7 @@ final class Startup {
 
   private final Cluster cluster;
   private final Map<Node, Process> launched = new LinkedHashMap<>();
+  private boolean passesOverRemoved;
 
   Startup(Cluster cluster) {
     this.cluster = cluster;
@@ -40,11 +41,18 @@ final class Startup {
 
   /** Starts every node and waits until all serve. If one fails, none is left running. */
   void startAll() {
+    passesOverRemoved = true;
     try {
       cluster.nodes().forEach(this::launch);
       cluster.nodes().forEach(node -> require(node, Node::isListening));
       cluster.nodes().forEach(node -> require(node, _ -> serves(node) || isShutOut(node)));
       awaitAbandonedProbes();
+      for (Node node : cluster.nodes()) {
+        if (hasBeenRemoved(node)) {
+          System.out.printf(
+              "%s has been removed from the store: 'local remove %1$s' forgets it.%n", node.name());
+        }
+      }
     } catch (CommandFailure | TransferFailure failure) {
       launched.values().forEach(process -> process.destroyForcibly().onExit().join());
       throw failure;
@@ -78,7 +86,20 @@ final class Startup {
 
   /** Throws, with its last words, if a node that this has started has stopped. */
   void checkAlive() {
-    launched.forEach(Startup::checkAlive);
+    launched.forEach(
+        (node, process) -> {
+          if (!process.isAlive() && !(passesOverRemoved && hasBeenRemoved(node))) {
+            throw stopped(node);
+          }
+        });
+  }
+
+  /** Only such a node ends by itself with a status of zero. */
+  private boolean hasBeenRemoved(Node node) {
+    return node.isStore()
+        && launched.get(node) instanceof Process process
+        && !process.isAlive()
+        && process.exitValue() == 0;
   }
 
   private void launch(Node node) {
@@ -133,15 +154,12 @@ final class Startup {
     return Waiting.until(
         () -> {
           checkAlive();
-          return condition.test(node);
+          return (passesOverRemoved && hasBeenRemoved(node)) || condition.test(node);
         },
         limit);
   }
 
-  private static void checkAlive(Node node, Process process) {
-    if (process.isAlive()) {
-      return;
-    }
+  private static CommandFailure stopped(Node node) {
     try {
       String lastWords =
           new String(Files.readAllBytes(node.log()), UTF_8)
@@ -149,10 +167,10 @@ final class Startup {
               .filter(line -> !line.startsWith("\t"))
               .reduce("", (_, later) -> later)
               .replaceFirst("^signalbox: ", "");
-      throw new CommandFailure(
+      return new CommandFailure(
           node.name() + " stopped: " + lastWords + " (see " + node.log() + ")");
     } catch (IOException failure) {
-      throw new CommandFailure(node.name() + " stopped, and " + node.log() + " is lost", failure);
+      return new CommandFailure(node.name() + " stopped, and " + node.log() + " is lost", failure);
     }
   }
 }

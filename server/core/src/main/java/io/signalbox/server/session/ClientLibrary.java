@@ -27,8 +27,8 @@ final class ClientLibrary {
 
   /**
    * The reply in a form that does not end this library's process. C reads a multi's steps whatever
-   * the header says, and Node.js throws at an error for which it has no name. Go looks the same, and
-   * has a name for neither.
+   * the header says, and Node.js throws at an error for which it has no name. Go looks the same,
+   * and has a name for neither.
    */
   Reply adapt(Request request, Reply reply) {
     if (isC && request instanceof Request.Multi multi && !reply.isOk()) {

@@ -58,6 +58,22 @@ class ResizingTest {
     }
   }
 
+  /** The store has finished the removal, but the command that waited for it was interrupted. */
+  @Test
+  void aClusterStartsAgainWithoutANodeThatIsStillInItsPlan() throws Exception {
+    try (LocalCluster cluster = LocalCluster.up(directory, 4, 1)) {
+      String address = cluster.storeNodes().split(",")[3];
+      Launcher.run("remove", address, "--dir", directory).orThrow();
+      Eventually.holds(() -> assertThat(cluster.log("store-4")).contains("has been removed"));
+      cluster.down();
+
+      cluster.up();
+      cluster.local("remove", "store-4").orThrow();
+
+      assertThat(cluster.status()).doesNotContain("store-4", "stopped");
+    }
+  }
+
   @Test
   void aLoneNodeBecomesThreeAndCanThenBeWiped() throws Exception {
     try (LocalCluster cluster = LocalCluster.up(directory, 1, 1)) {
