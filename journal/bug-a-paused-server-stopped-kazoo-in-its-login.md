@@ -8,6 +8,9 @@ A tester of the clients found this. When a server was paused for 3 s, the kazoo 
 
 **Fix.** The server leaves such a connection open for the session's lifetime. kazoo times out by itself before that, and tries again. That alone left a quarter of the failures, since the session can expire first. The connection then stops serving, but stays open as long.
 
-**Cost.** A Java client in the same place now moves after its own two thirds of a timeout, not after a third.
+**An attack on that fix** found that it cost Java clients their locks, 4 to 7 of 40, since they too now waited for their own timeout. So only a login whose steps are numbered from one is left waiting, as kazoo's always are, and Java's only in a new session.
+In those runs the welcome itself had left after the pause. A step of a login is no older than the frame that it answers, so such a one is now fresh, and is answered.
 
-**Tests.** `SaslTest.aServerThatWasPausedDuringALoginDoesNotHangUpOnIt` and the next.
+**Cost.** A hand-written client that sends a step before it is welcomed, and dies during such a pause, keeps its locks for that much longer.
+
+**Tests.** `SaslTest.aServerThatWasPausedDuringALoginDoesNotHangUpOnIt` and the next three.

@@ -186,6 +186,45 @@ class SaslTest {
     assertThat(kazoo.isConnected()).isFalse();
   }
 
+  /** Its session could be due before it had timed out and come back. */
+  @Test
+  void butAJavaClientThatHasBeenConnectedBeforeIsSentOn() {
+    rig.startServer(settings);
+    Client holder = new Client(rig, 30_000);
+    holder.connect(0);
+    holder.must(Client.create("/lock", Client.EPHEMERAL));
+    holder.pinging = false;
+    holder.connect(0);
+    rig.server(0).pause();
+    holder.send(new Op(OpCode.SASL, new GetSASLRequest(new byte[0])));
+    rig.runFor(Duration.ofSeconds(3));
+
+    rig.server(0).resume();
+    rig.runFor(Duration.ofSeconds(6));
+
+    assertThat(holder.isConnected()).isFalse();
+  }
+
+  @Test
+  void aLoginWhoseWelcomeLeftOnlyAfterAPauseIsAnswered() {
+    rig.startServer(settings);
+    client.pinging = false;
+    client.cut();
+    ModelStore.Hold attach = rig.store.holdNext(Rig.writesFor(client));
+    client.beginToConnect(0);
+    rig.await(attach::hasCaught);
+    rig.server(0).pause();
+    attach.release();
+    rig.runFor(Duration.ofSeconds(4));
+    rig.server(0).resume();
+    rig.await(client::wasAnswered);
+
+    int xid = client.send(new Op(OpCode.SASL, new GetSASLRequest(new byte[0])));
+    rig.runFor(Duration.ofSeconds(1));
+
+    assertThat(client.hasReply(xid)).isTrue();
+  }
+
   @Test
   void aStoppingServerAnswersNoHandshakeOnlyToHangUpOnTheLogin() {
     client.cut();

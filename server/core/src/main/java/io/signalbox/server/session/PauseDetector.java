@@ -221,7 +221,7 @@ final class PauseDetector {
     return nanos - last.nanos > MAX_DELAY.toNanos();
   }
 
-  private Verdict ofSignFrom(long sentNanos) {
+  Verdict ofSignFrom(long sentNanos) {
     long nowNanos = context.loop().nowNanos();
     if (nowNanos - sentNanos <= MAX_DELAY.toNanos()) {
       return Verdict.FRESH;
