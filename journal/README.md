@@ -338,3 +338,5 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A paused server stopped kazoo in its login](bug-a-paused-server-stopped-kazoo-in-its-login.md)
 - [A following import cut over beside a ZooKeeper that had been started again](bug-a-cut-over-beside-a-restarted-zookeeper.md)
 - [An interrupted removal kept a local cluster down](bug-an-interrupted-removal-kept-a-local-cluster-down.md)
+- [A drain lost replies on a narrow link](bug-a-drain-lost-replies-on-a-narrow-link.md)
+- [The last server's drain expired live sessions](bug-the-last-drain-expired-live-sessions.md)

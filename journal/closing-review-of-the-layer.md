@@ -26,7 +26,7 @@ All seven are fixed. The figures are measured, by the tests in the last column, 
 | defect | fix | test |
 |---|---|---|
 | **One write was acknowledged but not made, and the next was made twice.** A read that is too large for the server was refused one task before its step ended. If a frame came in between, and exactly two calls were waiting, the second was overlapped as if it were the first. | The refusal ends its step like any other reply, and an invariant says so. | `OverlapTest` |
-| **A dead client's lock outlasted its limit** while all servers, or the only one, drained. A draining server left the expiring to the others, even if there were none. | It goes on if no server is a member any more. | `DrainTest` |
+| **A dead client's lock outlasted its limit** while all servers, or the only one, drained. A draining server left the expiring to the others, even if there were none. | It went on if no server was a member any more. [Now it stops serving instead](bug-the-last-drain-expired-live-sessions.md). | `DrainTest` |
 | A `getData` between two pipelined writes escaped every limit on reads. A serving loop fetched a megabyte for each such session at once, and wrote it back into the receipt. | The batch ends before a read of over 16 kB of data. | `BoundedWorkTest` |
 | Each multi in one transaction could read the whole share of the heap for the largest request. Twenty read 51 MB at once, where the share allows 22. | A multi that outgrows the usual allowance is tried again in a transaction of its own. | `BoundedWorkTest` |
 | Trimming the shared feed read up to 2,000 entries at once, whatever their ACLs: 70 MB for 1,000. That loop also expires sessions. | A step is bounded in bytes too. | `LargeAclTest` |

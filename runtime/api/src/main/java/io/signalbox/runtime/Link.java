@@ -42,6 +42,15 @@ public interface Link {
    */
   void close();
 
+  /**
+   * Ends what this side sends: the peer gets all of that, and then sees the link close. Until the
+   * peer closes too, frames still arrive, and the link is not writable and drops what it is given.
+   * It sets no limit on that wait, so the caller must.
+   */
+  default void endOutput() {
+    close();
+  }
+
   /** As {@link #close}, but drops at once whatever is unsent, which frees its memory. */
   default void abort() {
     close();

@@ -16,12 +16,10 @@ import io.netty.channel.unix.UnixChannel;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Invariant;
 import io.signalbox.runtime.Link;
-import io.signalbox.runtime.Loop;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Optional;
@@ -48,9 +46,6 @@ final class NettyLink implements Link {
 
   /** How far a paused link reads on. */
   private static final int MAX_READ_AHEAD_BYTES = 16 * 1024;
-
-  /** How long a closed link's socket may stay, to deliver what was sent. */
-  private static final Duration MAX_LINGER = Duration.ofSeconds(2);
 
   /** Linux gives up after nine probes, so a vanished peer is found in five minutes, not hours. */
   private static final int KEEP_ALIVE_SECONDS = 30;
@@ -84,6 +79,7 @@ final class NettyLink implements Link {
   private boolean writable = true;
   private boolean reading = true;
   private boolean answering;
+  private boolean hasEndedOutput;
   private boolean closed;
 
   NettyLink(
@@ -151,7 +147,7 @@ final class NettyLink implements Link {
                 // TCP allows this when nobody listens on a local port in the ephemeral range.
                 abort(new IOException("connected to itself"));
               } else {
-                loop.runGuarded(closed ? this::drain : this::flush);
+                loop.runGuarded(hasEndedOutput ? this::drain : this::flush);
               }
             });
   }
@@ -164,7 +160,7 @@ final class NettyLink implements Link {
   @Override
   public void send(ByteBuffer head, ByteBuffer body) {
     Invariant.check(loop.isCurrent(), "a link is used only by its loop");
-    if (closed) {
+    if (hasEndedOutput) {
       return;
     }
     if (queued == null) {
@@ -189,18 +185,26 @@ final class NettyLink implements Link {
   }
 
   @Override
+  public void endOutput() {
+    if (!hasEndedOutput) {
+      hasEndedOutput = true;
+      writable = false;
+      loop.execute(this::drain);
+    }
+  }
+
+  @Override
   public void close() {
     if (closed) {
       return;
     }
     closed = true;
+    hasEndedOutput = true;
     held.clear();
     reader.discard();
     loop.execute(
         () -> {
-          if (socket != null && socket.isActive()) {
-            drain();
-          }
+          drain();
           receiver().onClosed();
         });
   }
@@ -265,7 +269,9 @@ final class NettyLink implements Link {
       return;
     }
     while (frames.bytes() > 0 && queued == null) {
-      if (!closed && frames.isInLongBody() && unsentBytes - frames.bytes() >= MAX_UNSENT_BYTES) {
+      if (!hasEndedOutput
+          && frames.isInLongBody()
+          && unsentBytes - frames.bytes() >= MAX_UNSENT_BYTES) {
         // To copy megabytes would hold up the loop, perhaps for a peer that never reads them.
         queued = frames;
         isHoldingBack = true;
@@ -324,32 +330,20 @@ final class NettyLink implements Link {
     if (!closed && unsentBytes() != before) {
       receiver().onBuffersChanged();
     }
-    if (!writable && !closed && unsentBytes <= MAX_UNSENT_BYTES / 2) {
+    if (!writable && !hasEndedOutput && unsentBytes <= MAX_UNSENT_BYTES / 2) {
       writable = true;
       receiver().onWritable();
     }
   }
 
-  /**
-   * Sends what is left and waits for the peer to close, discarding its input. To close a socket
-   * with unread input would reset it, and lose the last frames that were sent.
-   */
+  /** Sends what is left, and then the end. A closed link waits a little, discarding its input. */
   private void drain() {
-    flush();
-    socket().config().setAutoRead(true);
-    socket()
-        .writeAndFlush(Unpooled.EMPTY_BUFFER)
-        .addListener(_ -> Tls.endOutput(socket(), this::endOutput));
-    Loop.Timer giveUp = loop.schedule(MAX_LINGER, socket()::close);
-    socket().closeFuture().addListener(_ -> giveUp.cancel());
-  }
-
-  private void endOutput() {
-    if (socket().isInputShutdown()) {
-      socket().close();
-    } else {
-      socket().config().setAllowHalfClosure(false);
-      socket().shutdownOutput();
+    if (socket != null && socket.isActive()) {
+      flush();
+      Farewell.endOutput(socket);
+      if (closed) {
+        Farewell.linger(socket, loop);
+      }
     }
   }
 

@@ -204,6 +204,24 @@ class NettyNetworkTest {
   }
 
   @Test
+  void aLinkThatHasEndedItsOutputDeliversAllAndListensUntilItsPeerCloses() throws Exception {
+    End server;
+    try (Socket peer = socket()) {
+      server = accepted.take();
+      onLoop(
+          () -> {
+            server.link.send(ByteBuffer.allocate(1), ByteBuffer.allocate(MAX_FRAME_BYTES));
+            server.link.endOutput();
+            server.link.send(ByteBuffer.allocate(1));
+          });
+      assertThat(peer.getInputStream().readAllBytes()).hasSize(Integer.BYTES + 1 + MAX_FRAME_BYTES);
+      peer.getOutputStream().write(new byte[] {0, 0, 0, 1, 0});
+      assertThat(server.heard.take()).isEqualTo(ByteBuffer.allocate(1));
+    }
+    assertThat(server.heard.take()).isEqualTo(CLOSED);
+  }
+
+  @Test
   void aPausedReaderStillSeesTheClose() throws Exception {
     End client = dial(listener.address(), _ -> {});
     End server = accepted.take();

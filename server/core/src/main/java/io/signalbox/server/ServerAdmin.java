@@ -30,7 +30,7 @@ public final class ServerAdmin implements PeerPort.Reporter {
   /** After the last connection's turn, what is under way gets this long: a store's failover. */
   private static final Duration MAX_FINISHING = Duration.ofSeconds(2);
 
-  /** Last replies leave, and the other servers see this one gone, within a tick or two. */
+  /** The other servers see this one gone within a tick or two. */
   private static final Duration LINGER = Duration.ofMillis(250);
 
   /** As long as a server waits for a tick before it says that it has lost the store. */
@@ -199,7 +199,7 @@ public final class ServerAdmin implements PeerPort.Reporter {
   public void drain(Duration time, Consumer<Boolean> done) {
     loop.execute(
         () -> {
-          timekeeper.resign();
+          timekeeper.resign(() -> registries.forEach(each -> each.loop().execute(each::shedRest)));
           var drain =
               new Object() {
                 boolean isOver;

@@ -274,6 +274,11 @@ final class Client {
     wire.connection.ping();
   }
 
+  /** Narrows the link for what the server sends. */
+  void throttleReplies(long bytesPerSecond) {
+    rig.network.throttleIncoming(wire.connection.link(), bytesPerSecond);
+  }
+
   void stopReading() {
     wire.connection.link().setReading(false);
   }

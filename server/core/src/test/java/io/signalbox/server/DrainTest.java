@@ -14,12 +14,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.server.report.ServerStatus;
+import io.signalbox.wireclient.Op;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server that has been asked to stop. */
 class DrainTest {
@@ -159,10 +162,10 @@ class DrainTest {
   }
 
   @Test
-  void serversThatAllDrainAtOnceStillReleaseADeadClientsLock() {
+  void serversThatAllDrainAtOnceServeNobodyADeadClientsLockPastItsDeadline() {
     Client holder = new Client(rig, 4000);
     holder.connect(0);
-    IntStream.range(0, 1400).forEach(i -> rig.connect(i % 2));
+    List<Client> others = IntStream.range(0, 1400).mapToObj(i -> rig.connect(i % 2)).toList();
     Client waiter = rig.connect(0);
     holder.must(create("/lock", EPHEMERAL));
     holder.cut();
@@ -171,8 +174,96 @@ class DrainTest {
 
     drain(ofSeconds(7));
     rig.server(1).admin().drain(ofSeconds(7), _ -> {});
+    // The lock is not yet due.
+    rig.runFor(ofMillis(500));
+    assertThat(waiter.isConnected()).isFalse();
+    assertThat(others).noneMatch(Client::isConnected);
+
+    waiter.connect(replaceAllServers());
     rig.runFor(limit.minus(rig.now()));
     assertThat(waiter.call(exists("/lock", false)).error()).isEqualTo(ErrorCode.NO_NODE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLastServerExpiresNobodyWhomItHasSentAway(boolean isHeldUp) {
+    rig.server(1).kill();
+    List<Client> clients = IntStream.range(0, 1400).mapToObj(_ -> new Client(rig, 4000)).toList();
+    clients.forEach(client -> client.connect(0));
+    if (isHeldUp) {
+      sendBehindALongReply(rig.connect(0), 1_000, set("/long", "v"));
+    }
+    rig.runFor(ofSeconds(2));
+
+    CompletableFuture<Boolean> clean = drain(ofSeconds(7));
+    rig.await(clean::isDone);
+    int next = replaceAllServers();
+    rig.runFor(ofMillis(500));
+
+    clients.forEach(client -> client.beginToConnect(next));
+    rig.runFor(ofSeconds(5));
+    assertThat(rig.count("sessions.expired")).isZero();
+    assertThat(clients).allMatch(Client::isConnected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itEndsOnlyOnceTheLastReplyHasCrossedANarrowLink(boolean closesSession) {
+    IntStream.range(0, closesSession ? 100 : 0).forEach(_ -> rig.connect(0));
+    Client client = rig.connect(0);
+    int last = sendBehindALongReply(client, 50_000, set("/long", "v"));
+    if (closesSession) {
+      // The others keep its connection's turn from coming first.
+      last = client.send(Client.close());
+    } else {
+      rig.runFor(ofMillis(100));
+    }
+
+    CompletableFuture<Boolean> clean = drain(ofSeconds(3));
+    rig.await(clean::isDone);
+
+    assertThat(clean).isCompletedWithValue(true);
+    assertThat(client.hasReply(last)).isTrue();
+  }
+
+  @Test
+  void itEndsOnTimeAndOwnsUpIfRepliesAreStillOnTheirWay() {
+    sendBehindALongReply(rig.connect(0), 1_000, set("/long", "v"));
+    rig.runFor(ofMillis(100));
+
+    CompletableFuture<Boolean> clean = drain(ofSeconds(1));
+    rig.runFor(ofMillis(3300));
+    assertThat(clean).isCompletedWithValue(false);
+  }
+
+  @Test
+  void aClientThatPingsButNeverClosesIsHeardForOneTimeoutAndNoLonger() {
+    Client client = new Client(rig, 4000);
+    client.connect(0);
+    sendBehindALongReply(client, 1_000, create("/lock", EPHEMERAL));
+    rig.runFor(ofMillis(100));
+
+    CompletableFuture<Boolean> clean = drain(ofSeconds(30));
+    rig.runFor(ofSeconds(3));
+    assertThat(clean).isNotDone();
+    rig.runFor(ofSeconds(3));
+
+    assertThat(clean).isCompletedWithValue(false);
+    assertThat(client.connect(1)).isTrue();
+  }
+
+  /** The reply of 100 kB is too short to hold back the session's next step. */
+  private static int sendBehindALongReply(Client client, long bytesPerSecond, Op op) {
+    client.must(create("/long", new byte[100_000], PERSISTENT));
+    client.throttleReplies(bytesPerSecond);
+    client.send(Client.get("/long", false));
+    return client.send(op);
+  }
+
+  private int replaceAllServers() {
+    rig.server(0).kill();
+    rig.server(1).kill();
+    return rig.startServer();
   }
 
   private double forwardedBy(Client client, List<String> parents) {

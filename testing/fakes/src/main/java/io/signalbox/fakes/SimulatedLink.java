@@ -36,6 +36,7 @@ final class SimulatedLink implements Link {
   private boolean reading = true;
   private boolean flightScheduled;
   private boolean peerClosed;
+  private boolean hasEndedOutput;
   private boolean closed;
 
   SimulatedLink(Simulation simulation, SimulatedNetwork network, Address local) {
@@ -55,7 +56,7 @@ final class SimulatedLink implements Link {
 
   @Override
   public void send(ByteBuffer frame) {
-    if (closed) {
+    if (closed || hasEndedOutput) {
       return;
     }
     byte[] bytes = new byte[frame.remaining()];
@@ -67,7 +68,7 @@ final class SimulatedLink implements Link {
 
   @Override
   public boolean isWritable() {
-    return writable;
+    return writable && !hasEndedOutput;
   }
 
   @Override
@@ -76,6 +77,14 @@ final class SimulatedLink implements Link {
       loop.execute(this::read);
     }
     this.reading = reading;
+  }
+
+  @Override
+  public void endOutput() {
+    if (!closed && !hasEndedOutput) {
+      hasEndedOutput = true;
+      transmit(Kind.END_OF_OUTPUT, null);
+    }
   }
 
   @Override
@@ -109,6 +118,10 @@ final class SimulatedLink implements Link {
   @Override
   public Address peer() {
     return other.local;
+  }
+
+  SimulatedLink other() {
+    return other;
   }
 
   Address local() {
@@ -191,6 +204,7 @@ final class SimulatedLink implements Link {
   }
 
   private void arrive(Packet packet) {
+    peerClosed |= packet.kind() == Kind.END_OF_OUTPUT;
     if (packet.kind() == Kind.CLOSE) {
       peerClosed = true;
       network.forget(other);
@@ -270,7 +284,7 @@ final class SimulatedLink implements Link {
   }
 
   private void becomeWritable() {
-    if (!writable && !closed && unsentBytes <= MAX_UNSENT_BYTES / 2) {
+    if (!writable && !closed && !hasEndedOutput && unsentBytes <= MAX_UNSENT_BYTES / 2) {
       writable = true;
       receiver.onWritable();
     }
@@ -279,6 +293,7 @@ final class SimulatedLink implements Link {
   private enum Kind {
     OPEN,
     FRAME,
+    END_OF_OUTPUT,
     CLOSE
   }
 

@@ -83,6 +83,11 @@ public final class SimulatedNetwork {
     ((SimulatedLink) link).throttle(bytesPerSecond);
   }
 
+  /** The same for what the other end sends. */
+  public void throttleIncoming(Link link, long bytesPerSecond) {
+    throttle(((SimulatedLink) link).other(), bytesPerSecond);
+  }
+
   /** Stops all traffic between two hosts. */
   public void cut(String one, String other) {
     cutOneWay(one, other);

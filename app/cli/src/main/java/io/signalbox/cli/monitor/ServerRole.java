@@ -58,7 +58,8 @@ public record ServerRole(ServerAdmin server, Runnable stopListening, Duration dr
       LOG.info("Drained: every request that this server took has been answered");
     } else {
       LOG.warn(
-          "Stopping with some requests unanswered, since the store or their clients are too slow."
+          "Stopping with some requests unanswered, since the store or their clients are too slow,"
+              + " or with clients that have not closed to show that they have every answer."
               + " Those clients lose their connections, but not their sessions");
     }
   }

@@ -76,6 +76,10 @@ public final class Timekeeper {
   private long tickedVersion;
   private long tickedNanos;
   private boolean resigned;
+  private Runnable stopServing = () -> {};
+
+  /** Whether it has resigned, and left no member behind. */
+  private boolean wasLast;
 
   public Timekeeper(
       StoreContext context,
@@ -109,9 +113,13 @@ public final class Timekeeper {
 
   /**
    * From the next tick on, this server is no member, and leaves the cleaning to any that still is.
+   *
+   * @param stopServing runs at each tick that shows no other member. No client can reconnect then,
+   *     so nothing may expire, and nobody may be served a lock that should have
    */
-  public void resign() {
+  public void resign(Runnable stopServing) {
     resigned = true;
+    this.stopServing = stopServing;
   }
 
   public ServerStatus status() {
@@ -136,7 +144,7 @@ public final class Timekeeper {
    */
   private void coast() {
     long nowNanos = context.loop().nowNanos();
-    if (nowNanos - tickedNanos >= COAST_INTERVAL.toNanos() && clock.coast(nowNanos)) {
+    if (nowNanos - tickedNanos >= COAST_INTERVAL.toNanos() && clock.coast(nowNanos) && !wasLast) {
       expirer.expireDue();
     }
     probePeers();
@@ -188,10 +196,15 @@ public final class Timekeeper {
     wallClock.onTicks(others);
     expirer.setGivingWay(stuckReads.existBeside(tick) && !others.isEmpty());
     transfers.onTick(tickedVersion);
-    if (!resigned || alive.isEmpty()) {
+    if (!resigned) {
       expirer.consult(membership, tickedVersion, tick.count(), shares(membership));
     }
-    expirer.expireDue();
+    wasLast = resigned && others.isEmpty();
+    if (wasLast) {
+      stopServing.run();
+    } else {
+      expirer.expireDue();
+    }
     announce(membership, others, tick.sentNanos());
     longClock.onTick(tickedVersion, others, hasLowestId());
     quotas.onTick(hasLowestId() && !resigned && !transfers.isLocked());

@@ -1,9 +1,12 @@
 package io.signalbox.server.session;
 
 import io.signalbox.protocol.ErrorCode;
+import io.signalbox.protocol.Frames;
 import io.signalbox.protocol.Handshake;
 import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
+import io.signalbox.server.schema.Change;
+import java.nio.ByteBuffer;
 
 /** Guesses from its frames which library a client is, which the protocol does not say. */
 final class ClientLibrary {
@@ -52,8 +55,16 @@ final class ClientLibrary {
     return !isC && hasShortHandshake;
   }
 
+  /**
+   * The C client of ZooKeeper 3.4 takes an event's zxid for its last, and would lose the other
+   * events of that zxid at a reconnect. It is told none, as by the servers of its time.
+   */
+  ByteBuffer event(Change change) {
+    return Frames.event(isOldC() ? -1 : change.zxid(), change.type(), change.path());
+  }
+
   /** Whether it is that of ZooKeeper 3.4 or earlier. */
-  boolean isOldC() {
+  private boolean isOldC() {
     return isC && hasShortHandshake;
   }
 }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.signalbox.protocol.Call;
 import io.signalbox.protocol.FrameScan;
-import io.signalbox.protocol.Frames;
 import io.signalbox.protocol.Handshake;
 import io.signalbox.protocol.Reply;
 import io.signalbox.runtime.Link;
@@ -46,14 +45,6 @@ final class Connection implements Link.Receiver {
     CLOSED
   }
 
-  /**
-   * A call that has not been answered.
-   *
-   * @param arrivedNanos no earlier than its arrival: a call from the backlog has the last frame's
-   * @param sinceNanos its true arrival, from which its latency is measured
-   */
-  record Waiting(Call call, long arrivedNanos, long sinceNanos) {}
-
   private final Loop loop;
   private final ConnectionRegistry registry;
   private final Link link;
@@ -76,6 +67,10 @@ final class Connection implements Link.Receiver {
   private boolean processScheduled;
   private OptionalLong pingedNanos = OptionalLong.empty();
   private boolean retiring;
+
+  /** It takes no more calls, and its client has yet to show that it has had every answer. */
+  private boolean awaitsClientsClose;
+
   private long receivedFrames;
   private HeldWatches watches = HeldWatches.NONE;
 
@@ -210,6 +205,7 @@ final class Connection implements Link.Receiver {
 
   @Override
   public void onClosed() {
+    awaitsClientsClose &= link.unsentBytes() > 0;
     close();
   }
 
@@ -278,13 +274,14 @@ final class Connection implements Link.Receiver {
     return !inbox.isEmpty() || !backlog.isEmpty();
   }
 
-  /** Whether the client waits for a reply, or for the answer to its handshake. */
+  /** Whether the client may be waiting for a reply, or for the answer to its handshake. */
   boolean owesAnswer() {
-    return isServing() && (hasCalls() || outbox.hasReply() || outbox.sentFrames() == 0);
+    return isServing()
+        && (awaitsClientsClose || hasCalls() || outbox.hasReply() || outbox.sentFrames() == 0);
   }
 
   boolean mayCreateEphemeral() {
-    return inbox.stream().anyMatch(waiting -> FrameScan.mayCreateEphemeral(waiting.call.frame()))
+    return inbox.stream().anyMatch(waiting -> FrameScan.mayCreateEphemeral(waiting.call().frame()))
         || backlog.anyFrame(FrameScan::mayCreateEphemeral);
   }
 
@@ -304,41 +301,27 @@ final class Connection implements Link.Receiver {
 
   /** Those calls, oldest first, less the first few. */
   Iterator<Call> callsAfter(int skipped) {
-    Iterator<Waiting> each = inbox.iterator();
-    for (int i = 0; i < skipped; i++) {
-      each.next();
-    }
-    return new Iterator<>() {
-      @Override
-      public boolean hasNext() {
-        return each.hasNext();
-      }
-
-      @Override
-      public Call next() {
-        return each.next().call;
-      }
-    };
+    return Waiting.callsAfter(skipped, inbox);
   }
 
   /** The oldest unanswered call, or null. */
   @Nullable Call nextCall() {
-    return inbox.isEmpty() ? null : inbox.getFirst().call;
+    return inbox.isEmpty() ? null : inbox.getFirst().call();
   }
 
   /** Queues the reply to the oldest unanswered call. */
   void answer(long zxid, Reply reply) {
     Waiting answered = inbox.remove();
-    waitingBytes -= answered.call.weightBytes();
+    waitingBytes -= answered.call().weightBytes();
     if (isOpen()) {
-      registry.noteWaiting(-answered.call.weightBytes());
-      audit().answered(answered.call, zxid, reply);
+      registry.noteWaiting(-answered.call().weightBytes());
+      audit().answered(answered.call(), zxid, reply);
     }
-    registry.noteAnswered(answered.call.request(), answered.sinceNanos);
-    liveness.noteAnswered(answered.call.request(), reply);
+    registry.noteAnswered(answered.call().request(), answered.sinceNanos());
+    liveness.noteAnswered(answered.call().request(), reply);
     account.noteReply(reply.body().length);
-    Reply adapted = library.adapt(answered.call.request(), reply);
-    outbox.addReply(answered.call.xid(), zxid, adapted, answered.arrivedNanos);
+    Reply adapted = library.adapt(answered.call().request(), reply);
+    outbox.addReply(answered.call().xid(), zxid, adapted, answered.arrivedNanos());
   }
 
   /** The highest zxid of its replies, or zero. */
@@ -350,17 +333,9 @@ final class Connection implements Link.Receiver {
   boolean tell(Change change) {
     boolean isVisible = registry.isVisible(change, login().credentials());
     if (isVisible) {
-      outbox.add(event(change));
+      outbox.add(library.event(change));
     }
     return isVisible;
-  }
-
-  /**
-   * The C client of ZooKeeper 3.4 takes an event's zxid for its last, and would lose the other
-   * events of that zxid at a reconnect. It is told none, as by the servers of its time.
-   */
-  private ByteBuffer event(Change change) {
-    return Frames.event(library.isOldC() ? -1 : change.zxid(), change.type(), change.path());
   }
 
   /** Closes once all that is queued has gone out. */
@@ -374,10 +349,10 @@ final class Connection implements Link.Receiver {
       return;
     }
     liveness.noteFlushing();
-    boolean hasEnded = liveness.allowsFrame() && outbox.sendCovered(lease());
+    boolean hasEnded = !awaitsClientsClose && liveness.allowsFrame() && outbox.sendCovered(lease());
     // Events that wait for a silent client's lease are no reason to stay: its next server has them.
     if (hasEnded || (retiring && inbox.isEmpty() && !outbox.hasReply())) {
-      close();
+      hangUp();
     }
     while (!backlog.isEmpty() && hasRoom(backlog.oldestBytes())) {
       long sinceNanos = backlog.oldestArrivalNanos();
@@ -463,6 +438,7 @@ final class Connection implements Link.Receiver {
   /** Stops listening and renewing, and waits for {@link #closeWith}. */
   void beginClosing() {
     state = State.CLOSING;
+    awaitsClientsClose = true;
     backlog.clear();
   }
 
@@ -470,18 +446,38 @@ final class Connection implements Link.Receiver {
   void closeWith(ByteBuffer frame) {
     outbox.add(frame);
     outbox.sendAll();
-    close();
+    hangUp();
+  }
+
+  /**
+   * Replies that the link has taken may be seconds from their client, and only its own close shows
+   * that they have come. Meanwhile its memory counts and its lease is renewed, as ever. {@link
+   * Liveness} ends that wait as for any link that is not writable.
+   */
+  private void hangUp() {
+    if (isOpen() && outbox.answeredZxid() > 0 && (retiring || registry.isDraining())) {
+      retiring = true;
+      awaitsClientsClose = true;
+      backlog.clear();
+      link.endOutput();
+    } else {
+      awaitsClientsClose = false;
+      close();
+    }
   }
 
   void close() {
     if (state != State.CLOSED) {
-      boolean owesLastReply = retiring || state == State.CLOSING;
+      if (awaitsClientsClose || owesAnswer()) {
+        registry.noteCallsCutOff();
+      }
+      boolean owesLastReply = !awaitsClientsClose && (retiring || state == State.CLOSING);
       state = State.CLOSED;
       liveness.close();
       backlog.clear();
       registry.remove(this);
-      inbox.forEach(waiting -> registry.noteWaiting(-waiting.call.weightBytes()));
-      inbox.forEach(waiting -> audit().abandoned(waiting.call));
+      inbox.forEach(waiting -> registry.noteWaiting(-waiting.call().weightBytes()));
+      inbox.forEach(waiting -> audit().abandoned(waiting.call()));
       account.close();
       if (link.unsentBytes() <= 2 * Link.MAX_UNSENT_BYTES || owesLastReply) {
         link.close();

@@ -139,7 +139,7 @@ public final class ConnectionRegistry {
       // Were the newest refused instead, whoever held this many open would keep everyone out.
       silent.getFirst().close();
     }
-    if (toShed != null) {
+    if (isDraining()) {
       loop.execute(connection::retire);
     }
   }
@@ -300,11 +300,22 @@ public final class ConnectionRegistry {
     shedSome(toShed, loop.nowNanos() + time.toNanos(), done);
   }
 
-  void noteCallsCutOff() {
-    hasDrainCutOffCalls |= toShed != null;
+  /** Retires at once all whose turn to be {@linkplain #shed shed} has yet to come. */
+  public void shedRest() {
+    while (toShed != null && !toShed.isEmpty()) {
+      toShed.removeFirst().retire();
+    }
   }
 
-  /** Whether it has hung up on unanswered calls since it began to {@link #shed}. */
+  boolean isDraining() {
+    return toShed != null;
+  }
+
+  void noteCallsCutOff() {
+    hasDrainCutOffCalls |= isDraining();
+  }
+
+  /** Whether a client may have been left without an answer since it began to {@link #shed}. */
   public boolean hasDrainCutOffCalls() {
     return hasDrainCutOffCalls;
   }

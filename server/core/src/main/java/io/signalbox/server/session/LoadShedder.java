@@ -113,9 +113,6 @@ public final class LoadShedder {
     if (isolated) {
       List<Connection> all = registry.greetedConnections();
       shedCounter.increment(all.size());
-      if (all.stream().anyMatch(Connection::owesAnswer)) {
-        registry.noteCallsCutOff();
-      }
       all.forEach(Connection::close);
     }
   }
