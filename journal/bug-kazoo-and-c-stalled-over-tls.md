@@ -6,8 +6,10 @@ A tester of the clients found this, with no fault at all. Over TLS, kazoo took a
 
 **Cause.** The frames of one turn shared a buffer, and so a TLS record. Both libraries wait for the bare socket, and then read one frame. The others lay decrypted inside OpenSSL, while the socket was empty. ZooKeeper flushes each frame by itself, so they have never had to look there.
 
-**Fix.** On the port for clients, each frame is a buffer of its own, and Netty is told not to join them. Each counts for 400 bytes more until it has left, so that a peer that reads nothing can hold no more memory than before. Links between nodes are unchanged.
+**Fix.** On the port for clients, TLS is handed one frame at a time (`FrameSplitter`), and told not to join them. Links between nodes are unchanged.
+
+**A first fix** gave each frame a buffer at once, and counted that memory. An attack on it found that one multi's events then made the server hang up on 36 of 60 clients that were reading. Frames now stay packed until the socket has taken the 64 before them.
 
 **Cost.** A record for each frame: 22 bytes and one encryption more. That has not been measured.
 
-**Test.** `TlsTest.noRecordForAClientGoesOnAfterTheEndOfAFrame`.
+**Tests.** `TlsTest.noRecordForAClientGoesOnAfterTheEndOfAFrame`, and `FrameSplitterTest`.

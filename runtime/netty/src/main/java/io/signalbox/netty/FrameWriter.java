@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.Iterator;
 import java.util.Queue;
 
 /** The frames that a link was given and has yet to write, each after its length. */
@@ -17,20 +16,11 @@ final class FrameWriter {
   /** A frame's head with the frame's length, or its body. */
   private record Piece(ByteBuffer bytes, boolean beginsFrame, int frameBytes) {}
 
-  /** What Netty keeps for each buffer until it has been sent. */
-  private static final int BUFFER_OVERHEAD_BYTES = 400;
-
   private final Queue<Piece> pieces = new ArrayDeque<>(2);
-  private final boolean keepsFramesApart;
   private long bytes;
 
   /** Whether a batch has had a part of the first piece, and so any length before it. */
   private boolean isBegun;
-
-  /** Frames that are kept apart share no batch, and each counts for its buffer too. */
-  FrameWriter(boolean keepsFramesApart) {
-    this.keepsFramesApart = keepsFramesApart;
-  }
 
   /** Tells how many bytes that adds. */
   int add(ByteBuffer head, ByteBuffer body) {
@@ -39,9 +29,8 @@ final class FrameWriter {
     if (body.hasRemaining()) {
       pieces.add(new Piece(body.duplicate(), false, frameBytes));
     }
-    int added = Integer.BYTES + frameBytes + (keepsFramesApart ? BUFFER_OVERHEAD_BYTES : 0);
-    bytes += added;
-    return added;
+    bytes += Integer.BYTES + frameBytes;
+    return Integer.BYTES + frameBytes;
   }
 
   long bytes() {
@@ -68,10 +57,9 @@ final class FrameWriter {
 
   /** A large frame is cut up too, so that its memory is freed, and counted, as it leaves. */
   ByteBuf takeBatch(ByteBufAllocator allocator) {
-    long most = keepsFramesApart ? bytesOfFirstFrame() : bytes;
-    int size = (int) Math.min(most, MAX_BATCH_BYTES);
+    int size = (int) Math.min(bytes, MAX_BATCH_BYTES);
     ByteBuf batch = allocator.directBuffer(size);
-    while (batch.writerIndex() < size && batch.writerIndex() <= MAX_BATCH_BYTES - Integer.BYTES) {
+    while (!pieces.isEmpty() && batch.writerIndex() <= MAX_BATCH_BYTES - Integer.BYTES) {
       Piece piece = pieces.element();
       if (piece.beginsFrame && !isBegun) {
         batch.writeInt(piece.frameBytes);
@@ -84,20 +72,7 @@ final class FrameWriter {
         pieces.remove();
       }
     }
-    boolean endsLoneFrame = keepsFramesApart && batch.readableBytes() == most;
-    bytes -= batch.readableBytes() + (endsLoneFrame ? BUFFER_OVERHEAD_BYTES : 0);
+    bytes -= batch.readableBytes();
     return batch;
-  }
-
-  /** As far as no batch has had them. */
-  private long bytesOfFirstFrame() {
-    Iterator<Piece> each = pieces.iterator();
-    Piece first = each.next();
-    long left =
-        first.bytes.remaining() + (first.beginsFrame && !isBegun ? (long) Integer.BYTES : 0);
-    if (each.hasNext() && each.next() instanceof Piece body && !body.beginsFrame) {
-      left += body.bytes.remaining();
-    }
-    return left;
   }
 }

@@ -164,7 +164,7 @@ final class NettyLink implements Link {
       return;
     }
     if (queued == null) {
-      queued = new FrameWriter(socket != null && Tls.needsRecordPerFrame(socket));
+      queued = new FrameWriter();
       loop.execute(this::flush);
     }
     unsentBytes += queued.add(head, body);
@@ -276,10 +276,7 @@ final class NettyLink implements Link {
         queued = frames;
         isHoldingBack = true;
       } else {
-        long before = frames.bytes();
-        ByteBuf batch = frames.takeBatch(socket().alloc());
-        loop.events().noteWritten(batch.readableBytes());
-        write(batch, (int) (before - frames.bytes()));
+        loop.events().noteWritten(write(frames.takeBatch(socket().alloc())));
       }
     }
     socket().flush();
@@ -295,8 +292,7 @@ final class NettyLink implements Link {
     try {
       int sent = bare.send(out, 0, out.position());
       if (out.flip().position(sent).hasRemaining()) {
-        int left = out.remaining();
-        write(socket().alloc().directBuffer(left).writeBytes(out), left);
+        write(socket().alloc().directBuffer(out.remaining()).writeBytes(out));
         socket().flush();
       }
       onSent(sent);
@@ -305,8 +301,9 @@ final class NettyLink implements Link {
     }
   }
 
-  /** Its bytes are those for which it counts among the unsent. */
-  private void write(ByteBuf batch, int batchBytes) {
+  /** Returns its size. */
+  private int write(ByteBuf batch) {
+    int batchBytes = batch.readableBytes();
     socket()
         .write(batch)
         .addListener(
@@ -318,6 +315,7 @@ final class NettyLink implements Link {
                 abort(written.cause());
               }
             });
+    return batchBytes;
   }
 
   private void onSent(int bytes) {

@@ -9,7 +9,6 @@ import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.util.AttributeKey;
 import io.signalbox.runtime.Address;
 import java.io.UncheckedIOException;
 import java.util.Optional;
@@ -29,9 +28,6 @@ public final class Tls {
 
   /** Begins every TLS handshake, and neither a frame's length nor a word of four letters. */
   private static final byte HANDSHAKE_RECORD = 0x16;
-
-  private static final AttributeKey<Boolean> RECORD_PER_FRAME =
-      AttributeKey.valueOf("record-per-frame");
 
   private volatile SslContext accepting;
   private volatile SslContext connecting;
@@ -109,17 +105,9 @@ public final class Tls {
     if (isForClients) {
       // Otherwise it joins what is written.
       handler.setWrapDataSize(0);
-      socket.attr(RECORD_PER_FRAME).set(true);
+      socket.pipeline().addLast(new FrameSplitter());
     }
     return reporting(handler, peer);
-  }
-
-  /**
-   * Whether each frame must end a record, as ZooKeeper's do. kazoo and the C library read one frame
-   * and then wait for the socket, so they would not see another that had been decrypted with it.
-   */
-  static boolean needsRecordPerFrame(Channel socket) {
-    return socket.hasAttr(RECORD_PER_FRAME);
   }
 
   static Optional<String> certifiedName(Channel socket) {

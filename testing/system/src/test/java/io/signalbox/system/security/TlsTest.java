@@ -91,7 +91,7 @@ class TlsTest {
       var in = new DataInputStream(socket.getInputStream());
       out.write(RawClient.framed(RawClient.encode(RawClient.newSession(Duration.ofSeconds(40)))));
       in.skipNBytes(in.readInt());
-      byte[][] calls = new byte[20][];
+      byte[][] calls = new byte[200][];
       byte[] exists = RawClient.encode(new ExistsRequest("/", false));
       Arrays.setAll(calls, i -> RawClient.request(i + 1, OpCode.exists, exists));
 
