@@ -157,6 +157,17 @@ class EventBudgetTest extends MovingWatcher {
     assertThat(copies()).isEmpty();
   }
 
+  /** The next connection inherits none, so no budget would count them. */
+  @Test
+  void andAtOnceIfItsClientComesBackWithALaterZxid() {
+    copyEvents();
+    watcher.must(exists("/", false));
+
+    moveWith(watcher.setPersistentWatches(NONE, List.of("/b")));
+
+    assertThat(copies()).isEmpty();
+  }
+
   @Test
   void soTheyDoIfTheWatchIsNotListedAgain() {
     copyEvents();

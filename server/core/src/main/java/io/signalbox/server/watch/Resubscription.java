@@ -235,6 +235,9 @@ public final class Resubscription {
         var subscriber = new WatchTables.Subscriber(session, context.tail().feed());
         moved.forEach(watch -> tables.watchTables().redirect(subscriber, watch, txn.builder()));
         tables.unconfirmed().confirm(session, lastZxidSeen, txn.builder());
+        if (lastZxidSeen > 0) {
+          tables.unconfirmed().dropCopies(session, lastZxidSeen, txn.builder());
+        }
         if (txn.view().get(tables.watchTables().trimmedThrough(session)) < lastZxidSeen) {
           tables.watchTables().trim(session, lastZxidSeen, txn.builder());
         }
