@@ -11,8 +11,8 @@
 **Attempts to break it.** A key on P-521, and Netscape's old mark of a client, still got through. So a node's files are now tried against themselves in a real handshake, in memory (`TrialHandshake`).
 That cannot be done for the other ports, whose clients' authorities and engines we do not know.
 
-**A restart** still took such a certificate, and the node then ran where nobody could reach it. Reading the fix found that. Now a store node refuses to start with one, and so does a server whose client port has one and allows no plaintext.
-The rest only gets a warning, since the node serves without it: a server's port for its peers, the HTTP port, and a client port that allows plaintext. A command needs only a client's certificate.
-The cost is that a server no longer starts with one even if all its clients skip the check.
+**A restart** still took such a certificate, and the node then ran where nobody could reach it. Reading the fix found that. Now a store node refuses to start with one, if the trial handshake fails too. The other ports get a warning. A command needs only a client's certificate.
+
+At first a server refused to start as well. A tester of that fix showed that kazoo, Go and Node.js accept an RSA certificate without `digitalSignature`, so an upgrade stopped where 0.2 had worked. For the same reason a renewal may now lack what the certificate in use lacks.
 
 **Tests.** `CertificateWatcherTest`; `CertificateReloadTest`.

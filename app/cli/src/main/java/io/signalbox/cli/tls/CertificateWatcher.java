@@ -68,11 +68,9 @@ public final class CertificateWatcher {
 
   /** A store node is of no use unless others can connect to it. A server or a command is. */
   public void requireFitForAStoreNode() {
-    requireMayServe(Use.CLUSTER);
-  }
-
-  void requireMayServe(Use use) {
-    if (directories.get(use) instanceof Directory directory && !directory.files.mayServe()) {
+    if (directories.get(Use.CLUSTER) instanceof Directory directory
+        && !directory.files.mayServe()
+        && Tls.tryAgainstItself(directory.files).isPresent()) {
       throw new CommandFailure(directory.whyUnreachable());
     }
   }
@@ -160,7 +158,7 @@ public final class CertificateWatcher {
     }
 
     String whyUnreachable() {
-      return "nobody who checks certificates can connect with TLS to the port of %s.tls-dir (%s): %s"
+      return "whoever checks certificates strictly cannot connect to the port of %s.tls-dir (%s): %s"
           .formatted(use, path, NOT_FOR_A_SERVER);
     }
 
@@ -188,7 +186,7 @@ public final class CertificateWatcher {
       if (use == Use.CLUSTER && Tls.tryAgainstItself(next).orElse(null) instanceof String why) {
         throw new CommandFailure("no node with this ca.crt would accept this tls.crt: " + why);
       }
-      if (!next.mayServe()) {
+      if (files.mayServe() && !next.mayServe()) {
         throw new CommandFailure(NOT_FOR_A_SERVER);
       }
       checkApart(use, next);

@@ -52,16 +52,11 @@ public final class Networks {
                 files,
                 configuration.get(Settings.SERVER_REQUIRE_CERTIFICATE),
                 configuration.get(Settings.SERVER_ALLOW_PLAINTEXT));
-    Optional<Tls> tls =
-        configuration
-            .get(Settings.SERVER_TLS_DIR)
-            .map(
-                directory ->
-                    certificates.watch(Use.SERVER, Path.of(directory), secure, Tls::reload));
-    if (!configuration.get(Settings.SERVER_ALLOW_PLAINTEXT)) {
-      certificates.requireMayServe(Use.SERVER);
-    }
-    return tls.map(network::securedBy).orElse(network);
+    return configuration
+        .get(Settings.SERVER_TLS_DIR)
+        .map(directory -> certificates.watch(Use.SERVER, Path.of(directory), secure, Tls::reload))
+        .map(network::securedBy)
+        .orElse(network);
   }
 
   /** The result is empty if the HTTP port has no TLS. */

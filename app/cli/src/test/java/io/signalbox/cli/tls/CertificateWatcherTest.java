@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
@@ -45,7 +47,27 @@ class CertificateWatcherTest {
     assertThat(taken).hasSize(reloads);
   }
 
+  /** Some clients take what the standard forbids, and the certificate in use shows that they do. */
+  @ParameterizedTest
+  @CsvSource({"true, 1", "false, 0"})
+  void aRenewalMayLackWhatTheOneBeforeLacked(boolean lacked, int reloads) throws Exception {
+    int unfit = KeyUsage.keyAgreement;
+    writeSelfSigned("secp256r1", lacked ? unfit : KeyUsage.digitalSignature);
+    var watcher = new CertificateWatcher();
+    List<TlsFiles> taken = watcher.watch(Use.SERVER, directory, _ -> new ArrayList<>(), List::add);
+
+    writeSelfSigned("secp256r1", unfit);
+    watcher.reloadChanged();
+    watcher.reloadChanged();
+
+    assertThat(taken).hasSize(reloads);
+  }
+
   private void writeSelfSigned(String curve) throws Exception {
+    writeSelfSigned(curve, KeyUsage.digitalSignature | KeyUsage.keyCertSign);
+  }
+
+  private void writeSelfSigned(String curve, int keyUsages) throws Exception {
     KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
     generator.initialize(new ECGenParameterSpec(curve));
     KeyPair keys = generator.generateKeyPair();
@@ -54,6 +76,7 @@ class CertificateWatcherTest {
     Object certificate =
         new JcaX509v3CertificateBuilder(
                 name, BigInteger.ONE, Date.from(Instant.EPOCH), end, name, keys.getPublic())
+            .addExtension(Extension.keyUsage, false, new KeyUsage(keyUsages))
             .build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate()));
     write(TlsFiles.KEY, new JcaPKCS8Generator(keys.getPrivate(), null));
     write(TlsFiles.CERTIFICATE, certificate);

@@ -71,24 +71,26 @@ class CertificateReloadTest {
     }
   }
 
+  /** A server's clients may not check its certificate, but a store node's peers do. */
   @Test
-  void aNodeDoesNotStartIfItsOnlyUsefulPortHasAClientsCertificate() throws Exception {
+  void aServerOnlyWarnsOfAClientsCertificateWithWhichAStoreNodeDoesNotStart() throws Exception {
     tls = directory.resolve("tls");
     try (LocalCluster cluster =
         LocalCluster.up(directory, 1, 1, "--tls", "server.allow-plaintext=false")) {
-      checkDoesNotStart(cluster, "server-1", "server");
-      checkDoesNotStart(cluster, "store-1", "cluster");
-    }
-  }
+      cluster.kill("store-1");
+      cluster.kill("server-1");
+      for (String use : List.of("server", "cluster")) {
+        for (String file : List.of(TlsFiles.CERTIFICATE, TlsFiles.KEY)) {
+          Files.copy(tls.resolve("client-local", file), tls.resolve(use, file), REPLACE_EXISTING);
+        }
+      }
 
-  private void checkDoesNotStart(LocalCluster cluster, String node, String use) throws IOException {
-    cluster.kill(node);
-    for (String file : List.of(TlsFiles.CERTIFICATE, TlsFiles.KEY)) {
-      Files.copy(tls.resolve("client-local", file), tls.resolve(use, file), REPLACE_EXISTING);
+      assertThat(cluster.local("start", "store-1").status()).isOne();
+      assertThat(cluster.log("store-1")).contains("cluster.tls-dir", "lack serverAuth");
+      cluster.start("server-1");
+      Eventually.holds(
+          () -> assertThat(cluster.log("server-1")).contains("to the port of server.tls-dir"));
     }
-
-    assertThat(cluster.local("start", node).status()).isOne();
-    assertThat(cluster.log(node)).contains("to the port of " + use + ".tls-dir", "lack serverAuth");
   }
 
   /** Lends the one directory's certificate and key to the other for a while. */
