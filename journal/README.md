@@ -340,3 +340,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [An interrupted removal kept a local cluster down](bug-an-interrupted-removal-kept-a-local-cluster-down.md)
 - [A drain lost replies on a narrow link](bug-a-drain-lost-replies-on-a-narrow-link.md)
 - [The last server's drain expired live sessions](bug-the-last-drain-expired-live-sessions.md)
+- [An import took half a multi](bug-import-took-half-a-multi.md)

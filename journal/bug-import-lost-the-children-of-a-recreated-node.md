@@ -18,3 +18,5 @@ The parent's `pzxid` is then the one before, as in a ZooKeeper that starts from 
 
 **Tests.** `FuzzySnapshotTest.theImportIsWhatClientsLastSaw` commits random transactions between any two nodes of a snapshot, and compares every node, Stat, ACL and session. Without the fix each of its three kinds fails within 34 seeds, and with it 4,000 of each passed.
 `aNodeThatItsParentDoesNotListIsNotPassedOver` has the refusal.
+
+**An attack on the fix** found that it gave a held lock to a client that ZooKeeper 3.5 had refused, for 6 of 9,404 nodes. Before 3.6 a race with the end of a session can log a create that then fails. Only a node that is no older than the create is replaced now (`aLoggedCreateOfANodeThatIsOlderChangesNothing`).

@@ -10,6 +10,6 @@ A tester of the clients found this, with no fault at all. Over TLS, kazoo took a
 
 **A first fix** gave each frame a buffer at once, and counted that memory. An attack on it found that one multi's events then made the server hang up on 36 of 60 clients that were reading. Frames now stay packed until the socket has taken the 64 before them.
 
-**Cost.** A record for each frame: 22 bytes and one encryption more. That has not been measured.
+**Cost.** A record for each frame: 22 bytes and one encryption more. On a crowded machine a burst of 720,000 events to 60 clients took 13 to 17 s, where it had taken 4 to 6.
 
 **Tests.** `TlsTest.noRecordForAClientGoesOnAfterTheEndOfAFrame`, and `FrameSplitterTest`.

@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  * ZooKeeper's own tree, which names each node that it is about to change. So nothing here needs to
  * know what a multi or the end of a session does.
  *
- * <p>A snapshot is written while writes go on, so it has some nodes from later in the log. What
- * stands in the way of a create, or lies below a delete, can only be such a one. It is removed,
- * since the log goes on to make it again, with all that has happened to it.
+ * <p>A snapshot is written while writes go on, so it has some nodes from later in the log. Such a
+ * one is removed if it stands in the way of a create, or lies below a delete, since the log goes on
+ * to make it again, with all that has happened to it.
  */
 final class ObservedTree extends DataTree {
   /** The way of summing that ZooKeeper has had since it first logged digests. */
@@ -150,10 +150,13 @@ final class ObservedTree extends DataTree {
       long time,
       Stat created)
       throws NoNodeException, NodeExistsException {
-    if (getNode(path) != null) {
+    announceWithParent(path);
+    if (olderNode(path, zxid) != null) {
+      // Before 3.6 a race could log a create that then failed.
+      throw new NodeExistsException(path);
+    } else if (getNode(path) != null) {
       deleteNode(path, zxid);
     }
-    announceWithParent(path);
     newOwners.add(owner);
     if (parentCversion != -1 && olderNode(parentOf(path), zxid) instanceof DataNode parent) {
       hasSkipped |= parentCversion - parent.stat.getCversion() > 1;

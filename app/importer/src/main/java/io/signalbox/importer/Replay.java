@@ -60,6 +60,9 @@ final class Replay implements Closeable {
     if (tree.getNode(ZooDefs.CONFIG_NODE) == null) {
       tree.addConfigNode();
     }
+    if (zxid > 0 && tree.snapshotDigest().isEmpty()) {
+      finishMulti();
+    }
     log = new TransactionLog(files, zxid, mayBeIncomplete);
     EpochEnds epochEnds = new EpochEnds(tree, timeoutsMillis.keySet());
     long transactions = 0;
@@ -162,6 +165,22 @@ final class Replay implements Closeable {
       }
     }
     return Snapshot.empty(-1);
+  }
+
+  /** Before 3.5.5 a snapshot could be named for a multi of which it has only the first steps. */
+  private void finishMulti() {
+    Optional<TxnLogEntry> last;
+    try (TransactionLog earlier = new TransactionLog(files, zxid - 1, true)) {
+      last = earlier.next();
+    } catch (IOException | CommandFailure _) {
+      // ZooKeeper would not need that part of the log, so it may be in any state.
+      return;
+    }
+    if (last.orElse(null) instanceof TxnLogEntry entry
+        && entry.getHeader().getZxid() == zxid
+        && entry.getHeader().getType() == OpCode.multi) {
+      apply(entry);
+    }
   }
 
   /** A session ends after its nodes, so that the tree's observer still finds their owner. */

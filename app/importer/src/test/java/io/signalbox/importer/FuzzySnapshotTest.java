@@ -79,6 +79,43 @@ class FuzzySnapshotTest {
     }
   }
 
+  /** Before 3.6 a race with the end of a session could log one, which then failed. */
+  @Test
+  void aLoggedCreateOfANodeThatIsOlderChangesNothing() throws Exception {
+    try (FileTxnLog log = new FileTxnLog(folder.toFile())) {
+      for (int client = 1; client <= 2; client++) {
+        var create = new CreateTxn("/lock", new byte[0], aclOf(client), true, client);
+        log.append(request(new TxnHeader(client, 0, client, 0, OpCode.create), create));
+      }
+    }
+
+    try (Replay replay = new Replay(DataFiles.in(folder, folder), false, _ -> {})) {
+      Stat stat = new Stat();
+      assertThat(replay.tree().getACL("/lock", stat)).isEqualTo(aclOf(1));
+      assertThat(stat.getEphemeralOwner()).isOne();
+    }
+  }
+
+  /** Before 3.5.5 a snapshot could take a multi's zxid for its name after the first step. */
+  @Test
+  void aMultiThatTheSnapshotHasOnlyBegunIsFinished() throws Exception {
+    DataTree tree = new DataTree();
+    tree.createNode("/1", new byte[0], aclOf(1), 0, 1, 1, 0);
+    new FileSnap(folder.toFile())
+        .serialize(tree, Map.of(), folder.resolve("snapshot.1").toFile(), false);
+    List<Txn> steps = new ArrayList<>();
+    for (int i = 1; i <= 2; i++) {
+      steps.add(stepOf(OpCode.create, new CreateTxn("/" + i, new byte[0], aclOf(1), false, i)));
+    }
+    try (FileTxnLog log = new FileTxnLog(folder.toFile())) {
+      log.append(request(new TxnHeader(1, 0, 1, 0, OpCode.multi), new MultiTxn(steps)));
+    }
+
+    try (Replay replay = new Replay(DataFiles.in(folder, folder), false, _ -> {})) {
+      assertThat(replay.tree().getNode("/").getChildren()).contains("1", "2");
+    }
+  }
+
   @Test
   void aNodeThatItsParentDoesNotListIsNotPassedOver() throws Exception {
     new BusyServer(0, false, true).run(folder);
@@ -157,6 +194,12 @@ class FuzzySnapshotTest {
 
   private static List<ACL> aclOf(int user) {
     return List.of(new ACL(ZooDefs.Perms.ALL, new Id("digest", "user" + user + ":x")));
+  }
+
+  private static Txn stepOf(int type, @Nullable Record txn) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    BinaryOutputArchive.getArchive(bytes).writeRecord(txn, "txn");
+    return new Txn(type, bytes.toByteArray());
   }
 
   private static Request request(TxnHeader header, @Nullable Record txn) {
@@ -245,9 +288,7 @@ class FuzzySnapshotTest {
       List<Txn> parts = new ArrayList<>();
       for (int left = 1 + random.nextInt(6); left > 0; left--) {
         Write part = anyOperation();
-        var bytes = new ByteArrayOutputStream();
-        BinaryOutputArchive.getArchive(bytes).writeRecord(part.txn, "txn");
-        parts.add(new Txn(part.type, bytes.toByteArray()));
+        parts.add(stepOf(part.type, part.txn));
       }
       return new Write(OpCode.multi, new MultiTxn(parts));
     }
