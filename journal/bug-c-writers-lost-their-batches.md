@@ -40,7 +40,7 @@ had pinged for was resumed elsewhere. Beside 20 to 30 paused holders with T = 40
 **Cost.** A read of one key for each silence of over 1.1 s, and a link that is being probed holds up to 2 MB. In a crowd a holder is probed up to every 1.2 s, and its calls wait meanwhile: the twelve batches take 8 to 13 s.
 A link that is too slow gets padding until its lease ends, and not only for 1.5 s. A paused C client with no ephemeral keeps its session until its batch has been served, as in ZooKeeper.
 
-**Still open.** Holders of ephemerals lose their connections if there are more than a loop can probe in a lease, of T/3 + 1.5 s, or if one is further behind with its replies than that. They keep their sessions and locks.
+**Still open.** Holders of ephemerals lose their connections if there are more than a loop can probe in a lease, of T/3 + 1.5 s, or if one is [further behind with its replies](bug-a-lone-c-client-lost-its-batch.md) than that. They keep their sessions and locks.
 Some such limit is inherent. A reply makes a client trust its lock for 2T/3, and a paused one must lose it by T + 5 s, so each reply needs proof that the client ran in the last T/3 + 5 s.
 Until more has been sent than its sockets can hold, a run in which it reads and a run in which it is paused look the same. So every holder costs that many bytes in that time, and some number of them exceeds any server. A faster probe would only move the limit.
 `SilentCrowdTest.soDoMoreOfThemThanCanBeProbedInALease` is expected to fail.

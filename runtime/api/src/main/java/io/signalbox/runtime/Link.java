@@ -33,6 +33,12 @@ public interface Link {
   /** Whether the peer is keeping up. {@link #send} never refuses: bounding it is up to senders. */
   boolean isWritable();
 
+  /**
+   * Asks the kernel to keep only about {@link #MAX_UNSENT_BYTES} for a slow peer, and not megabytes
+   * that a later frame must wait behind. It costs a system call. Ask after a frame.
+   */
+  default void limitKernelBuffer() {}
+
   /** Stops or resumes reading from the peer. Frames that were already read may still arrive. */
   void setReading(boolean reading);
 

@@ -47,9 +47,6 @@ final class NettyLink implements Link {
   /** How far a paused link reads on. */
   private static final int MAX_READ_AHEAD_BYTES = 16 * 1024;
 
-  /** Linux gives up after nine probes, so a vanished peer is found in five minutes, not hours. */
-  private static final int KEEP_ALIVE_SECONDS = 30;
-
   private final NettyLoop loop;
   private final Address peer;
   private final FrameReader reader;
@@ -114,10 +111,7 @@ final class NettyLink implements Link {
       bare = (Socket) unix.fd();
     }
     try {
-      socket.config().setTcpNoDelay(true).setKeepAlive(true);
-      // The other transports ignore these.
-      socket.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEP_ALIVE_SECONDS);
-      socket.config().setOption(EpollChannelOption.TCP_KEEPINTVL, KEEP_ALIVE_SECONDS);
+      SocketOptions.setUp(socket);
       return true;
     } catch (ChannelException alreadyReset) {
       abort(alreadyReset);
@@ -174,6 +168,11 @@ final class NettyLink implements Link {
   @Override
   public boolean isWritable() {
     return writable;
+  }
+
+  @Override
+  public void limitKernelBuffer() {
+    SocketOptions.limitUnsent(socket());
   }
 
   @Override

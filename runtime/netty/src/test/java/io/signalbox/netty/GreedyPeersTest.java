@@ -65,6 +65,23 @@ class GreedyPeersTest {
   }
 
   @Test
+  void theKernelCanBeToldToKeepLittleForAPeerThatDoesNotRead() throws Exception {
+    assumeTrue(Transport.best() == Transport.EPOLL);
+    Socket socket = new Socket();
+    sockets.add(socket);
+    socket.setReceiveBufferSize(64 * 1024);
+    socket.connect(new InetSocketAddress(listener.address().host(), listener.address().port()));
+    Link link = accepted.take().link;
+    onLoop(link::limitKernelBuffer);
+    for (int frame = 0; frame < 32; frame++) {
+      onLoop(() -> link.send(ByteBuffer.allocate(64 * 1024)));
+    }
+
+    assertThat(CompletableFuture.supplyAsync(link::unsentBytes, loop).join())
+        .isGreaterThan(1 << 20);
+  }
+
+  @Test
   void aFloodOfLongFramesIsNotReadToItsEndOnceItsSendersHaveGone() throws Exception {
     assumeTrue(Transport.best() == Transport.EPOLL);
     byte[] start = ByteBuffer.allocate(60_000).putInt(MAX_FRAME_BYTES).array();

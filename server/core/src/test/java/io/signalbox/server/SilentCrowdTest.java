@@ -101,6 +101,52 @@ class SilentCrowdTest {
     assertThat(holder.reply(holder.xids).error()).isEqualTo(ErrorCode.OK);
   }
 
+  /** The C library reads only so many in a second, and its next probe would be behind the rest. */
+  @Test
+  void aHoldersRepliesDoNotRunFarAheadOfItsProbes() {
+    Client holder = holderWithQuickCallsBehindAProbe(30_000);
+    Duration start = rig.now();
+    while (!holder.hasReply(holder.xids)) {
+      long padding = holder.paddingBytes;
+      int replies = holder.frames.size();
+      rig.await(() -> holder.paddingBytes > padding || holder.hasReply(holder.xids));
+      assertThat(holder.frames.size() - replies).isLessThan(30_000);
+    }
+    assertThat(rig.now().minus(start)).isLessThan(ofSeconds(9));
+  }
+
+  @Test
+  @ExpectedToFail("Each frame begins the count anew, and a client that sends is not probed")
+  void norDoTheyWhileItIsStillSending() {
+    Client holder = holderWithQuickCallsBehindAProbe(10_000);
+    holder.reply(holder.xids);
+    long padding = holder.paddingBytes;
+    int replies = holder.frames.size();
+    for (int part = 0; part < 10 && holder.paddingBytes == padding; part++) {
+      IntStream.range(0, 5000).forEach(_ -> holder.send(exists("/", false)));
+      rig.runFor(ofMillis(200));
+    }
+
+    assertThat(holder.frames.size() - replies).isLessThan(30_000);
+  }
+
+  @Test
+  void oneThatIsPausedWhileItsCallsWaitForThatLosesItsLockInTime() {
+    Client holder = holderWithQuickCallsBehindAProbe(10_000);
+    rig.await(() -> holder.frames.size() > 24_000);
+
+    assertLosesLockInTimeIfPaused(holder);
+  }
+
+  private Client holderWithQuickCallsBehindAProbe(int timeoutMillis) {
+    Client holder = holders(1, timeoutMillis).getFirst();
+    sendBatch(holder, set("/", "v"), 400);
+    IntStream.range(0, 60_000).forEach(_ -> holder.send(exists("/", false)));
+    rig.await(() -> holder.paddingBytes >= 40 << 20);
+    rig.store.setSyncTime(ofMillis(10));
+    return holder;
+  }
+
   @Test
   void oneThatIsPausedInACrowdLosesItsLockInTime() {
     List<Client> crowd = holders(12, 10_000);
