@@ -78,6 +78,17 @@ class RejoinTest {
   }
 
   @Test
+  void halfOfFourVotersAreNotEnough() {
+    ScriptedVoter voter = restarted(4);
+    voter.answerSurvey(1, 1, true, START);
+    voter.answerSurvey(2, 1, false, START);
+    assertThat(voter.poll()).isEmpty();
+
+    voter.answerSurvey(3, 1, false, START);
+    assertThat(voter.poll()).isPresent();
+  }
+
+  @Test
   void aPeerThatIsItselfRejoiningIsNoWitness() {
     ScriptedVoter voter = restarted(5);
     voter.answerSurvey(1, 1, true, START);
