@@ -17,7 +17,7 @@ of the last byte shows too little: a proxy may have given it, and a client whose
 
 **Cost.** A stock client closes as soon as it has read to the end, which adds one round trip to a drain. One that is paused or gone holds the drain for up to `server.drain-time` and 2 s, and brings the warning though it may have had every answer.
 
-**Limits.** Replies that need longer than the whole drain are still lost, now always with the warning: 20 reads of 500 kB at 10 Mbit/s failed two writes that took effect.
+**Still open.** Replies that need longer than the whole drain are still lost, now always with the warning: 20 reads of 500 kB at 10 Mbit/s failed two writes that took effect. The process must end within 10 s, so both promises cannot be kept. `aWriteThatTookEffectIsAnsweredHoweverNarrowTheLink` is expected to fail.
 A shed client that needs more than its timeout to read the rest is cut off, as it would be if it stayed. Outside a drain the reply to `closeSession` still has 2 s, and nothing is promised of requests that lose it.
 
 **Tests.** In `DrainTest`: `itEndsOnlyOnceTheLastReplyHasCrossedANarrowLink`, `itEndsOnTimeAndOwnsUpIfRepliesAreStillOnTheirWay` and `aClientThatPingsButNeverClosesIsHeardForOneTimeoutAndNoLonger`.

@@ -14,3 +14,9 @@ In those runs the welcome itself had left after the pause. A step of a login is 
 **Cost.** A hand-written client that sends a step before it is welcomed, and dies during such a pause, keeps its locks for that much longer.
 
 **Tests.** `SaslTest.aServerThatWasPausedDuringALoginDoesNotHangUpOnIt` and the next three.
+
+## Still open
+
+A server that is stopped hangs up on a login too, for one or two in 3,300. No server that dies can avoid that. `SaslTest.aStoppingServerLetsALoginEnd` is expected to fail.
+
+A welcome that was handed to the link just before the pause, and left after it, looks old. kazoo with one address then waits out its session: 5 of 40 did so in one run of six, where they used to stop for good.

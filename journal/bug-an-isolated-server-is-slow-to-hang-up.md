@@ -10,3 +10,5 @@
 
 **The test.** `SheddingTest.soDoesOneThatHasLostTheOtherServersTooWithinSixSeconds` cuts the server off at five moments between two looks.
 On real processes, four cuts closed a client's connection after 5.86 to 5.97 s.
+
+**An attack on the fix** brought no hang-up in 30 outages of the whole store, nor with syncs of 500 ms. With syncs of 0.8 to 2 s, which no promise covers, a server took itself for isolated in a third of the trials, as it did before.

@@ -30,7 +30,7 @@ after the answer, and its watches were presumed held. That time now runs from th
 **Two wider cases.** The last check of the promises found them, with a client that has Go's habits. Each is mended in part, and `DoubtfulWatchListTest` has the tests.
 
 *A server that had not seen the client leave.* It learns that from the new connection, and only then leaves its final tally. A request ahead of a short piece did not wait for that, so spent watches of 100 characters in all
-looked like a further piece. One connection got over 25 such events. The request now waits for the tally, for up to 1.55 s or T/3, which is the cost after a crash. With real processes 8 of 200 such reconnects had repeats, and then none.
+looked like a further piece. One connection got over 25 such events. The request now waits for the tally, for up to 1.55 s or T/3, which is the cost after a crash. With T = 4 s and syncs of 300 ms, two Go clients of six then needed a second reconnect. With real processes 8 of 200 such reconnects had repeats, and then none.
 
 If that server has crashed or is frozen, no tally comes. Take one client that has spent five watches, and another that has set them again and lists them in a second piece. To set a watch again writes nothing, so the store is the same, and so are
 their bytes until the request is answered. The second is owed the events first (`aClientThatSetThemAgainGetsTheirEventsThoughThatServerNeverTells`), so `WatchListTest.norThoseOfSpentWatchesIfItsLastServerDidNotSeeItLeave` is expected to fail.

@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server that has been asked to stop. */
 class DrainTest {
@@ -234,6 +235,19 @@ class DrainTest {
     CompletableFuture<Boolean> clean = drain(ofSeconds(1));
     rig.runFor(ofMillis(3300));
     assertThat(clean).isCompletedWithValue(false);
+  }
+
+  @Test
+  @ExpectedToFail("The reply needs longer than the process may take to end")
+  void aWriteThatTookEffectIsAnsweredHoweverNarrowTheLink() {
+    Client client = rig.connect(0);
+    int write = sendBehindALongReply(client, 1_000, create("/once", PERSISTENT));
+    rig.runFor(ofMillis(100));
+
+    rig.await(drain(ofSeconds(5))::isDone);
+
+    assertThat(client.hasReply(write))
+        .isEqualTo(rig.connect(1).call(Client.exists("/once", false)).error() == ErrorCode.OK);
   }
 
   @Test

@@ -31,6 +31,7 @@ import org.apache.zookeeper.proto.WhoAmIResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What no stock client would try. */
 class SaslTest {
@@ -238,6 +239,19 @@ class SaslTest {
 
     rig.await(() -> !client.isConnected());
     assertThat(client.wasAnswered()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("It hangs up between the steps, as it must if it stops before the last")
+  void aStoppingServerLetsALoginEnd() throws SaslException {
+    byte[] answer = samsAnswer("sam");
+    rig.server(0).admin().drain(Duration.ZERO, _ -> {});
+    rig.runFor(Duration.ofMillis(100));
+
+    int xid = client.send(new Op(OpCode.SASL, new GetSASLRequest(answer)));
+    rig.runFor(Duration.ofSeconds(1));
+
+    assertThat(client.hasReply(xid)).isTrue();
   }
 
   @Test
