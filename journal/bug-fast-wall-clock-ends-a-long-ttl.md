@@ -35,11 +35,33 @@ That costs most such nodes one more visit, and one every two minutes while the w
 
 **A node that was last set before a load or in the old format** still went by the wall clocks alone, since no store time is known for that set. Reading the fix found that.
 Now the first reading of the store time, and the first after each load, note what the wall clocks show (`StoreTime.Origin`). Such a node's age is its age by them at that moment, plus the store time since.
-The note can come a minute late, so it takes the least that the clocks have shown in the last minute or two, measured against the monotonic clock (`SteadyWallClock`).
+The note can come a second or two late, so it takes the least that the clocks have shown in the last four seconds, measured against the monotonic clock (`SteadyWallClock`).
 A first attempt made nodes late by a whole outage: for its first second, a new server takes a dead one's last tick for the present. So only ticks of the last second count.
 
-The tests are `InheritedTtlTest` and `LoadTest.aLoadedTtlNodeDoesNotGoEarlyWhenTheWallClockJumps`. It costs one key. Clocks that were behind in those two minutes make such a node late by as much, but by no more than its TTL, and an outage now does too.
+The tests are `InheritedTtlTest` and `LoadTest.aLoadedTtlNodeDoesNotGoEarlyWhenTheWallClockJumps`. It costs one key, and an outage now makes such a node late.
 
-**What no server can tell** is whether most clocks were ahead already, at the load or the confirmation, or in the first seconds of a server that starts only after the load.
+**The note at first waited for a regular reading,** up to a minute, and took the least of two minutes. A tester of the fix broke that in three ways with real processes.
+A jump and then a restart within that minute ended nodes up to 177 s early, since the least was only in memory. A clock that was an hour behind for 3 s made them 87 s late.
+So did one slow clock of three at the confirmation, by 157 s: ticks of the old format carry no wall clock, so the server on duty went by its own.
+
+Now that server looks every second whether the note is missing, and counts only moments at which every live server's tick has a wall clock.
+So prompt a note would trust the first server to start after a load, and its fast clock would lose nodes. So the note says how many servers it went by, and if there are more within a minute, they may set it back, but never ahead.
+It costs three small reads a second on one server, and four bytes in the note. Until the upgrade is confirmed, a jump ahead now takes effect at once where several servers run, as it did in 0.2.
+
+**A loaded node outlasted its last child** by its TTL, up to two minutes, as in 0.2. The same tester found that. It counted from its candidate, which a child's delete replaces. Now it counts from the end of the load
+(`InheritedTtlTest.aLoadedNodeWhoseTimeIsUpGoesSoonAfterItsLastChild`).
+
+## Still open
+
+Each has a test in `InheritedTtlTest` that is expected to fail.
+
+**No server can tell whether most clocks were wrong already,** within a few seconds of the load or the confirmation, or of the first server's start if none ran then.
 A backup of a minute ago under clocks that are a day ahead has the same bytes and shows the same times as one of yesterday under good clocks. The first must keep its nodes, and the second must not.
 To give each node its whole TTL again would be safe, but would make every load late by that much, with the best of clocks. Until the upgrade is confirmed nothing can be noted.
+
+Clocks that were behind then and are put right look like good ones that jump ahead. They make a node late by their error, but by no more than its TTL.
+So does one slow clock, if its server is the first or second to start after a load and the others take some seconds more. Before the note was prompt, that also depended on which server was on duty. To let the others move the note ahead would let a jump end nodes early.
+
+**A set in the old format has only its rough age,** which is low by up to 7 s or 2%, so its node is that late with the best of clocks. To go by its `mtime` where that age is known would let one slow server end it early.
+
+**A load in the old format leaves no note of its end,** so its nodes still count from their candidates, and a child's delete starts up to two minutes anew.

@@ -26,9 +26,9 @@ import java.util.TreeMap;
  * <p>One server advances that time by what its own clock has run. Whoever takes over counts from
  * the last reading's commit, and so loses a moment.
  *
- * <p>A set from before a load, or before the store clock ran, has only its {@code mtime}. So the
- * first reading, and the first after a load, note what the wall clocks show: the {@link Origin}.
- * What those do from then on makes no such set older.
+ * <p>A set from before a load, or before the store clock ran, has only its {@code mtime}. So within
+ * seconds of a load or the confirmed upgrade, a reading notes what the wall clocks show: the {@link
+ * Origin}. What those do from then on makes no such set older.
  */
 public final class LongClock {
   /** A reading must itself stay well within the sharp span. */
@@ -37,11 +37,18 @@ public final class LongClock {
   /** A new server knows ages least well, and no set is dated so soon. */
   private static final Duration FIRST_WAIT = StoreClock.SHARP_SPAN.dividedBy(2);
 
+  /** How soon a missing origin is noticed. */
+  private static final Duration LOOK_INTERVAL = Duration.ofSeconds(1);
+
+  /** Servers that start together are all up by then. */
+  private static final Duration START_SPAN = Duration.ofMinutes(1);
+
   private final StoreContext context;
   private final StoreTime table;
   private final StoreClock clock;
   private final SteadyWallClock wallClock;
   private long dueNanos;
+  private long lookNanos;
 
   /** Of the last reading that this server wrote, and how far that was ahead of its own clock. */
   private long ownVersionstamp;
@@ -52,16 +59,20 @@ public final class LongClock {
     this.context = context;
     this.table = context.tables().storeTime();
     this.clock = clock;
-    this.wallClock = new SteadyWallClock(agreed, context.loop().nowNanos());
+    this.wallClock = new SteadyWallClock(agreed);
+    this.lookNanos = context.loop().nowNanos();
     this.dueNanos = context.loop().nowNanos() + FIRST_WAIT.toNanos();
   }
 
   /** Advances the store time if that is due, and this server's duty. Two would do no harm. */
   public void onTick(long version, List<LastTick> others, boolean isOnDuty) {
     long nowNanos = context.loop().nowNanos();
+    if (nowNanos - lookNanos < 0) {
+      return;
+    }
+    lookNanos = nowNanos + LOOK_INTERVAL.toNanos();
     wallClock.onTicks(version, others, nowNanos);
-    if (isOnDuty && nowNanos - dueNanos >= 0 && context.tail().format() >= Release.FORMAT_0_3) {
-      dueNanos = nowNanos + INTERVAL.toNanos();
+    if (isOnDuty && context.tail().format() >= Release.FORMAT_0_3) {
       context
           .readRunner()
           .read(
@@ -74,7 +85,20 @@ public final class LongClock {
 
   private record Found(long version, Optional<Reading> last, Optional<Origin> origin) {}
 
+  /** The first server to start may have the one fast clock, so those that follow have a say. */
+  private boolean needsNoting(Optional<Origin> origin) {
+    return wallClock.servers() > origin.map(Origin::servers).orElse(0)
+        && origin.map(it -> clock.nanosSince(it.versionstamp())).orElse(0L) < START_SPAN.toNanos();
+  }
+
   private void advance(Found found) {
+    long nowNanos = context.loop().nowNanos();
+    boolean notesOrigin = needsNoting(found.origin);
+    if (nowNanos - dueNanos >= 0) {
+      dueNanos = nowNanos + INTERVAL.toNanos();
+    } else if (!notesOrigin) {
+      return;
+    }
     long ownMillis = NANOSECONDS.toMillis(clock.nanosRun());
     long nowMillis = found.last.map(this::nowMillis).orElse(0L);
     Map<Long, Long> versions = new TreeMap<>();
@@ -83,8 +107,10 @@ public final class LongClock {
     }
     TransactionBuilder reading = new TransactionBuilder();
     table.write(nowMillis, versions, reading);
-    if (found.origin.isEmpty()) {
-      table.writeOrigin(wallClock.millis(context.loop().nowNanos()) - nowMillis, reading);
+    if (notesOrigin) {
+      long notedMillis = found.origin.map(Origin::wallMillis).orElse(Long.MAX_VALUE);
+      long wallMillis = Math.min(notedMillis, wallClock.millis(nowNanos) - nowMillis);
+      table.writeOrigin(wallMillis, wallClock.servers(), reading);
     }
     context
         .store()

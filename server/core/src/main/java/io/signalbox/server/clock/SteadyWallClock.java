@@ -4,59 +4,54 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.signalbox.server.schema.ExpiryIndex.LastTick;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 
 /**
- * What the {@link AgreedWallClock} would show, had it not jumped ahead in the last minute or two.
+ * What the {@link AgreedWallClock} would show, had it not jumped ahead in the last few seconds. It
+ * counts only moments at which every live server has just told its wall clock.
  */
 final class SteadyWallClock {
-  private static final Duration PERIOD = Duration.ofMinutes(1);
-  private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
-  private static final long NO_SAMPLE = Long.MAX_VALUE;
+  /** Long enough to notice a load's end. A clock that is behind meanwhile makes nodes late. */
+  private static final Duration MEMORY = Duration.ofSeconds(4);
+
+  /** By how much so many servers' agreed clock led the monotonic one. */
+  private record Sample(long nanos, long leadMillis, int servers) {}
 
   private final AgreedWallClock agreed;
+  private final Deque<Sample> samples = new ArrayDeque<>();
+  private long lastNanos;
+  private long lastVersion = Long.MAX_VALUE;
 
-  /** The least by which it has led the monotonic clock, in this period and in the one before. */
-  private long leadMillis = NO_SAMPLE;
-
-  private long earlierLeadMillis = NO_SAMPLE;
-  private long periodStartNanos;
-  private long sampledNanos;
-  private long sampledVersion = Long.MAX_VALUE;
-
-  SteadyWallClock(AgreedWallClock agreed, long nowNanos) {
+  SteadyWallClock(AgreedWallClock agreed) {
     this.agreed = agreed;
-    periodStartNanos = nowNanos;
-    sampledNanos = nowNanos - SAMPLE_INTERVAL.toNanos();
   }
 
-  /** Takes the ticks that the agreed clock has just taken. */
+  /** Takes the ticks that the agreed clock has just taken, about once a second. */
   void onTicks(long version, List<LastTick> others, long nowNanos) {
-    long sinceNanos = nowNanos - sampledNanos;
-    if (sinceNanos < SAMPLE_INTERVAL.toNanos()) {
-      return;
-    }
+    samples.removeIf(sample -> nowNanos - sample.nanos > MEMORY.toNanos());
     // After a start or an outage, ticks from long ago still pass for those of live servers.
-    boolean wasOut = sinceNanos > StoreClock.MAX_SLOW_STEP.toNanos();
-    if (others.stream().allMatch(tick -> !wasOut && tick.versionstamp() > sampledVersion)) {
-      sample(nowNanos);
+    boolean wasOut = nowNanos - lastNanos > StoreClock.MAX_SLOW_STEP.toNanos();
+    if (others.stream()
+        .allMatch(
+            it -> !wasOut && it.versionstamp() > lastVersion && it.wallMillis().isPresent())) {
+      long leadMillis = agreed.millis() - NANOSECONDS.toMillis(nowNanos);
+      samples.add(new Sample(nowNanos, leadMillis, others.size() + 1));
     }
-    sampledNanos = nowNanos;
-    sampledVersion = version;
+    lastNanos = nowNanos;
+    lastVersion = version;
   }
 
-  private void sample(long nowNanos) {
-    if (nowNanos - periodStartNanos >= PERIOD.toNanos()) {
-      periodStartNanos = nowNanos;
-      earlierLeadMillis = leadMillis;
-      leadMillis = NO_SAMPLE;
-    }
-    leadMillis = Math.min(leadMillis, agreed.millis() - NANOSECONDS.toMillis(nowNanos));
+  /** How many servers it goes by, or zero if it has not heard them all lately. */
+  int servers() {
+    return samples.isEmpty() ? 0 : samples.getLast().servers;
   }
 
   long millis(long nowNanos) {
-    return leadMillis == NO_SAMPLE
-        ? agreed.millis()
-        : NANOSECONDS.toMillis(nowNanos) + Math.min(leadMillis, earlierLeadMillis);
+    return samples.stream()
+        .mapToLong(sample -> NANOSECONDS.toMillis(nowNanos) + sample.leadMillis)
+        .min()
+        .orElseGet(agreed::millis);
   }
 }

@@ -76,8 +76,8 @@ public final class NodeReaper {
   /**
    * When to come back to a TTL node's candidate, unless its time has come. The zxids of an import
    * or a restore are another service's, and say nothing of age here. So a node that has not been
-   * set since then counts from its candidate, and at the earliest from the end of the load, before
-   * which nobody could set it.
+   * set since then counts from the end of the load, before which nobody could set it. A load in the
+   * old format has left no note of its end, so there it counts from its candidate.
    */
   private Optional<Candidate> postponement(Candidate candidate, Node node, TreeTransaction txn) {
     String path = candidate.path();
@@ -88,7 +88,8 @@ public final class NodeReaper {
     // One for the rest of a long time to live is left only once the node has aged.
     boolean isForRest =
         candidate.dateMillis() != ReapCandidates.UNDATED && !candidate.delay().equals(lifespan);
-    long since = wasLoaded ? Math.max(opened, isForRest ? 0 : candidate.versionstamp()) : mzxid;
+    long loaded = opened != 0 || isForRest ? opened : candidate.versionstamp();
+    long since = wasLoaded ? loaded : mzxid;
     boolean hasAged = hasAged(since, lifespan);
     // An undated one stays so until the set can be dated.
     if (lifespan.hasLongTtl() && (hasAged || candidate.dateMillis() != ReapCandidates.UNDATED)) {

@@ -28,18 +28,19 @@ public final class StoreTime {
   /** The set that has this zxid had happened by that store time. */
   public record LastSet(long mzxid, long millis) {}
 
-  /** As of that commit, the wall clocks were so far ahead of the store time. */
-  public record Origin(long versionstamp, long wallMillis) {}
+  /** As of that commit, the wall clocks of so many servers were so far ahead of the store time. */
+  public record Origin(long versionstamp, long wallMillis, int servers) {}
 
   public RangeRead<Optional<Origin>> origin() {
     return value(
         Keyspace.storeTime(Keyspace.ORIGIN),
-        value -> new Origin(versionstamps.get(value), value.getLong()));
+        value -> new Origin(versionstamps.get(value), value.getLong(), value.getInt()));
   }
 
   /** Only together with a reading. */
-  public void writeOrigin(long wallMillis, TransactionBuilder into) {
-    byte[] time = ByteBuffer.allocate(Long.BYTES).putLong(wallMillis).array();
+  public void writeOrigin(long wallMillis, int servers, TransactionBuilder into) {
+    byte[] time =
+        ByteBuffer.allocate(Long.BYTES + Integer.BYTES).putLong(wallMillis).putInt(servers).array();
     into.add(new Mutation.SetVersionstampedValue(Keyspace.storeTime(Keyspace.ORIGIN), 0, time));
   }
 
