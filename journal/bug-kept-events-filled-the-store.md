@@ -45,4 +45,5 @@ At first a reply dropped the copies before it. A test of the fix showed that a c
 It costs up to a 24th of a server's heap, as much again of the store once logs are shed, one more encoding of each persistent event, and one more range in that first read.
 The tests are in `EventBudgetTest`, from `evenIfItsOwnWatchIsShared` to `aListenerWhoseInheritedCopiesHadNoRoomIsToldThatItHasExpired`.
 An attack on the fix filled a store with copies. A client that came back with a later zxid inherited none, so no budget counted them, and they went only once a connection had lasted four minutes. A reconnect now drops them with the log (`andAtOnceIfItsClientComesBackWithALaterZxid`).
+The same tester saw, by reading, that a heartbeat could free the shared feed before the log's trim had committed, though copies count only as far as that. A server that died in between lost all 500 events of `evenIfItsServerDiesBeforeItHasTrimmedTheLog` in silence. The heartbeat now says so only afterwards.
 Reading the fix showed that copies grow older only within one connection. So a listener that makes no request, and whose every connection is shed and then ends within four minutes, is sent them all each time, until they have no room. It used to be expired at the first of those reconnects.

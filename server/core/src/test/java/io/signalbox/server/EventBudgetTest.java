@@ -12,6 +12,8 @@ import static io.signalbox.server.Client.times;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.contract.Transaction;
+import io.signalbox.fakes.ModelStore;
 import io.signalbox.server.config.ClientLimits;
 import io.signalbox.server.config.MemoryShares;
 import io.signalbox.server.config.ServerSettings;
@@ -19,6 +21,8 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -116,6 +120,39 @@ class EventBudgetTest extends MovingWatcher {
     crowd(9, addWatch("/b", true));
 
     aModestListenerGivesWayToNoGreedyOne(9);
+  }
+
+  /** Copies count only as far as the log is trimmed, so the shared feed must stay until it is. */
+  @Test
+  void evenIfItsServerDiesBeforeItHasTrimmedTheLog() {
+    List<Client> others = IntStream.range(0, 9).mapToObj(_ -> rig.connect(0)).toList();
+    others.forEach(it -> it.must(addWatch("/a", true), addWatch("/b", true)));
+    watcher.must(addWatch("/b", true));
+    watcher.stopReading();
+    writer.must(times(500, i -> create("/b/" + i, PERSISTENT)));
+    List<String> paths = createLongPaths(writer);
+    for (int i = 0; i < 10; i++) {
+      others.forEach(it -> it.must(exists("/", false)));
+      rig.runFor(ofSeconds(10));
+    }
+    AtomicBoolean hasDied = new AtomicBoolean();
+    Predicate<Transaction> trims =
+        Rig.writesFor(watcher).and(_ -> !hasDied.get() && !copies().isEmpty());
+    List<ModelStore.Hold> attempts =
+        IntStream.range(0, 9).mapToObj(_ -> rig.store.holdNext(trims)).toList();
+    while (attempts.stream().noneMatch(ModelStore.Hold::hasCaught)) {
+      churn(writer, rig, 1, paths);
+    }
+    churn(writer, rig, 3, paths);
+    watcher.cut();
+    rig.server(1).kill();
+    hasDied.set(true);
+    watcher.frames.clear();
+    churn(writer, rig, 3, paths);
+
+    moveWith(watcher.setPersistentWatches(NONE, List.of("/b")));
+
+    assertThat(watcher.events()).hasSize(500);
   }
 
   /** The second connection sends the copies again, and is then crowded out in its turn. */

@@ -11,6 +11,7 @@ import io.signalbox.server.watch.SessionWatches;
 import io.signalbox.server.watch.SubscriptionGc;
 import io.signalbox.server.write.WriteBatch;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** Carries out what a session's {@link SubscriptionGc} decides, as steps of that session. */
 final class GarbageSteps {
@@ -91,11 +92,16 @@ final class GarbageSteps {
         garbage.unconfirmed(),
         steps.cursor(),
         version -> {
-          lease.noteReceived(garbage.received());
+          // That frees the shared feed, for which copies stand in only once the log is trimmed.
+          LongConsumer end =
+              at -> {
+                lease.noteReceived(garbage.received());
+                steps.end(step, at);
+              };
           if (garbage.dropsAny() || gc.hasUnused()) {
-            unsubscribe(step, garbage.trimThrough(), garbage.dropCopiesThrough());
+            unsubscribe(garbage.trimThrough(), garbage.dropCopiesThrough(), end);
           } else {
-            steps.end(step, version);
+            end.accept(version);
           }
         });
     return true;
@@ -105,22 +111,23 @@ final class GarbageSteps {
   boolean beginToUnsubscribe() {
     boolean hasUnused = gc.hasUnused();
     if (hasUnused) {
-      unsubscribe(steps.begin(List.of()), 0, 0);
+      Step step = steps.begin(List.of());
+      unsubscribe(0, 0, at -> steps.end(step, at));
     }
     return hasUnused;
   }
 
   /** Takes one batch, so that a call waits for no more however many are to go. */
-  private void unsubscribe(Step step, long trimThrough, long dropCopiesThrough) {
+  private void unsubscribe(long trimThrough, long dropCopiesThrough, LongConsumer end) {
     List<Watch> piece = gc.takeUnused(Session.MAX_UPKEEP_PATH_CHARS);
     if (piece.isEmpty() && trimThrough == 0 && dropCopiesThrough == 0) {
-      context.loop().execute(() -> steps.end(step, steps.cursor()));
+      context.loop().execute(() -> end.accept(steps.cursor()));
       return;
     }
     isCallsTurn = true;
     requests.commitUpkeep(
         new WriteBatch.Upkeep(
             context.tail().feed(), List.of(), piece, trimThrough, dropCopiesThrough, false),
-        version -> steps.end(step, version));
+        end);
   }
 }
