@@ -250,6 +250,22 @@ class DrainTest {
         .isEqualTo(rig.connect(1).call(Client.exists("/once", false)).error() == ErrorCode.OK);
   }
 
+  /** If it is the last server, nobody is served until it has ended and started again. */
+  @Test
+  void itDoesNotWaitForAPausedClientThatHasLongHadItsReplies() {
+    Client paused = rig.connect(0);
+    paused.must(create("/lock", EPHEMERAL));
+    rig.runFor(ofSeconds(2));
+    paused.pinging = false;
+    paused.stopReading();
+    paused.throttleReplies(1);
+
+    CompletableFuture<Boolean> clean = drain(ofSeconds(5));
+    rig.runFor(ofSeconds(1));
+
+    assertThat(clean).isCompletedWithValue(true);
+  }
+
   @Test
   void aClientThatPingsButNeverClosesIsHeardForOneTimeoutAndNoLonger() {
     Client client = new Client(rig, 4000);

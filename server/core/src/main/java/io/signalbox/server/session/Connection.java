@@ -455,7 +455,8 @@ final class Connection implements Link.Receiver {
    * Liveness} ends that wait as for any link that is not writable.
    */
   private void hangUp() {
-    if (isOpen() && outbox.answeredZxid() > 0 && (retiring || registry.isDraining())) {
+    boolean mayLoseReply = awaitsClientsClose || outbox.mayHaveReplyOnItsWay();
+    if (isOpen() && mayLoseReply && (retiring || registry.isDraining())) {
       retiring = true;
       awaitsClientsClose = true;
       backlog.clear();
