@@ -14,4 +14,4 @@ It still answers what it has taken. If another server appears, that one keeps ti
 **Cost.** The last server's clients lose it up to `server.drain-time` sooner.
 
 **Tests.** `DrainTest.theLastServerExpiresNobodyWhomItHasSentAway`. `serversThatAllDrainAtOnceStillReleaseADeadClientsLock` asked a draining server for the lock at its deadline, and no server serves then any more. Its successor,
-`serversThatAllDrainAtOnceServeNobodyADeadClientsLockPastItsDeadline`, has the same clients and deadline. It demands that nobody is served by the time that the lock is due, and that the next server has removed it by the deadline.
+`serversThatAllDrainAtOnceServeNobodyADeadClientsLockPastItsDeadline`, has the same clients and deadline. It demands that nobody is served by the time that the lock is due, and that the next server has removed it by the deadline. A tester found that weaker, since it did not wait for the drains to end. Now it does, and their time counts.

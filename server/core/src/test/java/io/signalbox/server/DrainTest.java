@@ -173,14 +173,17 @@ class DrainTest {
     Duration limit = rig.now().plusSeconds(4 + 5);
     rig.runFor(ofMillis(2500));
 
-    drain(ofSeconds(7));
-    rig.server(1).admin().drain(ofSeconds(7), _ -> {});
+    CompletableFuture<Boolean> first = drain(ofSeconds(7));
+    CompletableFuture<Boolean> second = new CompletableFuture<>();
+    rig.server(1).admin().drain(ofSeconds(7), second::complete);
     // The lock is not yet due.
     rig.runFor(ofMillis(500));
     assertThat(waiter.isConnected()).isFalse();
     assertThat(others).noneMatch(Client::isConnected);
 
+    rig.await(() -> first.isDone() && second.isDone());
     waiter.connect(replaceAllServers());
+    assertThat(rig.now()).isLessThan(limit);
     rig.runFor(limit.minus(rig.now()));
     assertThat(waiter.call(exists("/lock", false)).error()).isEqualTo(ErrorCode.NO_NODE);
   }
