@@ -254,17 +254,18 @@ class DrainTest {
   }
 
   /** If it is the last server, nobody is served until it has ended and started again. */
-  @Test
-  void itDoesNotWaitForAPausedClientThatHasLongHadItsReplies() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void itWaitsForAPausedClientOnlyWhileAReplyMayBeOnItsWay(int secondsSinceReply) {
     Client paused = rig.connect(0);
     paused.must(create("/lock", EPHEMERAL));
-    rig.runFor(ofSeconds(2));
+    rig.runFor(ofSeconds(secondsSinceReply));
     paused.pinging = false;
     paused.stopReading();
     paused.throttleReplies(1);
 
     CompletableFuture<Boolean> clean = drain(ofSeconds(5));
-    rig.runFor(ofSeconds(1));
+    rig.runFor(ofSeconds(2));
 
     assertThat(clean).isCompletedWithValue(true);
   }

@@ -444,7 +444,7 @@ final class Connection implements Link.Receiver {
 
   /** Sends what is queued, and a last frame that says the session is over. That needs no lease. */
   void closeWith(ByteBuffer frame) {
-    outbox.add(frame);
+    outbox.addLast(frame);
     outbox.sendAll();
     hangUp();
   }
@@ -455,8 +455,10 @@ final class Connection implements Link.Receiver {
    * Liveness} ends that wait as for any link that is not writable.
    */
   private void hangUp() {
-    boolean mayLoseReply = awaitsClientsClose || outbox.mayHaveReplyOnItsWay();
-    if (isOpen() && mayLoseReply && (retiring || registry.isDraining())) {
+    if (isOpen() && outbox.timeToDeliver().isPositive() && (retiring || registry.isDraining())) {
+      if (registry.isDraining() && (!awaitsClientsClose || state == State.CLOSING)) {
+        loop.schedule(outbox.timeToDeliver(), this::hangUp);
+      }
       retiring = true;
       awaitsClientsClose = true;
       backlog.clear();
