@@ -342,3 +342,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [The last server's drain expired live sessions](bug-the-last-drain-expired-live-sessions.md)
 - [An import took half a multi](bug-import-took-half-a-multi.md)
 - [One C client lost its batch, on an idle cluster](bug-a-lone-c-client-lost-its-batch.md)
+- [One multi for a herd filled the heap](bug-one-multi-for-a-herd-filled-the-heap.md)

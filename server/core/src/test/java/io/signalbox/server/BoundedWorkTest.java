@@ -279,6 +279,24 @@ class BoundedWorkTest {
     assertThat(herd).allMatch(client -> client.events().size() == 1);
   }
 
+  /** A link packs what it is given only after the task. */
+  @Test
+  void theMoreEventsEachHasTheFewerAreToldInOneTurn() {
+    List<Client> herd = clients(100);
+    herd.forEach(client -> client.must(Client.addWatch("/", true)));
+    rig.network.setDelay(Duration.ZERO, Duration.ofNanos(1));
+
+    owner.send(Client.multi(Client.times(3000, i -> create("/" + i, PERSISTENT))));
+    rig.await(() -> herd.stream().anyMatch(client -> !client.events().isEmpty()));
+    rig.server(0).pause();
+    rig.runFor(ofMillis(10));
+    assertThat(herd).filteredOn(client -> !client.events().isEmpty()).hasSizeLessThan(30);
+
+    rig.server(0).resume();
+    rig.runFor(ofMillis(1000));
+    assertThat(herd).allMatch(client -> client.events().size() == 3000);
+  }
+
   @Test
   void aListingBetweenTwoWritesIsWholeAndInItsPlace() {
     fillDirectory(5000, "");

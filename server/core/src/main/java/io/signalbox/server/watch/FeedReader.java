@@ -27,6 +27,9 @@ public final class FeedReader {
   /** A herd is told a millisecond's worth at a time, so that other sessions get their turns. */
   private static final int MAX_TOLD_AT_ONCE = 64;
 
+  /** Until its link has packed it, in a later task, an event takes far more than it counts for. */
+  private static final int MAX_SHARED_EVENTS_AT_ONCE = 16_384;
+
   public interface Listener {
     /** Takes a change to a watch, and tells whether it wants to hear of the next one too. */
     boolean offer(Watch watch, Change change, boolean isShared);
@@ -48,6 +51,9 @@ public final class FeedReader {
    * changes do not add to it, or a stream of them could hold those reads for ever.
    */
   private int aheadOfReads;
+
+  /** The most shared changes that have come at once, since all listeners were last told. */
+  private int largestBurst = 1;
 
   private long sharedBytes;
 
@@ -105,6 +111,7 @@ public final class FeedReader {
       sharedBytes += WatchTables.sharedBytes(entry.change());
       offer(entry, true);
     }
+    largestBurst = Math.max(telling ? largestBurst : 1, update.sharedChanges().size());
     if (!telling && !untold.isEmpty()) {
       aheadOfReads = untold.size();
       context.loop().execute(this::tellSome);
@@ -122,7 +129,8 @@ public final class FeedReader {
   }
 
   private void tellSome() {
-    for (int i = 0; i < MAX_TOLD_AT_ONCE && !untold.isEmpty(); i++) {
+    int most = Math.clamp(MAX_SHARED_EVENTS_AT_ONCE / largestBurst, 1, MAX_TOLD_AT_ONCE);
+    for (int i = 0; i < most && !untold.isEmpty(); i++) {
       aheadOfReads = Math.max(0, aheadOfReads - 1);
       untold.removeFirst().offeredThrough(context.tail().watermark());
     }
