@@ -14,13 +14,16 @@ and in two of three with 300,000 and T = 10 s. ZooKeeper answers them all. It is
 **Fix.** Both are bounded, in `Liveness`.
 
 - Once a C client has over 25,000 calls waiting, the kernel is told to keep only 256 kB unsent for it (`TCP_NOTSENT_LOWAT`, on Linux only).
-- During a probe, or on a connection that has passed one, its calls wait when 25,000 have been answered since its last sign of life. The next probe is then due as soon as it would count.
-  Nothing waits before the first probe, since a link that is too slow for padding must still get a batch that ends within its lease.
+- On a connection that has passed a probe, its calls wait when 25,000 have been answered since its last sign of life. The next probe is then due as soon as it would count.
+  Nothing waits before that, since a link that is too slow for padding must still get a batch that ends within its lease.
 
 Neither counts anything new as a sign of life, so a paused client loses its locks as before. Seven real ones that we paused in mid-batch lost them by T + 1.9 s.
 All of 16 first batches now ended whole, the longest of 600,000 calls. But an eighth client that we meant to pause, with T = 4 s on an overloaded machine, had no ephemeral by then, and so had probably lost its batch. We could not repeat that.
 
 **Failed attempts.** Either half alone. Of batches with T = 4 s, the waiting of calls lost two of four, and the kernel's limit two of six.
+
+**An attack on the fix** found that calls also waited during a first probe, which a link of 100 Mbit/s never passes. Half of 20 batches were lost there that used to end in time (`noCallWaitsForAProbeThatItsLinkIsTooSlowFor`).
+With that mended the tester lost 3 of 19 there, on busy cores, and none of ten long ones on loopback. Before the mend one of twelve long first batches was lost on quick links, and before the fix ten.
 
 **Cost.** After its first probe, such a client gets at most about 23,000 replies a second, and 40 MB of padding for each 25,000. The batch of 300,000 took 14 to 15 s, against 14 s when it used to succeed.
 A batch whose replies would just have fitted into the kernel's buffer may now need a probe.

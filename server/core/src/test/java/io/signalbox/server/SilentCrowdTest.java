@@ -131,6 +131,20 @@ class SilentCrowdTest {
   }
 
   @Test
+  void noCallWaitsForAProbeThatItsLinkIsTooSlowFor() {
+    Client holder = holders(1, 10_000).getFirst();
+    holder.throttleReplies(12_000_000);
+    IntStream.range(0, 26_000).forEach(_ -> holder.send(exists("/", false)));
+    sendBatch(holder, set("/", "v"), 18);
+    rig.await(() -> holder.paddingBytes > 0);
+    rig.store.setSyncTime(ofMillis(1));
+
+    rig.await(() -> holder.hasReply(holder.xids) || !holder.isConnected());
+
+    assertThat(holder.isConnected()).isTrue();
+  }
+
+  @Test
   void oneThatIsPausedWhileItsCallsWaitForThatLosesItsLockInTime() {
     Client holder = holderWithQuickCallsBehindAProbe(10_000);
     rig.await(() -> holder.frames.size() > 24_000);
