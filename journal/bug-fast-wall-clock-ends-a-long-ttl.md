@@ -65,3 +65,6 @@ So does one slow clock, if its server is the first or second to start after a lo
 **A set in the old format has only its rough age,** which is low by up to 7 s or 2%, so its node is that late with the best of clocks. To go by its `mtime` where that age is known would let one slow server end it early.
 
 **A load in the old format leaves no note of its end,** so its nodes still count from their candidates, and a child's delete starts up to two minutes anew.
+
+A second tester found nothing early with good clocks, but that these nodes now share the lateness of all long TTLs. An outage of 77 s made them 78 s late, and syncs of 400 to 1,200 ms over two minutes late, where they had been 1 and 11 s late.
+In virtual time, syncs of 500 ms with trips of up to 300 ms made 15 minutes into 20. We kept the fix, since an early end loses data. `InheritedTtlTest.aSlowAndUnevenStoreDoesNotMakeItLate` is expected to fail.

@@ -196,6 +196,20 @@ class InheritedTtlTest {
   }
 
   @Test
+  @ExpectedToFail("The store clock leaves out what may have been an outage, and that adds up")
+  void aSlowAndUnevenStoreDoesNotMakeItLate() {
+    ahead = ofMinutes(12);
+    startServer();
+    load();
+    rig.store.setSyncTime(Duration.ofMillis(500));
+    rig.store.setMaxDelay(Duration.ofMillis(300));
+
+    rig.runFor(ofMinutes(8).plusSeconds(15));
+
+    assertThat(rig.keys(key -> key.startsWith("n/t\\x00"))).isEmpty();
+  }
+
+  @Test
   @ExpectedToFail("It looks like an older backup under good clocks")
   void clocksThatAreAheadAtTheLoadDoNotMakeItEarly() {
     checkAfterAnErrorAtTheLoad(ofDays(1));
