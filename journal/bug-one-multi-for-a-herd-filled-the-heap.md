@@ -6,6 +6,8 @@ A tester of [another fix](bug-kazoo-and-c-stalled-over-tls.md) found this. 400 c
 
 **Cause.** A loop told 64 sessions in one task, however many events each had. Until its link has packed it, in a later task, an event is several objects, which take four times the bytes that its budget counts.
 
-**Fix.** The more changes the shared feed has brought at once, the fewer sessions are told in one task (`FeedReader`). Up to 256 changes that is 64, as before. The tester's 400 then all had their events, and the server also outlived 400 that read nothing.
+**Fix.** The task also ends once its sessions have been sent 16,384 events (`FeedReader`). The tester's 400 then all had their events, and the server also outlived 400 that read nothing.
 
-**Test.** `BoundedWorkTest.theMoreEventsEachHasTheFewerAreToldInOneTurn`.
+**A first fix** went by the most changes that the shared feed had brought at once, whoever heard of them. An attack on it showed that a busy loop then told one session a turn for good, and 6,000 listeners heard nothing for two thirds of their timeout.
+
+**Tests.** `BoundedWorkTest.theMoreEventsEachHasTheFewerAreToldInOneTurn` and the next.

@@ -298,6 +298,23 @@ class BoundedWorkTest {
   }
 
   @Test
+  void aHerdIsToldAsQuicklyAsEverBesideEventsThatAreOthers() {
+    owner.must(create("/big", PERSISTENT));
+    List<Client> herd = clients(200);
+    herd.forEach(client -> client.must(Client.addWatch("/n", false)));
+    clients(10).forEach(client -> client.must(Client.addWatch("/big", true)));
+    rig.network.setDelay(Duration.ZERO, Duration.ofNanos(1));
+
+    owner.send(
+        Client.multi(Client.times(5000, i -> create(i == 0 ? "/n" : "/big/" + i, PERSISTENT))));
+    rig.await(() -> herd.stream().anyMatch(client -> !client.events().isEmpty()));
+    rig.server(0).pause();
+    rig.runFor(ofMillis(10));
+
+    assertThat(herd).filteredOn(client -> !client.events().isEmpty()).hasSizeGreaterThan(50);
+  }
+
+  @Test
   void aListingBetweenTwoWritesIsWholeAndInItsPlace() {
     fillDirectory(5000, "");
 

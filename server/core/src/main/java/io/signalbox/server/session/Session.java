@@ -209,9 +209,11 @@ final class Session implements FeedReader.Listener {
   }
 
   @Override
-  public void offeredThrough(long version) {
+  public int offeredThrough(long version) {
+    int waiting = watches.undeliveredCount();
     offeredThrough = version;
     connection.flush();
+    return waiting - watches.undeliveredCount();
   }
 
   /**

@@ -28,14 +28,17 @@ public final class FeedReader {
   private static final int MAX_TOLD_AT_ONCE = 64;
 
   /** Until its link has packed it, in a later task, an event takes far more than it counts for. */
-  private static final int MAX_SHARED_EVENTS_AT_ONCE = 16_384;
+  private static final int MAX_EVENTS_AT_ONCE = 16_384;
 
   public interface Listener {
     /** Takes a change to a watch, and tells whether it wants to hear of the next one too. */
     boolean offer(Watch watch, Change change, boolean isShared);
 
-    /** The changes that it took are all that there are, through this version. */
-    void offeredThrough(long version);
+    /**
+     * The changes that it took are all that there are, through this version. It tells how many it
+     * has sent.
+     */
+    int offeredThrough(long version);
 
     /** Its session has ended or moved, or may have: news was trimmed before it had been read. */
     void dismissed();
@@ -51,9 +54,6 @@ public final class FeedReader {
    * changes do not add to it, or a stream of them could hold those reads for ever.
    */
   private int aheadOfReads;
-
-  /** The most shared changes that have come at once, since all listeners were last told. */
-  private int largestBurst = 1;
 
   private long sharedBytes;
 
@@ -111,7 +111,6 @@ public final class FeedReader {
       sharedBytes += WatchTables.sharedBytes(entry.change());
       offer(entry, true);
     }
-    largestBurst = Math.max(telling ? largestBurst : 1, update.sharedChanges().size());
     if (!telling && !untold.isEmpty()) {
       aheadOfReads = untold.size();
       context.loop().execute(this::tellSome);
@@ -129,10 +128,10 @@ public final class FeedReader {
   }
 
   private void tellSome() {
-    int most = Math.clamp(MAX_SHARED_EVENTS_AT_ONCE / largestBurst, 1, MAX_TOLD_AT_ONCE);
-    for (int i = 0; i < most && !untold.isEmpty(); i++) {
+    int events = 0;
+    for (int i = 0; i < MAX_TOLD_AT_ONCE && events < MAX_EVENTS_AT_ONCE && !untold.isEmpty(); i++) {
       aheadOfReads = Math.max(0, aheadOfReads - 1);
-      untold.removeFirst().offeredThrough(context.tail().watermark());
+      events += untold.removeFirst().offeredThrough(context.tail().watermark());
     }
     context.readRunner().holdLowPriority(aheadOfReads > 0);
     if (!untold.isEmpty()) {

@@ -398,6 +398,10 @@ public final class SessionWatches implements HeldWatches {
     return fired;
   }
 
+  public int undeliveredCount() {
+    return changes.size();
+  }
+
   public boolean hasUndelivered() {
     return !changes.isEmpty();
   }
