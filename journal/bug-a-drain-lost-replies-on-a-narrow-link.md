@@ -15,10 +15,10 @@ Whichever way a connection closes during a drain, the log now warns if it was ow
 **Not chosen.** A longer linger in the closed link would hold memory that no budget counts, and would let a session expire while its client was still reading. The peer's acknowledgement
 of the last byte shows too little: a proxy may have given it, and a client whose write fails drops what it has not read.
 
-**An attack on the fix** found that one paused client, whose last reply was long ago, held a lone server's restart for 7 s. Twenty Java clients gave up their sessions meanwhile. So a connection now waits only while a link of 1 kB a second could still be carrying a reply
-(`itWaitsForAPausedClientOnlyWhileAReplyMayBeOnItsWay`).
+**An attack on the fix** found that one paused client, whose last reply was long ago, held a lone server's restart for 7 s. Twenty Java clients gave up their sessions meanwhile. So the last server waits only while a link of 1 kB a second could still be carrying a reply,
+and for a second at least, and warns if it gives up (`itWaitsForAPausedClientUnlessItIsTheLastServerAndThenOwnsUp`). At first every server did so, and took that time for proof. A second attack, with a client that was paused for 3 s, again failed writes that had taken effect, without the warning.
 
-**Cost.** A stock client closes as soon as it has read to the end, which adds one round trip to a drain. One that is paused or gone, and was sent much data lately, holds the drain for up to `server.drain-time` and 2 s, and brings the warning though it may have had every answer.
+**Cost.** A stock client closes as soon as it has read to the end, which adds one round trip to a drain. One that is paused or gone holds the drain for up to `server.drain-time` and 2 s, and brings the warning though it may have had every answer.
 
 **Still open.** Replies that need longer than the whole drain are still lost, now always with the warning: 20 reads of 500 kB at 10 Mbit/s failed two writes that took effect. The process must end within 10 s, so both promises cannot be kept. `aWriteThatTookEffectIsAnsweredHoweverNarrowTheLink` is expected to fail.
 A shed client that needs more than its timeout to read the rest is cut off, as it would be if it stayed. Outside a drain the reply to `closeSession` still has 2 s, and nothing is promised of requests that lose it.

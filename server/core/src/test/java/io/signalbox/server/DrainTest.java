@@ -253,13 +253,16 @@ class DrainTest {
         .isEqualTo(rig.connect(1).call(Client.exists("/once", false)).error() == ErrorCode.OK);
   }
 
-  /** If it is the last server, nobody is served until it has ended and started again. */
+  /** Nobody is served until the last server has ended and started again. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 2})
-  void itWaitsForAPausedClientOnlyWhileAReplyMayBeOnItsWay(int secondsSinceReply) {
+  @ValueSource(booleans = {false, true})
+  void itWaitsForAPausedClientUnlessItIsTheLastServerAndThenOwnsUp(boolean isLast) {
+    if (isLast) {
+      rig.server(1).kill();
+      rig.runFor(ofSeconds(5));
+    }
     Client paused = rig.connect(0);
     paused.must(create("/lock", EPHEMERAL));
-    rig.runFor(ofSeconds(secondsSinceReply));
     paused.pinging = false;
     paused.stopReading();
     paused.throttleReplies(1);
@@ -267,7 +270,7 @@ class DrainTest {
     CompletableFuture<Boolean> clean = drain(ofSeconds(5));
     rig.runFor(ofSeconds(2));
 
-    assertThat(clean).isCompletedWithValue(true);
+    assertThat(clean.getNow(null)).isEqualTo(isLast ? false : null);
   }
 
   @Test

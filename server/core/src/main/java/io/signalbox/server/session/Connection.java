@@ -444,7 +444,7 @@ final class Connection implements Link.Receiver {
 
   /** Sends what is queued, and a last frame that says the session is over. That needs no lease. */
   void closeWith(ByteBuffer frame) {
-    outbox.addLast(frame);
+    outbox.add(frame);
     outbox.sendAll();
     hangUp();
   }
@@ -455,16 +455,19 @@ final class Connection implements Link.Receiver {
    * Liveness} ends that wait as for any link that is not writable.
    */
   private void hangUp() {
-    if (isOpen() && outbox.timeToDeliver().isPositive() && (retiring || registry.isDraining())) {
-      if (registry.isDraining() && (!awaitsClientsClose || state == State.CLOSING)) {
-        loop.schedule(outbox.timeToDeliver(), this::hangUp);
-      }
+    if (isOpen() && outbox.answeredZxid() > 0 && (retiring || registry.isDraining())) {
       retiring = true;
       awaitsClientsClose = true;
       backlog.clear();
-      link.endOutput();
+      outbox.endOutput();
     } else {
       awaitsClientsClose = false;
+      close();
+    }
+  }
+
+  void closeIfOverdue() {
+    if (outbox.isOverdue()) {
       close();
     }
   }

@@ -300,11 +300,16 @@ public final class ConnectionRegistry {
     shedSome(toShed, loop.nowNanos() + time.toNanos(), done);
   }
 
-  /** Retires at once all whose turn to be {@linkplain #shed shed} has yet to come. */
+  /**
+   * For the last server, whose clients all wait for it to end and start again. It retires at once
+   * all whose turn to be {@linkplain #shed shed} has yet to come, and gives up on any that should
+   * have closed by now.
+   */
   public void shedRest() {
     while (toShed != null && !toShed.isEmpty()) {
       toShed.removeFirst().retire();
     }
+    List.copyOf(connections).forEach(Connection::closeIfOverdue);
   }
 
   boolean isDraining() {
