@@ -15,8 +15,10 @@ Whichever way a connection closes during a drain, the log now warns if it was ow
 **Not chosen.** A longer linger in the closed link would hold memory that no budget counts, and would let a session expire while its client was still reading. The peer's acknowledgement
 of the last byte shows too little: a proxy may have given it, and a client whose write fails drops what it has not read.
 
-**An attack on the fix** found that one paused client, whose last reply was long ago, held a lone server's restart for 7 s. Twenty Java clients gave up their sessions meanwhile. So the last server waits only while a link of 1 kB a second could still be carrying a reply,
-and for a second at least, and warns if it gives up (`itWaitsForAPausedClientUnlessItIsTheLastServerAndThenOwnsUp`). At first every server did so, and took that time for proof. A second attack, with a client that was paused for 3 s, again failed writes that had taken effect, without the warning.
+**An attack on the fix** found that one paused client, whose last reply was long ago, held a lone server's restart for 7 s. Twenty Java clients gave up their sessions meanwhile. So the last server waits only a second, and warns if it gives up
+(`itWaitsForAPausedClientUnlessItIsTheLastServerAndThenOwnsUp`).
+
+**A failed attempt** let every server wait for as long as a link of 1 kB a second could be carrying a reply, and took that time for proof. A client that was paused for 3 s then again had failed writes that took effect, without the warning. And one that had read 50 kB still held up the restart.
 
 **Cost.** A stock client closes as soon as it has read to the end, which adds one round trip to a drain. One that is paused or gone holds the drain for up to `server.drain-time` and 2 s, and brings the warning though it may have had every answer.
 

@@ -15,3 +15,4 @@ It still answers what it has taken. If another server appears, that one keeps ti
 
 **Tests.** `DrainTest.theLastServerExpiresNobodyWhomItHasSentAway`. `serversThatAllDrainAtOnceStillReleaseADeadClientsLock` asked a draining server for the lock at its deadline, and no server serves then any more. Its successor,
 `serversThatAllDrainAtOnceServeNobodyADeadClientsLockPastItsDeadline`, has the same clients and deadline. It demands that nobody is served by the time that the lock is due, and that the next server has removed it by the deadline. A tester found that weaker, since it did not wait for the drains to end. Now it does, and their time counts.
+A second tester finds it weaker still, since the next server starts in no time and the holder's link is reset. With a real silent holder the wait for its close [adds a second](bug-a-drain-lost-replies-on-a-narrow-link.md) in which nobody is served, and the lock is that much later.

@@ -262,7 +262,7 @@ class DrainTest {
       rig.runFor(ofSeconds(5));
     }
     Client paused = rig.connect(0);
-    paused.must(create("/lock", EPHEMERAL));
+    paused.must(create("/lock", new byte[50_000], EPHEMERAL), Client.get("/lock", false));
     paused.pinging = false;
     paused.stopReading();
     paused.throttleReplies(1);

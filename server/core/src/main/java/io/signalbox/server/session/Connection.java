@@ -467,7 +467,7 @@ final class Connection implements Link.Receiver {
   }
 
   void closeIfOverdue() {
-    if (outbox.isOverdue()) {
+    if (outbox.isCloseOverdue()) {
       close();
     }
   }
