@@ -11,3 +11,8 @@ A tester of [another fix](bug-kazoo-and-c-stalled-over-tls.md) found this. 400 c
 **A first fix** went by the most changes that the shared feed had brought at once, whoever heard of them. An attack on it showed that a busy loop then told one session a turn for good, and 6,000 listeners heard nothing for two thirds of their timeout.
 
 **Tests.** `BoundedWorkTest.theMoreEventsEachHasTheFewerAreToldInOneTurn` and the next.
+
+## Still open
+
+The same server ran out of memory again on a crowded machine, where the run outlasted the leases of its listeners, which never ping. By reading, their events then wait unpacked in each `Outbox`, and count for a quarter of what they take.
+`MemoryBudgetTest.soAreEventsThatWaitForTheLeasesOfQuietListeners` is expected to fail. It passes if each waiting frame counts for 128 bytes more. That would also hang up on listeners whom a server carries today, as [a like change did for TLS](bug-kazoo-and-c-stalled-over-tls.md), and there was no time left to have it attacked.

@@ -82,6 +82,21 @@ class MemoryBudgetTest {
     assertThat(deaf.isConnected()).isFalse();
   }
 
+  /** At some 150 bytes each, they take over twice the room for buffers. */
+  @Test
+  @ExpectedToFail("A frame that waits counts only for its bytes on the wire")
+  void soAreEventsThatWaitForTheLeasesOfQuietListeners() {
+    List<Client> quiet = IntStream.range(0, 100).mapToObj(_ -> rig.connect(0)).toList();
+    quiet.forEach(client -> client.must(Client.addWatch("/", true)));
+    quiet.forEach(client -> client.pinging = false);
+    rig.runFor(ofSeconds(6));
+
+    honest.must(Client.multi(times(5000, i -> create("/" + i, PERSISTENT))));
+    rig.runFor(ofSeconds(1));
+
+    assertThat(quiet).filteredOn(Client::isConnected).hasSizeLessThan(50);
+  }
+
   @Test
   void clientsThatNeverReadDoNotSlowANeighboursPipeline() {
     honest.must(create("/big", new byte[1_000_000], PERSISTENT), create("/own", PERSISTENT));
