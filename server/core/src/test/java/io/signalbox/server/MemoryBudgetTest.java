@@ -84,7 +84,6 @@ class MemoryBudgetTest {
 
   /** At some 150 bytes each, they take over twice the room for buffers. */
   @Test
-  @ExpectedToFail("A frame that waits counts only for its bytes on the wire")
   void soAreEventsThatWaitForTheLeasesOfQuietListeners() {
     List<Client> quiet = IntStream.range(0, 100).mapToObj(_ -> rig.connect(0)).toList();
     quiet.forEach(client -> client.must(Client.addWatch("/", true)));
