@@ -343,3 +343,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [An import took half a multi](bug-import-took-half-a-multi.md)
 - [One C client lost its batch, on an idle cluster](bug-a-lone-c-client-lost-its-batch.md)
 - [One multi for a herd filled the heap](bug-one-multi-for-a-herd-filled-the-heap.md)
+- [A login between two pieces of a list made an event late](bug-a-login-between-two-pieces-made-an-event-late.md)

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A short list from a client like Go may be all of it, or only its first piece. */
 class DoubtfulWatchListTest extends MovingWatcher {
@@ -65,6 +66,24 @@ class DoubtfulWatchListTest extends MovingWatcher {
     assertThat(watcher.events()).hasSize(1);
     assertThat(watcher.transcript())
         .containsSubsequence("CREATED " + PATHS.getFirst(), "reply " + read);
+  }
+
+  @Test
+  @ExpectedToFail("The read cannot wait for the second piece, nor for a login that may never come")
+  void soDoesOneThatLogsInOnlyBetweenThePieces() {
+    writer.must(create(PATHS.getFirst(), PERSISTENT));
+    watchAtOneZxidAndLeave(5);
+    writer.must(
+        Client.setAcl(PATHS.getFirst(), AclTest.ANN_ALL), Client.set(PATHS.getFirst(), "v"));
+
+    watcher.connect(2);
+    Op secondPiece = watcher.setWatches(PATHS.subList(0, 1), PATHS.subList(1, 5), NONE);
+    int read = watcher.send(get("/a", false));
+    watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
+    watcher.must(AclTest.AS_ANN, secondPiece, exists("/", false));
+
+    assertThat(watcher.transcript())
+        .containsSubsequence("DATA_CHANGED " + PATHS.getFirst(), "reply " + read);
   }
 
   private void watchAtOneZxidAndLeave(int count) {
