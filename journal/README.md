@@ -344,3 +344,7 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [One C client lost its batch, on an idle cluster](bug-a-lone-c-client-lost-its-batch.md)
 - [One multi for a herd filled the heap](bug-one-multi-for-a-herd-filled-the-heap.md)
 - [A login between two pieces of a list made an event late](bug-a-login-between-two-pieces-made-an-event-late.md)
+- [Three new seeds fail](bug-three-new-seeds-fail.md)
+- [A store node stayed behind](bug-a-store-node-stayed-behind.md)
+- [A container is late on slow disks](bug-a-container-is-late-on-slow-disks.md)
+- [The last testers, and the checks of the final code](third-round-last-testers.md)

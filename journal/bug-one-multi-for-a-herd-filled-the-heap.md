@@ -13,4 +13,5 @@ A tester of [another fix](bug-kazoo-and-c-stalled-over-tls.md) found this. 400 c
 **Tests.** `BoundedWorkTest.theMoreEventsEachHasTheFewerAreToldInOneTurn` and the next.
 
 **The same server ran out of memory again** when we reran the case on a crowded machine, and it outlasted the leases of its listeners, which never ping. Their events then waited unpacked in each `Outbox`.
-A frame that waits there now counts for its objects too (`MemoryBudgetTest.soAreEventsThatWaitForTheLeasesOfQuietListeners`). The cost is that such listeners are hung up on at a quarter as many events.
+A frame that waits there now counts for its objects too (`MemoryBudgetTest.soAreEventsThatWaitForTheLeasesOfQuietListeners`). The cost is that such listeners are hung up on at a quarter as many events, and so are those whose heartbeats are late: with syncs of 500 ms and 3,000 events each, 200 of 400 where it had been 100. None lost its session.
+That tester could not make the server run out of memory in this way, with the change or without, so the cause is inferred.

@@ -62,3 +62,21 @@ The servers need about 6% more processor time for the main job, and its peak is 
 | `rack-loss`: bystanders' write p99, ms | 258, 189, 214 | 315, 285, 254 |
 
 The servers need about 7% more processor time for the main job. Beside that third run, its peak is 15% lower and its p99 at 50,000 a second twice as long.
+
+## The final code
+
+The same again. The first run of the final code waited 66 core-seconds for its host, and the others 2 to 14.
+
+| | `8548b163` | `35364445` |
+|---|---|---|
+| `fleet` at 25,000/s: write p99, ms | 14, 15, 14 | 22, 15, 15 |
+| `fleet` at 50,000/s: write p99, ms | 37, 52, 24 | 201, 42, 43 |
+| `fleet` at 50,000/s: read p99, ms | 30, 38, 17 | 145, 31, 33 |
+| `fleet` at 50,000/s: the servers' cores | 11.3, 11.1, 11.3 | 11.8, 12.3, 12.1 |
+| `fleet`, overloaded: thousands of writes a second | 96, 81, 92 | 65, 78, 76 |
+| `storm`: thousands of sequential creates a second | 79, 77, 80 | 73, 75, 80 |
+| `hot-keys`: thousands of sets a second | 435, 430, 444 | 383, 413, 426 |
+| `rack-loss`: seconds from the timeout to the last delete | 3.6, 3.7, 2.9 | 2.9, 3.5, 2.8 |
+| `rack-loss`: bystanders' write p99, ms | 197, 232, 256 | 183, 223, 208 |
+
+By the medians, the servers need 7% more processor time for the main job, and **its peak is 18% lower**. `storm` and `hot-keys` are 5% slower.

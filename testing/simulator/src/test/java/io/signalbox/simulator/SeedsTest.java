@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The fixed set of seeds. */
 class SeedsTest {
@@ -124,6 +125,24 @@ class SeedsTest {
   @Test
   void everySeedThatEverFailedPasses() {
     LongStream.of(ONCE_FAILED).forEach(SeedsTest::pass);
+  }
+
+  @Test
+  @ExpectedToFail("An ephemeral goes 0.1 s late, with syncs of 490 ms")
+  void aCleanupIsInTimeOnSlowDisks() {
+    pass(20824001245L);
+  }
+
+  @Test
+  @ExpectedToFail("An ephemeral goes 0.2 s late, with syncs of 417 ms and a paused server")
+  void andBesideAPausedServer() {
+    pass(20824001493L);
+  }
+
+  @Test
+  @ExpectedToFail("Its one voter's store.nodes does not name the nodes that would join")
+  void aStoreThatIsLeftWithOneVoterGrowsAgain() {
+    pass(20824001134L);
   }
 
   private static Result pass(long seed) {
