@@ -348,3 +348,4 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A store node stayed behind](bug-a-store-node-stayed-behind.md)
 - [A container is late on slow disks](bug-a-container-is-late-on-slow-disks.md)
 - [The last testers, and the checks of the final code](third-round-last-testers.md)
+- [A stalled client was taken to have no list of watches](bug-a-stalled-client-was-taken-to-have-no-list.md)

@@ -39,7 +39,7 @@ Each was by somebody who wrote none of the code, with 45 scripts. None saw an ac
 - **At `b29a80cb`,** beside other tests and at a load of 118 to 301, 36 held, 23 were flagged, and three were not checked. Five were the script's false alarms at `SYSTEMERROR`, and five more came from void runs, which held when repeated.
   [A store node stayed behind](bug-a-store-node-stayed-behind.md) (P21, P27). Locks went as late as T + 15 s, and a rack's at T + 8.6 s (P11, P12). Two live sessions expired with syncs of 500 ms (P10), and [containers were late](bug-a-container-is-late-on-slow-disks.md) (P26).
   Servers were ready through a probe's wait of 26 s (P53), and P36 and P42 were missed once. P7, P19, P38 and P56 were known.
-- **At `35364445`, after the last fix,** with ten scripts at a time and a load of 52 to 202, 51 held, ten were flagged, and P54 was not checked. No run was void.
+- **At `35364445`, after all but [one fix](bug-a-stalled-client-was-taken-to-have-no-list.md),** with ten scripts at a time and a load of 52 to 202, 51 held, ten were flagged, and P54 was not checked. No run was void.
   A rack's ephemerals went at T + 11.7 s on quick disks and T + 7.1 s on slow ones, and other locks as late as T + 9.3 s (P11, P12). We then ran the first of those on quieter cores: T + 2.5 and 3.2 s, and 3.7 s at `b77e4d4f`.
   Containers took up to 5.4 s (P26), and an isolated server 6.2 s (P36). Five of seven drains failed writes that took effect, with the warning (P38). P7 and P19 were known.
   **Two replies in a full store had a zxid older than one already seen** (P16, P20, P51). They are probably refusals of Go's watches, which the script excuses only as `QUOTAEXCEEDED`, but its log lacks their codes. No reply's content was wrong.

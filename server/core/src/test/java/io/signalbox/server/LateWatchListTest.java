@@ -78,6 +78,18 @@ class LateWatchListTest extends MovingWatcher {
     assertThat(watcher.events()).hasSize(51);
   }
 
+  @Test
+  void aStallBeforeItsFirstRequestDoesNotShowThatItHasNoList() {
+    watcher.pinging = false;
+    Op list = missAProtectedChange();
+    rig.runFor(ofSeconds(4));
+    int first = watcher.send(exists("/", false));
+    rig.runFor(ofSeconds(2));
+    watcher.must(AS_ANN, list);
+
+    assertThat(watcher.transcript()).containsSequence("DATA_CHANGED /a", "reply " + first);
+  }
+
   private Op missAProtectedChange() {
     watcher.likeGo = true;
     writer.must(setAcl("/a", ANN_ALL));

@@ -88,6 +88,9 @@ public final class SetWatchesHandler {
   /** For how long the client had been heard from when its last piece was answered. */
   private long repliedNanos;
 
+  /** When its first frame after the welcome came. Until then it may only have stalled. */
+  private OptionalLong firstHeardNanos = OptionalLong.empty();
+
   private boolean mayListLate;
   private boolean hasListed;
   private boolean hasLookedAhead;
@@ -296,7 +299,12 @@ public final class SetWatchesHandler {
   private boolean isPingOverdue() {
     // The client's time to ping runs from its last ping, and not before it has its answer.
     long sinceNanos = loop.nowNanos() - client.pingedNanos().orElse(welcomedNanos);
-    long talkedNanos = Math.min(client.processedNanos(), client.heardNanos() - welcomedNanos);
+    long heardNanos = client.heardNanos();
+    if (firstHeardNanos.isEmpty() && heardNanos - welcomedNanos > 0) {
+      firstHeardNanos = OptionalLong.of(heardNanos);
+    }
+    long talkedNanos =
+        Math.min(client.processedNanos(), heardNanos - firstHeardNanos.orElse(heardNanos));
     return isOverdueAfter(Math.min(sinceNanos, talkedNanos) >= timeoutNanos / 3);
   }
 
