@@ -17,8 +17,11 @@ public record Release(String version, int oldestFormat, int newestFormat) {
   /** What this format added may be written only where it, or a later one, is in use. */
   public static final int FORMAT_0_3 = 3;
 
+  /** Likewise. */
+  public static final int FORMAT_0_4 = 4;
+
   /** CONTRIBUTING.md says how to change a format. */
-  public static final Release CURRENT = new Release("0.3.0", 2, 3);
+  public static final Release CURRENT = new Release("0.4.0", 2, 4);
 
   private static final int MINORS_PER_MAJOR = 100;
 
