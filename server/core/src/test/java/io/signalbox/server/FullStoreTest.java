@@ -3,7 +3,7 @@ package io.signalbox.server;
 import static io.signalbox.protocol.ErrorCode.NODE_EXISTS;
 import static io.signalbox.protocol.ErrorCode.NO_NODE;
 import static io.signalbox.protocol.ErrorCode.OK;
-import static io.signalbox.protocol.ErrorCode.QUOTA_EXCEEDED;
+import static io.signalbox.protocol.ErrorCode.SYSTEM_ERROR;
 import static io.signalbox.server.Client.EPHEMERAL;
 import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.create;
@@ -26,7 +26,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A full store takes no more data, and all else goes on. */
 class FullStoreTest {
@@ -54,26 +53,22 @@ class FullStoreTest {
                 exists("/new", false),
                 exists("/b", false)))
         .containsExactly(
-            QUOTA_EXCEEDED, NODE_EXISTS, QUOTA_EXCEEDED, QUOTA_EXCEEDED, OK, OK, NO_NODE, NO_NODE);
+            SYSTEM_ERROR, NODE_EXISTS, SYSTEM_ERROR, SYSTEM_ERROR, OK, OK, NO_NODE, NO_NODE);
     assertThat(client.call(get("/a", false)).text()).isEqualTo("less");
   }
 
-  /** That library throws out of its socket's handler at a code for which it has no name. */
-  @Test
-  void nodeJsIsRefusedWithAnErrorThatItKnows() {
-    Client node = new Client(rig, 10_000);
-    node.likeGo = true;
-    node.connect(0);
+  /** Node.js, and kazoo before 2.10, stop for good at a code for which they have no name. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyClientIsRefusedWithAnErrorThatItKnows(boolean hasShortHandshake) {
+    Client old = new Client(rig, 10_000);
+    old.likeGo = hasShortHandshake;
+    old.connect(0);
 
-    assertThat(node.call(create("/new", PERSISTENT)).error().code()).isEqualTo(-1);
-    assertThat(node.call(multi(delete("/b"), create("/new", PERSISTENT))).stepErrors())
+    assertThat(old.call(create("/new", PERSISTENT)).error().code()).isEqualTo(-1);
+    assertThat(old.call(multi(delete("/b"), create("/new", PERSISTENT))).stepErrors())
         .containsExactly(0, -1);
-  }
-
-  @Test
-  @ExpectedToFail("It sends just what the clients do to which QUOTAEXCEEDED is promised")
-  void andSoIsAnOldKazoo() {
-    assertThat(client.call(create("/new", PERSISTENT)).error()).isNotEqualTo(QUOTA_EXCEEDED);
+    assertThat(rig.count("quotas.exceeded")).isZero();
   }
 
   /** Either way its client holds a watch that has fired, and lists it. */
@@ -110,7 +105,7 @@ class FullStoreTest {
     rig.store.setProbability(ModelStore.Fault.UNKNOWN_BUT_COMMITTED, 0.5);
 
     assertThat(client.outcomes(set("/big", "v".repeat(79_999)), get("/big", false), delete("/b")))
-        .containsExactly(QUOTA_EXCEEDED, OK, OK);
+        .containsExactly(SYSTEM_ERROR, OK, OK);
     assertThat(rig.store.contents().entrySet())
         .noneMatch(row -> row.getKey().toString().startsWith("s") && row.getValue().length > 1000);
   }
@@ -132,7 +127,7 @@ class FullStoreTest {
       int create = client.send(create("/new", PERSISTENT));
 
       other.must(delete("/old"));
-      assertThat(client.reply(create).error()).isEqualTo(QUOTA_EXCEEDED);
+      assertThat(client.reply(create).error()).isEqualTo(SYSTEM_ERROR);
     }
   }
 
@@ -158,8 +153,8 @@ class FullStoreTest {
     List<ErrorCode> outcomes = client.outcomes(times(100, i -> exists("/" + i, true)));
 
     assertThat(outcomes.subList(0, 12)).containsOnly(NO_NODE);
-    assertThat(outcomes.subList(20, 100)).containsOnly(QUOTA_EXCEEDED);
-    assertThat(other.call(exists("/" + "x".repeat(8000), true)).error()).isEqualTo(QUOTA_EXCEEDED);
+    assertThat(outcomes.subList(20, 100)).containsOnly(SYSTEM_ERROR);
+    assertThat(other.call(exists("/" + "x".repeat(8000), true)).error()).isEqualTo(SYSTEM_ERROR);
   }
 
   @Test

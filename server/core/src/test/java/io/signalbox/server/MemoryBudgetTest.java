@@ -1,7 +1,7 @@
 package io.signalbox.server;
 
 import static io.signalbox.protocol.ErrorCode.NO_NODE;
-import static io.signalbox.protocol.ErrorCode.QUOTA_EXCEEDED;
+import static io.signalbox.protocol.ErrorCode.SYSTEM_ERROR;
 import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.addWatch;
 import static io.signalbox.server.Client.create;
@@ -113,7 +113,7 @@ class MemoryBudgetTest {
   @Test
   void greedyWatchersLeaveRoomForAModestOne() {
     for (int greedy = 0; greedy < 20; greedy++) {
-      assertThat(rig.connect(0).outcomes(longWatches(300))).endsWith(QUOTA_EXCEEDED);
+      assertThat(rig.connect(0).outcomes(longWatches(300))).endsWith(SYSTEM_ERROR);
     }
 
     assertThat(honest.outcomes(times(20, i -> exists("/" + i, true)))).containsOnly(NO_NODE);

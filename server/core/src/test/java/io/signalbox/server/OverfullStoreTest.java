@@ -2,7 +2,7 @@ package io.signalbox.server;
 
 import static io.signalbox.protocol.ErrorCode.NO_NODE;
 import static io.signalbox.protocol.ErrorCode.OK;
-import static io.signalbox.protocol.ErrorCode.QUOTA_EXCEEDED;
+import static io.signalbox.protocol.ErrorCode.SYSTEM_ERROR;
 import static io.signalbox.server.Client.EPHEMERAL;
 import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.addWatch;
@@ -271,7 +271,7 @@ class OverfullStoreTest {
     assertThat(
             stranger.outcomes(
                 delete("/costly/plain"), delete("/b"), exists("/costly/plain", false)))
-        .containsExactly(QUOTA_EXCEEDED, OK, OK);
+        .containsExactly(SYSTEM_ERROR, OK, OK);
     holder.cut();
     rig.runFor(PROMISED);
     assertThat(stranger.events()).isEmpty();

@@ -20,6 +20,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.contract.Transaction;
 import io.signalbox.fakes.ModelStore;
+import io.signalbox.protocol.ErrorCode;
 import io.signalbox.wireclient.Op;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -88,6 +89,24 @@ class QuotaTest {
     client.must(delete(LIMITS));
     client.must(set("/q", "12345678"));
     assertThat(rig.keys(key -> key.matches("[quU].*"))).isEmpty();
+  }
+
+  @Test
+  void eachRefusalIsCountedAndNodeJsGetsAnErrorThatItKnows() {
+    setQuota("count=-1,bytes=-1=;countHardLimit=1");
+    Client node = new Client(rig, 10_000);
+    node.likeGo = true;
+    node.connect(0);
+
+    assertThat(client.outcomes(create("/q/a", PERSISTENT), create("/q", PERSISTENT)))
+        .containsExactly(QUOTA_EXCEEDED, ErrorCode.NODE_EXISTS);
+    assertThat(client.call(multi(set("/q", ""), create("/q/a", PERSISTENT))).stepErrors())
+        .containsExactly(0, -125);
+    client.call(multi(set("/q", ""), delete("/none")));
+    assertThat(node.call(create("/q/a", PERSISTENT)).error().code()).isEqualTo(-1);
+    assertThat(node.call(multi(set("/q", ""), create("/q/a", PERSISTENT))).stepErrors())
+        .containsExactly(0, -1);
+    assertThat(rig.count("quotas.exceeded")).isEqualTo(4);
   }
 
   @Test

@@ -221,7 +221,7 @@ class RandomPipelineTest {
           request.op().code() == OpCode.MULTI
               && reply.error() == ErrorCode.OK
               && reply.read(new MultiHeader()).getType() == OpCode.ERROR;
-      return (mayBeFull && (reply.error() == ErrorCode.QUOTA_EXCEEDED || isFailedMulti))
+      return (mayBeFull && (reply.error() == ErrorCode.SYSTEM_ERROR || isFailedMulti))
           || (hasFewWatches
               && request.remark() == Remark.WATCHES
               && reply.error() == ErrorCode.BAD_ARGUMENTS);

@@ -3,6 +3,7 @@ package io.signalbox.protocol;
 /** ZooKeeper's error codes, as far as Signalbox uses them. */
 public enum ErrorCode {
   OK(0),
+  /** Also says that there is no room, since every client has a name for it. */
   SYSTEM_ERROR(-1),
   RUNTIME_INCONSISTENCY(-2),
   CONNECTION_LOSS(-4),
@@ -20,6 +21,7 @@ public enum ErrorCode {
   AUTH_FAILED(-115),
   NO_WATCHER(-121),
   RECONFIG_DISABLED(-123),
+  /** Only for a hard quota: some clients from before ZooKeeper 3.7 stop for good at it. */
   QUOTA_EXCEEDED(-125);
 
   private final int code;

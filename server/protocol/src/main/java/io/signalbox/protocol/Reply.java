@@ -108,6 +108,20 @@ public record Reply(ErrorCode error, byte[] body, int[] statOffsets) {
     return !isOk() || ByteBuffer.wrap(body).getInt() == OpCode.ERROR;
   }
 
+  /** Whether the request got this error, or one of its steps did if it is a multi. */
+  public boolean refuses(Request request, ErrorCode with) {
+    if (!(request instanceof Request.Multi) || !isOk() || !isFailedMulti()) {
+      return error == with;
+    }
+    ByteBuffer steps = ByteBuffer.wrap(body);
+    while (steps.remaining() > STEP_HEADER_BYTES) {
+      if (steps.position(steps.position() + STEP_HEADER_BYTES).getInt() == with.code()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** This answer to a multi that failed, with one error of its steps in place of another. */
   public Reply withStepsError(ErrorCode replaced, ErrorCode by) {
     ByteBuffer steps = ByteBuffer.allocate(body.length);

@@ -30,7 +30,7 @@ public final class ServerMeters {
       feeds.missed: Connections closed because this server fell too far behind the change feeds.
       feeds.trimmed: Old entries dropped from the change feed that all servers share.
       nodes.reaped: Empty containers and expired TTL nodes that this server has deleted.
-      quotas.exceeded: Recounts that found a subtree over its quota, soft or hard.
+      quotas.exceeded: Writes refused by a hard quota, and recounts that found a subtree over its quota.
       reads.large: Reads so large that they were served on a thread apart from the others.
       reads.refused: Reads refused because their answers were too large for the server's memory.
       replies.forgotten: Writes whose replies were lost for good, so that their connections were closed.

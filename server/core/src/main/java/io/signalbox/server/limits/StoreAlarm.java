@@ -60,7 +60,7 @@ public final class StoreAlarm {
   private void set(boolean isFull) {
     if (isFull && !isRaised) {
       LOG.warn(
-          "The store is full. Creates, sets and most new watches get QUOTAEXCEEDED, while reads,"
+          "The store is full. Creates, sets and most new watches get SYSTEMERROR, while reads,"
               + " deletes and expiry go on. Delete some nodes, or give the store more memory or disk");
     } else if (isRaised && !isFull) {
       LOG.info("The store has room again");

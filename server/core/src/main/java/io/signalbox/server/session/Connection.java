@@ -317,7 +317,7 @@ final class Connection implements Link.Receiver {
       registry.noteWaiting(-answered.call().weightBytes());
       audit().answered(answered.call(), zxid, reply);
     }
-    registry.noteAnswered(answered.call().request(), answered.sinceNanos());
+    registry.noteAnswered(answered.call().request(), reply, answered.sinceNanos());
     liveness.noteAnswered(answered.call().request(), reply);
     account.noteReply(reply.body().length);
     Reply adapted = library.adapt(answered.call().request(), reply);

@@ -2,6 +2,8 @@ package io.signalbox.server.session;
 
 import io.micrometer.core.instrument.Counter;
 import io.signalbox.protocol.Call;
+import io.signalbox.protocol.ErrorCode;
+import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
@@ -91,6 +93,7 @@ public final class ConnectionRegistry {
   private final ProbeQueue probes;
   private final StoreContext context;
   private final Counter tooLong;
+  private final Counter overQuota;
   private final Latencies reads = new Latencies();
   private final Latencies writes = new Latencies();
   private final HotPaths readPaths = new HotPaths();
@@ -125,6 +128,7 @@ public final class ConnectionRegistry {
     this.context = context;
     this.backpressure = server.backpressure();
     this.tooLong = context.meters().counter("signalbox.requests.oversized");
+    this.overQuota = context.meters().counter("signalbox.quotas.exceeded");
     this.nextComplaintNanos = loop.nowNanos();
   }
 
@@ -249,13 +253,16 @@ public final class ConnectionRegistry {
     }
   }
 
-  void noteAnswered(Request request, long arrivedNanos) {
+  void noteAnswered(Request request, Reply reply, long arrivedNanos) {
     long nowNanos = loop.nowNanos();
     boolean isWrite = request instanceof Request.Write;
     answeredCalls++;
     waitedNanos += nowNanos - arrivedNanos;
     (isWrite ? writes : reads).record(nowNanos - arrivedNanos);
     (isWrite ? writtenPaths : readPaths).note(request, nowNanos);
+    if (isWrite && reply.refuses(request, ErrorCode.QUOTA_EXCEEDED)) {
+      overQuota.increment();
+    }
   }
 
   /** The mean latency of the calls that were answered since this was last asked, or zero. */

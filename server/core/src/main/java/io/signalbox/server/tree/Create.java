@@ -75,8 +75,9 @@ record Create(Request.Create request) implements Operation {
             Node.Content.of(txn.zxid(), txn.nowMillis(), 0, request.data()),
             Node.Children.NEVER_ANY,
             null);
-    if (txn.lacksRoomFor(path, node)) {
-      return Reply.refusal(ErrorCode.QUOTA_EXCEEDED);
+    ErrorCode room = txn.checkRoomFor(path, node);
+    if (room != ErrorCode.OK) {
+      return Reply.refusal(room);
     }
     if (!QuotaRights.allow(txn, path, node, caller)) {
       return Reply.refusal(ErrorCode.NO_AUTH);

@@ -49,8 +49,9 @@ record SetAcl(Request.SetAcl request) implements Operation {
                 old.lifespan(),
                 Node.nextVersion(old.aversion()),
                 acl.get()));
-    if (txn.lacksRoomFor(request.path(), changed)) {
-      return Reply.refusal(ErrorCode.QUOTA_EXCEEDED);
+    ErrorCode room = txn.checkRoomFor(request.path(), changed);
+    if (room != ErrorCode.OK) {
+      return Reply.refusal(room);
     }
     // Only for the Stat, so a refusal does not wait for a busy node.
     txn.node(request.path(), Aspect.EVERYTHING);

@@ -38,8 +38,9 @@ record SetData(Request.SetData request) implements Operation {
     }
     int version = Node.nextVersion(node.content().version());
     Node changed = node.with(Node.Content.of(txn.zxid(), txn.nowMillis(), version, request.data()));
-    if (txn.lacksRoomFor(path, changed)) {
-      return Reply.refusal(ErrorCode.QUOTA_EXCEEDED);
+    ErrorCode room = txn.checkRoomFor(path, changed);
+    if (room != ErrorCode.OK) {
+      return Reply.refusal(room);
     }
     if (!QuotaRights.allow(txn, path, changed, caller)) {
       return Reply.refusal(ErrorCode.NO_AUTH);

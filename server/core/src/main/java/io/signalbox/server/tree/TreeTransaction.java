@@ -2,6 +2,7 @@ package io.signalbox.server.tree;
 
 import static java.util.Objects.requireNonNull;
 
+import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.EventType;
 import io.signalbox.server.quota.QuotaCache;
 import io.signalbox.server.quota.QuotaLedger;
@@ -217,10 +218,13 @@ public final class TreeTransaction extends Tree {
     return isStoreFull;
   }
 
-  /** Whether the store or a quota has no room for this node at a path that has been looked at. */
-  boolean lacksRoomFor(String path, Node node) {
+  /** Why a quota or the store has no room for this node at a path that was looked at, or OK. */
+  ErrorCode checkRoomFor(String path, Node node) {
     Node before = touched(path).node;
-    return (isStoreFull && node.outgrows(before)) || quotas.refuses(path, before, node);
+    if (isStoreFull && node.outgrows(before)) {
+      return ErrorCode.SYSTEM_ERROR;
+    }
+    return quotas.refuses(path, before, node) ? ErrorCode.QUOTA_EXCEEDED : ErrorCode.OK;
   }
 
   public QuotaLedger quotas() {

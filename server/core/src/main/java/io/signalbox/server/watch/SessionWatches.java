@@ -216,7 +216,7 @@ public final class SessionWatches implements HeldWatches {
     }
     return share.mayGrowTo(byWatch.size() + count, pathChars + chars)
         ? ErrorCode.OK
-        : ErrorCode.QUOTA_EXCEEDED;
+        : ErrorCode.SYSTEM_ERROR;
   }
 
   public boolean isSubscribedToAll(Collection<Watch> watches) {

@@ -337,7 +337,7 @@ final class Greed {
                 client.callAll(
                     100,
                     _ -> request.apply(padding + serial.incrementAndGet()),
-                    ErrorCode.QUOTA_EXCEEDED.code());
+                    ErrorCode.SYSTEM_ERROR.code());
             mob.refusals.add(refused);
             mob.answers.add(100 - refused);
           }

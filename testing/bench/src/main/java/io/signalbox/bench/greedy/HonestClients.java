@@ -101,7 +101,7 @@ final class HonestClients {
           shard.tally().time(kind, tookNanos);
           if (tookNanos > maxWait.toNanos()) {
             wrong(session, "waited %,d ms for %s".formatted(tookNanos / 1_000_000, request.path()));
-          } else if (request.isWrite() && reply.is(ErrorCode.QUOTA_EXCEEDED)) {
+          } else if (request.isWrite() && reply.is(ErrorCode.SYSTEM_ERROR)) {
             shard.tally().count(REFUSED);
           } else if (!reply.isOk()) {
             wrong(session, "got error " + reply.error() + " for " + request.path());

@@ -57,7 +57,7 @@ final class Pantry {
     while (made.poll() instanceof Batch(int count, IntFunction<String> path)) {
       IntFunction<Op> delete =
           i -> new Op(OpCode.DELETE, new DeleteRequest(path.apply(count - 1 - i), -1));
-      if (callAll(count, delete, ErrorCode.QUOTA_EXCEEDED) > 0) {
+      if (callAll(count, delete, ErrorCode.SYSTEM_ERROR) > 0) {
         throw new IOException("the service had no room for a delete");
       }
     }

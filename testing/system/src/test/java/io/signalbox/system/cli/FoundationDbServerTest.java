@@ -99,7 +99,7 @@ class FoundationDbServerTest {
                   filling.add(createMegabyte(client));
                 }
               })
-          .isInstanceOf(KeeperException.QuotaExceededException.class);
+          .isInstanceOf(KeeperException.SystemErrorException.class);
       // FoundationDB keeps 100 MB for itself, and we a tenth.
       assertThat(filling).hasSizeBetween(150, 214);
       Probes probes = new Probes(cluster);
