@@ -16,6 +16,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.protocol.ErrorCode;
+import io.signalbox.server.config.ServerSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,8 +33,18 @@ class SheddingTest {
   private static final int SERVERS = 3;
 
   private int servers = SERVERS;
-  private Rig rig = new Rig(SERVERS);
+  private Rig rig = new Rig(1, SERVERS, ServerSettings.DEFAULTS.withRebalancing());
   private final List<Roamer> roamers = new ArrayList<>();
+
+  @Test
+  void byDefaultNobodyIsMovedFromAServerThatHasTooManyAndIsStarved() {
+    rig = new Rig(SERVERS);
+    connect(0, 600, true);
+    starve(0, ofSeconds(30));
+    run(ofSeconds(30));
+
+    assertThat(moves()).isZero();
+  }
 
   @Test
   void sessionsEvenOutAfterARollingRestartSlowlyAndThenStay() {
@@ -58,7 +69,7 @@ class SheddingTest {
   @Test
   void manyServersEvenOutWithinAMinute() {
     servers = 12;
-    rig = new Rig(servers);
+    rig = new Rig(1, servers, ServerSettings.DEFAULTS.withRebalancing());
     for (int server = 0; server < servers; server++) {
       connect(server, 640 - 640 * server * server / 121, true);
     }

@@ -46,12 +46,13 @@ record Shape(
         drawStoreTuning(dice),
         // The longest timeout decides how much of the shared feed is kept.
         new ServerSettings(
-            Duration.ofSeconds(1),
-            sessionTimeout,
-            Duration.ofMillis(300),
-            Secrets.NONE,
-            ClientLimits.DEFAULTS,
-            drawLayerTuning(dice)),
+                Duration.ofSeconds(1),
+                sessionTimeout,
+                Duration.ofMillis(300),
+                Secrets.NONE,
+                ClientLimits.DEFAULTS,
+                drawLayerTuning(dice))
+            .withRebalancing(),
         dice.among(List.of(1, 2, 2, 3, 3)),
         dice.from(1, 2),
         dice.scaled(4, 24),

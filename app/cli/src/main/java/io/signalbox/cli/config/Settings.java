@@ -372,11 +372,17 @@ public final class Settings {
           "5s",
           "After SIGTERM, a server spreads the closing of its connections over this long at most.");
 
+  /**
+   * Evens sessions out within about a minute of a rolling restart, and empties a starved server,
+   * whose write p99 so fell from 254 ms to 70. It is off because a move closes a healthy
+   * connection: ClickHouse then loses its session, kazoo its watches, and Curator its leadership.
+   * Turn it on if all your clients take a reconnect well. See journal/shedding.md.
+   */
   public static final Setting<Boolean> SERVER_REBALANCE =
       new Setting<>(
           "server.rebalance",
           Values::flag,
-          "true",
+          "false",
           "A server that has far more than its share of sessions, or is starved of CPU while others"
               + " are not, slowly closes connections so that their clients move.");
 

@@ -65,7 +65,7 @@ public record ServerSettings(
         rebalance);
   }
 
-  /** With no audit log, and no move from or to ZooKeeper. */
+  /** With no audit log, no rebalancing, and no move from or to ZooKeeper. */
   public ServerSettings(
       Duration minSessionTimeout,
       Duration maxSessionTimeout,
@@ -82,6 +82,19 @@ public record ServerSettings(
         tuning,
         AuditLog.OFF,
         MigrationSettings.NONE,
+        false);
+  }
+
+  public ServerSettings withRebalancing() {
+    return new ServerSettings(
+        minSessionTimeout,
+        maxSessionTimeout,
+        containerGrace,
+        secrets,
+        limits,
+        tuning,
+        audit,
+        migration,
         true);
   }
 
