@@ -151,7 +151,7 @@ class InspectorTest {
     third.call(exists("/absent", true));
 
     assertThat(answer(() -> inspector.watchers(STRANGER, "/a/b")).watchers())
-        .extracting(Answers.Watcher::session, Answers.Watcher::watches)
+        .extracting(it -> it.session().get(), Answers.Watcher::watches)
         .containsExactlyInAnyOrder(
             tuple(id(first), List.of(Watch.data("/a/b"))),
             tuple(id(second), List.of(Watch.recursive("/a"))));
@@ -159,8 +159,34 @@ class InspectorTest {
 
     first.must(set("/a/b", "fires"));
     assertThat(answer(() -> inspector.watchers(STRANGER, "/a/b")).watchers())
-        .extracting(Answers.Watcher::session)
+        .extracting(it -> it.session().get())
         .containsExactly(id(second));
+  }
+
+  @Test
+  void aStrangerIsNotToldAnIdFromWhichThePasswordFollows() {
+    Rig exportable = new Rig(1, 1, MigrationTest.EXPORTABLE);
+    Loop itsLoop = exportable.simulation.newProcess().newLoop();
+    var console =
+        new Inspector(
+            itsLoop,
+            exportable.store.connect(itsLoop),
+            exportable.network.host("operator"),
+            () -> Instant.EPOCH,
+            List.of());
+    Client holder = exportable.connect(0);
+    holder.call(exists("/absent", true));
+
+    var forStranger = console.watchers(STRANGER, "/absent");
+    var forOperator = console.watchers(PasswordCheck.OPERATOR, "/absent");
+    exportable.await(() -> forStranger.isDone() && forOperator.isDone());
+
+    assertThat(forStranger.join().watchers())
+        .extracting(Answers.Watcher::session)
+        .containsExactly(Optional.empty());
+    assertThat(forOperator.join().watchers())
+        .extracting(Answers.Watcher::session)
+        .containsExactly(Optional.of(id(holder)));
   }
 
   @Test

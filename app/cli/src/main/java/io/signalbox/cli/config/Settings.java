@@ -386,12 +386,18 @@ public final class Settings {
           "A server that has far more than its share of sessions, or is starved of CPU while others"
               + " are not, slowly closes connections so that their clients move.");
 
+  /**
+   * The word {@code cons} tells which session each connection has. It is off because the password
+   * of an imported or exportable session follows from its id. Turn it on if you have no such
+   * session, or trust all who reach the port. See journal/session-ids-are-keys.md.
+   */
   public static final Setting<List<String>> SERVER_WORDS =
       new Setting<>(
           "server.four-letter-words",
           Values.someOf("ruok", "isro", "srvr", "stat", "cons", "mntr", "conf", "envi"),
-          "ruok,isro,srvr,stat,cons,mntr,conf,envi",
-          "The words that a server answers, to anyone who reaches its port for clients.");
+          "ruok,isro,srvr,stat,mntr,conf,envi",
+          "The words that a server answers, to anyone who reaches its port for clients. Add cons"
+              + " only if no session is imported or exportable: its ids open those.");
 
   public static final Setting<String> HTTP_HOST =
       new Setting<>(

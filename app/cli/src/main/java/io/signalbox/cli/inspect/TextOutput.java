@@ -112,7 +112,7 @@ final class TextOutput {
     for (Answers.Watcher each : watchers.watchers()) {
       for (Watch watch : each.watches()) {
         table.add(
-            each.session(),
+            each.session().orElse("hidden"),
             each.connection().address(),
             users(each.connection()).orElse(UNKNOWN),
             each.connection().server(),

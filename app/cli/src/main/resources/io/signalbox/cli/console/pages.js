@@ -140,7 +140,7 @@ export async function watchersPage(ask, { path }) {
       answer.count === 0
         ? empty('A change to it would notify nobody who is connected.')
         : table(['Session', 'Client', 'User', 'Server', 'Watch'], answer.watchers.map(({ session, connection, watches }) => [
-          sessionLink(session), code(connection.address), users(connection), code(connection.server), watches.map(describe),
+          session ? sessionLink(session) : dim('hidden'), code(connection.address), users(connection), code(connection.server), watches.map(describe),
         ])),
       rest(answer.count, answer.watchers.length)),
   ];

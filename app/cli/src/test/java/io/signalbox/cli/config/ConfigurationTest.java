@@ -29,6 +29,13 @@ class ConfigurationTest {
   }
 
   @Test
+  void noWordThatListsSessionsIsOnByDefault() {
+    assertThat(new Configuration(Map.of()).get(Settings.SERVER_WORDS))
+        .contains("srvr")
+        .doesNotContain("cons");
+  }
+
+  @Test
   void setOverridesTheFileWhichOverridesTheDefault() throws IOException {
     Path file = directory.resolve("signalbox.properties");
     Files.writeString(file, "server.port = 1\nsession.min-timeout = 500ms \n");

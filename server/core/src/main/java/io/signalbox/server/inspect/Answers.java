@@ -74,6 +74,10 @@ public final class Answers {
    */
   public record Watchers(String path, List<Watcher> watchers, int count, List<String> unanswered) {}
 
-  /** One of those sessions. A recursive watch may be on an ancestor of the path. */
-  public record Watcher(String session, List<Watch> watches, Connection connection) {}
+  /**
+   * One of those sessions. A recursive watch may be on an ancestor of the path.
+   *
+   * @param session absent if the viewer could take the session over with its id
+   */
+  public record Watcher(Optional<String> session, List<Watch> watches, Connection connection) {}
 }

@@ -128,7 +128,7 @@ public final class Inspector {
         .thenCompose(
             seen ->
                 servers.askForSessions(seen.members, new SessionQuery(Set.of(), seen.value, false)))
-        .thenApply(replies -> describeWatchers(path, replies));
+        .thenCompose(replies -> look(viewer, tree -> describeWatchers(tree, path, replies)));
   }
 
   private <T> CompletableFuture<T> look(Credentials viewer, Function<VisibleTree, T> look) {
@@ -193,7 +193,8 @@ public final class Inspector {
     return watches;
   }
 
-  private static Answers.Watchers describeWatchers(String path, Servers.Replies replies) {
+  private static Answers.Watchers describeWatchers(
+      VisibleTree tree, String path, Servers.Replies replies) {
     return new Answers.Watchers(
         path,
         locate(replies).values().stream()
@@ -201,7 +202,7 @@ public final class Inspector {
             .map(
                 it ->
                     new Answers.Watcher(
-                        Ids.text(it.session.id()), it.session.watches(), it.connection()))
+                        tree.nameOfSession(it.session.id()), it.session.watches(), it.connection()))
             .toList(),
         replies.byServer().values().stream().mapToInt(it -> it.givenSessions().count()).sum(),
         replies.unanswered());

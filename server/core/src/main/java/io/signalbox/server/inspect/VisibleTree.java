@@ -2,8 +2,10 @@ package io.signalbox.server.inspect;
 
 import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.auth.Permission;
+import io.signalbox.server.auth.ZooKeeperPasswords;
 import io.signalbox.server.schema.Acls;
 import io.signalbox.server.schema.Node;
+import io.signalbox.server.schema.Passwords;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.ReadView;
 import java.util.ArrayList;
@@ -79,6 +81,18 @@ final class VisibleTree {
     }
     checked.addAll(line);
     return line.stream().noneMatch(this::isForbidden);
+  }
+
+  /**
+   * A session's id, for a viewer who did not read it in a Stat. Only a super user is told one from
+   * which the password follows.
+   */
+  Optional<String> nameOfSession(long id) {
+    boolean isSecret =
+        !viewer.isSuper()
+            && Passwords.accept(
+                view.get(view.tables().sessions().state(id)).password(), ZooKeeperPasswords.of(id));
+    return isSecret ? Optional.empty() : Optional.of(Ids.text(id));
   }
 
   static String child(String parent, String name) {

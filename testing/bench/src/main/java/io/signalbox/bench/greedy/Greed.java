@@ -63,7 +63,7 @@ final class Greed {
     REFUSED_MULTIS,
     /** Each request has an ACL with an x509 name of a million digits. */
     LONG_NAMES,
-    /** They ask {@code srvr} and {@code cons}, on thousands of connections. */
+    /** They ask {@code srvr} and {@code stat}, on thousands of connections. */
     WORDS,
     /** Each multi checks 750 nodes with long ACLs, and creates under a contended parent. */
     CONTENDED_MULTIS,
@@ -201,7 +201,7 @@ final class Greed {
   }
 
   private void words() {
-    for (String word : List.of("srvr", "cons")) {
+    for (String word : List.of("srvr", "stat")) {
       mob.add(
           2000,
           client -> {
