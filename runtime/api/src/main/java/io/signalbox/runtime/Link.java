@@ -88,6 +88,14 @@ public interface Link {
     return false;
   }
 
+  /**
+   * For how long the peer's machine has taken none of what was sent, as far as is known. It may
+   * cost a system call. Ask after a frame.
+   */
+  default long untakenNanos() {
+    return isWritable() ? 0 : Long.MAX_VALUE;
+  }
+
   /** The other end. */
   Address peer();
 

@@ -47,6 +47,12 @@ final class Arrivals {
         .isPresent();
   }
 
+  /** A dead machine acknowledges nothing, and one whose socket is full is sent no data. */
+  static Optional<Long> untakenNanos(SocketChannel socket) {
+    return info(socket)
+        .map(it -> MILLISECONDS.toNanos(Math.max(it.lastAckRecv(), it.lastDataSent())));
+  }
+
   /** Whether the end of the peer's data is known to have come. */
   static boolean hasEnded(SocketChannel socket) {
     return info(socket).filter(it -> STATES_AFTER_PEERS_CLOSE.contains(it.state())).isPresent();

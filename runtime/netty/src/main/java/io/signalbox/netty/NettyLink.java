@@ -240,6 +240,11 @@ final class NettyLink implements Link {
   }
 
   @Override
+  public long untakenNanos() {
+    return Arrivals.untakenNanos(socket()).orElseGet(Link.super::untakenNanos);
+  }
+
+  @Override
   public Address peer() {
     return peer;
   }

@@ -167,7 +167,13 @@ class AbandonedHandshakeTest {
     owner.connect(2);
 
     assertThat(heir.connect(0)).isTrue();
-    heir.must(set("/route", "new"), get("/lock", false));
+    if (isCLibrary) {
+      // It cannot ping while it waits, so it is refused once.
+      assertThat(heir.call(set("/route", "held")).error()).isEqualTo(ErrorCode.CONNECTION_LOSS);
+      assertThat(heir.connect(1)).isTrue();
+    }
+    assertThat(heir.call(set("/route", "new")).stat().getVersion()).isEqualTo(1);
+    heir.must(get("/lock", false));
   }
 
   /** An abandoned handshake has the zxid of the one that replaced it, and none had this one's. */
@@ -276,7 +282,11 @@ class AbandonedHandshakeTest {
     behind.connect(0);
     behind.send(behind.setPersistentWatches(List.of("/route"), List.of()));
     for (int second = 0; second < TIMEOUT.toSeconds() + 5 && behind.isConnected(); second++) {
-      assertThat(rig.now().minus(behind.lastHeard)).as("it would leave").isLessThan(ofSeconds(20));
+      if (rig.now().minus(behind.lastHeard).compareTo(ofSeconds(20)) >= 0) {
+        assertThat(isTooBusyToPing).as("it has heard nothing, and tries another server").isTrue();
+        behind.connect(2);
+        behind.send(behind.setPersistentWatches(List.of("/route"), List.of()));
+      }
       behind.send(exists("/", false));
       rig.runFor(ofSeconds(1));
     }
@@ -286,7 +296,7 @@ class AbandonedHandshakeTest {
     rig.await(() -> observer.events().contains("DELETED /lock"));
   }
 
-  /** The server's pings for it do not show which connection is its newest. */
+  /** It never shows which connection is its newest. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void soIsASilentCClientWithNoLock(boolean reads) {

@@ -21,7 +21,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** However much a client has waiting, its session lives while it does, and no longer. */
 class BacklogTest {
@@ -31,7 +30,6 @@ class BacklogTest {
   private final Rig rig = new Rig(2);
   private final Client owner = rig.connect(0);
   private final Client observer = rig.connect(1);
-  private final List<Client> strangers = new ArrayList<>();
 
   /** Each of them is within its own bound, and together they would fill any heap. */
   @Test
@@ -106,7 +104,7 @@ class BacklogTest {
   /** The reply waits for a heartbeat, and the ping that would earn one is behind the backlog. */
   @Test
   void aLatePingAtASwampedLoopIsNoticed() {
-    owner.pinging = false;
+    pingOnceWhileWaiting(owner);
     int last = swampAndLeaveABacklog(1);
     rig.runFor(ofSeconds(5));
     // The lease is over. A client that stays silent for T/3 after its last frame is hung up on.
@@ -126,73 +124,6 @@ class BacklogTest {
 
     assertThat(client.reply(sendLongBatch(client)).error()).isEqualTo(ErrorCode.OK);
     assertThat(rig.now().minus(start)).isGreaterThan(TIMEOUT.plusSeconds(5));
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 3000, 3300, 5000, 9000})
-  void aCClientThatIsPausedDuringABatchLosesItsLockInTime(int afterMillis) {
-    Client client = silentClient(10_000, FIRST_XID_OF_C);
-    observer.must(exists("/lock", true));
-    sendLongBatch(client);
-    rig.runFor(ofMillis(afterMillis));
-    client.stopReading();
-    Duration paused = rig.now();
-
-    rig.await(() -> observer.events().contains("DELETED /lock"));
-    assertThat(rig.now().minus(paused)).isLessThan(TIMEOUT.plusSeconds(5));
-  }
-
-  @Test
-  @ExpectedToFail("Padding that a proxy or a tuned host's sockets hold looks as if it was read")
-  void soDoesOneBehindBuffersThatHoldAWholeProbe() {
-    Client client = silentClient(30_000, FIRST_XID_OF_C);
-    observer.must(exists("/lock", true));
-    sendLongBatch(client);
-    Duration paused = rig.now();
-    // It is the buffers that take the first probe.
-    rig.runFor(ofSeconds(11));
-    client.stopReading();
-
-    rig.await(() -> observer.events().contains("DELETED /lock"));
-    assertThat(rig.now().minus(paused)).isLessThan(ofSeconds(35));
-  }
-
-  @Test
-  void moreCClientsThanALoopProbesAtOnceAllGetTheirBatches() {
-    owner.must(create("/own", Client.PERSISTENT));
-    List<Client> clients = Stream.generate(() -> new Client(rig, 10_000)).limit(10).toList();
-    for (Client client : clients) {
-      client.xids = FIRST_XID_OF_C;
-      client.pinging = false;
-      client.connect(0);
-    }
-    clients.forEach(this::sendLongBatch);
-    rig.runFor(ofSeconds(6));
-
-    assertThat(clients).allMatch(Client::isConnected);
-  }
-
-  /** An outdated handshake and a write draw a probe at once, whether or not it may write. */
-  @Test
-  void strangersDrawOnlyOneProbeASecond() {
-    Duration start = rig.now();
-    for (int i = 0; i < 20; i++) {
-      outdatedStranger().send(set("/absent", "x"));
-      rig.runFor(ofMillis(100));
-    }
-
-    assertThat(countProbes()).isBetween(1.0, 2.0 + rig.now().minus(start).toSeconds());
-  }
-
-  @Test
-  void andNoMoreByWaitingAfterARead() {
-    for (Client stranger : Stream.generate(this::outdatedStranger).limit(20).toList()) {
-      stranger.send(exists("/", false));
-      stranger.send(set("/absent", "x"));
-    }
-    rig.runFor(ofSeconds(5));
-
-    assertThat(countProbes()).isBetween(1.0, 7.0);
   }
 
   @Test
@@ -219,28 +150,12 @@ class BacklogTest {
     assertSeveralCClientsGetTheirBatches(set("/absent", "v"));
   }
 
-  @Test
-  void paddingOnASlowLinkEndsWithTheLastReply() {
-    Client client = silentClient(10_000, FIRST_XID_OF_C);
-    rig.network.setDelay(ofMillis(20), ofMillis(20));
-    rig.store.setOutage(true);
-    int xid = client.send(set("/own", "slow"));
-    rig.runFor(ofMillis(2500));
-    assertThat(client.hasReply(xid)).isFalse();
-    assertThat(rig.now().minus(client.lastHeard)).as("padding comes").isLessThan(ofMillis(50));
-    rig.store.setOutage(false);
-    client.reply(xid);
-    Duration answered = rig.now();
-    rig.runFor(ofSeconds(2));
-
-    assertThat(client.lastHeard.minus(answered)).isLessThan(ofMillis(200));
-  }
-
   /** Such a client would leave 2T/3 after the last reply, when its session is due. */
   @ParameterizedTest
   @ValueSource(ints = {4000, 10_000})
   void aClientThatGivesNoSignOfLifeDuringABatchIsHungUpOnInTimeToMove(int timeoutMillis) {
     Client client = silentClient(timeoutMillis, 0);
+    pingOnceWhileWaiting(client);
     sendLongBatch(client);
     rig.await(() -> !client.isConnected());
     rig.runFor(ofMillis(700));
@@ -252,6 +167,7 @@ class BacklogTest {
   @Test
   void aClientThatPingsOnlyWhenItHearsNothingGetsItsWholeBatch() {
     Client client = silentClient(10_000, 0);
+    pingOnceWhileWaiting(client);
     int last = sendLongBatch(client);
     while (client.isConnected() && !client.hasReply(last)) {
       Duration idleSince = Collections.max(List.of(client.lastHeard, client.lastSent));
@@ -320,24 +236,6 @@ class BacklogTest {
     clients.forEach(client -> client.reply(client.xids));
   }
 
-  /** A part of a probe counts as that part. */
-  private double countProbes() {
-    return strangers.stream().mapToDouble(it -> it.paddingBytes).sum() / (40 << 20);
-  }
-
-  private Client outdatedStranger() {
-    Client stranger = rig.connect(0);
-    strangers.add(stranger);
-    stranger.must(exists("/", false));
-    byte[] first = stranger.password;
-    stranger.connect(0);
-    stranger.password = first;
-    stranger.pinging = false;
-    stranger.xids = FIRST_XID_OF_C;
-    stranger.connect(0);
-    return stranger;
-  }
-
   private Client silentClient(int timeoutMillis, int firstXid) {
     Client client = new Client(rig, timeoutMillis);
     client.xids = firstXid;
@@ -359,7 +257,15 @@ class BacklogTest {
   private void holdLockAndFallSilent() {
     owner.must(create("/lock", EPHEMERAL));
     observer.must(exists("/lock", true));
-    owner.pinging = false;
+    pingOnceWhileWaiting(owner);
+  }
+
+  /** Otherwise it would count as alive while it takes replies: see {@link SilentCrowdTest}. */
+  private static void pingOnceWhileWaiting(Client client) {
+    client.pinging = false;
+    int xid = client.send(set("/", "v"));
+    client.ping();
+    client.reply(xid);
   }
 
   private Duration timeUntilLockIsGone() {

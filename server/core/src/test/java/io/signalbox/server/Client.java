@@ -15,10 +15,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.jute.Record;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
@@ -48,8 +51,7 @@ import org.apache.zookeeper.proto.WatcherEvent;
 
 /** A client that does only what its test tells it to, and keeps every frame that it gets. */
 final class Client {
-  /** An xid, a zxid and an error. */
-  private static final int REPLY_HEAD_BYTES = 16;
+  static final int PING_XID = -2;
 
   static final int PERSISTENT = 0;
   static final int EPHEMERAL = 1;
@@ -82,7 +84,7 @@ final class Client {
 
     /** Those of a multi that failed. */
     List<Integer> stepErrors() {
-      assertThat(error).isEqualTo(ErrorCode.OK);
+      assertThat(body.hasRemaining()).as("it has steps").isTrue();
       RecordReader reader = new RecordReader();
       ByteBuffer rest = body.duplicate();
       List<Integer> errors = new ArrayList<>();
@@ -113,6 +115,11 @@ final class Client {
   /** Replies and events, but not the answers to pings. */
   final List<Frame> frames = new ArrayList<>();
 
+  /** The xids of its calls and pings, and of the answers to them, in order. */
+  final List<Integer> asked = new ArrayList<>();
+
+  final List<Integer> answered = new ArrayList<>();
+
   long session;
   byte[] password = new byte[16];
   long lastZxid;
@@ -121,7 +128,6 @@ final class Client {
   boolean pinging = true;
   Duration lastSent;
   Duration lastHeard;
-  long paddingBytes;
   private Wire wire;
 
   /** The last xid. The C library begins at the Unix time. */
@@ -271,7 +277,13 @@ final class Client {
 
   void ping() {
     lastSent = rig.now();
+    asked.add(PING_XID);
+    wire.awaitedPongs++;
     wire.connection.ping();
+  }
+
+  boolean awaitsPong() {
+    return wire.awaitedPongs > 0;
   }
 
   /** Narrows the link for what the server sends. */
@@ -291,6 +303,10 @@ final class Client {
   int send(Op op) {
     lastSent = rig.now();
     wire.connection.send(++xids, op);
+    asked.add(xids);
+    if (op.code() == OpCode.MULTI) {
+      wire.multis.add(xids);
+    }
     return xids;
   }
 
@@ -334,6 +350,8 @@ final class Client {
     private final ClientConnection connection;
     private boolean answered;
     private boolean granted;
+    private int awaitedPongs;
+    private final Set<Integer> multis = new HashSet<>();
     private boolean closed;
 
     Wire(int server) {
@@ -378,15 +396,16 @@ final class Client {
     @Override
     public void onFrame(io.signalbox.wireclient.Frame frame) {
       lastHeard = rig.now();
-      Frame got =
-          new Frame(frame.xid(), frame.zxid(), ErrorCode.ofCode(frame.error()), frame.body());
-      if (got.xid != -2) {
-        frames.add(got);
+      Frame got = new Frame(frame.xid(), frame.zxid(), errorOf(frame), frame.body());
+      if (got.xid == PING_XID) {
+        assertThat(awaitedPongs--).as("only a ping gets such an answer").isPositive();
+        assertThat(got.body.remaining()).isZero();
       } else {
-        paddingBytes += got.body.hasRemaining() ? REPLY_HEAD_BYTES + got.body.remaining() : 0;
-      }
-      if (got.xid > 0) {
+        frames.add(got);
         replies.put(got.xid, got);
+      }
+      if (!got.isEvent()) {
+        Client.this.answered.add(got.xid);
       }
       if (got.xid > 0 && got.zxid > 0) {
         // What was left unread on an earlier connection may be older than this one's replies.
@@ -395,6 +414,19 @@ final class Client {
         repliedZxid = got.zxid;
         lastZxid = Math.max(lastZxid, got.zxid);
       }
+    }
+
+    /** A multi that is refused whole says so in its first step. Tests must not overlook that. */
+    private ErrorCode errorOf(io.signalbox.wireclient.Frame frame) {
+      if (!multis.remove(frame.xid())) {
+        return ErrorCode.ofCode(frame.error());
+      }
+      assertThat(frame.error()).as("the C library would abort").isZero();
+      MultiHeader first = new RecordReader().next(frame.body().duplicate(), new MultiHeader());
+      return Stream.of(ErrorCode.BAD_ARGUMENTS, ErrorCode.CONNECTION_LOSS)
+          .filter(error -> error.code() == first.getErr())
+          .findAny()
+          .orElse(ErrorCode.OK);
     }
 
     @Override

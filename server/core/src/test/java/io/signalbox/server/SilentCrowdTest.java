@@ -2,21 +2,16 @@ package io.signalbox.server;
 
 import static io.signalbox.server.Client.EPHEMERAL;
 import static io.signalbox.server.Client.PERSISTENT;
-import static io.signalbox.server.Client.SEQUENTIAL;
-import static io.signalbox.server.Client.check;
 import static io.signalbox.server.Client.create;
-import static io.signalbox.server.Client.delete;
 import static io.signalbox.server.Client.exists;
+import static io.signalbox.server.Client.get;
 import static io.signalbox.server.Client.list;
-import static io.signalbox.server.Client.multi;
 import static io.signalbox.server.Client.set;
-import static io.signalbox.server.Client.withTtl;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.protocol.ErrorCode;
-import io.signalbox.wireclient.Op;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -24,58 +19,68 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** C clients, which never ping during a batch, get all of it however many of them send one. */
+/**
+ * Clients that never ping during a batch, as C's does not, live while they take its replies. Each
+ * of these owns a lock.
+ */
 class SilentCrowdTest {
+  private static final Duration TIMEOUT = ofSeconds(10);
+  private static final Duration DEADLINE = TIMEOUT.plusSeconds(5);
+
   private final Rig rig = new Rig(2);
   private final Client observer = rig.connect(1);
 
   @ParameterizedTest
   @ValueSource(ints = {4000, 10_000})
-  void thoseWithNoLockNeedNoPadding(int timeoutMillis) {
-    List<Client> crowd = crowd(40, timeoutMillis);
-    Op ofEveryKind =
-        multi(
-            create("/new", PERSISTENT),
-            set("/new", "v"),
-            withTtl("/new/child", ofSeconds(1)),
-            check("/absent", 0),
-            delete("/new"));
-    crowd.forEach(client -> client.send(create("/node-", SEQUENTIAL)));
+  void anyNumberGetTheirBatches(int timeoutMillis) {
+    List<Client> crowd = holders(40, timeoutMillis);
+    rig.network.setDelay(ofMillis(20), ofMillis(20));
+    Duration start = rig.now();
+    crowd.forEach(client -> sendBatch(client, 200));
 
-    assertAllGetTheirBatches(crowd, ofEveryKind);
-    assertThat(crowd.getLast().paddingBytes).isLessThan(10 << 20);
+    crowd.forEach(this::assertGetsItsBatch);
+    assertThat(rig.now().minus(start)).isGreaterThan(ofSeconds(6));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, (1 << 30) - 100, Integer.MAX_VALUE - 100, -1000})
+  void whateverTheirXids(int lastXid) {
+    Client holder = holder();
+    holder.xids = lastXid;
+    sendBatch(holder, 600);
+
+    assertGetsItsBatch(holder);
+  }
+
+  /** A commit takes two syncs. */
+  @ParameterizedTest
+  @CsvSource({"4000, 500", "10000, 1000", "30000, 1500"})
+  void onSlowDisks(int timeoutMillis, int syncMillis) {
+    Client holder = holders(1, timeoutMillis).getFirst();
+    sendBatch(holder, 40);
+    rig.store.setSyncTime(ofMillis(syncMillis));
+
+    assertGetsItsBatch(holder);
   }
 
   @Test
-  void norDoThoseThatReleaseTheirLocksOnTheWay() {
-    List<Client> crowd = holders(6, 10_000);
-    crowd.forEach(client -> client.send(delete(lockOf(client))));
+  void overANarrowLink() {
+    Client holder = holder();
+    holder.must(create("/large", new byte[900_000], PERSISTENT));
+    holder.throttleReplies(150_000);
+    IntStream.range(0, 9)
+        .forEach(i -> holder.send(i % 2 == 0 ? set("/", "v") : get("/large", false)));
 
-    assertAllGetTheirBatches(crowd, set("/absent", "v"));
-    assertThat(crowd).allMatch(client -> client.paddingBytes < 10 << 20);
+    assertGetsItsBatch(holder);
   }
 
-  @Test
-  void holdersOfLocksTakeTurnsToBeProbed() {
-    assertAllGetTheirBatches(holders(16, 10_000), set("/absent", "v"));
-  }
-
-  @Test
-  @ExpectedToFail("Each needs more padding in every lease than its sockets can hold")
-  void soDoMoreOfThemThanCanBeProbedInALease() {
-    assertAllGetTheirBatches(holders(40, 4000), set("/absent", "v"));
-  }
-
-  /** Serving them takes less time than probing them would, and then they ping by themselves. */
   @ParameterizedTest
   @CsvSource({"4, 10000", "30, 10000", "150, 30000"})
-  void holdersWhoseCallsMeetAStallNeedNoPadding(int calls, int timeoutMillis) {
+  void throughAStallOfTheStore(int calls, int timeoutMillis) {
     List<Client> crowd = holders(100, timeoutMillis);
     rig.network.setDelay(ofMillis(5), ofMillis(5));
-    crowd.forEach(client -> client.send(exists("/", false)));
-    crowd.forEach(client -> client.reply(client.xids));
+    crowd.forEach(client -> client.must(exists("/", false)));
     rig.server(0).handles().forEach(handle -> handle.setExtraDelay(ofMillis(1500)));
     for (Client client : crowd) {
       IntStream.range(0, calls)
@@ -84,154 +89,110 @@ class SilentCrowdTest {
     rig.runFor(ofMillis(1400));
     rig.server(0).handles().forEach(handle -> handle.setExtraDelay(Duration.ZERO));
 
-    crowd.forEach(client -> client.reply(client.xids));
-    assertThat(crowd).allMatch(client -> client.paddingBytes == 0);
+    crowd.forEach(this::assertGetsItsBatch);
   }
 
-  /** As one does that has thousands of replies to read first. */
+  /** The C library does not count those among its calls. */
   @Test
-  void aHolderThatIsLateForOneProbeGetsAnother() {
-    Client holder = holders(1, 10_000).getFirst();
-    sendBatch(holder, set("/", "v"), 300);
-    rig.await(() -> holder.paddingBytes > 0);
-    holder.stopReading();
-    rig.runFor(ofMillis(1700));
-    holder.resumeReading();
+  void afterAPingBehindAListOfWatches() {
+    Client holder = holder();
+    holder.beginToConnect(0);
+    holder.send(holder.setWatches(List.of(), List.of("/absent"), List.of()));
+    holder.ping();
+    rig.runFor(ofSeconds(1));
+    sendBatch(holder, 600);
 
-    assertThat(holder.reply(holder.xids).error()).isEqualTo(ErrorCode.OK);
+    assertGetsItsBatch(holder);
   }
 
-  /** The C library reads only so many in a second, and its next probe would be behind the rest. */
-  @Test
-  void aHoldersRepliesDoNotRunFarAheadOfItsProbes() {
-    Client holder = holderWithQuickCallsBehindAProbe(30_000);
-    Duration start = rig.now();
-    while (!holder.hasReply(holder.xids)) {
-      long padding = holder.paddingBytes;
-      int replies = holder.frames.size();
-      rig.await(() -> holder.paddingBytes > padding || holder.hasReply(holder.xids));
-      assertThat(holder.frames.size() - replies).isLessThan(30_000);
-    }
-    assertThat(rig.now().minus(start)).isLessThan(ofSeconds(9));
-  }
-
-  @Test
-  @ExpectedToFail("Each frame begins the count anew, and a client that sends is not probed")
-  void norDoTheyWhileItIsStillSending() {
-    Client holder = holderWithQuickCallsBehindAProbe(10_000);
-    holder.reply(holder.xids);
-    long padding = holder.paddingBytes;
-    int replies = holder.frames.size();
-    for (int part = 0; part < 10 && holder.paddingBytes == padding; part++) {
-      IntStream.range(0, 5000).forEach(_ -> holder.send(exists("/", false)));
-      rig.runFor(ofMillis(200));
-    }
-
-    assertThat(holder.frames.size() - replies).isLessThan(30_000);
-  }
-
-  @Test
-  void noCallWaitsForAProbeThatItsLinkIsTooSlowFor() {
-    Client holder = holders(1, 10_000).getFirst();
-    holder.throttleReplies(12_000_000);
-    IntStream.range(0, 26_000).forEach(_ -> holder.send(exists("/", false)));
-    sendBatch(holder, set("/", "v"), 18);
-    rig.await(() -> holder.paddingBytes > 0);
-    rig.store.setSyncTime(ofMillis(1));
-
-    rig.await(() -> holder.hasReply(holder.xids) || !holder.isConnected());
-
-    assertThat(holder.isConnected()).isTrue();
-  }
-
-  @Test
-  void oneThatIsPausedWhileItsCallsWaitForThatLosesItsLockInTime() {
-    Client holder = holderWithQuickCallsBehindAProbe(10_000);
-    rig.await(() -> holder.frames.size() > 24_000);
-
-    assertLosesLockInTimeIfPaused(holder);
-  }
-
-  private Client holderWithQuickCallsBehindAProbe(int timeoutMillis) {
-    Client holder = holders(1, timeoutMillis).getFirst();
-    sendBatch(holder, set("/", "v"), 400);
-    IntStream.range(0, 60_000).forEach(_ -> holder.send(exists("/", false)));
-    rig.await(() -> holder.paddingBytes >= 40 << 20);
-    rig.store.setSyncTime(ofMillis(10));
-    return holder;
-  }
-
-  @Test
-  void oneThatIsPausedInACrowdLosesItsLockInTime() {
-    List<Client> crowd = holders(12, 10_000);
-    crowd.forEach(client -> sendBatch(client, set("/absent", "v"), 600));
-    rig.runFor(ofSeconds(4));
-
-    assertLosesLockInTimeIfPaused(crowd.getFirst());
-  }
-
-  @Test
-  void soDoesOneThatTookItOnAnEarlierConnection() {
-    Client holder = holders(1, 10_000).getFirst();
-    holder.connect(0);
-    sendBatch(holder, set("/", "v"), 600);
-
-    assertLosesLockInTimeIfPaused(holder);
-  }
-
-  /** Behind large values, that call has not even been decoded when the client is paused. */
   @ParameterizedTest
-  @CsvSource({"false, 1", "true, 1", "false, 50000", "true, 50000"})
-  void andOneWhoseBatchTakesItLater(boolean inMulti, int valueBytes) {
-    Client client = crowd(1, 10_000).getFirst();
-    Op lock = create(lockOf(client), EPHEMERAL);
-    sendBatch(client, set("/", "v".repeat(valueBytes)), 200);
-    client.send(inMulti ? multi(set("/", "v"), create("/new", PERSISTENT), lock) : lock);
+  @ValueSource(ints = {50, 3000, 3300, 5000, 9000})
+  void oneWhoseMachineDiesLosesItsLockInTime(int afterMillis) {
+    Client holder = new Client(rig, (int) TIMEOUT.toMillis());
+    holder.host = "doomed";
+    takeLock(holder);
+    sendBatch(holder, 600);
+    rig.runFor(ofMillis(afterMillis));
+    rig.network.isolate("doomed");
 
-    assertLosesLockInTimeIfPaused(client);
+    assertThat(timeUntilLockIsGone(holder)).isLessThan(DEADLINE);
   }
 
-  private void assertLosesLockInTimeIfPaused(Client client) {
-    client.stopReading();
-    rig.runFor(ofMillis(14_800));
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3000, 9000})
+  void soDoesOneThatIsPausedOnceItsSocketIsFull(int afterMillis) {
+    Client holder = holder();
+    holder.must(create("/large", new byte[100_000], PERSISTENT));
+    rig.store.setSyncTime(ofMillis(70));
+    IntStream.range(0, 600)
+        .forEach(i -> holder.send(i % 2 == 0 ? set("/", "v") : get("/large", false)));
+    rig.runFor(ofMillis(afterMillis));
+    holder.stopReading();
 
-    for (int second = 0; second < 10; second++) {
-      assertThat(observer.call(exists(lockOf(client), false)).error()).isEqualTo(ErrorCode.NO_NODE);
-      rig.runFor(ofSeconds(1));
+    assertThat(timeUntilLockIsGone(holder)).isLessThan(DEADLINE);
+  }
+
+  @Test
+  void untilThenAPausedOneKeepsItWhileItsBatchIsServed() {
+    Client holder = holder();
+    sendBatch(holder, 600);
+    holder.stopReading();
+    observer.must(exists(lockOf(holder), true));
+    while (observer.call(exists("/", false)).stat().getVersion() < 300) {
+      rig.runFor(ofMillis(100));
+      assertThat(observer.events()).isEmpty();
     }
+
+    assertThat(timeUntilLockIsGone(holder)).isBetween(TIMEOUT, DEADLINE);
   }
 
-  /** Each part of a probe takes a while, as on a busy loop. */
-  private void assertAllGetTheirBatches(List<Client> crowd, Op write) {
-    rig.network.setDelay(ofMillis(20), ofMillis(20));
-    Duration start = rig.now();
-    crowd.forEach(client -> sendBatch(client, write, 200));
+  @Test
+  void butNotOneThatHasEverPingedWhileItWaited() {
+    Client holder = holder();
+    holder.send(set("/", "v"));
+    holder.ping();
+    rig.runFor(ofSeconds(2));
+    sendBatch(holder, 600);
+    holder.stopReading();
 
-    crowd.forEach(client -> client.reply(client.xids));
-    assertThat(rig.now().minus(start)).isGreaterThan(ofSeconds(6));
+    assertThat(timeUntilLockIsGone(holder)).isBetween(TIMEOUT, DEADLINE);
+  }
+
+  private void assertGetsItsBatch(Client client) {
+    assertThat(client.reply(client.xids).error()).isEqualTo(ErrorCode.OK);
+    assertThat(client.answered).isEqualTo(client.asked);
+  }
+
+  private Duration timeUntilLockIsGone(Client holder) {
+    Duration start = rig.now();
+    observer.must(exists(lockOf(holder), true));
+    rig.await(() -> observer.events().contains("DELETED " + lockOf(holder)));
+    return rig.now().minus(start);
   }
 
   /** Writes and reads alternate, so that each is a step of its own. */
-  private void sendBatch(Client client, Op write, int calls) {
+  private void sendBatch(Client client, int calls) {
     rig.store.setSyncTime(ofMillis(70));
-    IntStream.range(0, calls).forEach(i -> client.send(i % 2 == 0 ? write : list("/", false)));
+    IntStream.range(0, calls)
+        .forEach(i -> client.send(i % 2 == 0 ? set("/", "v") : list("/", false)));
+  }
+
+  private Client holder() {
+    return holders(1, (int) TIMEOUT.toMillis()).getFirst();
   }
 
   private List<Client> holders(int count, int timeoutMillis) {
-    List<Client> holders = crowd(count, timeoutMillis);
-    holders.forEach(client -> client.must(create(lockOf(client), EPHEMERAL)));
-    return holders;
+    return IntStream.range(0, count)
+        .mapToObj(_ -> takeLock(new Client(rig, timeoutMillis)))
+        .toList();
   }
 
-  private List<Client> crowd(int count, int timeoutMillis) {
-    List<Client> crowd =
-        IntStream.range(0, count).mapToObj(_ -> new Client(rig, timeoutMillis)).toList();
-    for (Client client : crowd) {
-      client.xids = 1_800_000_000;
-      client.pinging = false;
-      client.connect(0);
-    }
-    return crowd;
+  private static Client takeLock(Client client) {
+    client.xids = BacklogTest.FIRST_XID_OF_C;
+    client.pinging = false;
+    client.connect(0);
+    client.must(create(lockOf(client), EPHEMERAL));
+    return client;
   }
 
   private static String lockOf(Client client) {

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only what a client has made indivisible fails because the store finds it too large. */
 class TooLargeTest {
@@ -39,9 +41,10 @@ class TooLargeTest {
   }
 
   /** That library reads a multi's steps whatever the header says, and aborts if there are none. */
-  @Test
-  void theCLibraryIsToldSoInTheSteps() {
-    client.xids = BacklogTest.FIRST_XID_OF_C;
+  @ParameterizedTest
+  @ValueSource(ints = {0, BacklogTest.FIRST_XID_OF_C})
+  void theCLibraryIsToldSoInTheStepsEvenIfItsXidsHaveWrapped(int lastXid) {
+    client.xids = lastXid;
     client.must(create("/d", PERSISTENT));
 
     assertThat(client.call(multi(creates(5000))).stepErrors())

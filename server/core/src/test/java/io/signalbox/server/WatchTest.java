@@ -58,7 +58,7 @@ class WatchTest {
     rig.store.setPartialOutage(_ -> false, key -> key.toString().startsWith("n/b"));
     int write = watcher.send(set("/b", "slow"));
     rig.runFor(ofSeconds(7));
-    assertThat(watcher.lastHeard).as("no event waits yet").isGreaterThan(ofSeconds(7));
+    assertThat(watcher.answered).as("no event waits yet").endsWith(Client.PING_XID);
 
     writer.must(set("/a", "changed"));
     rig.runFor(ofSeconds(2));

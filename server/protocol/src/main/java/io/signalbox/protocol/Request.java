@@ -57,13 +57,9 @@ public sealed interface Request {
       return withStat() ? OpCode.CREATE2 : OpCode.CREATE;
     }
 
-    public boolean isEphemeral() {
-      return isEphemeralFlag(flags) && form != Form.CONTAINER;
-    }
-
     /** The flags are an enumeration, not bits. */
-    static boolean isEphemeralFlag(int flags) {
-      return flags == 1 || flags == 3;
+    public boolean isEphemeral() {
+      return (flags == 1 || flags == 3) && form != Form.CONTAINER;
     }
 
     public boolean hasTtlFlag() {

@@ -27,6 +27,7 @@ final class SimulatedLink implements Link {
   private int maxFrameBytes;
   private long unsentBytes;
   private long lastArrivalNanos;
+  private long lastTakenNanos;
   private long bytesPerSecond = Long.MAX_VALUE;
 
   /** How much of the frames in flight has got through the throttle. */
@@ -116,6 +117,11 @@ final class SimulatedLink implements Link {
   }
 
   @Override
+  public long untakenNanos() {
+    return simulation.nowNanos() - lastTakenNanos;
+  }
+
+  @Override
   public Address peer() {
     return other.local;
   }
@@ -189,6 +195,9 @@ final class SimulatedLink implements Link {
           || (packet.kind() == Kind.FRAME && network.loses(local, peer(), packet.bytes().length))
           || (packet.kind() == Kind.OPEN && network.isCut(peer(), local))) {
         return;
+      }
+      if (!network.isCut(peer(), local) && !other.closed) {
+        lastTakenNanos = simulation.nowNanos();
       }
       if (bytesPerSecond != Long.MAX_VALUE) {
         int bytes = Integer.BYTES + (packet.kind() == Kind.FRAME ? packet.bytes().length : 0);

@@ -15,7 +15,6 @@ public record ServerLimits(
     BulkReader bulkReader,
     SizeQueues largeWrites,
     SizeQueues heaviestWrites,
-    ProbeAllowance strangersProbes,
     Backpressure backpressure) {
   /**
    * The bulk loop serves no connection, so a large request that holds it up delays no small one.
@@ -29,7 +28,6 @@ public record ServerLimits(
         new BulkReader(bulk, memory.readBytes(), backpressure),
         ClientWork.queuesForLargeWrites(bulk.loop(), backpressure),
         SizeQueues.oneAtATime(bulk.loop(), backpressure),
-        new ProbeAllowance(bulk.loop().nowNanos()),
         backpressure);
   }
 }

@@ -85,7 +85,7 @@ final class Backlog {
   }
 
   /** Looks at the frames, oldest first, until one matches. */
-  boolean anyFrame(Predicate<ByteBuffer> matches) {
+  private boolean anyFrame(Predicate<ByteBuffer> matches) {
     for (ByteBuffer chunk : chunks) {
       for (int at = chunk.position(); at < chunk.limit(); ) {
         int length = chunk.getInt(at + Long.BYTES);

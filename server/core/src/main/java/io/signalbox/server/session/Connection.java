@@ -3,7 +3,6 @@ package io.signalbox.server.session;
 import static java.util.Objects.requireNonNull;
 
 import io.signalbox.protocol.Call;
-import io.signalbox.protocol.FrameScan;
 import io.signalbox.protocol.Handshake;
 import io.signalbox.protocol.Reply;
 import io.signalbox.runtime.Link;
@@ -28,8 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One client's link: the calls that wait for its session, and the frames that wait in its {@link
- * Outbox}. It answers pings itself, ahead of slower replies, as all clients allow, but not ahead of
- * older events.
+ * Outbox}. It answers pings itself, in their turn unless the client is out of {@link Patience}.
  *
  * <p>Both queues are bounded. Calls that find the inbox full wait in the {@link Backlog}. The
  * session takes no step while anything is unsent, so a client that never reads gets no service and
@@ -71,7 +69,11 @@ final class Connection implements Link.Receiver {
   /** It takes no more calls, and its client has yet to show that it has had every answer. */
   private boolean awaitsClientsClose;
 
+  /** Whether its last call is a login or a list of watches, behind which even C pings. */
+  private boolean isSettingUp;
+
   private long receivedFrames;
+  private long receivedCalls;
   private HeldWatches watches = HeldWatches.NONE;
 
   Connection(
@@ -95,16 +97,16 @@ final class Connection implements Link.Receiver {
   @Override
   public void onFrame(ByteBuffer frame) {
     receivedFrames++;
-    liveness.noteFrame();
     switch (state) {
       case NEW -> {
+        liveness.noteFrame();
         state = State.GREETED;
         login = new Login(settings.secrets(), link);
         audit = new ConnectionAudit(settings.audit(), login);
         Handshake.decode(frame).ifPresentOrElse(this::greet, this::close);
       }
       case GREETED, SERVING -> receive(frame);
-      case CLOSING, CLOSED -> {}
+      case CLOSING, CLOSED -> liveness.noteFrame();
     }
   }
 
@@ -115,21 +117,30 @@ final class Connection implements Link.Receiver {
 
   private void receive(ByteBuffer frame) {
     if (Call.isPing(frame)) {
-      outbox.owePong(heardNanos());
-      liveness.notePing();
+      liveness.notePing(hasCalls() && !isSettingUp);
+      outbox.owePong(receivedCalls, heardNanos());
       pingedNanos = OptionalLong.of(heardNanos());
-    } else if (retiring) {
-      // It is dropped, but still renews the lease that the answers ahead of it need.
-    } else if (backlog.isEmpty() && hasRoom(frame.remaining())) {
-      enter(frame, heardNanos());
     } else {
-      backlog.add(frame, heardNanos());
+      receiveCall(frame);
     }
     recount();
     // Calls that came together are served together, so the session hears of them after the last.
     if (!processScheduled) {
       processScheduled = true;
       loop.execute(this::process);
+    }
+  }
+
+  private void receiveCall(ByteBuffer frame) {
+    liveness.noteFrame();
+    receivedCalls++;
+    isSettingUp = Call.isWatchList(frame) || Call.isAuth(frame);
+    if (retiring) {
+      // It is dropped, but still renews the lease that the answers ahead of it need.
+    } else if (backlog.isEmpty() && hasRoom(frame.remaining())) {
+      enter(frame, heardNanos());
+    } else {
+      backlog.add(frame, heardNanos());
     }
   }
 
@@ -144,13 +155,14 @@ final class Connection implements Link.Receiver {
 
   private void enter(Call call, long sinceNanos) {
     liveness.noteCall(call);
+    library.noteCall(call);
     inbox.add(new Waiting(call, heardNanos(), sinceNanos));
     waitingBytes += call.weightBytes();
     registry.noteWaiting(call.weightBytes());
   }
 
   /** Acts on a sign of life. */
-  void process() {
+  private void process() {
     processScheduled = false;
     if (state == State.SERVING) {
       lease().renewIfDue();
@@ -280,11 +292,6 @@ final class Connection implements Link.Receiver {
         && (awaitsClientsClose || hasCalls() || outbox.hasReply() || outbox.sentFrames() == 0);
   }
 
-  boolean mayCreateEphemeral() {
-    return inbox.stream().anyMatch(waiting -> FrameScan.mayCreateEphemeral(waiting.call().frame()))
-        || backlog.anyFrame(FrameScan::mayCreateEphemeral);
-  }
-
   Backlog backlog() {
     return backlog;
   }
@@ -318,7 +325,6 @@ final class Connection implements Link.Receiver {
       audit().answered(answered.call(), zxid, reply);
     }
     registry.noteAnswered(answered.call().request(), reply, answered.sinceNanos());
-    liveness.noteAnswered(answered.call().request(), reply);
     account.noteReply(reply.body().length);
     Reply adapted = library.adapt(answered.call().request(), reply);
     outbox.addReply(answered.call().xid(), zxid, adapted, answered.arrivedNanos());
@@ -349,7 +355,11 @@ final class Connection implements Link.Receiver {
       return;
     }
     liveness.noteFlushing();
+    long sentReplies = outbox.sentReplies();
     boolean hasEnded = !awaitsClientsClose && liveness.allowsFrame() && outbox.sendCovered(lease());
+    if (outbox.sentReplies() > sentReplies) {
+      liveness.noteServed();
+    }
     // Events that wait for a silent client's lease are no reason to stay: its next server has them.
     if (hasEnded || (retiring && inbox.isEmpty() && !outbox.hasReply())) {
       hangUp();
@@ -370,13 +380,13 @@ final class Connection implements Link.Receiver {
    */
   private void answerPings() {
     if (state == State.SERVING
-        && (outbox.owesPong() || liveness.isProbing())
+        && outbox.owesPong()
         && lease().allowsFrameAt(loop.nowNanos())
-        && !delaysEventsThrough.test(lease().heartbeatVersion())) {
-      if (liveness.allowsFrame()) {
-        outbox.sendCoveredPongs(lease());
-      }
-      liveness.sendPadding();
+        && !delaysEventsThrough.test(lease().heartbeatVersion())
+        && liveness.allowsFrame()) {
+      // One that goes ahead is to keep the client here, where no event may be stuck.
+      boolean goesAhead = liveness.cannotWaitForPong() && !delaysEventsThrough.test(Long.MAX_VALUE);
+      outbox.sendCoveredPongs(lease(), goesAhead);
     }
   }
 
@@ -444,8 +454,7 @@ final class Connection implements Link.Receiver {
 
   /** Sends what is queued, and a last frame that says the session is over. That needs no lease. */
   void closeWith(ByteBuffer frame) {
-    outbox.add(frame);
-    outbox.sendAll();
+    outbox.sendAll(frame);
     hangUp();
   }
 

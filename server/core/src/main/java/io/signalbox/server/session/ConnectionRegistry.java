@@ -22,7 +22,6 @@ import io.signalbox.server.report.SessionQuery;
 import io.signalbox.server.schema.Acls;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.LongAcls;
-import io.signalbox.server.txn.ReadRunner;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.util.Arrays;
@@ -30,7 +29,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -90,8 +88,6 @@ public final class ConnectionRegistry {
   private final ClientWork work;
   private final DecodingTurns decoding;
   private final WatchBudget watchBudget;
-  private final ProbeQueue probes;
-  private final StoreContext context;
   private final Counter tooLong;
   private final Counter overQuota;
   private final Latencies reads = new Latencies();
@@ -124,8 +120,6 @@ public final class ConnectionRegistry {
     this.work = new ClientWork(context, buffers, server);
     this.decoding = new DecodingTurns(loop, server.backpressure());
     this.watchBudget = server.watches();
-    this.probes = new ProbeQueue(loop, server.strangersProbes());
-    this.context = context;
     this.backpressure = server.backpressure();
     this.tooLong = context.meters().counter("signalbox.requests.oversized");
     this.overQuota = context.meters().counter("signalbox.quotas.exceeded");
@@ -172,26 +166,6 @@ public final class ConnectionRegistry {
     if (toShed != null) {
       toShed.remove(connection);
     }
-  }
-
-  ProbeQueue probes() {
-    return probes;
-  }
-
-  /** Runs the task if a fresh read, which waits behind no client's, finds no ephemeral of it. */
-  void ifOwnsNoEphemeral(long session, BooleanSupplier wanted, Runnable task) {
-    context
-        .readRunner()
-        .forHandshakes()
-        .read(
-            ReadRunner.FRESH,
-            wanted,
-            view -> view.get(context.tables().nodes().ephemerals(session, "", 1)),
-            owned -> {
-              if (owned.isEmpty() && wanted.getAsBoolean()) {
-                task.run();
-              }
-            });
   }
 
   BufferBudget buffers() {

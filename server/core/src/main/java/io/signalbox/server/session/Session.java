@@ -179,9 +179,6 @@ final class Session implements FeedReader.Listener {
       new EventKeeper(context, fence(), connection::isOpen)
           .giveUpSession(lostTrackAt, connection::close);
       lostTrackAt = 0;
-    } else if (lostTrackAt > 0) {
-      connection.liveness().askForWelcome();
-      connection.liveness().keepClientWaiting();
     }
     tallyKeeper.noteProgress(steps.cursor());
     if (steps.awaitsList() && decideOnList()) {
@@ -248,8 +245,7 @@ final class Session implements FeedReader.Listener {
       steps.finish();
     } else if (!garbageSteps.begin(call == null, setWatchesHandler.isOpen())
         && call != null
-        && !awaitsList(call.request())
-        && !connection.liveness().yieldsToProbes()) {
+        && !awaitsList(call.request())) {
       serve(call);
     }
   }

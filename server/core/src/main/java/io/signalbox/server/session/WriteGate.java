@@ -108,9 +108,7 @@ final class WriteGate {
     if (heldSinceNanos.isEmpty()) {
       heldSinceNanos = OptionalLong.of(context.loop().nowNanos());
     }
-    liveness.askForWelcome();
-    return !liveness.hasFailedProbe()
-        && !liveness.hasMissedPing()
+    return !liveness.hasMissedPing()
         && (liveness.heardNanos() - heldSinceNanos.getAsLong() < BUSY_AFTER.toNanos()
             || liveness.mayYetPingThoughBusy());
   }
