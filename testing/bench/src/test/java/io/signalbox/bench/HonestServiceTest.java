@@ -56,6 +56,13 @@ class HonestServiceTest {
   }
 
   @Test
+  void valuesOfWhichTwoHundredWouldOverfillAFrameAreLoaded() {
+    Rig.Result result = passes(Rig.SMALL_FLEET + " --value-bytes 8000");
+
+    assertThat(result.count("connections lost")).isZero();
+  }
+
+  @Test
   void anOverloadIsAMultipleOfThePeakWhichIsSoughtPastTheLastRate() {
     AtomicLong freeNanos = new AtomicLong(System.nanoTime());
     Rig.Result result =

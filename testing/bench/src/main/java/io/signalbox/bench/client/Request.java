@@ -100,6 +100,16 @@ public record Request(
     return body == null ? new Op(opCode) : new Op(opCode, body);
   }
 
+  /** About how long its path and its value are. */
+  public int payloadBytes() {
+    return path.length()
+        + switch (body) {
+          case CreateRequest create -> create.getData().length;
+          case SetDataRequest set -> set.getData().length;
+          case null, default -> 0;
+        };
+  }
+
   public boolean isWrite() {
     return switch (opCode) {
       case OpCode.CREATE, OpCode.CREATE2, OpCode.DELETE, OpCode.SET_DATA, OpCode.MULTI -> true;

@@ -37,6 +37,15 @@ public final class FleetCommand extends Workload {
   /** How fast the rate rises past the last one given, in search of the peak. */
   private static final double SEARCH_STEP = 1.25;
 
+  /** The part of the requests that a p99 lets be late. */
+  private static final double LATE_SHARE = 0.01;
+
+  /** The parts of the first rate that a ramp offers. Most of its time is spent at the whole. */
+  private static final List<Double> RAMP = List.of(0.3, 0.6, 1.0, 1.0);
+
+  /** How long a search waits for a service to get over a rate that it missed. */
+  private static final int MAX_RECOVERY_SECONDS = 10;
+
   /**
    * Waking for each request and each reply takes cores from a service on the same machine. What a
    * request waits for a beat, at both ends, counts against the service.
@@ -50,6 +59,11 @@ public final class FleetCommand extends Workload {
       defaultValue = "10000",
       description = "Writes offered a second. Several are tried in turn, until one saturates.")
   List<Integer> rates;
+
+  @Option(
+      names = "--search",
+      description = "From --rate, find the highest that holds a p99 of 25 ms, to within 5%%.")
+  boolean search;
 
   @Option(names = "--past-saturation", description = "Try every rate, even after one saturates.")
   boolean pastSaturation;
@@ -71,6 +85,11 @@ public final class FleetCommand extends Workload {
 
   @Option(names = "--warmup-seconds", description = "How long each rate runs before that.")
   int warmupSeconds = 10;
+
+  @Option(
+      names = "--ramp-seconds",
+      description = "How long the load first rises to its first rate, while the JVMs compile.")
+  int rampSeconds;
 
   @Option(names = "--sessions", description = "Sessions, on all machines together.")
   int sessions = 60_000;
@@ -134,6 +153,9 @@ public final class FleetCommand extends Workload {
         sessions > 0 && locks > 0 && seconds > 0,
         "--sessions, --locks and --seconds must be positive");
     require(rates.stream().allMatch(rate -> rate > 0), "--rate must be positive");
+    require(
+        !search || (rates.size() == 1 && overload == 0),
+        "--search takes one --rate, and no --overload");
     require(overload == 0 || overload >= 1, "--overload must be at least 1");
     require(greedyDepth >= 0, "--greedy must not be negative");
     require(nodes >= Math.max(4, dataWatches), "--nodes must be at least 4, and --data-watches");
@@ -172,6 +194,72 @@ public final class FleetCommand extends Workload {
         greedyDepth == 0 ? Optional.empty() : Optional.of(new Greed(run, greedyDepth, valueBytes));
 
     Load load = new Load(fleet, greed);
+    ramp(run, load);
+    if (search) {
+      search(run, load);
+    } else {
+      step(run, load);
+    }
+    data.audit();
+    greed.ifPresent(Greed::audit);
+  }
+
+  /** Code that is not yet compiled cannot carry the whole rate, and would leave a backlog. */
+  private void ramp(Run run, Load load) {
+    for (int part = 0; rampSeconds > 0 && part < RAMP.size(); part++) {
+      int rate = (int) Math.ceil(rates.getFirst() * RAMP.get(part));
+      load.fleet.tell(member -> member.start(rate));
+      run.warmUp(Math.ceilDiv(rampSeconds, RAMP.size()));
+      load.fleet.step(null, Fleet::stop);
+    }
+  }
+
+  private void search(Run run, Load load) {
+    RateSearch rates = new RateSearch(this.rates.getFirst());
+    boolean goesOn = true;
+    while (goesOn) {
+      long expired = run.whole().total(Session.EXPIRED);
+      Outcome outcome = offer(run, load, rates.rate());
+      boolean hasHeld =
+          holds(outcome.stage.tally())
+              && !outcome.isSaturated()
+              && run.whole().total(Session.EXPIRED) == expired;
+      goesOn = rates.advance(hasHeld) && run.whole().wrongAnswers() == 0;
+      if (goesOn && !hasHeld && rates.highest() > 0) {
+        recover(run, load, rates.highest());
+      }
+    }
+    run.stage("search").figure("highestPerSecond", rates.highest());
+  }
+
+  /**
+   * What an overload set off may outlast its requests: so offers a rate that held, until it does.
+   */
+  private static void recover(Run run, Load load, int rate) {
+    load.fleet.tell(member -> member.start(rate));
+    for (int second = 0; second < MAX_RECOVERY_SECONDS; second++) {
+      if (holds(run.warmUp(1))) {
+        break;
+      }
+    }
+    load.fleet.step(null, Fleet::stop);
+  }
+
+  private static boolean holds(Tally seen) {
+    return Math.max(seen.latency(Meter.WRITE).p99Ms(), seen.latency(Meter.READ).p99Ms())
+        <= TARGET_P99_MILLIS;
+  }
+
+  /** Whether so many have been late that the p99 is missed, however good the other seconds are. */
+  private boolean isLost(Tally seen, int secondsSoFar) {
+    double late =
+        Math.max(
+            seen.shareOver(Meter.WRITE, TARGET_P99_MILLIS),
+            seen.shareOver(Meter.READ, TARGET_P99_MILLIS));
+    return late * secondsSoFar > LATE_SHARE * seconds;
+  }
+
+  private void step(Run run, Load load) {
     List<Outcome> outcomes = new ArrayList<>();
     for (int rate : rates) {
       outcomes.add(offer(run, load, rate));
@@ -182,8 +270,6 @@ public final class FleetCommand extends Workload {
     if (overload > 0) {
       overload(run, load, outcomes);
     }
-    data.audit();
-    greed.ifPresent(Greed::audit);
   }
 
   /**
@@ -213,7 +299,8 @@ public final class FleetCommand extends Workload {
     load.fleet.tell(part -> part.start(rate));
     load.greed.ifPresent(Greed::start);
     run.warmUp(warmupSeconds);
-    Rates rates = run.measure(stage, seconds);
+    Rates rates =
+        run.measure(stage, second -> second >= seconds || (search && isLost(seen, second)));
     long writesPerSecond = rates.perSecond(Meter.ACKNOWLEDGED);
 
     load.greed.ifPresent(Greed::stop);
@@ -227,16 +314,16 @@ public final class FleetCommand extends Workload {
         .figure("writesPerSecond", writesPerSecond)
         .figure("readsPerSecond", rates.perSecond(Meter.READS_ANSWERED))
         .figure("eventsPerSecond", rates.perSecond(EventTimer.EVENTS))
+        .figure("writeP50Ms", seen.latency(Meter.WRITE).p50Ms())
         .figure("writeP99Ms", writeP99)
         .figure("readP99Ms", readP99)
         .figure("writeToEventP99Ms", eventP99)
         .figure("staleReads", seen.total(DataNodes.STALE_READS))
         .figure("sessionsExpired", seen.total(Session.EXPIRED))
-        .figure("generatorCores", rates.perSecond(Run.CPU_MILLIS) / 1000.0)
         .figure("generatorLagP99Ms", seen.latency(Arrivals.LAG).p99Ms())
         .figure(
             "withinTarget",
-            Math.max(writeP99, readP99) <= TARGET_P99_MILLIS
+            holds(seen)
                 && eventP99 <= TARGET_EVENT_P99_MILLIS
                 && run.whole().total(Session.EXPIRED) + run.whole().wrongAnswers() == 0);
     load.greed.ifPresent(greed -> greed.describe(stage, rates));

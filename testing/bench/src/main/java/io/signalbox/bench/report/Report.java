@@ -44,7 +44,7 @@ public final class Report {
     for (Stage stage : stages) {
       Map<String, Object> fields = new LinkedHashMap<>();
       fields.put("name", stage.name);
-      fields.putAll(stage.figures);
+      fields.putAll(stage.figures());
       fields.put("latencies", stage.tally().latencies());
       fields.put("counts", stage.tally().totals());
       if (timelines) {
@@ -90,9 +90,9 @@ public final class Report {
     stages.forEach(stage -> out.printf(" %13s", stage.name));
     out.println();
     for (String figure :
-        stages.stream().flatMap(stage -> stage.figures.keySet().stream()).distinct().toList()) {
+        stages.stream().flatMap(stage -> stage.figures().keySet().stream()).distinct().toList()) {
       out.printf("  %-28s", figure);
-      stages.forEach(stage -> out.printf(" %13s", format(figure, stage.figures.get(figure))));
+      stages.forEach(stage -> out.printf(" %13s", format(figure, stage.figures().get(figure))));
       out.println();
     }
   }

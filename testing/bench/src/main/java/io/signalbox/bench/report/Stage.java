@@ -8,9 +8,10 @@ import java.util.Map;
 /** One measured part of a run, such as one offered rate: its headline figures and all it saw. */
 public final class Stage {
   final String name;
-  final Map<String, Object> figures = new LinkedHashMap<>();
+  private final Map<String, Object> figures = new LinkedHashMap<>();
   final List<Map<String, Object>> timeline = new ArrayList<>();
   private final Tally tally = new Tally();
+  private final Usage usage = new Usage();
 
   public Stage(String name) {
     this.name = name;
@@ -24,6 +25,17 @@ public final class Stage {
     return tally;
   }
 
+  public Usage usage() {
+    return usage;
+  }
+
+  /** The results that were named, and then what they cost. */
+  Map<String, Object> figures() {
+    Map<String, Object> all = new LinkedHashMap<>(figures);
+    all.putAll(usage.figures());
+    return all;
+  }
+
   /** Adds about a second's worth to the tally, and a point to the timeline. */
   public void addSecond(Tally second, double seconds) {
     timeline.add(
@@ -35,6 +47,7 @@ public final class Stage {
   public void append(Stage later) {
     timeline.addAll(later.timeline);
     tally.add(later.tally);
+    usage.add(later.usage);
   }
 
   /** Names a result. The name ends in its unit, and one that ends in "Ms" is a latency. */

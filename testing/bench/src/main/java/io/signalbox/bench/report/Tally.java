@@ -92,6 +92,14 @@ public final class Tally {
     return Latency.of(latenciesMicros.getOrDefault(name, new Histogram(SIGNIFICANT_DIGITS)));
   }
 
+  /** The part of those latencies that are over the limit. */
+  public double shareOver(String name, double millis) {
+    Histogram micros = latenciesMicros.get(name);
+    return micros == null
+        ? 0
+        : 1 - micros.getPercentileAtOrBelowValue((long) (millis * 1000)) / 100;
+  }
+
   public long wrongAnswers() {
     return counts.keySet().stream()
         .filter(name -> name.startsWith(WRONG))

@@ -18,7 +18,7 @@ import picocli.CommandLine.ParameterException;
 public class CommonOptions {
   /** Options that may differ between the processes of one run. */
   private static final Set<String> LOCAL =
-      Set.of("--listen", "--join", "--worker", "--output", "--seed", "--tls", "--help");
+      Set.of("--listen", "--join", "--worker", "--output", "--seed", "--tls", "--node", "--help");
 
   @Option(names = "--seed", description = "Seeds data and choices. By default it is random.")
   Long seed;

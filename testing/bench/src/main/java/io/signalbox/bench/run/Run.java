@@ -1,5 +1,6 @@
 package io.signalbox.bench.run;
 
+import com.sun.management.ThreadMXBean;
 import io.signalbox.bench.client.Clients;
 import io.signalbox.bench.client.Request;
 import io.signalbox.bench.client.Session;
@@ -7,11 +8,13 @@ import io.signalbox.bench.report.Latency;
 import io.signalbox.bench.report.Report;
 import io.signalbox.bench.report.Stage;
 import io.signalbox.bench.report.Tally;
+import io.signalbox.bench.report.Usage;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Network;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,8 +37,8 @@ import java.util.stream.Stream;
  * that went its own way would audit while the others still write, and accuse an honest service.
  */
 public final class Run {
-  public static final String CPU_MILLIS = "load generator cpu ms";
-
+  private static final String CPU_MILLIS = "load generator cpu ms";
+  private static final String ALLOCATED_BYTES = "load generator bytes allocated";
   private static final String UNFINISHED = "unfinished";
   private static final String LEADER_NANOS = "leader nanos";
   private static final String TALLIED_NANOS = "tallied nanos";
@@ -48,6 +51,7 @@ public final class Run {
 
   private final Testbed testbed;
   private final Party party;
+  private final Nodes nodes;
   private final RunOptions options;
   private final Report report;
   private final PrintWriter out;
@@ -60,6 +64,7 @@ public final class Run {
   private final long startNanos;
   private Consumer<Tally> referees = _ -> {};
   private long cpuMillis;
+  private long allocatedBytes;
   private long unfinished;
   private long talliedNanos;
   private long leaderNanos;
@@ -70,12 +75,19 @@ public final class Run {
   /** A hash of the kinds of call that the script has made so far. */
   private int place;
 
-  Run(Testbed testbed, Party party, RunOptions options, Report report, PrintWriter out) {
+  Run(
+      Testbed testbed,
+      Party party,
+      Nodes nodes,
+      RunOptions options,
+      Report report,
+      PrintWriter out) {
     this.testbed = testbed;
     this.startNanos = testbed.nowNanos();
     this.talliedNanos = startNanos;
     Network network = testbed.network();
     this.party = party;
+    this.nodes = nodes;
     this.options = options;
     this.report = report;
     this.out = out;
@@ -198,9 +210,11 @@ public final class Run {
     }
   }
 
-  /** Lets time pass unmeasured. Answers are checked all the same. */
-  public void warmUp(int seconds) {
-    measure(new Stage("warming up"), seconds);
+  /** Lets time pass unreported, and returns what was seen. Answers are checked all the same. */
+  public Tally warmUp(int seconds) {
+    Stage stage = new Stage("warming up");
+    measure(stage, seconds);
+    return stage.tally();
   }
 
   /** Lets time pass, with less said. */
@@ -224,6 +238,8 @@ public final class Run {
     place = 31 * place + 2;
     long beganNanos = talliedNanos;
     double seconds = 0;
+    Usage usage = stage.usage();
+    Consumer<Usage> used = nodes.begin();
     for (int second = 0; !isEnough.test(second); second++) {
       long dueNanos = beganNanos + (second + 1) * SECOND_NANOS;
       while (testbed.nowNanos() - dueNanos < 0) {
@@ -232,8 +248,11 @@ public final class Run {
       Tally seen = meet();
       seconds += talliedSeconds;
       stage.addSecond(seen, talliedSeconds);
+      usage.addTime(talliedSeconds, seen.total(Meter.ACKNOWLEDGED));
+      usage.add(Usage.GENERATOR, seen.total(CPU_MILLIS) * 1_000_000, seen.total(ALLOCATED_BYTES));
       printSecond(stage.name(), seen);
     }
+    used.accept(usage);
     return new Rates(stage.tally().totals(), seconds);
   }
 
@@ -308,6 +327,10 @@ public final class Run {
         ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis();
     own.count(CPU_MILLIS, cpuNow - cpuMillis);
     cpuMillis = cpuNow;
+    long allocatedNow =
+        ((ThreadMXBean) ManagementFactory.getThreadMXBean()).getTotalThreadAllocatedBytes();
+    own.count(ALLOCATED_BYTES, allocatedNow - allocatedBytes);
+    allocatedBytes = allocatedNow;
     try {
       Tally sum =
           party.meet(own, referee.andThen(all -> all.count(LEADER_NANOS, testbed.nowNanos())));

@@ -5,6 +5,8 @@ import io.signalbox.runtime.Address;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import picocli.CommandLine.Option;
 
 /** The options that every workload has. */
@@ -53,7 +55,8 @@ final class RunOptions extends CommonOptions {
 
   @Option(
       names = "--threads",
-      description = "Threads in each process. By default, about eight a machine.")
+      description =
+          "Threads in each process. By default three, or eight a machine if that is more.")
   Integer threads;
 
   @Option(
@@ -61,6 +64,12 @@ final class RunOptions extends CommonOptions {
       paramLabel = "SERVERS",
       description = "How many servers the sessions of one process start on. By default, all.")
   int fanOut;
+
+  @Option(
+      names = "--node",
+      paramLabel = "PID=ROLE",
+      description = "A JVM of the service on this machine, whose CPU and allocation are reported.")
+  Map<Long, String> nodes = new TreeMap<>();
 
   /** Marks a process that another started, and says where the leader is. */
   @Option(names = "--worker", hidden = true, converter = ToAddress.class)

@@ -21,8 +21,11 @@ public final class Shard extends Clients {
   /** Set-up jobs in flight: enough to fill a service's batches, too few to overrun a backlog. */
   private static final int MAX_JOBS = 128;
 
-  /** Large enough to load quickly, and far under the frame limit at the usual sizes of value. */
-  private static final int STEPS_A_MULTI = 200;
+  /** Large enough to load quickly. */
+  private static final int MAX_STEPS_A_MULTI = 200;
+
+  /** Of paths and values: far under the megabyte at which a server hangs up. */
+  private static final int MAX_BYTES_A_MULTI = 256 * 1024;
 
   /** Sessions for set-up, audit and removal: several, so that several servers share that work. */
   private static final int JANITORS = 2;
@@ -167,7 +170,12 @@ public final class Shard extends Clients {
       then.run();
       return;
     }
-    int size = Math.min(STEPS_A_MULTI, writes.size());
+    int size = 0;
+    for (long bytes = 0;
+        bytes < MAX_BYTES_A_MULTI && size < Math.min(MAX_STEPS_A_MULTI, writes.size());
+        size++) {
+      bytes += writes.get(size).payloadBytes();
+    }
     List<Request> rest = writes.subList(size, writes.size());
     ensure(
         session,

@@ -41,7 +41,9 @@ public abstract class Workload implements Callable<Integer> {
   /** A process may commonly open 20,000 files, and reconnecting sessions hold two for a moment. */
   private static final int MAX_SESSIONS_A_PROCESS = 15_000;
 
+  // By default there are at least so many. The main job at its target keeps seven cores busy.
   private static final int THREADS_A_MACHINE = 8;
+  private static final int THREADS_A_PROCESS = 3;
 
   @Spec private CommandSpec spec;
   @Mixin private final RunOptions options = new RunOptions();
@@ -105,7 +107,11 @@ public abstract class Workload implements Callable<Integer> {
     require(options.processes >= 1, "--processes must be at least 1");
     if (options.threads == null) {
       int most = Math.max(1, fewestSessions() / (options.machines * options.processes));
-      options.threads = Math.min(most, Math.ceilDiv(THREADS_A_MACHINE, options.processes));
+      options.threads =
+          Math.clamp(
+              Math.max(THREADS_A_PROCESS, Math.ceilDiv(THREADS_A_MACHINE, options.processes)),
+              1,
+              most);
     }
     require(
         options.threads >= 1
@@ -169,7 +175,8 @@ public abstract class Workload implements Callable<Integer> {
         options.simulate == null
             ? new Testbed.Real(name -> host.newLoop(name, beat()), network(host, party))
             : new SimulatedTestbed(options.simulatedLatencies(), party.seed());
-    Run run = new Run(testbed, party, options, report, out);
+    Nodes nodes = new Nodes(party.index() == 0 ? options.nodes : Map.of());
+    Run run = new Run(testbed, party, nodes, options, report, out);
     int status = 0;
     try {
       run.begin();

@@ -1,0 +1,64 @@
+package io.signalbox.bench.report;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The CPU that each role took and the bytes that it allocated while a stage was measured. */
+public final class Usage {
+  public static final String GENERATOR = "generator";
+
+  private record Used(long cpuNanos, long allocatedBytes) {
+    Used plus(Used more) {
+      return new Used(cpuNanos + more.cpuNanos, allocatedBytes + more.allocatedBytes);
+    }
+  }
+
+  private final Map<String, Used> roles = new TreeMap<>();
+  private double seconds;
+  private long writes;
+  private long idleNanos;
+  private long stolenNanos;
+
+  public void add(String role, long cpuNanos, long allocatedBytes) {
+    roles.merge(role, new Used(cpuNanos, allocatedBytes), Used::plus);
+  }
+
+  /** Adds time in which the machine's cores had no work, or had work and were kept from it. */
+  public void addUnused(long idleNanos, long stolenNanos) {
+    this.idleNanos += idleNanos;
+    this.stolenNanos += stolenNanos;
+  }
+
+  /** Adds a stretch of measured time, with the writes that were acknowledged in it. */
+  public void addTime(double seconds, long writes) {
+    this.seconds += seconds;
+    this.writes += writes;
+  }
+
+  void add(Usage more) {
+    more.roles.forEach((role, used) -> roles.merge(role, used, Used::plus));
+    addUnused(more.idleNanos, more.stolenNanos);
+    addTime(more.seconds, more.writes);
+  }
+
+  Map<String, Double> figures() {
+    Map<String, Double> figures = new LinkedHashMap<>();
+    if (seconds == 0) {
+      return figures;
+    }
+    roles.forEach(
+        (role, used) -> {
+          figures.put(role + "Cores", used.cpuNanos / 1e9 / seconds);
+          if (writes > 0) {
+            figures.put(role + "MicrosPerWrite", used.cpuNanos / 1e3 / writes);
+            figures.put(role + "KilobytesPerWrite", used.allocatedBytes / 1e3 / writes);
+          }
+        });
+    if (idleNanos + stolenNanos > 0) {
+      figures.put("idleCores", idleNanos / 1e9 / seconds);
+      figures.put("stolenCores", stolenNanos / 1e9 / seconds);
+    }
+    return figures;
+  }
+}
