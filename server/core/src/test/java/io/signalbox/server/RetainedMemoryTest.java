@@ -11,8 +11,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** Once large nodes are gone from the store, no server keeps their paths or ACLs in its heap. */
+@Isolated("It measures the whole heap")
 class RetainedMemoryTest {
   /** Under a third of what either test would leave behind. */
   private static final long MAX_GROWTH_BYTES = 10 << 20;

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.history.check.Promise;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The fixed set of seeds. */
+@Execution(ExecutionMode.CONCURRENT)
 class SeedsTest {
   private static final int FIRST_SEEDS = 120;
   private static final int PILE_UP_SEEDS = 12;
@@ -102,8 +106,7 @@ class SeedsTest {
 
   @Test
   void theFirstSeedsKeepEveryPromiseAndReachEveryRarePath() {
-    Coverage coverage = new Coverage();
-    LongStream.rangeClosed(1, FIRST_SEEDS).forEach(seed -> coverage.add(pass(seed)));
+    Coverage coverage = passAll(LongStream.rangeClosed(1, FIRST_SEEDS), Run::of);
 
     Stream<String> promises = Stream.of(Promise.values()).map(promise -> "promise: " + promise);
     assertThat(Stream.concat(promises, RARE_PATHS.stream()))
@@ -112,9 +115,7 @@ class SeedsTest {
 
   @Test
   void everyPromiseIsKeptWhenTroublesPileUp() {
-    Coverage coverage = new Coverage();
-    LongStream.rangeClosed(1, PILE_UP_SEEDS)
-        .forEach(seed -> coverage.add(pass(Run.withPileups(seed))));
+    Coverage coverage = passAll(LongStream.rangeClosed(1, PILE_UP_SEEDS), Run::withPileups);
 
     assertThat(
             List.of(
@@ -124,7 +125,7 @@ class SeedsTest {
 
   @Test
   void everySeedThatEverFailedPasses() {
-    LongStream.of(ONCE_FAILED).forEach(SeedsTest::pass);
+    passAll(LongStream.of(ONCE_FAILED), Run::of);
   }
 
   @Test
@@ -143,6 +144,21 @@ class SeedsTest {
   @ExpectedToFail("Its one voter's store.nodes does not name the nodes that would join")
   void aStoreThatIsLeftWithOneVoterGrowsAgain() {
     pass(20824001134L);
+  }
+
+  /** A parallel stream runs in the pool of its caller, which is JUnit's. */
+  private static Coverage passAll(LongStream seeds, LongFunction<Result> run) {
+    Coverage coverage = new Coverage();
+    seeds
+        .parallel()
+        .forEach(
+            seed -> {
+              Result result = pass(run.apply(seed));
+              synchronized (coverage) {
+                coverage.add(result);
+              }
+            });
+    return coverage;
   }
 
   private static Result pass(long seed) {
