@@ -113,6 +113,38 @@ class TrimmingTest {
     story.assertNothingLost();
   }
 
+  /**
+   * Unlike a lone node, one that has peers may trim its log while it replays it. A loss shows only
+   * once new segments have made it durable, and a second crash has emptied the memory.
+   */
+  @Test
+  void aSectionsDeadlineOutlastsARestartOfEveryReplica() {
+    Story story = new Story(3, NO_ROOM);
+    story.letPass(5000);
+    story.write(100);
+    story.letPass(300);
+    for (int node = 0; node < 3; node++) {
+      story.cluster.loops(node).get("store-checkpoints").stall(Duration.ofMinutes(1));
+    }
+    story.write(100);
+    story.cluster.crash();
+    story.cluster.restart();
+    for (int node = 0; node < 3; node++) {
+      var loops = story.cluster.loops(node);
+      story.cluster.simulation.runUntil(
+          () -> loops.containsKey("store-reads"), Duration.ofSeconds(2));
+      loops.get("store-reads").stall(Duration.ofMillis(500));
+      loops.get("store-checkpoints").stall(Duration.ofMinutes(1));
+    }
+    story.letPass(3000);
+    story.write(100);
+    story.cluster.crash();
+    story.cluster.restart();
+
+    story.awaitCaughtUp();
+    story.assertNothingLost();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void aRestartDoesNotPutOffTheCheckpointThatIsDue(int nodes) {

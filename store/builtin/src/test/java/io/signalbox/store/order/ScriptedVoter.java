@@ -35,6 +35,7 @@ final class ScriptedVoter {
   private static final int STEP_MILLIS = 1;
 
   final Layout layout;
+  private final int self;
   private final Simulation simulation = new Simulation(1);
   private final List<Sent> sent = new ArrayList<>();
 
@@ -47,9 +48,17 @@ final class ScriptedVoter {
 
   /** It has joined, with an empty log, and follows node 1 in term 1. */
   ScriptedVoter(int voters) {
+    this(voters, 0);
+  }
+
+  /** The same as another node than 0 or 1. */
+  ScriptedVoter(int voters, int self) {
+    this.self = self;
     layout = layoutOf(voters);
     start();
-    IntStream.range(1, voters).forEach(peer -> answerSurvey(peer, 1, peer == 1, Position.START));
+    IntStream.range(0, voters)
+        .filter(peer -> peer != self)
+        .forEach(peer -> answerSurvey(peer, 1, peer == 1, Position.START));
     sent.clear();
   }
 
@@ -125,6 +134,10 @@ final class ScriptedVoter {
 
   void letPass(int millis) {
     simulation.runFor(Duration.ofMillis(millis));
+  }
+
+  Duration now() {
+    return Duration.ofNanos(simulation.nowNanos());
   }
 
   long commitRound() {
@@ -218,7 +231,7 @@ final class ScriptedVoter {
     Surroundings surroundings = new Surroundings();
     NodeContext context =
         new NodeContext(
-            0,
+            self,
             layout,
             new KeyHasher(1, layout),
             SimulatedCluster.TINY,

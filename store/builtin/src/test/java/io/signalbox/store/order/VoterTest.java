@@ -10,6 +10,7 @@ import io.signalbox.store.layout.Layout;
 import io.signalbox.store.protocol.Entry;
 import io.signalbox.store.protocol.OrderMessage;
 import io.signalbox.store.protocol.Position;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -126,6 +127,24 @@ class VoterTest {
     voter.letPass(1500);
 
     assertThat(voter.sentTo(1, OrderMessage.AskPreVote.class)).hasSize(asked);
+  }
+
+  /** Half a second is the longest round trip over which the store still commits. */
+  @Test
+  void candidatesThatKeepFailingDriftFurtherApartThanARoundTrip() {
+    Duration first = waitAfterThreeFailures(new ScriptedVoter(5, 0));
+    Duration last = waitAfterThreeFailures(new ScriptedVoter(5, 4));
+
+    assertThat(last.minus(first)).isGreaterThan(Duration.ofMillis(500));
+  }
+
+  private static Duration waitAfterThreeFailures(ScriptedVoter candidate) {
+    for (int i = 0; i < 4; i++) {
+      candidate.grantPreVotes(1, 2);
+    }
+    Duration stood = candidate.now();
+    candidate.grantPreVotes(1, 2);
+    return candidate.now().minus(stood);
   }
 
   @Test
