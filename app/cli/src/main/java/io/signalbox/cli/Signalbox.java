@@ -5,6 +5,7 @@ import io.signalbox.cli.common.HelpOption;
 import io.signalbox.cli.common.Version;
 import io.signalbox.cli.config.ConfigCommand;
 import io.signalbox.cli.inspect.InspectCommand;
+import io.signalbox.cli.inspect.RebalanceCommand;
 import io.signalbox.cli.inspect.UpgradeCommand;
 import io.signalbox.cli.local.LocalCommand;
 import io.signalbox.cli.node.DevCommand;
@@ -49,6 +50,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       LocalCommand.class,
       StatusCommand.class,
       RemoveCommand.class,
+      RebalanceCommand.class,
       UpgradeCommand.class,
       InspectCommand.class,
       ForceRejoinCommand.class,

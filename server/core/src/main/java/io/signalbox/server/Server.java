@@ -165,6 +165,7 @@ public final class Server {
             keeping.loop(),
             self,
             timekeeper,
+            loadMonitor,
             new TreeSizeEstimator(keeping),
             alarm,
             List.copyOf(server.admissions),

@@ -2,10 +2,12 @@ package io.signalbox.server;
 
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
+import io.signalbox.server.balance.LoadMonitor;
 import io.signalbox.server.expiry.Timekeeper;
 import io.signalbox.server.inspect.PeerPort;
 import io.signalbox.server.inspect.ServerReport;
 import io.signalbox.server.limits.StoreAlarm;
+import io.signalbox.server.report.BalanceReport;
 import io.signalbox.server.report.ClientStats;
 import io.signalbox.server.report.ServerStatus;
 import io.signalbox.server.report.SessionQuery;
@@ -44,6 +46,7 @@ public final class ServerAdmin implements PeerPort.Reporter {
 
   private final Loop loop;
   private final Timekeeper timekeeper;
+  private final LoadMonitor loadMonitor;
   private final TreeSizeEstimator survey;
   private final List<ConnectionRegistry> registries;
   private final List<Admission> admissions;
@@ -63,6 +66,7 @@ public final class ServerAdmin implements PeerPort.Reporter {
       Loop loop,
       Member self,
       Timekeeper timekeeper,
+      LoadMonitor loadMonitor,
       TreeSizeEstimator survey,
       StoreAlarm alarm,
       List<Admission> admissions,
@@ -72,6 +76,7 @@ public final class ServerAdmin implements PeerPort.Reporter {
     this.admissions = admissions;
     this.loop = loop;
     this.timekeeper = timekeeper;
+    this.loadMonitor = loadMonitor;
     this.survey = survey;
     this.registries = admissions.stream().map(Admission::registry).toList();
     this.self = self;
@@ -187,6 +192,11 @@ public final class ServerAdmin implements PeerPort.Reporter {
     this.<SessionQuery.Matches>askAll(
         (registry, answer) -> answer.accept(registry.find(query)),
         all -> done.accept(SessionQuery.Matches.sum(all)));
+  }
+
+  @Override
+  public void rebalance(boolean goOn, Consumer<BalanceReport> done) {
+    loop.execute(() -> done.accept(loadMonitor.rebalance(goOn)));
   }
 
   /**

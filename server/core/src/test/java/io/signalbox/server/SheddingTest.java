@@ -18,7 +18,6 @@ import io.signalbox.fakes.ModelStore;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.server.config.ServerSettings;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -29,21 +28,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sessions leave a server that has too many, is starved, or has lost the store. */
-class SheddingTest {
-  private static final int SERVERS = 3;
-
-  private int servers = SERVERS;
-  private Rig rig = new Rig(1, SERVERS, ServerSettings.DEFAULTS.withRebalancing());
-  private final List<Roamer> roamers = new ArrayList<>();
-
-  @Test
-  void byDefaultNobodyIsMovedFromAServerThatHasTooManyAndIsStarved() {
-    rig = new Rig(SERVERS);
-    connect(0, 600, true);
-    starve(0, ofSeconds(30));
-    run(ofSeconds(30));
-
-    assertThat(moves()).isZero();
+class SheddingTest extends WithRoamingClients {
+  SheddingTest() {
+    super(ServerSettings.DEFAULTS.withRebalancing());
   }
 
   @Test
@@ -381,14 +368,6 @@ class SheddingTest {
     };
   }
 
-  /** Its serving loop runs for a moment in every 130 ms, as under a quota of CPU. */
-  private void starve(int server, Duration time) {
-    for (long millis = 0; millis < time.toMillis(); millis += 130) {
-      rig.simulation.after(ofMillis(millis), rig.server(server).process()::pause);
-      rig.simulation.after(ofMillis(millis + 129), rig.server(server).process()::resume);
-    }
-  }
-
   /** They are more than the bulk loop serves at once. */
   private List<Client> greedyClients() {
     List<Client> greedy = IntStream.range(0, 12).mapToObj(_ -> rig.connect(0)).toList();
@@ -415,55 +394,5 @@ class SheddingTest {
       run(ofSeconds(2));
     }
     return moves();
-  }
-
-  private void connect(int server, int count, boolean knowsOthers) {
-    List<Roamer> added = IntStream.range(0, count).mapToObj(_ -> new Roamer(knowsOthers)).toList();
-    added.forEach(each -> each.dial(server));
-    rig.runFor(ofMillis(200));
-    roamers.addAll(added);
-  }
-
-  private void run(Duration time) {
-    for (long left = time.toMillis(); left > 0; left -= 100) {
-      rig.runFor(ofMillis(100));
-      roamers.forEach(Roamer::reconnectIfNeedBe);
-    }
-  }
-
-  private List<Integer> sessions() {
-    return IntStream.range(0, servers)
-        .mapToObj(server -> (int) roamers.stream().filter(each -> each.server == server).count())
-        .toList();
-  }
-
-  private int moves() {
-    return roamers.stream().mapToInt(each -> each.moves).sum();
-  }
-
-  /** A client that reconnects to any other server, as a stock one does. */
-  private final class Roamer {
-    private final Client client = new Client(rig, 30_000);
-    private final boolean knowsOthers;
-    private int known = servers;
-    private int server;
-    private int moves;
-
-    Roamer(boolean knowsOthers) {
-      this.knowsOthers = knowsOthers;
-    }
-
-    void dial(int next) {
-      server = next;
-      client.beginToConnect(next);
-    }
-
-    void reconnectIfNeedBe() {
-      if (!client.isConnected()) {
-        moves++;
-        int hops = knowsOthers ? rig.simulation.random().nextInt(1, known) : 0;
-        dial((server + hops) % known);
-      }
-    }
   }
 }

@@ -376,7 +376,8 @@ public final class Settings {
    * Evens sessions out within about a minute of a rolling restart, and empties a starved server,
    * whose write p99 so fell from 254 ms to 70. It is off because a move closes a healthy
    * connection: ClickHouse then loses its session, kazoo its watches, and Curator its leadership.
-   * Turn it on if all your clients take a reconnect well. See journal/shedding.md.
+   * Turn it on if all your clients take a reconnect well, and otherwise use {@code signalbox
+   * rebalance}. See journal/shedding.md.
    */
   public static final Setting<Boolean> SERVER_REBALANCE =
       new Setting<>(

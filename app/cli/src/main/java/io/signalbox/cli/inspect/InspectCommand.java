@@ -1,22 +1,11 @@
 package io.signalbox.cli.inspect;
 
 import static io.signalbox.server.auth.PasswordCheck.OPERATOR;
-import static java.util.Objects.requireNonNull;
 
 import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.common.Json;
-import io.signalbox.cli.config.Configuration;
-import io.signalbox.cli.config.Settings;
 import io.signalbox.cli.store.ClusterOptions;
-import io.signalbox.cli.store.Stores;
-import io.signalbox.cli.tls.Networks;
-import io.signalbox.contract.Store;
-import io.signalbox.netty.NettyRuntime;
-import io.signalbox.runtime.Address;
-import io.signalbox.runtime.Loop;
-import io.signalbox.runtime.Network;
 import io.signalbox.server.inspect.Answers;
-import io.signalbox.server.inspect.InspectionFailure;
 import io.signalbox.server.inspect.Inspector;
 import io.signalbox.server.inspect.Overview;
 import java.util.List;
@@ -88,21 +77,11 @@ public final class InspectCommand {
     }
 
     private <T> T ask(Function<Inspector, CompletableFuture<T>> question) {
-      Configuration configuration = cluster.configuration();
-      List<Address> nodes = configuration.get(Settings.STORE_NODES);
-      try (NettyRuntime host = new NettyRuntime()) {
-        Network network = Networks.betweenNodes(host, configuration);
-        Loop loop = host.newLoop("inspect");
-        Store store = Stores.open(configuration, host, network, nodes, 1).newStore(loop);
-        T answer =
-            new Questions(configuration, loop, store, network, nodes, List.of()).ask(question);
-        if (answer instanceof Overview overview && overview.tree().isEmpty()) {
-          throw new CommandFailure("the store does not answer, and only it knows the servers");
-        }
-        return answer;
-      } catch (InspectionFailure failure) {
-        throw new CommandFailure(requireNonNull(failure.getMessage()));
+      T answer = Questions.lend(cluster.configuration(), it -> it.ask(question));
+      if (answer instanceof Overview overview && overview.tree().isEmpty()) {
+        throw new CommandFailure("the store does not answer, and only it knows the servers");
       }
+      return answer;
     }
   }
 }

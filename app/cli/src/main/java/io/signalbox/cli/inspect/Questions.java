@@ -2,10 +2,7 @@ package io.signalbox.cli.inspect;
 
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.Settings;
-import io.signalbox.contract.Store;
 import io.signalbox.runtime.Address;
-import io.signalbox.runtime.Loop;
-import io.signalbox.runtime.Network;
 import io.signalbox.server.inspect.Inspector;
 import io.signalbox.server.schema.Member;
 import io.signalbox.store.StoreOperator;
@@ -14,44 +11,47 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 
 /** Puts questions to an {@link Inspector} and to the store's nodes, for threads that can wait. */
 public final class Questions {
-  private final Loop loop;
+  private final ClusterAccess access;
   private final Inspector inspector;
   private final Optional<StoreOperator> builtInStore;
 
   /**
-   * The store's handle must belong to the loop.
-   *
    * @param known servers to ask while the store cannot say which there are
    */
   public Questions(
       Configuration configuration,
-      Loop loop,
-      Store store,
-      Network network,
+      ClusterAccess access,
       List<Address> storeNodes,
       List<Member> known) {
-    this.loop = loop;
-    this.inspector = new Inspector(loop, store, network, InstantSource.system(), known);
+    this.access = access;
+    this.inspector =
+        new Inspector(
+            access.loop(), access.store(), access.network(), InstantSource.system(), known);
     this.builtInStore =
         configuration.usesFoundationDb()
             ? Optional.empty()
             : Optional.of(
                 new StoreOperator(
-                    loop, network, configuration.get(Settings.CLUSTER_NAME), storeNodes));
+                    access.loop(),
+                    access.network(),
+                    configuration.get(Settings.CLUSTER_NAME),
+                    storeNodes));
+  }
+
+  /** Lends them to a command, which knows of servers only what the store says. */
+  static <T> T lend(Configuration configuration, Function<Questions, T> command) {
+    List<Address> nodes = configuration.get(Settings.STORE_NODES);
+    return ClusterAccess.lend(
+        configuration, it -> command.apply(new Questions(configuration, it, nodes, List.of())));
   }
 
   /** Returns the answer, or throws what it failed with. */
   public <T> T ask(Function<Inspector, CompletableFuture<T>> question) {
-    try {
-      return CompletableFuture.completedFuture(inspector).thenComposeAsync(question, loop).join();
-    } catch (CompletionException failure) {
-      throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
-    }
+    return access.await(() -> question.apply(inspector));
   }
 
   public StoreSummary store() {
@@ -59,7 +59,7 @@ public final class Questions {
       return StoreSummary.FOUNDATIONDB;
     }
     CompletableFuture<StoreStatus> status = new CompletableFuture<>();
-    loop.execute(() -> builtInStore.get().status(status::complete));
+    access.loop().execute(() -> builtInStore.get().status(status::complete));
     return StoreSummary.of(status.join());
   }
 }

@@ -134,7 +134,7 @@ final class TextOutput {
     return count > shown ? "and " + (count - shown) + " more\n" : "";
   }
 
-  private static String count(int count, String thing) {
+  static String count(long count, String thing) {
     return count + " " + thing + (count == 1 ? "" : "s");
   }
 

@@ -1,29 +1,17 @@
 package io.signalbox.cli.inspect;
 
-import static java.util.Objects.requireNonNull;
-
 import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.config.Configuration;
-import io.signalbox.cli.config.Settings;
 import io.signalbox.cli.store.ClusterOptions;
 import io.signalbox.cli.store.StoreQuestion;
-import io.signalbox.cli.store.Stores;
-import io.signalbox.cli.tls.Networks;
-import io.signalbox.netty.NettyRuntime;
-import io.signalbox.runtime.Loop;
-import io.signalbox.runtime.Network;
 import io.signalbox.runtime.Release;
-import io.signalbox.server.inspect.InspectionFailure;
 import io.signalbox.server.inspect.ServerUpgrade;
 import io.signalbox.store.StoreOperator;
 import io.signalbox.store.protocol.GossipView;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -56,28 +44,27 @@ public final class UpgradeCommand implements Runnable {
         configuration.usesFoundationDb()
             ? Optional.empty()
             : Optional.of(ask(StoreOperator::status, configuration));
-    try (NettyRuntime host = new NettyRuntime()) {
-      Network network = Networks.betweenNodes(host, configuration);
-      Loop loop = host.newLoop("upgrade");
-      Stores stores =
-          Stores.open(configuration, host, network, configuration.get(Settings.STORE_NODES), 1);
-      ServerUpgrade servers = new ServerUpgrade(loop, stores.newStore(loop), network);
-      Versions versions = new Versions(Release.CURRENT, store, await(loop, servers::survey));
-      if (!confirm || versions.isConfirmed()) {
-        System.out.print(versions.text());
-        return;
-      }
-      int format = Release.CURRENT.newestFormat();
-      refuseIfAny(versions.obstacles());
-      // The servers go first, so that one that is too old can still read why it must stop.
-      await(loop, () -> servers.raiseTo(format));
-      if (store.isPresent()) {
-        raiseStore(format, configuration);
-      }
-      System.out.println(
-          "The cluster now uses the format of Signalbox %s. Older versions can no longer join it."
-              .formatted(Release.nameOf(format)));
+    String outcome = ClusterAccess.lend(configuration, it -> upgrade(it, store, configuration));
+    System.out.print(outcome);
+  }
+
+  /** Returns what there is to say. */
+  private String upgrade(
+      ClusterAccess access, Optional<GossipView> store, Configuration configuration) {
+    ServerUpgrade servers = new ServerUpgrade(access.loop(), access.store(), access.network());
+    Versions versions = new Versions(Release.CURRENT, store, access.await(servers::survey));
+    if (!confirm || versions.isConfirmed()) {
+      return versions.text();
     }
+    int format = Release.CURRENT.newestFormat();
+    refuseIfAny(versions.obstacles());
+    // The servers go first, so that one that is too old can still read why it must stop.
+    access.await(() -> servers.raiseTo(format));
+    if (store.isPresent()) {
+      raiseStore(format, configuration);
+    }
+    return "The cluster now uses the format of Signalbox %s. Older versions can no longer join it.\n"
+        .formatted(Release.nameOf(format));
   }
 
   private static void raiseStore(int format, Configuration configuration) {
@@ -107,16 +94,5 @@ public final class UpgradeCommand implements Runnable {
         .view()
         .orElseThrow(
             () -> new CommandFailure("no node of the store answered: see 'signalbox status'"));
-  }
-
-  private static <T> T await(Loop loop, Supplier<CompletableFuture<T>> call) {
-    try {
-      return CompletableFuture.completedFuture(call).thenComposeAsync(Supplier::get, loop).join();
-    } catch (CompletionException failure) {
-      if (failure.getCause() instanceof InspectionFailure cause) {
-        throw new CommandFailure(requireNonNull(cause.getMessage()));
-      }
-      throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
-    }
   }
 }

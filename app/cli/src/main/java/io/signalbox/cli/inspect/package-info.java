@@ -1,4 +1,4 @@
-/** {@code signalbox inspect}: the web console's questions, on the command line. */
+/** The commands that ask or tell all the servers something, such as the web console's questions. */
 @NullMarked
 package io.signalbox.cli.inspect;
 

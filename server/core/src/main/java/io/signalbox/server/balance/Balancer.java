@@ -1,5 +1,6 @@
 package io.signalbox.server.balance;
 
+import io.signalbox.server.report.BalanceReport.State;
 import io.signalbox.server.schema.ExpiryIndex.LastTick;
 import io.signalbox.server.schema.ServerLoad;
 import java.time.Duration;
@@ -8,14 +9,15 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Decides how many sessions one server sheds, from the loads that all servers publish with their
- * ticks. It sheds if it has too many, or if it is <i>starved</i>: much slower than the others.
+ * ticks. While an operator {@linkplain #request asks} for it, it sheds if it has too many. An
+ * automatic one does so unasked, and also if it is <i>starved</i>: much slower than the others.
  *
  * <p>A server cannot choose where a client goes, and each move costs that client a reconnect. So it
  * sheds slowly, in <i>rounds</i>, and gives up if the servers that have room gain nothing by that.
@@ -28,7 +30,7 @@ final class Balancer {
   /** A server begins to shed at this many times its share of the sessions. */
   private static final double OVERLOADED = 1.2;
 
-  /** While another server is {@link #UNDERLOADED}, it begins at this many. */
+  /** On request, or while another server is {@link #UNDERLOADED}, it begins at this many. */
   private static final double ABOVE_SHARE = 1.07;
 
   private static final double UNDERLOADED = 0.8;
@@ -92,7 +94,7 @@ final class Balancer {
   private static final int MIN_SHED_TO_JUDGE = 16;
 
   /** Bounds the harm if shedding only seems to do good, because other clients come and go. */
-  private static final int MAX_ROUNDS = 12;
+  private static final Duration MAX_SHEDDING = Duration.ofMinutes(2);
 
   /** For this long a server remembers its rounds, and rests after one that did no good. */
   private static final Duration MEMORY = Duration.ofHours(1);
@@ -100,9 +102,24 @@ final class Balancer {
   /** A starved server looks well once it is empty. For this long, others leave it so. */
   private static final Duration RECOVERY_TIME = Duration.ofMinutes(10);
 
-  /** What this server's loops say. {@code shed} and {@code backpressure} count from their start. */
+  /**
+   * A request lapses after this long, so shedding ends soon after its command, however that did.
+   */
+  private static final Duration REQUEST_LIFETIME = Duration.ofSeconds(4);
+
+  /**
+   * What this server's loops say. {@code shed} and {@code backpressure} count from their start.
+   *
+   * @param sparesAll whether they have found that every session may hold or await a lock
+   */
   record Own(
-      int sessions, int loops, int lagMillis, int latencyMillis, long shed, long backpressure) {}
+      int sessions,
+      int loops,
+      int lagMillis,
+      int latencyMillis,
+      long shed,
+      long backpressure,
+      boolean sparesAll) {}
 
   /**
    * @param takers the servers that had room at its start, by id, with the sessions that they had
@@ -114,7 +131,12 @@ final class Balancer {
       Own before,
       Map<Long, Integer> takers) {}
 
-  private final Deque<Long> roundsBeganNanos = new ArrayDeque<>();
+  /** A round that is over. */
+  private record Spell(long beganNanos, long lastedNanos) {}
+
+  private final boolean isAutomatic;
+  private final Deque<Spell> spells = new ArrayDeque<>();
+  private long requestedUntilNanos;
   private long steppedNanos;
 
   /** When it last had no cause to shed, or was away, or its clients were still arriving. */
@@ -137,7 +159,9 @@ final class Balancer {
   /** When it last sent a client away, or one left, which waits for its last answers. */
   private long lastShedNanos;
 
-  Balancer(long nowNanos) {
+  Balancer(boolean isAutomatic, long nowNanos) {
+    this.isAutomatic = isAutomatic;
+    this.requestedUntilNanos = nowNanos;
     this.steppedNanos = nowNanos;
     this.calmNanos = nowNanos;
     this.mostOthersNanos = nowNanos;
@@ -155,51 +179,101 @@ final class Balancer {
         nowNanos - starvedUntilNanos < 0);
   }
 
+  /** Begins an operator's request, which no earlier round hinders, or keeps it from lapsing. */
+  void request(long nowNanos) {
+    if (!isRequested(nowNanos)) {
+      round = null;
+      spells.clear();
+      restUntilNanos = nowNanos;
+    }
+    requestedUntilNanos = nowNanos + REQUEST_LIFETIME.toNanos();
+  }
+
+  void endRequest(long nowNanos) {
+    requestedUntilNanos = nowNanos;
+  }
+
+  boolean isRequested(long nowNanos) {
+    return nowNanos - requestedUntilNanos < 0;
+  }
+
+  /** How it stands with a request. */
+  State state(Own own, List<LastTick> others, long nowNanos) {
+    double perLoop = sessionsPerLoop(own, others);
+    if (isAway(nowNanos)) {
+      return State.WAITING;
+    } else if (round != null) {
+      return State.SHEDDING;
+    } else if (!isAboveShare(own, perLoop)) {
+      return State.EVEN;
+    } else if (own.sparesAll) {
+      return State.ONLY_LOCKS_LEFT;
+    } else if (nowNanos - restUntilNanos < 0) {
+      return State.CLIENTS_CAME_BACK;
+    }
+    return mayBegin(own, nowNanos) ? State.WAITING : State.OUT_OF_TIME;
+  }
+
+  static int share(Own own, List<LastTick> others) {
+    return (int) Math.round(sessionsPerLoop(own, others) * own.loops);
+  }
+
   /** Takes in the other servers' latest ticks, and tells how many sessions to shed now. */
   int step(Own own, List<LastTick> others, long nowNanos) {
-    boolean wasAway = nowNanos - steppedNanos > MAX_STEP.toNanos();
+    boolean wasAway = isAway(nowNanos);
     steppedNanos = nowNanos;
     if (own.shed > knownShed) {
       knownShed = own.shed;
       lastShedNanos = nowNanos;
     }
-    boolean quiet = isQuiet(own, others.size(), nowNanos);
+    boolean requested = isRequested(nowNanos);
+    boolean mayShed = (!isQuiet(own, others.size(), nowNanos) && isAutomatic) || requested;
     if (areWorseOff(others, own, STARVED)) {
       // It is needed after all, however slow it is.
       starvedUntilNanos = nowNanos;
     }
-    boolean starved = isStarved(own, others, nowNanos);
+    boolean starved = isAutomatic && isStarved(own, others, nowNanos);
     double perLoop = sessionsPerLoop(own, others);
-    if (wasAway) {
+    if (wasAway || !(isAutomatic || requested)) {
       round = null;
     }
     if (round != null) {
       // To be found starved takes patience, also in the middle of a round.
       starved &= nowNanos - starvedUntilNanos < 0;
-      boolean needed = !quiet && (starved || !isEven(own, others, perLoop));
-      int toShed = needed ? due(round, nowNanos) : 0;
+      boolean needed = mayShed && !own.sparesAll && (starved || !isEven(own, others, perLoop));
+      int toShed = needed && !takers(own, others, starved).isEmpty() ? due(round, nowNanos) : 0;
       // A round that has already done good need not wait for its last clients to arrive.
       boolean goesOn =
           needed
               && nowNanos - round.beganNanos >= round.length.toNanos()
               && !wasUseless(round, own, others);
       if (goesOn || (toShed == 0 && nowNanos - lastShedNanos >= SETTLING.toNanos())) {
-        finish(round, own, others, nowNanos);
-        if (needed && mayBegin(nowNanos)) {
+        Round ended = round;
+        finish(ended, own, others, nowNanos);
+        if (needed && mayBegin(own, nowNanos)) {
           begin(own, others, starved, nowNanos);
+          if (round != null && wasUseless(ended, own, others)) {
+            // It shed too few to be judged, so it is judged together with this one.
+            round =
+                new Round(nowNanos, round.length, round.shedASecond, ended.before, ended.takers);
+          }
         }
       }
       return toShed;
     }
     boolean filling = !starved && own.sessions > FILLING * calmSessions;
-    boolean needed = !quiet && (starved || hasTooMany(own, others, perLoop));
-    if (!needed || filling || wasAway || !mayBegin(nowNanos)) {
+    boolean tooMany = requested ? isAboveShare(own, perLoop) : hasTooMany(own, others, perLoop);
+    if (!mayShed || !(starved || tooMany) || filling || wasAway || !mayBegin(own, nowNanos)) {
       calmNanos = nowNanos;
       calmSessions = own.sessions;
-    } else if (nowNanos - calmNanos >= PATIENCE.toNanos()) {
+    } else if (nowNanos - calmNanos >= PATIENCE.toNanos() || (requested && !starved)) {
       begin(own, others, starved, nowNanos);
     }
     return 0;
+  }
+
+  private boolean isAway(long nowNanos) {
+    return nowNanos - steppedNanos > MAX_STEP.toNanos();
   }
 
   private boolean isQuiet(Own own, int others, long nowNanos) {
@@ -223,7 +297,7 @@ final class Balancer {
    * little lag, because their requests queue.
    */
   private boolean isStarved(Own own, List<LastTick> others, long nowNanos) {
-    int usualLag = median(others.stream().mapToInt(it -> it.load().lagMillis()));
+    int usualLag = usual(others, ServerLoad::lagMillis);
     double factor = nowNanos - starvedUntilNanos < 0 ? RECOVERED : STARVED;
     return own.sessions > 0
         && !others.isEmpty()
@@ -232,16 +306,19 @@ final class Balancer {
         && !areWorseOff(others, own, 1);
   }
 
-  /** Whether requests take long on most other servers, and so many times as long as here. */
+  /** Whether requests take long on half the other servers, and so many times as long as here. */
   private static boolean areWorseOff(List<LastTick> others, Own own, double factor) {
-    int usualLatency = median(others.stream().mapToInt(it -> it.load().latencyMillis()));
+    int usualLatency = usual(others, ServerLoad::latencyMillis);
     return usualLatency > Math.max(MAX_WELL_LAG_MILLIS, factor * own.latencyMillis);
   }
 
-  /** The lower of two in the middle, and zero of none. */
-  static int median(IntStream numbers) {
-    int[] sorted = numbers.sorted().toArray();
-    return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+  /**
+   * The median, or zero of none. Of two in the middle it is the higher, since clients that are shed
+   * are as likely to end up on that one.
+   */
+  private static int usual(List<LastTick> others, ToIntFunction<ServerLoad> figure) {
+    int[] sorted = others.stream().map(LastTick::load).mapToInt(figure).sorted().toArray();
+    return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
   }
 
   /** A server's share is this for each of its loops. Starved servers have none. */
@@ -260,8 +337,16 @@ final class Balancer {
   private static boolean hasTooMany(Own own, List<LastTick> others, double perLoop) {
     double share = perLoop * own.loops;
     return own.sessions > Math.max(OVERLOADED * share, share + MIN_DIFFERENCE)
-        || (own.sessions > ABOVE_SHARE * share
+        || (isAboveShare(own, perLoop)
             && others.stream().anyMatch(it -> isUnderloaded(it.load(), perLoop)));
+  }
+
+  /**
+   * A session or two more are no excess: shares are fractions, and some are always on their way.
+   */
+  private static boolean isAboveShare(Own own, double perLoop) {
+    double share = perLoop * own.loops;
+    return own.sessions > Math.max(ABOVE_SHARE * share, share + 2);
   }
 
   private static boolean isEven(Own own, List<LastTick> others, double perLoop) {
@@ -269,7 +354,8 @@ final class Balancer {
         others.stream()
             .map(LastTick::load)
             .noneMatch(it -> isWell(it) && it.sessions() < FILLED * perLoop * it.loops());
-    return own.sessions <= (allAreFilled ? EVEN : 1) * perLoop * own.loops;
+    double share = perLoop * own.loops;
+    return own.sessions <= Math.max(allAreFilled ? EVEN * share : 0, Math.ceil(share));
   }
 
   private static boolean isUnderloaded(ServerLoad load, double perLoop) {
@@ -277,12 +363,14 @@ final class Balancer {
     return isWell(load) && load.sessions() < Math.min(UNDERLOADED * share, share - MIN_DIFFERENCE);
   }
 
-  private boolean mayBegin(long nowNanos) {
-    roundsBeganNanos.removeIf(beganNanos -> nowNanos - beganNanos > MEMORY.toNanos());
-    return nowNanos - restUntilNanos >= 0 && roundsBeganNanos.size() < MAX_ROUNDS;
+  private boolean mayBegin(Own own, long nowNanos) {
+    spells.removeIf(it -> nowNanos - it.beganNanos > MEMORY.toNanos());
+    return !own.sparesAll
+        && nowNanos - restUntilNanos >= 0
+        && spells.stream().mapToLong(Spell::lastedNanos).sum() < MAX_SHEDDING.toNanos();
   }
 
-  private void begin(Own own, List<LastTick> others, boolean starved, long nowNanos) {
+  private static Map<Long, Integer> takers(Own own, List<LastTick> others, boolean starved) {
     double perLoop = sessionsPerLoop(own, others);
     Map<Long, Integer> takers = new HashMap<>();
     for (LastTick other : others) {
@@ -291,6 +379,11 @@ final class Balancer {
         takers.put(other.member().id(), load.sessions());
       }
     }
+    return takers;
+  }
+
+  private void begin(Own own, List<LastTick> others, boolean starved, long nowNanos) {
+    Map<Long, Integer> takers = takers(own, others, starved);
     if (takers.isEmpty()) {
       return;
     }
@@ -298,13 +391,12 @@ final class Balancer {
       starvedUntilNanos = nowNanos + RECOVERY_TIME.toNanos();
       LOG.warn("Shedding sessions: this server lags by {} ms, far more than others", own.lagMillis);
     } else {
-      long share = Math.round(perLoop * own.loops);
+      int share = share(own, others);
       LOG.info("Shedding sessions: this server has {}, for a share of {}", own.sessions, share);
     }
-    Duration length = roundsBeganNanos.isEmpty() ? TRIAL_ROUND : ROUND;
+    Duration length = spells.isEmpty() ? TRIAL_ROUND : ROUND;
     double part = starved ? SHED_A_SECOND_IF_STARVED : SHED_A_SECOND;
     round = new Round(nowNanos, length, Math.max(1, part * own.sessions), own, takers);
-    roundsBeganNanos.add(nowNanos);
     shedInRound = 0;
     lastShedNanos = nowNanos;
   }
@@ -340,6 +432,8 @@ final class Balancer {
       LOG.info("Resting from shedding: of {} sessions, too few went to servers with room", shed);
       restUntilNanos = nowNanos + MEMORY.toNanos();
     }
+    long lastedNanos = Math.min(nowNanos - ended.beganNanos, ended.length.toNanos());
+    spells.add(new Spell(ended.beganNanos, lastedNanos));
     round = null;
     calmNanos = nowNanos;
   }

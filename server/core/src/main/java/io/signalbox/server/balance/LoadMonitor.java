@@ -4,11 +4,13 @@ import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
 import io.signalbox.server.expiry.Timekeeper;
 import io.signalbox.server.limits.Backpressure;
+import io.signalbox.server.report.BalanceReport;
 import io.signalbox.server.schema.ExpiryIndex.LastTick;
 import io.signalbox.server.schema.ServerLoad;
 import io.signalbox.server.session.LoadShedder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToIntFunction;
 
 /**
  * Collects the load of a server's serving loops, which the server publishes with each tick. It
@@ -22,9 +24,9 @@ public final class LoadMonitor implements Timekeeper.LoadExchange {
   private final Backpressure backpressure;
   private final Balancer balancer;
   private final IsolationDetector isolationDetector;
-  private final boolean rebalance;
+  private List<LastTick> others = List.of();
 
-  /** Without {@code rebalance}, clients are sent on only if this server has lost the store. */
+  /** Without {@code rebalance}, clients are sent on only on request, or if the store is lost. */
   public LoadMonitor(
       Loop loop,
       Network network,
@@ -34,11 +36,10 @@ public final class LoadMonitor implements Timekeeper.LoadExchange {
     this.loop = loop;
     this.shedders = shedders;
     this.backpressure = backpressure;
-    this.rebalance = rebalance;
     this.reports = new LoadShedder.Report[shedders.size()];
-    this.balancer = new Balancer(loop.nowNanos());
+    this.balancer = new Balancer(rebalance, loop.nowNanos());
     this.isolationDetector = new IsolationDetector(loop, network, this::setIsolated);
-    Arrays.fill(reports, new LoadShedder.Report(0, 0, 0, 0));
+    Arrays.fill(reports, LoadShedder.Report.NONE);
   }
 
   public void start() {
@@ -60,13 +61,37 @@ public final class LoadMonitor implements Timekeeper.LoadExchange {
   @Override
   public void onTicks(List<LastTick> others) {
     isolationDetector.noteStore(others.stream().map(LastTick::member).toList());
-    int toShed = rebalance ? balancer.step(own(), others, loop.nowNanos()) : 0;
-    int[] sessions = Arrays.stream(reports).mapToInt(LoadShedder.Report::sessions).toArray();
+    this.others = others;
+    int toShed = balancer.step(own(), others, loop.nowNanos());
+    int[] sessions = Arrays.stream(reports).mapToInt(LoadMonitor::sheddable).toArray();
     for (int i = 0; i < toShed; i++) {
       int fullest = indexOfGreatest(sessions);
       sessions[fullest]--;
       shedders.get(fullest).loop().execute(shedders.get(fullest)::shedOne);
     }
+  }
+
+  /** Takes an operator's word that sessions are to be evened out for a few seconds more, or not. */
+  public BalanceReport rebalance(boolean goOn) {
+    long nowNanos = loop.nowNanos();
+    if (goOn && !balancer.isRequested(nowNanos)) {
+      shedders.forEach(each -> each.loop().execute(each::lookAnew));
+    }
+    if (goOn) {
+      balancer.request(nowNanos);
+    } else {
+      balancer.endRequest(nowNanos);
+    }
+    Balancer.Own own = own();
+    return new BalanceReport(
+        own.sessions(),
+        Balancer.share(own, others),
+        Arrays.stream(reports).mapToLong(LoadShedder.Report::retired).sum(),
+        balancer.state(own, others, nowNanos));
+  }
+
+  private static int sheddable(LoadShedder.Report report) {
+    return report.sparesAll() ? 0 : report.sessions();
   }
 
   private static int indexOfGreatest(int[] numbers) {
@@ -77,15 +102,22 @@ public final class LoadMonitor implements Timekeeper.LoadExchange {
     return greatest;
   }
 
-  /** One busy loop has a busy client, and that would be as busy elsewhere: hence the median. */
   private Balancer.Own own() {
     return new Balancer.Own(
         Arrays.stream(reports).mapToInt(LoadShedder.Report::sessions).sum(),
         reports.length,
-        Balancer.median(Arrays.stream(reports).mapToInt(LoadShedder.Report::lagMillis)),
-        Balancer.median(Arrays.stream(reports).mapToInt(LoadShedder.Report::latencyMillis)),
+        middling(LoadShedder.Report::lagMillis),
+        middling(LoadShedder.Report::latencyMillis),
         Arrays.stream(reports).mapToLong(LoadShedder.Report::shed).sum(),
-        backpressure.count());
+        backpressure.count(),
+        Arrays.stream(reports).allMatch(it -> sheddable(it) == 0));
+  }
+
+  /**
+   * One busy loop has a busy client, and that would be as busy elsewhere: hence the lower median.
+   */
+  private int middling(ToIntFunction<LoadShedder.Report> figure) {
+    return Arrays.stream(reports).mapToInt(figure).sorted().toArray()[(reports.length - 1) / 2];
   }
 
   private void setIsolated(boolean isolated) {

@@ -1,7 +1,7 @@
 /**
  * Moves clients to other servers, by closing their connections. {@link Balancer} decides when a
- * server has too many or is starved, {@link LoadMonitor} connects that to the server's loops, and
- * an {@link IsolationDetector} notices that the server has lost a store which others have.
+ * server sheds, on request or by itself, {@link LoadMonitor} connects that to the server's loops,
+ * and an {@link IsolationDetector} notices that the server has lost a store which others have.
  */
 @NullMarked
 package io.signalbox.server.balance;

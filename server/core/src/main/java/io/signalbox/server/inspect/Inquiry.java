@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.gson.Gson;
+import io.signalbox.server.report.BalanceReport;
 import io.signalbox.server.report.SessionQuery;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -15,9 +16,11 @@ import org.jspecify.annotations.Nullable;
  * neighbouring versions then ignore the fields that they do not know.
  *
  * @param server the id of the server that is meant, which only a reader of the store can know
- * @param sessions null asks for a {@link ServerReport} instead
+ * @param sessions asks for some sessions
+ * @param rebalance tells whether to go on evening out the sessions. With neither of these it asks
+ *     for a {@link ServerReport}.
  */
-record Inquiry(long server, @Nullable SessionQuery sessions) {
+record Inquiry(long server, @Nullable SessionQuery sessions, @Nullable Boolean rebalance) {
   static final int MAX_ANSWER_BYTES = 8 << 20;
 
   /** "SBQ" and the version of this protocol. */
@@ -31,18 +34,28 @@ record Inquiry(long server, @Nullable SessionQuery sessions) {
    * @param name the server's address for clients
    */
   record Reply(
-      String name, @Nullable ServerReport report, SessionQuery.@Nullable Matches sessions) {
+      String name,
+      @Nullable ServerReport report,
+      SessionQuery.@Nullable Matches sessions,
+      @Nullable BalanceReport balance) {
     /** JSON lets a server of another version leave out any part. */
     boolean answers(Inquiry inquiry) {
+      if (inquiry.rebalance != null) {
+        return balance != null;
+      }
       return inquiry.sessions == null ? report != null : sessions != null;
     }
 
     ServerReport givenReport() {
-      return requireNonNull(report, "sessions were asked for");
+      return requireNonNull(report, "something else was asked for");
+    }
+
+    BalanceReport givenBalance() {
+      return requireNonNull(balance, "something else was asked for");
     }
 
     SessionQuery.Matches givenSessions() {
-      return requireNonNull(sessions, "a report was asked for");
+      return requireNonNull(sessions, "something else was asked for");
     }
   }
 

@@ -2,6 +2,7 @@ package io.signalbox.server.inspect;
 
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
+import io.signalbox.server.report.BalanceReport;
 import io.signalbox.server.report.SessionQuery;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
@@ -20,6 +21,9 @@ public final class PeerPort implements Link.Receiver {
     void report(Consumer<ServerReport> done);
 
     void sessions(SessionQuery query, Consumer<SessionQuery.Matches> done);
+
+    /** Has it even out the sessions for a few seconds more, or stop that. */
+    void rebalance(boolean goOn, Consumer<BalanceReport> done);
   }
 
   private final Loop loop;
@@ -54,11 +58,15 @@ public final class PeerPort implements Link.Receiver {
 
   private void answer(Inquiry inquiry) {
     Reporter server = informant.get();
-    if (inquiry.sessions() == null) {
-      server.report(report -> send(new Inquiry.Reply(server.name(), report, null)));
+    if (inquiry.rebalance() != null) {
+      server.rebalance(
+          inquiry.rebalance(), it -> send(new Inquiry.Reply(server.name(), null, null, it)));
+    } else if (inquiry.sessions() == null) {
+      server.report(report -> send(new Inquiry.Reply(server.name(), report, null, null)));
     } else {
       server.sessions(
-          inquiry.sessions(), matches -> send(new Inquiry.Reply(server.name(), null, matches)));
+          inquiry.sessions(),
+          matches -> send(new Inquiry.Reply(server.name(), null, matches, null)));
     }
   }
 

@@ -62,9 +62,10 @@ final class Sampler {
     if (before.isPresent() || now.stored.tree.isEmpty()) {
       return CompletableFuture.completedFuture(compare(before.orElse(now), now));
     }
-    CompletableFuture<Void> paused = new CompletableFuture<>();
-    loop.schedule(MIN_INTERVAL, () -> paused.complete(null));
-    return paused.thenCompose(_ -> sample()).thenApply(later -> compare(now, later));
+    return servers
+        .pause(MIN_INTERVAL)
+        .thenCompose(_ -> sample())
+        .thenApply(later -> compare(now, later));
   }
 
   private Optional<Sample> lastWithin(Duration age) {

@@ -14,7 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongFunction;
 
 /** Puts one {@link Inquiry} to every server at once. */
 record Servers(Loop loop, Network network) {
@@ -31,14 +31,29 @@ record Servers(Loop loop, Network network) {
   }
 
   CompletableFuture<Replies> askForReports(List<Member> members) {
-    return askForSessions(members, null);
+    return ask(members, id -> new Inquiry(id, null, null));
   }
 
-  CompletableFuture<Replies> askForSessions(List<Member> members, @Nullable SessionQuery query) {
+  CompletableFuture<Replies> askForSessions(List<Member> members, SessionQuery query) {
+    return ask(members, id -> new Inquiry(id, query, null));
+  }
+
+  CompletableFuture<Replies> askToRebalance(List<Member> members, boolean goOn) {
+    return ask(members, id -> new Inquiry(id, null, goOn));
+  }
+
+  /** Completes on the loop, between one round of questions and the next. */
+  CompletableFuture<Void> pause(Duration time) {
+    CompletableFuture<Void> paused = new CompletableFuture<>();
+    loop.schedule(time, () -> paused.complete(null));
+    return paused;
+  }
+
+  private CompletableFuture<Replies> ask(List<Member> members, LongFunction<Inquiry> inquiryTo) {
     Replies replies = new Replies(new LinkedHashMap<>(), new ArrayList<>());
     return CompletableFuture.allOf(
             members.stream()
-                .map(member -> new Exchange(member, query, replies).over)
+                .map(member -> new Exchange(member, inquiryTo.apply(member.id()), replies).over)
                 .toArray(CompletableFuture[]::new))
         .thenApply(_ -> replies);
   }
@@ -51,9 +66,9 @@ record Servers(Loop loop, Network network) {
     private final Link link;
     private final Loop.Timer deadline;
 
-    Exchange(Member member, @Nullable SessionQuery query, Replies replies) {
+    Exchange(Member member, Inquiry inquiry, Replies replies) {
       this.member = member;
-      this.inquiry = new Inquiry(member.id(), query);
+      this.inquiry = inquiry;
       this.replies = replies;
       link = network.connect(loop, member.address(), Inquiry.MAX_ANSWER_BYTES, this);
       link.send(Inquiry.encode(inquiry));

@@ -37,8 +37,17 @@ public final class LoadShedder {
   /** A minute after the last shedding, closed candidates are left to the collector. */
   private static final int IDLE_REPORTS = 600;
 
-  /** {@code shed} counts those that have left since the loop's start. */
-  public record Report(int sessions, int lagMillis, int latencyMillis, long shed) {}
+  /**
+   * One loop's load, and how its shedding goes.
+   *
+   * @param retired how many it has told to leave since the loop's start
+   * @param shed how many of those have left
+   * @param sparesAll whether it has lately looked at every session, and found none to shed
+   */
+  public record Report(
+      int sessions, int lagMillis, int latencyMillis, long retired, long shed, boolean sparesAll) {
+    public static final Report NONE = new Report(0, 0, 0, 0, 0, false);
+  }
 
   private final StoreContext context;
   private final ConnectionRegistry registry;
@@ -57,6 +66,7 @@ public final class LoadShedder {
   private long lagNanos;
   private long latencyNanos;
   private long shed;
+  private int sparedInARow;
   private long idleReports;
   private boolean isolated;
 
@@ -83,16 +93,19 @@ public final class LoadShedder {
                 timeTripToStore();
               }
               if (++idleReports == IDLE_REPORTS) {
-                candidates.clear();
+                lookAnew();
               }
               shed += retiring.stream().filter(it -> !it.isOpen()).count();
               retiring.removeIf(it -> !it.isOpen());
+              int sessions = registry.greeted() - retiring.size();
               listener.accept(
                   new Report(
-                      registry.greeted() - retiring.size(),
+                      sessions,
                       (int) (lagNanos / 1_000_000),
                       (int) (latencyNanos / 1_000_000),
-                      shed));
+                      shed + retiring.size(),
+                      shed,
+                      sparedInARow > 0 && sparedInARow >= sessions));
               keepReporting(listener);
             });
   }
@@ -105,6 +118,12 @@ public final class LoadShedder {
   public void shedOne() {
     idleReports = 0;
     look(MAX_LOOKS);
+  }
+
+  /** Forgets which sessions it has looked at. */
+  public void lookAnew() {
+    candidates.clear();
+    sparedInARow = 0;
   }
 
   /** While it is isolated, the loop has no connections and takes no handshakes. */
@@ -160,8 +179,10 @@ public final class LoadShedder {
             view -> view.get(owned),
             paths -> {
               if (paths.size() == MAX_EPHEMERALS || paths.stream().anyMatch(Paths::looksNumbered)) {
+                sparedInARow++;
                 look(looksLeft - 1);
               } else {
+                sparedInARow = 0;
                 retiring.add(candidate);
                 shedCounter.increment();
                 candidate.retire();

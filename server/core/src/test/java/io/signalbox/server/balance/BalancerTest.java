@@ -6,15 +6,16 @@ import io.signalbox.runtime.Address;
 import io.signalbox.server.schema.ExpiryIndex.LastTick;
 import io.signalbox.server.schema.Member;
 import io.signalbox.server.schema.ServerLoad;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A server that lags by 45 ms and answers in 200, beside four that lag by 15. */
 class BalancerTest {
-  private static final Balancer.Own SLOW = new Balancer.Own(3000, 3, 45, 200, 0, 0);
+  private static final Balancer.Own SLOW = new Balancer.Own(3000, 3, 45, 200, 0, 0, false);
 
-  private final Balancer balancer = new Balancer(0);
+  private final Balancer balancer = new Balancer(true, 0);
   private long nowNanos;
 
   @Test
@@ -36,11 +37,24 @@ class BalancerTest {
     assertThat(balancer.describe(SLOW, nowNanos).starved()).isFalse();
   }
 
+  @Test
+  void besideOneQuickServerAndOneThatIsStillColdItIsNotStarved() {
+    var quick = new ServerLoad(3000, 3, 15, 60, false);
+    var cold = new ServerLoad(3000, 3, 400, 5000, false);
+
+    assertThat(shedInFiveSeconds(List.of(quick, cold))).isZero();
+    assertThat(balancer.describe(SLOW, nowNanos).starved()).isFalse();
+  }
+
   private int shedInFiveSeconds(int othersLatencyMillis) {
-    var load = new ServerLoad(3000, 3, 15, othersLatencyMillis, false);
+    return shedInFiveSeconds(
+        Collections.nCopies(4, new ServerLoad(3000, 3, 15, othersLatencyMillis, false)));
+  }
+
+  private int shedInFiveSeconds(List<ServerLoad> loads) {
     List<LastTick> others =
-        IntStream.range(0, 4)
-            .mapToObj(id -> new LastTick(new Member(id, new Address("other", 1)), 0, load))
+        IntStream.range(0, loads.size())
+            .mapToObj(id -> new LastTick(new Member(id, new Address("other", 1)), 0, loads.get(id)))
             .toList();
     int shed = 0;
     for (int tick = 0; tick < 50; tick++) {
