@@ -89,8 +89,10 @@ class CatchUpTest {
     watcher.likeGo = true;
     watcher.connect(2);
     int read = watcher.send(exists("/", false));
-    // Only the first piece of its list, which is full and does not name the last watch.
-    watcher.send(watcher.setWatches(NONE, paths.subList(0, 65), NONE));
+    Op lastPiece = watcher.setWatches(NONE, List.of(paths.getLast()), NONE);
+    int firstPiece = watcher.send(watcher.fullPiece(NONE, paths.subList(0, 60)));
+    rig.await(() -> watcher.hasReply(firstPiece));
+    watcher.send(lastPiece);
     rig.runFor(ofSeconds(60));
     watcher.reply(read);
 

@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -225,6 +226,13 @@ final class Client {
 
   Op setWatches(List<String> data, List<String> exist, List<String> child) {
     return new Op(OpCode.SET_WATCHES, new SetWatches(lastZxid, data, exist, child));
+  }
+
+  /** A piece of a list with no room for another path. It is filled with entries that name none. */
+  Op fullPiece(List<String> data, List<String> exist) {
+    int bytes =
+        28 + Stream.concat(data.stream(), exist.stream()).mapToInt(it -> 4 + it.length()).sum();
+    return setWatches(data, exist, Collections.nCopies((128 * 1024 - bytes) / 4, ""));
   }
 
   Op setPersistentWatches(List<String> persistent, List<String> recursive) {

@@ -19,9 +19,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A short list from a client like Go may be all of it, or only its first piece. */
+/** The last server of a client like Go does not know just which watches that holds. */
 class DoubtfulWatchListTest extends MovingWatcher {
   private static final List<String> PATHS =
       IntStream.range(0, 5).mapToObj(i -> "/" + "x".repeat(30) + i).toList();
@@ -57,7 +56,7 @@ class DoubtfulWatchListTest extends MovingWatcher {
 
     watcher.connect(2);
     Op secondPiece = watcher.setWatches(NONE, PATHS.subList(0, later), NONE);
-    watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
+    watcher.must(watcher.fullPiece(List.of("/a"), NONE));
     writer.must(create(PATHS.getFirst(), PERSISTENT));
     int read = watcher.send(get("/a", false));
     rig.runFor(ofMillis(pauseMillis));
@@ -69,7 +68,6 @@ class DoubtfulWatchListTest extends MovingWatcher {
   }
 
   @Test
-  @ExpectedToFail("The read cannot wait for the second piece, nor for a login that may never come")
   void soDoesOneThatLogsInOnlyBetweenThePieces() {
     writer.must(create(PATHS.getFirst(), PERSISTENT));
     watchAtOneZxidAndLeave(5);
@@ -79,11 +77,26 @@ class DoubtfulWatchListTest extends MovingWatcher {
     watcher.connect(2);
     Op secondPiece = watcher.setWatches(PATHS.subList(0, 1), PATHS.subList(1, 5), NONE);
     int read = watcher.send(get("/a", false));
-    watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
+    watcher.must(watcher.fullPiece(List.of("/a"), NONE));
     watcher.must(AclTest.AS_ANN, secondPiece, exists("/", false));
 
     assertThat(watcher.transcript())
         .containsSubsequence("DATA_CHANGED " + PATHS.getFirst(), "reply " + read);
+  }
+
+  @Test
+  void evenIfItsFirstPieceNamesThatNode() {
+    watcher.must(get("/b", true));
+    watcher.cut();
+    writer.must(Client.setAcl("/a", AclTest.ANN_ALL), set("/a", "v"));
+
+    watcher.connect(2);
+    Op secondPiece = watcher.setWatches(List.of("/b"), NONE, NONE);
+    int read = watcher.send(get("/b", false));
+    watcher.must(watcher.fullPiece(List.of("/a"), NONE));
+    watcher.must(AclTest.AS_ANN, secondPiece);
+
+    assertThat(watcher.transcript()).containsSequence("DATA_CHANGED /a", "reply " + read);
   }
 
   private void watchAtOneZxidAndLeave(int count) {
@@ -119,7 +132,7 @@ class DoubtfulWatchListTest extends MovingWatcher {
     Duration start = rig.now();
     Op secondPiece = watcher.setWatches(PATHS, NONE, NONE);
     int read = watcher.send(get("/b", false));
-    watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
+    watcher.must(watcher.fullPiece(List.of("/a"), NONE));
     watcher.must(secondPiece);
 
     assertThat(rig.now().minus(start)).isLessThan(ofSeconds(2));

@@ -47,7 +47,7 @@ class EventRetentionTest extends MovingWatcher {
     writer.must(set("/b", "v"));
 
     watcher.connect(2);
-    watcher.must(watcher.setWatches(List.of("/b"), NONE, NONE));
+    watcher.must(watcher.fullPiece(List.of("/b"), NONE));
     watcher.must(watcher.setWatches(List.of("/a"), List.of("/x"), NONE));
 
     assertThat(watcher.events()).containsExactly("DELETED /a", "CREATED /x", "DATA_CHANGED /b");

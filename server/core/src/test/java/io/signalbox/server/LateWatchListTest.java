@@ -90,6 +90,77 @@ class LateWatchListTest extends MovingWatcher {
     assertThat(watcher.transcript()).containsSequence("DATA_CHANGED /a", "reply " + first);
   }
 
+  /** Each number is a stall of so many milliseconds. A ping is due after a third of the timeout. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "login 4000 read 2250",
+        "read 4000 read 2250",
+        "login 4000 ping read 2250",
+        "read 4000 ping 3000",
+        "login 3000 read 3000 read 3000 read 3000"
+      })
+  void noStallsAmongItsFirstFramesShowThatItHasNoList(String frames) {
+    watcher.pinging = false;
+    Op list = missAProtectedChange();
+    int firstRead = 0;
+    for (String frame : frames.split(" ", -1)) {
+      switch (frame) {
+        case "login" -> watcher.must(AS_ANN);
+        case "ping" -> watcher.ping();
+        case "read" -> {
+          int read = watcher.send(exists("/", false));
+          firstRead = firstRead == 0 ? read : firstRead;
+        }
+        default -> rig.runFor(ofMillis(Integer.parseInt(frame)));
+      }
+    }
+    watcher.must(AS_ANN, list);
+
+    assertThat(watcher.transcript()).containsSequence("DATA_CHANGED /a", "reply " + firstRead);
+  }
+
+  @Test
+  void goWithoutAWatchIsAnsweredAtItsSecondPing() {
+    Duration start = comeBackWithASpentWatch();
+    watcher.must(get("/a", false));
+
+    assertThat(rig.now().minus(start)).isBetween(ofMillis(6600), ofMillis(6800));
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  /** It has the short handshake too, but never pings while it waits. */
+  @Test
+  void theCLibraryOfZooKeeper34IsAnsweredWithoutAPing() {
+    watcher.xids = 1_800_000_000;
+    comeBackWithASpentWatch();
+    watcher.pinging = false;
+    watcher.must(get("/a", false));
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  @Test
+  void goWithTheXidsOfCIsWaitedForOnceItHasPinged() {
+    watcher.xids = 1_800_000_000;
+    Op list = missAProtectedChange();
+    int read = watcher.send(exists("/", false));
+    rig.runFor(ofSeconds(6));
+    watcher.must(AS_ANN, list);
+
+    assertThat(watcher.transcript()).containsSequence("DATA_CHANGED /a", "reply " + read);
+  }
+
+  /** No reply has followed its event, so no server knows whether it has had that. */
+  private Duration comeBackWithASpentWatch() {
+    watcher.likeGo = true;
+    watcher.must(get("/a", true));
+    writer.must(set("/a", "v"));
+    loseTheConnection(false);
+    watcher.connect(2);
+    return rig.now();
+  }
+
   private Op missAProtectedChange() {
     watcher.likeGo = true;
     writer.must(setAcl("/a", ANN_ALL));
@@ -124,7 +195,7 @@ class LateWatchListTest extends MovingWatcher {
   }
 
   @Test
-  void aClientThatTalksNowAndThenWithoutPingOrListHoldsNoWatch() {
+  void aClientThatAsksForAWholeTimeoutWithoutPingOrListHoldsNoWatch() {
     watcher.likeGo = true;
     watcher.pinging = false;
     watcher.must(get("/a", true));
@@ -134,7 +205,7 @@ class LateWatchListTest extends MovingWatcher {
 
     watcher.connect(2);
     int first = watcher.send(get("/b", false));
-    for (int second = 0; second < 7; second++) {
+    for (int second = 0; second < 12; second++) {
       rig.runFor(ofSeconds(1));
       watcher.send(get("/b", false));
     }

@@ -136,7 +136,8 @@ class RandomPipelineTest {
             oneOf(1, 2000, tuning.lightReadBytes()),
             oneOf(1, 4, tuning.lightAccesses()),
             ofMillis(oneOf(300, 10_000)),
-            tuning.feedRetention()));
+            tuning.feedRetention(),
+            tuning.listPieceBytes()));
   }
 
   /** One session after another, which have a directory to themselves. */

@@ -168,7 +168,8 @@ final class Rig {
             tuning.lightReadBytes(),
             tuning.lightAccesses(),
             tuning.markLifetime(),
-            feedRetention));
+            feedRetention,
+            tuning.listPieceBytes()));
   }
 
   /** Starts another server, and returns its number. */

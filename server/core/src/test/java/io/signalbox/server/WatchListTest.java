@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A reconnected client's list of watches may come in pieces, of which none is marked as the last.
@@ -30,23 +29,24 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class WatchListTest extends MovingWatcher {
   @ParameterizedTest
   @ValueSource(ints = {400, 3000})
-  void noPauseBetweenShortPiecesEndsTheList(int pauseMillis) {
+  void noPauseAfterAFullPieceEndsTheList(int pauseMillis) {
     watcher.must(get("/a", true), get("/b", true));
     watcher.cut();
     writer.must(set("/a", "v"), set("/b", "v"));
 
     watcher.connect(2);
-    watcher.must(watcher.setWatches(List.of("/b"), NONE, NONE));
+    watcher.must(watcher.fullPiece(List.of("/b"), NONE));
     rig.runFor(ofMillis(pauseMillis));
     watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
 
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "DATA_CHANGED /b");
   }
 
-  /** Its first piece is the whole list of a client that has had the event, and is owed the next. */
-  @Test
-  @ExpectedToFail("Only a ping would tell, and all other listeners would have to wait for one")
-  void noPauseBetweenTinyPiecesEndsTheListIfAnEventWasLostOnItsWay() {
+  /** No stock client cuts its list so. As in ZooKeeper, each piece then gets its own events. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPieceThatFollowsAShortOneGetsItsEventLateButOnce(boolean likeGo) {
+    watcher.likeGo = likeGo;
     watcher.must(get("/a", true), get("/b", true));
     watcher.stopReading();
     writer.must(set("/a", "v"));
@@ -54,11 +54,12 @@ class WatchListTest extends MovingWatcher {
     writer.must(set("/b", "v"));
 
     watcher.connect(2);
+    Op secondPiece = watcher.setWatches(List.of("/a"), NONE, NONE);
     watcher.must(watcher.setWatches(List.of("/b"), NONE, NONE));
-    rig.runFor(ofMillis(400));
-    watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
+    watcher.must(get("/a", false));
+    watcher.must(secondPiece, exists("/", false));
 
-    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "DATA_CHANGED /b");
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /b", "DATA_CHANGED /a");
   }
 
   /** Its server has long dropped the subscription, so its tally knows nothing of that watch. */
@@ -108,7 +109,7 @@ class WatchListTest extends MovingWatcher {
     List<Client> greedy = Stream.generate(() -> rig.connect(2)).limit(30).toList();
     Op ahead = writer.setWatches(Collections.nCopies(200_000, "/"), NONE, NONE);
     watcher.connect(2);
-    watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
+    watcher.must(watcher.fullPiece(List.of("/a"), NONE));
 
     rig.server(2).process().pause();
     greedy.forEach(client -> client.send(ahead));
@@ -155,9 +156,9 @@ class WatchListTest extends MovingWatcher {
     assertThat(watcher.events()).containsExactly("DELETED /a", "DELETED /b");
   }
 
-  /** Only the tally tells this from a Go client that has spent the other watch. */
+  /** Go sends its second piece only when the first has been answered. */
   @Test
-  void aRequestThatOvertakesShortPiecesStillFollowsTheirEvents() {
+  void aRequestThatOvertakesSeveralPiecesStillFollowsTheirEvents() {
     watcher.likeGo = true;
     watcher.must(get("/a", true), get("/b", true));
     watcher.cut();
@@ -166,15 +167,15 @@ class WatchListTest extends MovingWatcher {
     watcher.connect(2);
     Op secondPiece = watcher.setWatches(List.of("/a"), NONE, NONE);
     int read = watcher.send(get("/a", false));
-    watcher.must(watcher.setWatches(List.of("/b"), NONE, NONE));
+    watcher.must(watcher.fullPiece(List.of("/b"), NONE));
     watcher.must(secondPiece);
 
     assertThat(watcher.transcript()).containsSequence("DATA_CHANGED /a", "reply " + read);
   }
 
-  /** As the clients of the chaos command cut it. The event was sent, and lost with the link. */
+  /** The event was sent, and lost with the link. */
   @Test
-  void aRequestThatOvertakesShortPiecesFollowsAnEventThatWasLostOnItsWay() {
+  void aRequestThatOvertakesSeveralPiecesFollowsAnEventThatWasLostOnItsWay() {
     String path = "/" + "x".repeat(100);
     watcher.likeGo = true;
     watcher.outcomes(exists(path, true), get("/b", true));
@@ -186,17 +187,16 @@ class WatchListTest extends MovingWatcher {
     watcher.connect(2);
     Op secondPiece = watcher.setWatches(NONE, List.of(path), NONE);
     int read = watcher.send(exists(path, false));
-    watcher.must(watcher.setWatches(List.of("/b"), NONE, NONE));
+    watcher.must(watcher.fullPiece(List.of("/b"), NONE));
     watcher.must(secondPiece);
 
     assertThat(watcher.events()).hasSize(1);
     assertThat(watcher.transcript()).containsSequence("CREATED " + path, "reply " + read);
   }
 
-  /** Stock Go sends the same if it has had the event, and its request cannot wait for ever. */
+  /** Go hangs up if it hears nothing for longer. */
   @Test
-  @ExpectedToFail("After half a timeout, a short piece is taken for the last")
-  void aRequestBehindAShortPieceFollowsALostEventHoweverLongTheLinkStalls() {
+  void aRequestBehindAFullPieceFollowsALostEventThoughTheLinkStalls() {
     String path = "/" + "x".repeat(100);
     watcher.likeGo = true;
     watcher.outcomes(exists(path, true), get("/b", true));
@@ -207,7 +207,7 @@ class WatchListTest extends MovingWatcher {
     watcher.connect(2);
     Op secondPiece = watcher.setWatches(NONE, List.of(path), NONE);
     watcher.stopReading();
-    int firstPiece = watcher.send(watcher.setWatches(List.of("/b"), NONE, NONE));
+    int firstPiece = watcher.send(watcher.fullPiece(List.of("/b"), NONE));
     rig.runFor(ofMillis(100));
     int read = watcher.send(exists(path, false));
     rig.runFor(ofSeconds(6));
@@ -218,7 +218,7 @@ class WatchListTest extends MovingWatcher {
     assertThat(watcher.transcript()).containsSequence("CREATED " + path, "reply " + read);
   }
 
-  /** The two reads have one zxid, so the tally counts a watch that the list seems to lack. */
+  /** The two reads have one zxid, so the tally has a watch that the client never had. */
   @Test
   void goIsNotSentTheEventOfASpentWatchIfAReplyThatSetAnotherWasLost() {
     watcher.likeGo = true;
@@ -239,7 +239,6 @@ class WatchListTest extends MovingWatcher {
   }
 
   @Test
-  @ExpectedToFail("Its zxid is the same whether or not it had the reply that set the watch")
   void goIsNotSentTheEventOfAWatchWhoseReplyWasLost() {
     watcher.likeGo = true;
     watcher.must(get("/a", true), get("/b", true));
@@ -256,7 +255,6 @@ class WatchListTest extends MovingWatcher {
   }
 
   @Test
-  @ExpectedToFail("A frozen server leaves no final tally")
   void norThoseOfSpentWatchesIfItsLastServerDidNotSeeItLeave() {
     List<String> paths = IntStream.range(0, 5).mapToObj(i -> "/" + "x".repeat(30) + i).toList();
     watcher.likeGo = true;
@@ -350,7 +348,7 @@ class WatchListTest extends MovingWatcher {
     writer.must(set("/a", "v"), set("/b", "v"));
 
     watcher.connect(2);
-    watcher.must(watcher.setWatches(List.of("/b"), NONE, NONE));
+    watcher.must(watcher.fullPiece(List.of("/b"), NONE));
     rig.runFor(ofSeconds(3));
     watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
 
@@ -377,7 +375,6 @@ class WatchListTest extends MovingWatcher {
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
   }
 
-  /** A reply has followed the event, and the tally tells that watch from those of later pieces. */
   @Test
   void goWhoseRequestOvertakesALongListGetsNoEventForAWatchThatItKnowsToBeSpent() {
     List<String> full = IntStream.range(0, 4000).mapToObj(i -> "/%027d".formatted(i)).toList();
@@ -389,18 +386,14 @@ class WatchListTest extends MovingWatcher {
 
     watcher.connect(2);
     Op lastPiece = watcher.setWatches(List.of("/b"), NONE, NONE);
-    watcher.must(get("/a", false), watcher.setWatches(NONE, full, NONE));
+    watcher.send(get("/a", false));
+    watcher.must(watcher.setWatches(NONE, full, NONE));
     watcher.must(lastPiece);
 
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
   }
 
-  /**
-   * Go sends its next piece only when the first is answered, which is after the read. If the event
-   * had been lost on its way, the server would have seen just the same, and would owe it.
-   */
   @Test
-  @ExpectedToFail("A read that overtakes a list of over 128 kB cannot wait for all of it")
   void goWithALongListIsNotSentAgainTheEventOfASpentWatch() {
     watcher.likeGo = true;
     watcher.must(get("/a", true));
@@ -413,5 +406,62 @@ class WatchListTest extends MovingWatcher {
     watcher.must(get("/a", false), watcher.setWatches(NONE, full, NONE));
 
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  /** With many requests, the pieces wait in the connection's backlog. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "3000, true"})
+  void goGetsJustItsOwnEventsAheadOfRequestsThatOvertakeThreePieces(int requests, boolean crashes) {
+    watcher.likeGo = true;
+    watcher.outcomes(get("/a", true), get("/b", true), exists("/x", true), exists("/y", true));
+    writer.must(create("/x", PERSISTENT));
+    loseTheConnection(crashes);
+    writer.must(set("/b", "v"), delete("/x"), set("/a", "v"));
+    watcher.frames.clear();
+
+    watcher.connect(2);
+    long seen = watcher.lastZxid;
+    List<Op> pieces =
+        List.of(
+            watcher.fullPiece(List.of("/a"), NONE),
+            watcher.fullPiece(NONE, List.of("/y")),
+            watcher.setWatches(List.of("/b"), NONE, NONE));
+    int read = watcher.send(get("/b", false));
+    Stream.of(times(requests - 1, _ -> exists("/", false))).forEach(watcher::send);
+    for (Op piece : pieces.subList(0, 2)) {
+      assertThat(watcher.call(piece).zxid()).as("it is not further on").isEqualTo(seen);
+    }
+    watcher.must(pieces.getLast(), exists("/", false));
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /b", "DATA_CHANGED /a");
+    assertThat(watcher.transcript())
+        .containsSequence("DATA_CHANGED /a", "reply " + read)
+        .doesNotHaveDuplicates();
+    writer.must(create("/y", PERSISTENT));
+    watcher.must(exists("/", false));
+    assertThat(watcher.events()).last().isEqualTo("CREATED /y");
+  }
+
+  /** Its list has an ordinary xid too, but it hangs up at a reply that is out of turn. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3900, 4090, 4200, 9000})
+  void nodeGetsItsRepliesInOrderHoweverLongItsList(int count) {
+    List<String> paths = IntStream.range(0, count).mapToObj(i -> "/%027d".formatted(i)).toList();
+    watcher.likeGo = true;
+    watcher.outcomes(times(count, i -> exists(paths.get(i), true)));
+    watcher.must(get("/a", true));
+    writer.must(set("/a", "v"));
+    loseTheConnection(true);
+    writer.must(create(paths.getLast(), PERSISTENT));
+    watcher.frames.clear();
+
+    watcher.connect(2);
+    Duration start = rig.now();
+    int read = watcher.send(get("/a", false));
+    watcher.must(watcher.setWatches(NONE, paths, NONE));
+
+    assertThat(rig.now().minus(start)).isLessThan(ofSeconds(1));
+    assertThat(watcher.transcript())
+        .containsExactly("CREATED " + paths.getLast(), "reply " + read, "reply " + (read + 1));
   }
 }

@@ -182,11 +182,11 @@ class WatchTest {
     writer.must(set("/a", "v"), set("/b", "v"), set("/c", "v"));
 
     watcher.connect(2);
-    watcher.must(watcher.setWatches(List.of("/c", "/a"), NONE, NONE));
+    watcher.must(watcher.fullPiece(List.of("/c", "/a"), NONE));
     watcher.cut();
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
     watcher.connect(0);
-    watcher.must(watcher.setWatches(List.of("/c"), NONE, NONE));
+    watcher.must(watcher.fullPiece(List.of("/c"), NONE));
     watcher.must(watcher.setWatches(List.of("/b"), NONE, NONE));
     watcher.ping();
     rig.runFor(ofSeconds(1));
@@ -204,7 +204,7 @@ class WatchTest {
     writer.must(create(many.getFirst(), PERSISTENT), set("/a", "v"));
 
     watcher.connect(2);
-    watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
+    watcher.must(watcher.fullPiece(List.of("/a"), NONE));
     rig.runFor(ofSeconds(2));
     watcher.must(watcher.setWatches(NONE, many, NONE));
 
@@ -219,7 +219,7 @@ class WatchTest {
 
     watcher.connect(2);
     rig.runFor(Duration.ofMillis(300));
-    watcher.must(watcher.setWatches(List.of("/b"), NONE, NONE));
+    watcher.must(watcher.fullPiece(List.of("/b"), NONE));
     rig.runFor(Duration.ofMillis(600));
     watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
 
@@ -280,9 +280,12 @@ class WatchTest {
     writer.must(set("/b", "v"));
 
     watcher.connect(2);
-    watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
-    Client.Frame read = watcher.call(get("/b", false));
-    assertThat(watcher.transcript()).containsSequence("DATA_CHANGED /b", "reply " + read.xid());
+    Op lastPiece = watcher.setWatches(List.of("/b"), NONE, NONE);
+    watcher.must(watcher.fullPiece(List.of("/a"), NONE));
+    int read = watcher.send(get("/b", false));
+    rig.runFor(ofSeconds(1));
+    watcher.must(lastPiece);
+    assertThat(watcher.transcript()).containsSequence("DATA_CHANGED /b", "reply " + read);
   }
 
   @Test
@@ -387,10 +390,9 @@ class WatchTest {
 
     String session = "%016x\\x00".formatted(watcher.session);
     assertThat(rig.keys(key -> key.startsWith("l" + session)))
-        .as(
-            "only the note of how far the log is trimmed, the tally, and the event that nothing confirms")
-        .hasSize(3)
-        .startsWith("l" + session + "a", "l" + session + "a\\xfd")
+        .as("only the note of how far the log is trimmed, and the event that nothing confirms")
+        .hasSize(2)
+        .startsWith("l" + session + "a")
         .anyMatch(key -> key.startsWith("l" + session + "a\\xfe"));
     assertThat(rig.keys(key -> key.startsWith("o" + session + "f")))
         .singleElement()

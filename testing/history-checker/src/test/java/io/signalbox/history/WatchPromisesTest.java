@@ -201,7 +201,7 @@ class WatchPromisesTest {
   }
 
   @Test
-  void aListInPiecesExcusesOneEventForEachWatchThatGoOnceHad() {
+  void aListInPiecesExcusesNoEventOfAWatchThatItDoesNotName() {
     for (String stray : List.of("/n", "/never")) {
       assertCaught(
           RESUMABLE,
@@ -210,7 +210,6 @@ class WatchPromisesTest {
             script.open().create("/never", "a", 3);
             watcher.listWatches(1, "/x");
             watcher.listWatches(1, "/y");
-            watcher.hears(CREATED, "/n", 2);
             if (lie) {
               watcher.hears(CREATED, stray, stray.equals("/n") ? 2 : 3);
             }

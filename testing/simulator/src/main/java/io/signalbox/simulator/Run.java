@@ -67,7 +67,8 @@ public final class Run {
             shape.clients(),
             shape.movesPerSecond(),
             shape.sessionTimeout(),
-            shape.meanTimeBetweenCuts());
+            shape.meanTimeBetweenCuts(),
+            shape.layer().tuning().listPieceBytes());
     workload =
         new Workload(
             loop, world.network().host(Cluster.CLIENTS), recorder, load, world.dice().random());

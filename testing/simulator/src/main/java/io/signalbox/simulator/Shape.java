@@ -109,7 +109,9 @@ record Shape(
         usesBulkLoop ? dice.scaled(500, 5000) : ServerTuning.DEFAULTS.lightReadBytes(),
         usesBulkLoop ? dice.scaled(2, 8) : ServerTuning.DEFAULTS.lightAccesses(),
         dice.millis(200, 10_000),
-        dice.millis(500, 10_000));
+        dice.millis(500, 10_000),
+        // That is some six watches, so that many lists come in pieces.
+        160);
   }
 
   private static StoreTuning drawStoreTuning(Dice dice) {

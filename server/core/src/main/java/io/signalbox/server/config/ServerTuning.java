@@ -26,6 +26,7 @@ import java.time.Duration;
  * @param markLifetime how long after its last use a contended node keeps its routing key
  * @param feedRetention a loop that has been away for longer hangs up, and its sessions catch up
  *     anew
+ * @param listPieceBytes where clients cut a list of watches. To shrink it, shrink theirs too
  */
 public record ServerTuning(
     int fanOutLimit,
@@ -38,7 +39,8 @@ public record ServerTuning(
     int lightReadBytes,
     int lightAccesses,
     Duration markLifetime,
-    Duration feedRetention) {
+    Duration feedRetention,
+    int listPieceBytes) {
   public static final ServerTuning DEFAULTS =
       new ServerTuning(
           8,
@@ -51,7 +53,8 @@ public record ServerTuning(
           512 * 1024,
           2048,
           Duration.ofSeconds(10),
-          Duration.ofSeconds(10));
+          Duration.ofSeconds(10),
+          128 * 1024);
 
   public ServerTuning {
     if (fanOutLimit < 0

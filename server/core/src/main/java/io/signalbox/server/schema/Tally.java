@@ -7,26 +7,16 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * What a connection knew of its client's watches, which tells the next one what list to expect. It
- * tells most if the client comes back with the same zxid.
+ * Which of its client's watches a connection knew to be spent. That spares the next one the wait
+ * for a list that a client without watches never sends.
  *
- * @param isFinal the connection had ended, and so fired no watch afterwards
+ * @param isFinal the connection had ended, and so leaves no later tally
  * @param answeredZxid that of the last reply
- * @param held how many watches had not fired, or {@link #UNKNOWN}
- * @param openLists how many connections in a row had ended before their lists did
  * @param filter a Bloom filter of the watches that had not fired, or whose events no reply had
  *     followed
  */
 public record Tally(
-    long epoch,
-    boolean isFinal,
-    long answeredZxid,
-    int held,
-    int openLists,
-    byte[] filter,
-    Earlier earlier) {
-  public static final int UNKNOWN = -1;
-
+    long epoch, boolean isFinal, long answeredZxid, byte[] filter, Earlier earlier) {
   /** So one spent watch in 25,000 passes for held, which can only make its client wait. */
   private static final int BYTES_A_WATCH = 3;
 
@@ -85,12 +75,7 @@ public record Tally(
     }
     byte[] wider = filter.clone();
     earlier.gone.stream().filter(it -> it.zxid > zxid).forEach(it -> add(it.fingerprint, wider));
-    return Optional.of(new Tally(epoch, isFinal, zxid, UNKNOWN, 0, wider, earlier));
-  }
-
-  /** Whether the connection never learned which of its predecessors' watches were held. */
-  public boolean isPartial() {
-    return held == UNKNOWN;
+    return Optional.of(new Tally(epoch, isFinal, zxid, wider, earlier));
   }
 
   /** False only if the client cannot hold it. */

@@ -35,6 +35,9 @@ public final class UnconfirmedEvents {
   private static final byte LOST = 'c';
   private static final byte SHED = 'd';
 
+  /** A tally has room for two counts that servers of 0.3 go by. This tells them of none. */
+  private static final long NO_COUNTS = 0xffffffff_00000000L;
+
   /**
    * What is known of the events that are not kept.
    *
@@ -234,7 +237,7 @@ public final class UnconfirmedEvents {
         .putInt(earlier.gone().size());
     earlier.gone().forEach(it -> value.putLong(it.fingerprint()).putLong(it.zxid()));
     value.putLong(tally.epoch()).put((byte) (tally.isFinal() ? 1 : 0));
-    value.putLong(tally.answeredZxid()).putInt(tally.held()).putInt(tally.openLists());
+    value.putLong(tally.answeredZxid()).putLong(NO_COUNTS);
     value.put(tally.filter());
     into.add(new Mutation.Set(Keyspace.log(session).append(TALLY), value.array()));
   }
@@ -254,13 +257,14 @@ public final class UnconfirmedEvents {
     for (int left = value.getInt(); left > 0; left--) {
       gone.add(new Tally.Gone(value.getLong(), value.getLong()));
     }
+    long epoch = value.getLong();
+    boolean isFinal = value.get() != 0;
+    long answeredZxid = value.getLong();
     return new Tally(
-        value.getLong(),
-        value.get() != 0,
-        value.getLong(),
-        value.getInt(),
-        value.getInt(),
-        Arrays.copyOfRange(stored, value.position(), stored.length),
+        epoch,
+        isFinal,
+        answeredZxid,
+        Arrays.copyOfRange(stored, value.position() + Long.BYTES, stored.length),
         new Tally.Earlier(handshakeZxid, fromZxid, gone));
   }
 

@@ -66,21 +66,23 @@ final class Backlog {
     return pause == null;
   }
 
-  boolean hasWatchList() {
-    return watchLists > 0;
-  }
-
-  /** Decodes the first piece of a watch list, after the logins that are ahead of it. */
-  List<Call> loginsAndWatchList() {
+  /**
+   * Decodes the piece of a watch list that follows so many others, after the logins that are ahead
+   * of it. Gives nothing if there is no such piece.
+   */
+  List<Call> loginsAndWatchList(int skipped) {
     List<Call> calls = new ArrayList<>();
-    anyFrame(
-        frame -> {
-          boolean isList = Call.isWatchList(frame);
-          if (isList || (Call.isAuth(frame) && calls.size() < MAX_LOGINS_AHEAD)) {
-            Call.decode(frame).ifPresent(calls::add);
-          }
-          return isList;
-        });
+    if (watchLists > skipped) {
+      int[] toSkip = {skipped};
+      anyFrame(
+          frame -> {
+            boolean isWanted = Call.isWatchList(frame) && toSkip[0]-- == 0;
+            if (isWanted || (Call.isAuth(frame) && calls.size() < MAX_LOGINS_AHEAD)) {
+              Call.decode(frame).ifPresent(calls::add);
+            }
+            return isWanted;
+          });
+    }
     return calls;
   }
 

@@ -330,6 +330,11 @@ final class Connection implements Link.Receiver {
     outbox.addReply(answered.call().xid(), zxid, adapted, answered.arrivedNanos());
   }
 
+  /** Queues the reply to the oldest piece of a watch list that has had none, out of its turn. */
+  void answerPieceAhead(int xid, long zxid) {
+    outbox.addReplyAhead(xid, zxid, heardNanos());
+  }
+
   /** The highest zxid of its replies, or zero. */
   long answeredZxid() {
     return outbox.answeredZxid();

@@ -2,24 +2,21 @@ package io.signalbox.server.session;
 
 import io.signalbox.protocol.Call;
 import io.signalbox.protocol.Request;
-import io.signalbox.server.watch.SetWatchesHandler;
+import io.signalbox.server.watch.ListEnd;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 
-/** Shows a {@link SetWatchesHandler} what a connection has sent that has not had its turn. */
-record ListingClient(Connection connection) implements SetWatchesHandler.Client {
-  /** Less than this crosses any link in a moment. */
-  private static final int LONG_QUEUE_BYTES = 2048;
-
+/**
+ * Shows a {@link ListEnd} what a connection has sent that has not had its turn.
+ *
+ * @param knownZxid for the reply to a piece
+ */
+record ListingClient(Connection connection, LongSupplier knownZxid) implements ListEnd.Client {
   @Override
   public OptionalLong pingedNanos() {
     return connection.pingedNanos();
-  }
-
-  @Override
-  public long heardNanos() {
-    return connection.heardNanos();
   }
 
   @Override
@@ -28,14 +25,13 @@ record ListingClient(Connection connection) implements SetWatchesHandler.Client 
   }
 
   @Override
-  public List<Call> lookAhead() {
+  public List<Call> waitingPieces(int skipped) {
     List<Call> waiting = new ArrayList<>();
     connection.callsAfter(0).forEachRemaining(waiting::add);
-    if (connection.backlog().hasWatchList()) {
-      waiting.addAll(connection.backlog().loginsAndWatchList());
-    }
+    int decoded = (int) waiting.stream().filter(ListingClient::isPiece).count();
+    waiting.addAll(connection.backlog().loginsAndWatchList(Math.max(0, skipped - decoded)));
     List<Call> pieces =
-        waiting.stream().filter(call -> call.request() instanceof Request.SetWatches).toList();
+        waiting.stream().filter(ListingClient::isPiece).skip(Math.min(skipped, decoded)).toList();
     if (!pieces.isEmpty()) {
       for (Call call : waiting.subList(0, waiting.indexOf(pieces.getFirst()))) {
         if (call.request() instanceof Request.Auth auth) {
@@ -46,13 +42,13 @@ record ListingClient(Connection connection) implements SetWatchesHandler.Client 
     return pieces;
   }
 
+  private static boolean isPiece(Call call) {
+    return call.request() instanceof Request.SetWatches;
+  }
+
   @Override
-  public boolean hasLongQueue() {
-    long bytes = connection.backlog().heldBytes();
-    for (var calls = connection.callsAfter(0); calls.hasNext(); ) {
-      bytes += calls.next().sizeBytes();
-    }
-    return bytes >= LONG_QUEUE_BYTES;
+  public void answerAhead(Call piece) {
+    connection.answerPieceAhead(piece.xid(), knownZxid.getAsLong());
   }
 
   @Override

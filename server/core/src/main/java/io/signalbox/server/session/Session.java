@@ -22,9 +22,9 @@ import io.signalbox.server.watch.EventKeeper;
 import io.signalbox.server.watch.Examination;
 import io.signalbox.server.watch.FeedReader;
 import io.signalbox.server.watch.KeptLog;
+import io.signalbox.server.watch.ListEnd;
 import io.signalbox.server.watch.Resubscription;
 import io.signalbox.server.watch.SessionWatches;
-import io.signalbox.server.watch.SetWatchesHandler;
 import io.signalbox.server.watch.SubscriptionGc;
 import io.signalbox.server.watch.TallyKeeper;
 import io.signalbox.server.write.Batching;
@@ -56,13 +56,13 @@ final class Session implements FeedReader.Listener {
   private final Lease lease;
   private final WriteGate writeGate;
   private final long id;
+  private final Handshake handshake;
   private final long lastZxidSeen;
   private final FeedReader feedReader;
   private final WatchBudget.Share share;
   private final AbandonedWatches abandoned;
   private final SessionWatches watches;
   private final CatchUp catchUp;
-  private final SetWatchesHandler setWatchesHandler;
   private final SubscriptionGc subscriptionGc;
   private final GarbageSteps garbageSteps;
   private final TallyKeeper tallyKeeper;
@@ -74,6 +74,12 @@ final class Session implements FeedReader.Listener {
 
   /** The version at which its list showed that it cannot be served, until that is acted on. */
   private long lostTrackAt;
+
+  /** Null unless a watch of an earlier connection has yet to be listed or ruled out. */
+  private @Nullable ListEnd listEnd;
+
+  /** A piece of a list has been examined. As in ZooKeeper, its events go ahead of its reply. */
+  private boolean owesReplyToPiece;
 
   private boolean isProving;
   private boolean wasFull;
@@ -99,6 +105,7 @@ final class Session implements FeedReader.Listener {
     this.lease = lease;
     this.writeGate = writeGate;
     this.id = lease.session();
+    this.handshake = handshake;
     this.lastZxidSeen = Math.max(0, handshake.lastZxidSeen());
     this.steps = new StepQueue(context, connection, watches);
     this.requests =
@@ -107,15 +114,6 @@ final class Session implements FeedReader.Listener {
     this.tallyKeeper =
         new TallyKeeper(
             context, fence(), lease.previousEpoch(), watches, handshake, lease.timeoutNanos());
-    this.setWatchesHandler =
-        new SetWatchesHandler(
-            context,
-            tallyKeeper,
-            new ListingClient(connection),
-            watches,
-            catchUp,
-            handshake,
-            lease.timeoutNanos());
     KeptLog keptLog = new KeptLog(share.events(), feedReader);
     this.subscriptionGc =
         new SubscriptionGc(
@@ -164,6 +162,10 @@ final class Session implements FeedReader.Listener {
   private void resume(List<Watch> subscriptions, long trimmedZxid, long version) {
     share.noteRestored();
     catchUp.add(subscriptions, lastZxidSeen, version, trimmedZxid);
+    if (watches.hasUnlisted()) {
+      var client = new ListingClient(connection, this::knownZxid);
+      listEnd = new ListEnd(context, client, watches, tallyKeeper, handshake, lease.timeoutNanos());
+    }
     steps.end(backgroundStep, version);
   }
 
@@ -181,7 +183,7 @@ final class Session implements FeedReader.Listener {
       lostTrackAt = 0;
     }
     tallyKeeper.noteProgress(steps.cursor());
-    if (steps.awaitsList() && decideOnList()) {
+    if (steps.awaitsList() && decideOnList(true)) {
       steps.noteListEnded();
       return;
     }
@@ -219,7 +221,9 @@ final class Session implements FeedReader.Listener {
    */
   private boolean delaysEventsThrough(long version) {
     return watches.hasUndeliveredThrough(version)
-        && (steps.isIdle() ? feedReader.hasYetToTell(this) : !steps.isRestoring());
+        && (steps.isIdle()
+            ? feedReader.hasYetToTell(this)
+            : !steps.isRestoring() && !steps.awaitsList());
   }
 
   /** The client will reconnect, and learn from the handshake whether its session is still live. */
@@ -236,14 +240,14 @@ final class Session implements FeedReader.Listener {
     } else if (catchUp.isDue()) {
       backgroundStep = steps.beginRestoring();
       catchUp.readOn(steps.cursor(), connection::isOpen, steps::finish);
-    } else if (setWatchesHandler.owesReply()) {
+    } else if (owesReplyToPiece) {
       // A newer zxid would tell the client that it has had the later pieces' events too.
       connection.answer(knownZxid(), Reply.EMPTY);
-      setWatchesHandler.noteReplied();
+      owesReplyToPiece = false;
       steps.finish();
-    } else if (decideOnList()) {
+    } else if (listEnd != null && decideOnList(call != null && awaitsList(call.request()))) {
       steps.finish();
-    } else if (!garbageSteps.begin(call == null, setWatchesHandler.isOpen())
+    } else if (!garbageSteps.begin(call == null, watches.hasUnlisted())
         && call != null
         && !awaitsList(call.request())) {
       serve(call);
@@ -251,9 +255,20 @@ final class Session implements FeedReader.Listener {
   }
 
   /** A ping does not end the list while a frame from before it has yet to be decoded. */
-  private boolean decideOnList() {
-    Request next = nextRequest();
-    return (next != null || !connection.hasCalls()) && setWatchesHandler.decide(next);
+  private boolean decideOnList(boolean isHeldUp) {
+    if (listEnd == null || !watches.hasUnlisted()) {
+      forgetList();
+      return true;
+    }
+    Call next = connection.nextCall();
+    return (next != null || !connection.hasCalls()) && listEnd.decide(next, isHeldUp);
+  }
+
+  private void forgetList() {
+    if (listEnd != null) {
+      listEnd.close();
+      listEnd = null;
+    }
   }
 
   private @Nullable Request nextRequest() {
@@ -265,7 +280,7 @@ final class Session implements FeedReader.Listener {
     return !(request instanceof Request.SetWatches
             || request instanceof Request.Proof
             || request instanceof Request.Close)
-        && setWatchesHandler.isOpen()
+        && watches.hasUnlisted()
         && watches.hasUndeliveredThrough(steps.cursor());
   }
 
@@ -290,7 +305,7 @@ final class Session implements FeedReader.Listener {
     }
     switch (call.request()) {
       case Request.SetWatches piece
-          when checkRoomFor(SetWatchesHandler.watchesOf(piece)) == ErrorCode.OK ->
+          when checkRoomFor(Examination.watchesOf(piece)) == ErrorCode.OK ->
           applySetWatches(piece);
       // No client heeds an error here, and it must not wait for events that will never come.
       case Request.SetWatches _ -> refuseAndHangUp(ErrorCode.BAD_ARGUMENTS);
@@ -339,10 +354,7 @@ final class Session implements FeedReader.Listener {
   }
 
   private void applySetWatches(Request.SetWatches piece) {
-    setWatchesHandler.noteArrived(connection.oldest().call());
-    subscriptionGc.noteList();
-    List<Watch> unknown =
-        watches.subscribe(SetWatchesHandler.watchesOf(piece), MAX_UPKEEP_PATH_CHARS);
+    List<Watch> unknown = watches.subscribe(Examination.watchesOf(piece), MAX_UPKEEP_PATH_CHARS);
     if (!unknown.isEmpty()) {
       requests.commitUpkeep(
           requests.subscribing(unknown),
@@ -353,7 +365,10 @@ final class Session implements FeedReader.Listener {
           });
       return;
     }
-    examine(setWatchesHandler.examination(piece, id, lease.received()));
+    if (listEnd != null) {
+      listEnd.noteTurn(connection.oldest().call());
+    }
+    examine(new Examination(context, watches, catchUp, piece, id, lease.received()));
   }
 
   /** It is all one step, so that the piece's events are given out in order. */
@@ -365,12 +380,19 @@ final class Session implements FeedReader.Listener {
             lostTrackAt = version;
             connection.flush();
           } else if (examination.isFinished()) {
-            steps.endRead(backgroundStep, version, setWatchesHandler::notePiece);
+            steps.endRead(backgroundStep, version, this::notePieceExamined);
           } else {
             connection.recount();
             examine(examination);
           }
         });
+  }
+
+  private void notePieceExamined() {
+    owesReplyToPiece = true;
+    if (listEnd != null) {
+      listEnd.noteExamined();
+    }
   }
 
   /** As in ZooKeeper, the reply waits until the ephemerals are gone, and follows their events. */
@@ -426,7 +448,9 @@ final class Session implements FeedReader.Listener {
   private void proved(Reply reply, Runnable then) {
     isProving = false;
     connection.answer(0, reply);
-    setWatchesHandler.noteAnswered();
+    if (listEnd != null) {
+      listEnd.noteLogin();
+    }
     if (!reply.isOk()) {
       context.meters().counter("signalbox.auth.failed").increment();
       connection.closeAfterQueued();
@@ -476,7 +500,7 @@ final class Session implements FeedReader.Listener {
   }
 
   private void stopListening() {
-    setWatchesHandler.close();
+    forgetList();
     tallyKeeper.close(true);
     watches.close();
     share.events().keep(0);

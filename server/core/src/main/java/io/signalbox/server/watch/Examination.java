@@ -16,7 +16,9 @@ import io.signalbox.server.txn.StoreContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +70,11 @@ public final class Examination {
   private int examined;
   private boolean hasLostTrack;
 
-  Examination(
+  /**
+   * @param piece whose watches the session subscribes to
+   * @param receivedZxid the client is known to have had every event through this one
+   */
+  public Examination(
       StoreContext context,
       SessionWatches watches,
       CatchUp catchUp,
@@ -86,17 +92,34 @@ public final class Examination {
     add(piece.exist(), Kind.EXISTENCE);
     add(piece.child(), Kind.CHILDREN);
     this.isLong = catchUp.isMany(listed.size());
-    SetWatchesHandler.persistent(piece)
-        .forEach(watch -> listed.add(new Listed(watch, Kind.PERSISTENT)));
+    persistent(piece).forEach(watch -> listed.add(new Listed(watch, Kind.PERSISTENT)));
+  }
+
+  public static List<Watch> watchesOf(SetWatches piece) {
+    return Stream.of(
+            valid(piece.data()).map(Watch::data),
+            valid(piece.exist()).map(Watch::data),
+            valid(piece.child()).map(Watch::children),
+            persistent(piece))
+        .flatMap(Function.identity())
+        .toList();
+  }
+
+  private static Stream<Watch> persistent(SetWatches piece) {
+    return Stream.concat(
+            piece.persistent().stream().map(Watch::persistent),
+            piece.recursive().stream().map(Watch::recursive))
+        .filter(Watch::canFire);
+  }
+
+  private static Stream<String> valid(List<String> paths) {
+    return paths.stream().filter(Paths::isValid);
   }
 
   private void add(List<String> paths, Kind kind) {
-    for (String path : paths) {
-      if (Paths.isValid(path)) {
-        listed.add(
-            new Listed(kind == Kind.CHILDREN ? Watch.children(path) : Watch.data(path), kind));
-      }
-    }
+    valid(paths)
+        .map(kind == Kind.CHILDREN ? Watch::children : Watch::data)
+        .forEach(watch -> listed.add(new Listed(watch, kind)));
   }
 
   /** Examines the next page, and gives the fresh version at which it did. */

@@ -18,9 +18,7 @@ final class LocalSubscription {
     /** Left from an earlier connection, and the client may yet say that it holds it. */
     UNLISTED,
     /** Named in a list that waits behind other calls. */
-    FORESEEN,
-    /** Treated as armed, because the client cannot be waited for. */
-    PRESUMED
+    FORESEEN
   }
 
   State state = State.IDLE;
@@ -65,6 +63,11 @@ final class LocalSubscription {
     return state != State.IDLE && state != State.ARMED;
   }
 
+  /** Whether only a piece that has not been seen could name it. */
+  boolean isUnnamed() {
+    return state == State.UNLISTED && !isInWaitingList;
+  }
+
   boolean isHeld() {
     return state != State.IDLE && state != State.UNLISTED;
   }
@@ -73,10 +76,8 @@ final class LocalSubscription {
     return state != State.IDLE || withheld || goneAt > answeredZxid;
   }
 
-  boolean isUnused(boolean sparesPresumed) {
-    return !usedLately
-        && !isInWaitingList
-        && (state == State.IDLE ? !withheld : state == State.PRESUMED && !sparesPresumed);
+  boolean isUnused() {
+    return state == State.IDLE && !usedLately && !isInWaitingList && !withheld;
   }
 
   boolean isFiredBy(Change change) {

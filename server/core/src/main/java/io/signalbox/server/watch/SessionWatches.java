@@ -8,6 +8,8 @@ import io.signalbox.protocol.Request;
 import io.signalbox.server.limits.WatchBudget;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.LogPosition;
+import io.signalbox.server.schema.Paths;
+import io.signalbox.server.schema.Tally;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.schema.WatchTables;
 import io.signalbox.server.watch.LocalSubscription.State;
@@ -52,7 +54,6 @@ public final class SessionWatches implements HeldWatches {
   private boolean hasHadPersistent;
   private long pathChars;
   private int unlistedCount;
-  private int presumedCount;
   private int heldCount;
   private long undeliveredBytes;
   private long answeredZxid;
@@ -88,7 +89,6 @@ public final class SessionWatches implements HeldWatches {
 
   private void setState(LocalSubscription local, State state) {
     unlistedCount += (state == State.UNLISTED ? 1 : 0) - (local.state == State.UNLISTED ? 1 : 0);
-    presumedCount += (state == State.PRESUMED ? 1 : 0) - (local.state == State.PRESUMED ? 1 : 0);
     heldCount += (local.state == State.IDLE ? 1 : 0) - (state == State.IDLE ? 1 : 0);
     local.state = state;
   }
@@ -104,7 +104,6 @@ public final class SessionWatches implements HeldWatches {
     byWatch.clear();
     heldCount = 0;
     unlistedCount = 0;
-    presumedCount = 0;
   }
 
   /**
@@ -321,63 +320,88 @@ public final class SessionWatches implements HeldWatches {
   }
 
   /** Whether the client may yet list a watch whose events wait for that. */
-  boolean hasUnlisted() {
+  public boolean hasUnlisted() {
     return unlistedCount > 0;
-  }
-
-  boolean hasPresumed() {
-    return presumedCount > 0;
   }
 
   /** Whether an event through the zxid may be owed to a watch that has not been listed. */
   public boolean awaitsListThrough(long zxid) {
-    return hasUnlisted() && unlistedWithChanges(zxid).findAny().isPresent();
+    return hasUnlisted()
+        && changes.stream()
+            .filter(change -> change.zxid() <= zxid)
+            .flatMap(change -> watchesFiredBy(change).stream())
+            .flatMap(watch -> Stream.ofNullable(byWatch.get(watch)))
+            .anyMatch(local -> local.state == State.UNLISTED);
   }
 
-  private Stream<LocalSubscription> unlistedWithChanges(long throughZxid) {
-    return changes.stream()
-        .filter(change -> change.zxid() <= throughZxid)
-        .flatMap(change -> watchesFiredBy(change).stream())
-        .flatMap(watch -> Stream.ofNullable(byWatch.get(watch)))
-        .filter(local -> local.state == State.UNLISTED);
-  }
-
-  /** Takes those for held that events wait for, and tells whether there were any. */
-  boolean presumeChanged() {
-    List<LocalSubscription> changed = unlistedWithChanges(Long.MAX_VALUE).toList();
-    changed.forEach(local -> setState(local, State.PRESUMED));
-    return !changed.isEmpty();
-  }
-
-  /** The client holds the watch, by a list that has not had its turn. */
-  void foresee(Watch watch) {
-    if (byWatch.get(watch) instanceof LocalSubscription local) {
-      local.isInWaitingList = true;
-      setState(local, local.awaitsList() ? State.FORESEEN : local.state);
+  /**
+   * A piece names these, whether or not it has had its turn. Tells whether that is news of any
+   * watch of an earlier connection.
+   */
+  boolean noteListed(List<Watch> listed) {
+    boolean isNews = false;
+    for (Watch watch : listed) {
+      if (byWatch.get(watch) instanceof LocalSubscription local) {
+        isNews |= local.state == State.UNLISTED && !local.isInWaitingList;
+        local.isInWaitingList = true;
+      }
     }
+    return isNews;
   }
 
-  /** Stops waiting for the client's list, and takes the rest for held or for not held. */
-  void endList(Predicate<Watch> isPresumed) {
+  /** Of the watches that a further piece could name. Zero if there are none. */
+  int longestUnnamedPathBytes() {
+    return byWatch.entrySet().stream()
+        .filter(entry -> entry.getValue().isUnnamed())
+        .mapToInt(entry -> Paths.sizeBytes(entry.getKey().path()))
+        .max()
+        .orElse(0);
+  }
+
+  /**
+   * The client is about to be taken to have no more of a list. Should that be wrong, a persistent
+   * watch would miss events for good, so neither this connection nor the next drops one at once.
+   */
+  void noteListMissing() {
+    fired.noteListMissing();
+    byWatch.forEach(
+        (watch, local) ->
+            local.goneAt =
+                local.isUnnamed() && watch.isPersistent() ? Long.MAX_VALUE : local.goneAt);
+  }
+
+  /**
+   * Stops waiting for the client's list. The watches of the waiting pieces fire only from now on,
+   * so that a login between two pieces counts for both.
+   */
+  void endList() {
     byWatch.forEach(
         (watch, local) -> {
-          if (!isPresumed.test(watch)) {
-            ruleOut(watch);
+          if (local.isUnnamed()) {
+            ruleOut(watch, local);
           } else if (local.state == State.UNLISTED) {
-            setState(local, State.PRESUMED);
+            setState(local, State.FORESEEN);
           }
         });
   }
 
-  /** The client does not hold the watch, unless this connection has learned that it does. */
-  void ruleOut(Watch watch) {
-    LocalSubscription local = subscriptionTo(watch);
-    if (local.state == State.UNLISTED || local.state == State.PRESUMED) {
-      setState(local, State.IDLE);
-      local.usedLately = false;
-      local.withheld = false;
-      fired.noteLeftOver(watch);
-    }
+  /** Stops waiting for the watches that the tally shows to be spent. Tells if there were any. */
+  boolean ruleOutSpent(Tally tally) {
+    int before = unlistedCount;
+    byWatch.forEach(
+        (watch, local) -> {
+          if (local.isUnnamed() && local.goneAt <= tally.answeredZxid() && !tally.mayHold(watch)) {
+            ruleOut(watch, local);
+          }
+        });
+    return unlistedCount < before;
+  }
+
+  private void ruleOut(Watch watch, LocalSubscription local) {
+    setState(local, State.IDLE);
+    local.usedLately = false;
+    local.withheld = false;
+    fired.noteLeftOver(watch);
   }
 
   /** Counts the replies and the spent watches. */

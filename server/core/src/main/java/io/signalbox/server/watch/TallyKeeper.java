@@ -16,23 +16,19 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the {@link Tally} of the session's last connection, and leaves one for its next, where the
- * subscriptions alone would mislead it. It does so when this one ends, and, since a server that
- * crashes cannot, when the client falls idle. A busy client needs none: its next request shows that
- * its list is over.
+ * Reads the {@link Tally} of the session's last connection, and leaves one for its next. Only a
+ * client that may list its watches late needs any, and only if it has spent one. It is left when
+ * the connection ends, and, since a server that crashes cannot do that, when the client falls idle.
  */
 public final class TallyKeeper {
   /** A client that is going to set a watch again has done so by then. */
   private static final Duration IDLE = Duration.ofSeconds(1);
 
-  /** A tally only saves time, or settles a doubt, so it does not wait out an outage. */
+  /** A tally only saves time, so it does not wait out an outage. */
   private static final int MAX_ATTEMPTS = 3;
 
   /** The last connection's server may learn of its end only from this one. The pause doubles. */
   private static final Duration FIRST_PAUSE = Duration.ofMillis(50);
-
-  /** A server that has left none after the shorter pauses, 1.55 s in all, has likely crashed. */
-  private static final Duration HOPELESS_PAUSE = Duration.ofMillis(1600);
 
   private static final Duration LAST_PAUSE = Duration.ofSeconds(5);
 
@@ -46,18 +42,16 @@ public final class TallyKeeper {
   /** So an idle client's tallies cost no more than its heartbeats. */
   private final long minIntervalNanos;
 
-  /** So the shorter pauses together take under a third of the timeout. */
-  private final long hopelessPauseNanos;
-
   private long notedChanges;
   private long nextAllowedNanos;
   private long version;
   private long attachedZxid = Long.MAX_VALUE;
   private Loop.@Nullable Timer timer;
   private boolean isClosed;
-  private boolean hasRead;
-  private boolean expectsFinal;
+
+  /** One that has been read, and has yet to be acted on. */
   private @Nullable Tally inherited;
+
   private Loop.Timer nextReading = () -> {};
 
   public TallyKeeper(
@@ -74,7 +68,6 @@ public final class TallyKeeper {
     this.watches = watches;
     this.mayListLate = !handshake.hasReadOnlyByte();
     this.minIntervalNanos = timeoutNanos / 3;
-    this.hopelessPauseNanos = Math.min(HOPELESS_PAUSE.toNanos(), timeoutNanos / 6);
     this.nextAllowedNanos = context.loop().nowNanos();
   }
 
@@ -93,18 +86,14 @@ public final class TallyKeeper {
             () -> !isClosed,
             view -> view.get(row),
             found -> {
-              hasRead = true;
-              expectsFinal =
-                  pause.toNanos() < hopelessPauseNanos
-                      && context.tail().format() >= Release.FORMAT_0_3
-                      && found.filter(it -> it.epoch() >= previousEpoch && it.isFinal()).isEmpty();
               inherited =
                   found
                       .filter(it -> it.epoch() <= previousEpoch)
-                      .filter(it -> inherited == null || it.answeredZxid() == lastZxidSeen)
                       .flatMap(it -> it.asOf(lastZxidSeen))
                       .orElse(inherited);
-              if (!isClosed && !isInheritedFinal() && pause.compareTo(LAST_PAUSE) < 0) {
+              boolean isLast =
+                  found.filter(it -> it.isFinal() && it.epoch() == previousEpoch).isPresent();
+              if (!isClosed && !isLast && pause.compareTo(LAST_PAUSE) < 0) {
                 nextReading = context.loop().schedule(pause, () -> readAgain(pause, wake));
               }
               wake.run();
@@ -117,23 +106,11 @@ public final class TallyKeeper {
     }
   }
 
-  boolean hasRead() {
-    return hasRead;
-  }
-
-  /** Whether the last connection's server may be about to leave one. Another look is then due. */
-  boolean expectsFinal() {
-    return expectsFinal;
-  }
-
-  /** Null if none has been found that holds for this client's zxid. */
-  @Nullable Tally inherited() {
-    return inherited;
-  }
-
-  /** Whether no watch has fired between that tally and this connection. */
-  boolean isInheritedFinal() {
-    return inherited != null && inherited.isFinal() && inherited.epoch() == previousEpoch;
+  /** Stops waiting for the watches that a new tally shows to be spent. Tells if there were any. */
+  boolean ruleOutSpent() {
+    Tally tally = inherited;
+    inherited = null;
+    return tally != null && watches.ruleOutSpent(tally);
   }
 
   /** No earlier connection has sent a reply with this zxid or a later one. */
@@ -144,7 +121,7 @@ public final class TallyKeeper {
   /** The session has perhaps sent something, through the version. */
   public void noteProgress(long throughVersion) {
     version = throughVersion;
-    if (timer == null && !isClosed && watches.progress() != notedChanges && isOfUse(false)) {
+    if (timer == null && !isClosed && watches.progress() != notedChanges && isOfUse()) {
       notedChanges = watches.progress();
       long waitNanos = Math.max(IDLE.toNanos(), nextAllowedNanos - context.loop().nowNanos());
       timer = context.loop().schedule(Duration.ofNanos(waitNanos), this::writeIfIdle);
@@ -172,27 +149,23 @@ public final class TallyKeeper {
     isClosed = true;
   }
 
-  /** A list leaves out the spent watches, and may come in pieces if there are several others. */
-  private boolean isOfUse(boolean isFinal) {
-    int held = watches.count();
-    boolean hasSpent = watches.subscriptions().size() > held;
-    return isFinal ? hasSpent || held > 1 : hasSpent && (held > 0 || mayListLate);
+  /** Until its first reply, this connection knows no more than the store's tally says. */
+  private boolean isOfUse() {
+    return mayListLate
+        && watches.subscriptions().size() > watches.count()
+        && (!watches.hasUnlisted() || watches.knownZxid() != lastZxidSeen);
   }
 
   private void write(boolean isFinal) {
-    if (!isOfUse(isFinal) || context.tail().format() < Release.FORMAT_0_3) {
+    if (!isOfUse() || context.tail().format() < Release.FORMAT_0_3) {
       return;
     }
     long answered = watches.knownZxid();
     List<Watch> mayBeHeld = new ArrayList<>();
     List<Tally.Gone> gone = new ArrayList<>();
-    int fired = 0;
-    boolean isListOpen = false;
     Watch anchor = null;
     for (var entry : watches.subscriptions().entrySet()) {
       LocalSubscription local = entry.getValue();
-      isListOpen |= local.awaitsList();
-      fired += !local.isHeld() && local.firedAt > 0 ? 1 : 0;
       if (local.mayBeHeldAt(answered)) {
         mayBeHeld.add(entry.getKey());
       } else if (local.goneAt > lastZxidSeen) {
@@ -200,27 +173,10 @@ public final class TallyKeeper {
       }
       anchor = local.stored && (anchor == null || local.isHeld()) ? entry.getKey() : anchor;
     }
-    boolean isExact = isFinal;
-    int held = watches.count();
-    int openLists = 0;
-    if (isListOpen && answered != lastZxidSeen) {
-      held = Tally.UNKNOWN;
-    } else if (isListOpen && inherited != null) {
-      isExact &= isInheritedFinal();
-      held = inherited.isPartial() ? Tally.UNKNOWN : Math.max(0, inherited.held() - fired);
-      openLists = inherited.openLists() + (isFinal ? 1 : 0);
-    } else if (isListOpen && hasRead && isFinal) {
-      held = Tally.UNKNOWN;
-      openLists = 1;
-    } else if (isListOpen) {
-      // The store may have a better one.
-      return;
-    }
     if (anchor != null) {
       var earlier = Tally.Earlier.of(lastZxidSeen, attachedZxid, gone);
       byte[] filter = Tally.filterOf(mayBeHeld, earlier.gone().size());
-      Tally tally =
-          new Tally(connection.epoch(), isExact, answered, held, openLists, filter, earlier);
+      Tally tally = new Tally(connection.epoch(), isFinal, answered, filter, earlier);
       context.transactionRunner().submit(new Writing(tally, anchor));
     }
   }

@@ -5,8 +5,8 @@
  * {@link SessionWatches} turn that into events. {@link SubscriptionGc} drops what the client no
  * longer needs, once {@link EventKeeper} has saved the events that may still be on their way. After
  * a reconnect, {@link Resubscription} points the session's watches at its new server, {@link
- * CatchUp} reads what it missed, and {@link SetWatchesHandler} matches that against the watches
- * that the client says it still holds.
+ * CatchUp} reads what it missed, and {@link Examination} matches that against the watches that the
+ * client says it still holds. {@link ListEnd} finds when it has named them all.
  *
  * <p>The other half is the writer's: {@code EventFanOut} puts each change into the logs and feeds,
  * in the transaction that makes it.

@@ -279,7 +279,7 @@ class StoredBytesTest {
     show("Those, once replayed", into -> tables.unconfirmed().keepReplayed(SESSION, last, into));
     var earlier = new Tally.Earlier(3, 4, List.of(new Tally.Gone(6, 7)));
     byte[] filter = Tally.filterOf(List.of(Watch.data("/a")), 0);
-    Tally tally = new Tally(5, true, OLD_ZXID, 2, 1, filter, earlier);
+    Tally tally = new Tally(5, true, OLD_ZXID, filter, earlier);
     show("A connection's tally", into -> tables.unconfirmed().noteTally(SESSION, tally, into));
     show(
         "A watch on a numbered node",

@@ -40,9 +40,6 @@ final class Deliveries {
   /** Watches that the server may hold though the client does not. Their events do no harm. */
   private final Map<Watch, Integer> strays = new HashMap<>();
 
-  /** The one-shot watches that this connection has fired in case a further piece lists them. */
-  private final Set<Watch> presumed = new HashSet<>();
-
   private final Set<Event> received = new HashSet<>();
   private final List<Fired> firedAtRelay = new ArrayList<>();
   private final PersistentDeliveries persistent;
@@ -96,7 +93,6 @@ final class Deliveries {
 
   private void reconnect() {
     repeatZxid = 0;
-    presumed.clear();
     long pieces = connection.calls.stream().filter(call -> call.request.watches() != null).count();
     if (pieces > 1) {
       verdict.count("watch lists in several packets");
@@ -253,10 +249,6 @@ final class Deliveries {
   /** Most clients ignore it, but Go shows it, and the promise is about the wire. */
   private void onUnwantedEvent(Notice notice, boolean isRepeat) {
     boolean resumed = connection != session.connections.getFirst();
-    if (resumed && mayBeForAFurtherPiece(notice)) {
-      verdict.count("events for watches that a further piece might have listed");
-      return;
-    }
     Watch stray =
         Watch.firedBy(notice.event()).stream().filter(strays::containsKey).findAny().orElse(null);
     if (isRepeat || (stray == null && !notice.event().path().equals("/"))) {
@@ -268,21 +260,6 @@ final class Deliveries {
       strays.computeIfPresent(stray, (_, count) -> count == 1 ? null : count - 1);
       verdict.count("events for stray watches");
     }
-  }
-
-  /**
-   * Such a piece could name only a watch that an earlier connection set, and be owed only what came
-   * after the client's zxid. A one-shot watch would be owed one event.
-   */
-  private boolean mayBeForAFurtherPiece(Notice notice) {
-    Event event = notice.event();
-    if (!connection.mayHaveMoreToListAt(notice)
-        || (event.zxid() > 0 && event.zxid() <= connection.handshake.getLastZxidSeen())) {
-      return false;
-    }
-    List<Watch> fired =
-        Watch.firedBy(event).stream().filter(connection::wasAskedForBefore).toList();
-    return presumed.addAll(fired) || connection.hasHadPersistentWatchFor(event);
   }
 
   private void checkIsOwed(Notice notice, Held watch) {

@@ -1,5 +1,6 @@
 package io.signalbox.history.check;
 
+import io.signalbox.history.ClientKind;
 import io.signalbox.history.Entry;
 import io.signalbox.history.Event;
 import io.signalbox.history.Frames;
@@ -158,7 +159,9 @@ final class Transcript {
     int xid = Frames.xid(frame);
     var waiting = xid == Frame.PING_XID ? connection.awaitingPong : connection.awaitingReply;
     Call call = waiting.stream().filter(sent -> sent.xid == xid).findFirst().orElse(null);
-    if (call == null || call != waiting.peek()) {
+    if (call != null && call != waiting.peek() && isPieceOfGo(call)) {
+      verdict.count("pieces of watch lists answered out of turn");
+    } else if (call == null || call != waiting.peek()) {
       verdict.violated(
           Promise.ORDERED,
           nanos,
@@ -187,6 +190,11 @@ final class Transcript {
       session.highestReplyZxid = Math.max(session.highestReplyZxid, call.reply.zxid());
       verdict.count("requests answered");
     }
+  }
+
+  /** Go sends the next only when it has this answer, and no application sees that. */
+  private static boolean isPieceOfGo(Call call) {
+    return call.connection.opened.kind() == ClientKind.GO && call.request.watches() != null;
   }
 
   /** Something that was done to a node, and for how long. */

@@ -10,6 +10,8 @@ import java.util.List;
  * @param root a path under "/" that does not exist yet
  * @param movesPerSecond for all clients together. A move makes about three requests.
  * @param meanTimeBetweenCuts for each client: how often something is done to its connection
+ * @param listPieceBytes where the imitations of stock clients cut a list of watches. The servers
+ *     must expect the same
  */
 public record Load(
     List<Address> servers,
@@ -17,7 +19,28 @@ public record Load(
     int clients,
     int movesPerSecond,
     Duration sessionTimeout,
-    Duration meanTimeBetweenCuts) {
+    Duration meanTimeBetweenCuts,
+    int listPieceBytes) {
+  private static final int STOCK_PIECE_BYTES = 128 * 1024;
+
+  /** Its clients cut their lists where stock ones do. */
+  public Load(
+      List<Address> servers,
+      String root,
+      int clients,
+      int movesPerSecond,
+      Duration sessionTimeout,
+      Duration meanTimeBetweenCuts) {
+    this(
+        servers,
+        root,
+        clients,
+        movesPerSecond,
+        sessionTimeout,
+        meanTimeBetweenCuts,
+        STOCK_PIECE_BYTES);
+  }
+
   public Load {
     if (servers.isEmpty() || clients < 1 || movesPerSecond < 1) {
       throw new IllegalArgumentException("a load needs a server, a client and a rate");

@@ -1,5 +1,7 @@
 package io.signalbox.history.load;
 
+import static java.util.stream.Collectors.toCollection;
+
 import io.signalbox.history.ClientKind;
 import io.signalbox.history.Event;
 import io.signalbox.history.Frames;
@@ -36,17 +38,20 @@ public final class WireClient implements Client {
   private static final int MAX_BACKOFF_MILLIS = 500;
   private static final int TICKS_PER_TIMEOUT = 12;
 
-  /** Real clients split a watch list at 128 KiB. Small pieces reach the same code more often. */
-  public static final int SHORT_PIECE_CHARACTERS = 100;
-
-  private static final List<Integer> PIECE_CHARACTERS =
-      List.of(128 * 1024, 128 * 1024, SHORT_PIECE_CHARACTERS);
+  /** The frame of a piece of a watch list, but for its paths and its persistent watches. */
+  private static final int PIECE_HEAD_BYTES = 28;
 
   private static final int MAX_GO_LIST_DELAY_MILLIS = 10;
+
+  /** Go sends its list from a goroutine, which one time in so many is held up for longer. */
+  private static final int GO_LISTS_PER_STALL = 8;
+
+  private static final int MAX_GO_STALL_MILLIS = 1500;
 
   private final Loop loop;
   private final Network network;
   private final List<Address> servers;
+  private final int listPieceBytes;
   private final ClientKind kind;
   private final RandomGenerator random;
   private final Owner owner;
@@ -74,6 +79,7 @@ public final class WireClient implements Client {
     this.random = random;
     this.owner = owner;
     servers = load.servers();
+    listPieceBytes = load.listPieceBytes();
     timeout = load.sessionTimeout();
     serverIndex = random.nextInt(servers.size());
     loop.execute(this::connect);
@@ -130,27 +136,32 @@ public final class WireClient implements Client {
   }
 
   private Deque<Request> watchListPieces() {
-    int budget = PIECE_CHARACTERS.get(random.nextInt(PIECE_CHARACTERS.size()));
-    Deque<Request> pieces = new ArrayDeque<>();
-    int characters = budget;
-    for (Map.Entry<Watch, Boolean> entry : watches.entrySet()) {
-      if (characters >= budget) {
-        characters = 0;
-        pieces.addFirst(Request.setWatches(newList()));
+    Pieces pieces = new Pieces();
+    watches.forEach(
+        (watch, exists) -> {
+          Request.WatchList list = pieces.withRoomFor(watch.path());
+          (watch.onChildren() ? list.children() : exists ? list.data() : list.exist())
+              .add(watch.path());
+        });
+    persistent.forEach(watch -> pieces.withRoomFor(watch.path()).persistent().add(watch));
+    return pieces.lists.stream().map(Request::setWatches).collect(toCollection(ArrayDeque::new));
+  }
+
+  /** Go cuts before a frame would pass the limit, and Java once its paths have reached it. */
+  private final class Pieces {
+    private final List<Request.WatchList> lists = new ArrayList<>();
+    private int bytes;
+
+    Request.WatchList withRoomFor(String path) {
+      boolean isGo = kind == ClientKind.GO;
+      int more = path.length() + (isGo ? Integer.BYTES : 0);
+      if (lists.isEmpty() || (isGo ? bytes + more > listPieceBytes : bytes >= listPieceBytes)) {
+        lists.add(newList());
+        bytes = isGo ? PIECE_HEAD_BYTES : 0;
       }
-      Watch watch = entry.getKey();
-      Request.WatchList list = pieces.getFirst().watches();
-      (watch.onChildren() ? list.children() : entry.getValue() ? list.data() : list.exist())
-          .add(watch.path());
-      characters += watch.path().length();
+      bytes += more;
+      return lists.getLast();
     }
-    for (PersistentWatch watch : persistent) {
-      Request.WatchList list = characters >= budget ? newList() : pieces.removeFirst().watches();
-      characters = (characters >= budget ? 0 : characters) + watch.path().length();
-      list.persistent().add(watch);
-      pieces.addFirst(Request.setWatches(list));
-    }
-    return pieces;
   }
 
   private Request.WatchList newList() {
@@ -216,10 +227,13 @@ public final class WireClient implements Client {
         awaitingPong = false;
       } else if (frame.xid() == Frame.AUTH_XID) {
         return;
-      } else if (pending.isEmpty() || pending.peek().xid() != frame.xid()) {
-        connection.close();
       } else {
-        onReply(pending.remove(), frame);
+        // Go matches replies by their xids, and the others by their order.
+        pending.stream()
+            .limit(kind == ClientKind.GO ? Long.MAX_VALUE : 1)
+            .filter(call -> call.xid() == frame.xid())
+            .findFirst()
+            .ifPresentOrElse(call -> onReply(call, frame), connection::close);
       }
     }
 
@@ -261,24 +275,30 @@ public final class WireClient implements Client {
     void begin() {
       Deque<Request> pieces = watchListPieces();
       if (kind == ClientKind.GO) {
-        sendAmongOtherRequests(pieces);
+        boolean stalls = random.nextInt(GO_LISTS_PER_STALL) == 0;
+        int stallMillis = (int) Math.min(MAX_GO_STALL_MILLIS, timeout.toMillis() / 2);
+        sendAmongOtherRequests(pieces, stalls ? stallMillis : MAX_GO_LIST_DELAY_MILLIS);
       } else {
         pieces.forEach(piece -> send(Frame.SET_WATCHES_XID, piece, _ -> {}));
       }
       owner.onConnected();
     }
 
-    private void sendAmongOtherRequests(Deque<Request> pieces) {
+    private void sendAmongOtherRequests(Deque<Request> pieces, int maxDelayMillis) {
       loop.schedule(
-          Duration.ofMillis(random.nextInt(MAX_GO_LIST_DELAY_MILLIS)),
+          Duration.ofMillis(random.nextInt(maxDelayMillis)),
           () -> {
             if (attempt == this && !pieces.isEmpty()) {
-              send(nextXid++, pieces.remove(), _ -> sendAmongOtherRequests(pieces));
+              send(
+                  nextXid++,
+                  pieces.remove(),
+                  _ -> sendAmongOtherRequests(pieces, MAX_GO_LIST_DELAY_MILLIS));
             }
           });
     }
 
     private void onReply(Pending call, Frame frame) {
+      pending.remove(call);
       Reply reply = Frames.reply(call.request(), frame);
       if (reply.zxid() > 0) {
         lastZxid = reply.zxid();

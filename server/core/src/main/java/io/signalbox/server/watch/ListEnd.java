@@ -1,0 +1,293 @@
+package io.signalbox.server.watch;
+
+import io.signalbox.protocol.Call;
+import io.signalbox.protocol.Handshake;
+import io.signalbox.protocol.Request;
+import io.signalbox.runtime.Loop;
+import io.signalbox.server.schema.Paths;
+import io.signalbox.server.txn.StoreContext;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds where a reconnected client's list of watches ends. Nothing on the wire says so, and until
+ * then a change to a watch that has not been listed holds up all later events and replies. It
+ * exists only while there is such a watch.
+ *
+ * <p>No stock client cuts its list before a piece has 128 kB, so a piece that had room for another
+ * path is the last. Java and C send every piece ahead of anything else, and kazoo sends none, so
+ * any other request or a ping ends their lists too.
+ *
+ * <p>Go and Node.js, known by their shorter handshake, may send requests before their list, and
+ * none if they hold no watch. A request that is held up waits until the last piece can be seen
+ * behind it, or until pings or the {@link TallyKeeper tally} show that there is none. Go sends a
+ * further piece only when the last has been answered, so such a piece is answered ahead of its
+ * turn. Node.js would hang up at that, but it never cuts its list.
+ */
+public final class ListEnd {
+  /** Java and C give their pieces this xid, and Go and Node.js an ordinary one. */
+  private static final int XID_OF_A_LIST_SENT_FIRST = -8;
+
+  /** The C library numbers its calls from the Unix time. */
+  private static final int LEAST_XID_OF_C = 1 << 30;
+
+  /** Go with persistent watches does not count the lengths of their two lists. */
+  private static final int UNCOUNTED_BYTES = 2 * Integer.BYTES;
+
+  /** A Go client that has stalled may send one ping just ahead of its list. */
+  private static final int PINGS_WITHOUT_A_LIST = 2;
+
+  /** By then Go has had the answer to its last piece, or has hung up for silence. */
+  private static final int PINGS_WITHOUT_A_FURTHER_PIECE = 3;
+
+  /** For so many timeouts a client may send nothing but pieces that name none of the watches. */
+  private static final int MAX_TIMEOUTS_OF_LISTING = 4;
+
+  /** Room for a client's logins, and for pieces whose watches had no subscriptions. */
+  private static final int MAX_IDLE_TURNS = 8;
+
+  /** What it needs of its connection. */
+  public interface Client {
+    /** When its last ping came. */
+    OptionalLong pingedNanos();
+
+    /** For how long it has been heard from. */
+    long processedNanos();
+
+    /**
+     * The next pieces that have not had their turn, but for the first few. The logins that it sent
+     * ahead of them take effect.
+     */
+    List<Call> waitingPieces(int skipped);
+
+    /** Answers the oldest waiting piece that has had no answer, and not again in its turn. */
+    void answerAhead(Call piece);
+
+    /** Lets the session take its next step. */
+    void wake();
+  }
+
+  /** What the pieces so far say of the rest. */
+  private enum Rest {
+    /** There has been no piece. */
+    UNKNOWN,
+    /** The last piece ends just where Go would cut it. */
+    LIKELY,
+    /** It is about as long as that, or longer. */
+    POSSIBLE,
+    NONE
+  }
+
+  private final Loop loop;
+  private final Client client;
+  private final SessionWatches watches;
+  private final TallyKeeper tallies;
+  private final long timeoutNanos;
+  private final int pieceBytes;
+  private boolean mayListLate;
+  private Rest rest = Rest.UNKNOWN;
+
+  /** How many of the waiting pieces have been seen, and how many of those answered. */
+  private int seenAhead;
+
+  private int answeredAhead;
+
+  /** The last of those that were seen. */
+  private @Nullable Call newest;
+
+  /** Those since the last piece. Pings that came together count as one. */
+  private int pings;
+
+  private OptionalLong countedPingNanos = OptionalLong.empty();
+
+  /** For how long the client had been heard from at its first request since the last piece. */
+  private OptionalLong askedNanos = OptionalLong.empty();
+
+  private int idleTurns;
+  private Loop.@Nullable Timer patience;
+  private boolean hasRunOutOfPatience;
+
+  /** The session's subscriptions have been restored. */
+  public ListEnd(
+      StoreContext context,
+      Client client,
+      SessionWatches watches,
+      TallyKeeper tallies,
+      Handshake handshake,
+      long timeoutNanos) {
+    this.loop = context.loop();
+    this.client = client;
+    this.watches = watches;
+    this.tallies = tallies;
+    this.timeoutNanos = timeoutNanos;
+    this.pieceBytes = context.settings().tuning().listPieceBytes();
+    // A client that has never had a reply holds no watch.
+    this.mayListLate = !handshake.hasReadOnlyByte() && handshake.lastZxidSeen() > 0;
+    if (mayListLate) {
+      tallies.read(client::wake);
+    }
+  }
+
+  public void close() {
+    if (patience != null) {
+      patience.cancel();
+    }
+  }
+
+  /** The connection's oldest call is a piece, and is about to be examined. */
+  public void noteTurn(Call piece) {
+    if (seenAhead == 0) {
+      note(piece);
+    } else {
+      seenAhead--;
+      answeredAhead = Math.max(0, answeredAhead - 1);
+    }
+  }
+
+  /** Its watches have been armed. */
+  public void noteExamined() {
+    if (rest == Rest.NONE && seenAhead == 0 && client.waitingPieces(1).isEmpty()) {
+      end();
+    }
+    restartWaiting();
+  }
+
+  /** A login does not end a list. */
+  public void noteLogin() {
+    idleTurns++;
+  }
+
+  /**
+   * Decides what it can about the watches that have not been listed, and tells whether anything has
+   * come of that.
+   *
+   * @param next the connection's oldest unanswered call
+   * @param isHeldUp its reply would overtake an event that the client may yet ask for
+   */
+  public boolean decide(@Nullable Call next, boolean isHeldUp) {
+    if (next != null
+        && (next.request() instanceof Request.SetWatches
+            || next.request() instanceof Request.Proof)) {
+      return idleTurns > MAX_IDLE_TURNS
+          && client.processedNanos() >= MAX_TIMEOUTS_OF_LISTING * timeoutNanos
+          && end();
+    }
+    if (!mayListLate) {
+      return (next != null || client.pingedNanos().isPresent()) && end();
+    }
+    if (tallies.ruleOutSpent()) {
+      return true;
+    }
+    boolean isOverdue = isOverdue(next, isHeldUp);
+    if (!isHeldUp && !isOverdue && rest != Rest.NONE) {
+      return false;
+    }
+    List<Call> pieces = client.waitingPieces(seenAhead);
+    for (Call piece : pieces) {
+      seenAhead++;
+      newest = piece;
+      note(piece);
+    }
+    if (rest == Rest.NONE) {
+      return end();
+    }
+    if (seenAhead > answeredAhead) {
+      return isHeldUp && (answerAhead() || end());
+    }
+    return isOverdue && endWithoutAPiece();
+  }
+
+  private void note(Call piece) {
+    mayListLate &= piece.xid() != XID_OF_A_LIST_SENT_FIRST;
+    if (piece.request() instanceof Request.SetWatches list) {
+      idleTurns = watches.noteListed(Examination.watchesOf(list)) ? 0 : idleTurns + 1;
+    }
+    rest = restAfter(piece.sizeBytes());
+    restartWaiting();
+  }
+
+  private Rest restAfter(int sizeBytes) {
+    int roomBytes = pieceBytes - sizeBytes - Integer.BYTES;
+    // Only a client that never cuts its list would send so much in one piece and list late.
+    if (roomBytes >= Paths.MAX_PATH_BYTES || (mayListLate && sizeBytes > 2 * pieceBytes)) {
+      return Rest.NONE;
+    }
+    int longestBytes = watches.longestUnnamedPathBytes();
+    if (longestBytes == 0 || roomBytes >= Math.max(longestBytes, pieceBytes / 16)) {
+      return Rest.NONE;
+    }
+    boolean isCutByGo = roomBytes < longestBytes && sizeBytes <= pieceBytes + UNCOUNTED_BYTES;
+    return isCutByGo ? Rest.LIKELY : Rest.POSSIBLE;
+  }
+
+  /** Only a client that does all that Go does is taken to match replies by their xids. */
+  private boolean answerAhead() {
+    if (newest == null || !mayListLate || rest != Rest.LIKELY || seenAhead > answeredAhead + 1) {
+      return false;
+    }
+    answeredAhead++;
+    client.answerAhead(newest);
+    restartWaiting();
+    return true;
+  }
+
+  private void restartWaiting() {
+    pings = 0;
+    countedPingNanos = client.pingedNanos();
+    askedNanos = OptionalLong.empty();
+  }
+
+  /**
+   * Whether the client has shown that no piece is to come. Node.js pings only when it is idle, so a
+   * busy one shows it by asking on for a whole timeout. Go would have pinged or hung up by then. A
+   * silence shows nothing, since the client or its link may have stalled.
+   */
+  private boolean isOverdue(@Nullable Call next, boolean isHeldUp) {
+    if (!client.pingedNanos().equals(countedPingNanos)) {
+      countedPingNanos = client.pingedNanos();
+      pings++;
+    }
+    if (next != null && askedNanos.isEmpty()) {
+      askedNanos = OptionalLong.of(client.processedNanos());
+    }
+    long askingNanos = client.processedNanos() - askedNanos.orElse(client.processedNanos());
+    return pings >= (rest == Rest.LIKELY ? PINGS_WITHOUT_A_FURTHER_PIECE : PINGS_WITHOUT_A_LIST)
+        || askingNanos > timeoutNanos
+        || (next != null && isHeldUp && isOldCWithoutAList(next));
+  }
+
+  /**
+   * The C library of ZooKeeper 3.4 has the short handshake too. It lists first, but never pings
+   * while it waits, so it would be held up on every connection until that is closed for silence. A
+   * Go client with such xids pings sooner than this, unless it stalls.
+   */
+  private boolean isOldCWithoutAList(Call heldUp) {
+    boolean hasXidOfC = heldUp.xid() >= LEAST_XID_OF_C || heldUp.xid() < XID_OF_A_LIST_SENT_FIRST;
+    if (!hasXidOfC || rest != Rest.UNKNOWN || countedPingNanos.isPresent()) {
+      return false;
+    }
+    if (patience == null) {
+      long nanos = Math.min(timeoutNanos / 2, timeoutNanos / 3 + Duration.ofSeconds(1).toNanos());
+      patience =
+          loop.schedule(
+              Duration.ofNanos(nanos),
+              () -> {
+                hasRunOutOfPatience = true;
+                client.wake();
+              });
+    }
+    return hasRunOutOfPatience;
+  }
+
+  private boolean endWithoutAPiece() {
+    watches.noteListMissing();
+    return end();
+  }
+
+  private boolean end() {
+    watches.endList();
+    return true;
+  }
+}
