@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client that must move gets its session and its watches back, however busy the server is. */
 class HandshakeUnderLoadTest {
@@ -63,18 +62,6 @@ class HandshakeUnderLoadTest {
 
     assertThat(moving.wasAnswered()).isTrue();
     assertThat(writer.hasReply(write)).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail("A resumption must fence the last connection, which takes a commit")
-  void aClientWithManyAddressesGetsBackOnSlowDisks() {
-    Client moving = rig.connect(1);
-    rig.store.setSyncTime(ofMillis(500));
-
-    moving.beginToConnect(0);
-    rig.runFor(PATIENCE);
-
-    assertThat(moving.wasAnswered()).isTrue();
   }
 
   @Test

@@ -29,6 +29,19 @@ class SessionPromisesTest {
   }
 
   @Test
+  void aSessionEndsWhileItsClientTrustsTheAnswerToItsHandshake() {
+    assertCaught(
+        NO_EARLY_EXPIRY,
+        (script, lie) -> {
+          Peer owner = script.open();
+          script.pass(Duration.ofSeconds(3));
+          owner.reconnect(0);
+          script.pass(Duration.ofMillis(lie ? 2_666 : 2_667));
+          owner.isToldExpired();
+        });
+  }
+
+  @Test
   void anEphemeralGoesTooSoon() {
     assertCaught(
         NO_EARLY_EXPIRY,

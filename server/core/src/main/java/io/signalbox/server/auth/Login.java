@@ -77,9 +77,9 @@ public final class Login {
     }
   }
 
-  /** Takes a login ahead of its turn. If it fails, it will fail again when it is answered. */
-  public void foresee(Request.Auth auth) {
-    accepts(auth);
+  /** Takes a login ahead of its turn. If it says no, it will fail again when it is answered. */
+  public boolean foresee(Request.Auth auth) {
+    return accepts(auth);
   }
 
   public Reply whoAmI() {

@@ -81,6 +81,19 @@ public final class ExpiryIndex {
           Math.max(lifetimeNanos - sentNanos, LEAST_LIFE.toNanos() - committedNanos));
     }
 
+    /**
+     * A connection's later heartbeats may be dated a little earlier, but name no earlier tick, and
+     * come after its attach has committed. An abandoned handshake's may be replaced by any.
+     */
+    private long nanosAssured(long epoch, long lifetimeNanos, LongUnaryOperator nanosSince) {
+      if (!(date.orElse(null) instanceof HeartbeatDate dated) || dated.epoch() != epoch) {
+        return 0;
+      } else if (dated.isOfHandshake()) {
+        return owner == epoch ? nanosLeft(lifetimeNanos, nanosSince) : 0;
+      }
+      return lifetimeNanos - nanosSince.applyAsLong(dated.tickVersion());
+    }
+
     private Beat datedOnlyIfOf(long epoch) {
       return new Beat(owner, versionstamp, date.filter(it -> it.epoch() == epoch));
     }
@@ -114,6 +127,20 @@ public final class ExpiryIndex {
         leftNanos = Math.max(leftNanos, beat.nanosLeft(lifetimeNanos(timeoutMillis), nanosSince));
       }
       return leftNanos;
+    }
+
+    /**
+     * How long until it is due at least, given how old versions are at most. No heartbeat that is
+     * still on its way can shorten that.
+     *
+     * @param epoch that of the session's last connection
+     */
+    public long nanosAssured(long epoch, int leastTimeoutMillis, LongUnaryOperator nanosSince) {
+      long lifetimeNanos = lifetimeNanos(leastTimeoutMillis);
+      return beats.stream()
+          .mapToLong(beat -> beat.nanosAssured(epoch, lifetimeNanos, nanosSince))
+          .max()
+          .orElse(0);
     }
 
     /** That date, or a later one if it would else shorten the shared row by replacing it. */

@@ -11,9 +11,17 @@ import java.util.function.LongUnaryOperator;
  * @param epoch that of its connection
  * @param tickVersion that of one of its server's ticks, which was sent {@code afterMillis} earlier
  *     or less
- * @param leastVersionstamp that of an earlier connection's heartbeat which it has replaced, or zero
+ * @param leastVersionstamp zero for a connection's heartbeat. For a handshake's it is that of an
+ *     earlier connection's heartbeat which it has replaced, or {@link #REPLACED_NONE}
  */
 public record HeartbeatDate(long epoch, long tickVersion, int afterMillis, long leastVersionstamp) {
+  /** It is before every tick, and so changes no age. */
+  public static final long REPLACED_NONE = 1;
+
+  boolean isOfHandshake() {
+    return leastVersionstamp != 0;
+  }
+
   /** How old it is at least, given how old versions are at least. */
   public long ageNanos(LongUnaryOperator nanosSince) {
     long nanos = nanosSince.applyAsLong(tickVersion) - MILLISECONDS.toNanos(afterMillis);

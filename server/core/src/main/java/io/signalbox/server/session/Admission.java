@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -164,15 +165,26 @@ public final class Admission {
             handshake.lastZxidSeen(),
             connection.describe().peer().host(),
             arrival);
+    EarlyWelcome early = connection.earlyWelcome();
     SessionAttach.Listener listener =
         new SessionAttach.Listener() {
+          @Override
+          public void mayWelcome(byte[] password, BooleanSupplier isCovered) {
+            if (!early.wasSent()) {
+              connection.audit().admitted(id, isNew);
+              early.send(handshake.accept(timeoutMillis, id, password), timeoutMillis, isCovered);
+            }
+          }
+
           @Override
           public void attached(SessionAttach.Grant grant, long version) {
             Lease lease = new Lease(heartbeats, connection, id, timeoutMillis, grant);
             var gate = new WriteGate(context, connection, grant.doubt());
             Session session =
                 new Session(context, router, feedReader, connection, lease, handshake, gate);
-            connection.audit().admitted(id, isNew);
+            if (!early.wasSent()) {
+              connection.audit().admitted(id, isNew);
+            }
             connection.admit(
                 lease, handshake.accept(timeoutMillis, id, grant.password()), session::advance);
             session.start(version);
@@ -180,11 +192,15 @@ public final class Admission {
 
           @Override
           public void lockedOut() {
-            connection.close();
+            early.turnAway();
           }
 
           @Override
           public void awaitsExpiry() {
+            if (early.wasSent()) {
+              early.turnAway();
+              return;
+            }
             context
                 .loop()
                 .schedule(
@@ -198,8 +214,8 @@ public final class Admission {
 
           @Override
           public void refused() {
-            if (isNew) {
-              connection.close();
+            if (isNew || early.wasSent()) {
+              early.turnAway();
             } else {
               connection.audit().refused(id);
               connection.closeWith(handshake.refuse());

@@ -54,6 +54,7 @@ final class Connection implements Link.Receiver {
   private final Outbox outbox;
   private final ClientLibrary library = new ClientLibrary();
   private final Liveness liveness;
+  private final EarlyWelcome earlyWelcome;
   private final long openedNanos;
   private State state = State.NEW;
   private @Nullable Login login;
@@ -91,6 +92,7 @@ final class Connection implements Link.Receiver {
     this.openedNanos = loop.nowNanos();
     this.outbox = new Outbox(loop, link, openedNanos);
     this.liveness = new Liveness(this, link, outbox, library);
+    this.earlyWelcome = new EarlyWelcome(this, outbox);
     registry.add(this);
   }
 
@@ -167,6 +169,8 @@ final class Connection implements Link.Receiver {
     if (state == State.SERVING) {
       lease().renewIfDue();
       flush();
+    } else if (state == State.GREETED) {
+      earlyWelcome.answerLogins();
     }
   }
 
@@ -221,8 +225,12 @@ final class Connection implements Link.Receiver {
     close();
   }
 
+  EarlyWelcome earlyWelcome() {
+    return earlyWelcome;
+  }
+
   /**
-   * Begins to serve, with the answer to the handshake.
+   * Begins to serve, with the answer to the handshake unless that has gone.
    *
    * @param changed runs whenever there may be a step for the session to take, and on closing
    */
@@ -231,7 +239,9 @@ final class Connection implements Link.Receiver {
     lease = granted;
     onChange = changed;
     liveness.admit(granted);
-    outbox.add(answer);
+    if (!earlyWelcome.wasSent()) {
+      outbox.add(answer);
+    }
     lease().renewIfDue();
     flush();
   }
@@ -403,7 +413,7 @@ final class Connection implements Link.Receiver {
     retiring = true;
     backlog.clear();
     // An answer to its handshake would start kazoo's SASL, in which a hang-up stops it for good.
-    if (state == State.NEW || state == State.GREETED) {
+    if (state == State.NEW || (state == State.GREETED && !earlyWelcome.wasSent())) {
       close();
     }
     flush();

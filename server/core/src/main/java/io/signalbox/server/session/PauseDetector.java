@@ -152,6 +152,11 @@ final class PauseDetector {
     return recentTicks.quickestNanosSince(nanos - MAX_DELAY.toNanos());
   }
 
+  /** How old the version is at most, by any server's store clock. */
+  long nanosSinceAtMost(long version) {
+    return recentTicks.nanosSinceAtMost(version, context.loop().nowNanos());
+  }
+
   /** That time as the store can keep it, if it can. */
   Optional<HeartbeatDate> date(long nanos, long epoch, long leastVersionstamp) {
     if (context.tail().format() < Release.FORMAT_0_3) {

@@ -10,6 +10,9 @@ import java.util.Optional;
 final class RecentTicks {
   private static final Duration MEMORY = Duration.ofSeconds(30);
 
+  /** Longer than any timeout, and too short for a sum to overflow. */
+  private static final Duration UNKNOWN_AGE = Duration.ofDays(365);
+
   private record Seen(Tick tick, long tookNanos) {}
 
   private final Deque<Seen> ticks = new ArrayDeque<>();
@@ -38,6 +41,16 @@ final class RecentTicks {
       }
     }
     return 0;
+  }
+
+  /** How long ago anybody can first have seen the version, at most. */
+  long nanosSinceAtMost(long version, long nowNanos) {
+    for (Seen seen : ticks.reversed()) {
+      if (seen.tick.version() < version) {
+        return nowNanos - seen.tick.sentNanos();
+      }
+    }
+    return UNKNOWN_AGE.toNanos();
   }
 
   Optional<Tick> firstSentFrom(long nanos) {

@@ -2,6 +2,7 @@ package io.signalbox.server.session;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.signalbox.contract.Store;
 import io.signalbox.runtime.Release;
 import io.signalbox.server.auth.ZooKeeperPasswords;
 import io.signalbox.server.config.MigrationSettings;
@@ -15,6 +16,7 @@ import io.signalbox.server.schema.Tables;
 import io.signalbox.server.tree.TreeTransaction;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +37,10 @@ import org.jspecify.annotations.Nullable;
  * be told by when it came. If the network has held it up, all that shows is that it knows nothing
  * of the last connection, neither its password nor any zxid from its time. It then gets the
  * session, but is <i>suspect</i>: see {@link WriteGate}.
+ *
+ * <p>A client with many addresses gives a handshake less time than a slow commit takes. So a
+ * resumption is answered while its commit is under way, if the heartbeat that is in the store
+ * covers that frame as it would for a {@link Lease}. Nothing else is served until the commit.
  */
 final class SessionAttach implements UnitOfWork {
   /** When a handshake came and was read, and a version from before its client can have given up. */
@@ -65,6 +72,13 @@ final class SessionAttach implements UnitOfWork {
   record FirstBeat(long dateNanos, long received, long row, List<Long> earlierRows) {}
 
   interface Listener {
+    /**
+     * The handshake may be answered now. Any of the other calls may still follow.
+     *
+     * @param isCovered whether another frame may be sent before then
+     */
+    void mayWelcome(byte[] password, BooleanSupplier isCovered);
+
     void attached(Grant grant, long version);
 
     /** The session has ended, or never was, or has another password. This is never a guess. */
@@ -80,6 +94,9 @@ final class SessionAttach implements UnitOfWork {
   /** With two addresses, the Java client tries one again after half its timeout and this long. */
   private static final Duration PAUSES_OF_A_CLIENT = Duration.ofSeconds(3);
 
+  /** A quicker commit is waited for. No client is that impatient: it is 4 s among 80 addresses. */
+  private static final Duration WORTH_WAITING = Duration.ofMillis(50);
+
   private final StoreContext context;
   private final PauseDetector pauseDetector;
   private final Claim claim;
@@ -92,6 +109,10 @@ final class SessionAttach implements UnitOfWork {
 
   private boolean locked;
   private boolean isGivenUp;
+  private boolean isDone;
+
+  /** For how long the heartbeat that the last run found keeps the session alive from now. */
+  private LongSupplier assuredNanos = () -> 0;
 
   /** Null unless the last run gave the session to the connection. */
   private @Nullable Grant grant;
@@ -135,15 +156,16 @@ final class SessionAttach implements UnitOfWork {
     MigrationSettings migration = context.settings().migration();
     SessionState state = txn.view().get(tables.sessions().entry(claim.session)).state();
     ImportLock.State importLock = txn.view().get(tables.importLock().state());
+    List<Heartbeat> heartbeat = txn.view().get(tables.expiry().heartbeat(claim.session));
     boolean resumes =
         state.live()
             && Passwords.accept(state.password(), claim.password)
-            && !importLock.hasLostWhatWasSeen(
-                state,
-                txn.view().get(tables.expiry().heartbeat(claim.session)),
-                claim.lastZxidSeen);
+            && !importLock.hasLostWhatWasSeen(state, heartbeat, claim.lastZxidSeen);
+    long epoch = Math.max(state.epoch() + 1, txn.view().version());
     locked =
-        !importLock.admitsClients(migration.awaitImport()) || (resumes && mayBeAbandoned(state));
+        !importLock.admitsClients(migration.awaitImport())
+            || (resumes && (mayBeAbandoned(state) || wasToldOf(epoch, state)));
+    assuredNanos = () -> resumes ? assuredNanos(state, heartbeat) : 0;
     isGivenUp = state.live() && !state.canBeResumed();
     grant = null;
     // A client that has hung up may be on another server by now, and must not be taken from it.
@@ -153,7 +175,6 @@ final class SessionAttach implements UnitOfWork {
             && (resumes || (claim.isNew && state == SessionState.NONE));
     if (granted) {
       WriteGate.Doubt doubt = resumes ? doubt(state) : WriteGate.Doubt.NONE;
-      long epoch = Math.max(state.epoch() + 1, txn.view().version());
       ownEpochs.add(epoch);
       byte[] secret = resumes ? Passwords.current(state.password()) : claim.password;
       secret = migration.exportableSessions() ? ZooKeeperPasswords.of(claim.session) : secret;
@@ -190,7 +211,7 @@ final class SessionAttach implements UnitOfWork {
     ExpiryIndex expiry = txn.tables().expiry();
     boolean hasOwnRow = before.live() && context.tail().format() >= Release.FORMAT_0_3;
     long received = claim.isNew ? freshVersion : claim.lastZxidSeen;
-    long replacedVersionstamp = 0;
+    long replacedVersionstamp = HeartbeatDate.REPLACED_NONE;
     for (Heartbeat last : txn.view().get(expiry.heartbeat(claim.session))) {
       received = Math.max(received, last.received());
       for (ExpiryIndex.Beat beat : last.beats()) {
@@ -228,7 +249,7 @@ final class SessionAttach implements UnitOfWork {
     for (Heartbeat last : txn.view().get(expiry.heartbeat(claim.session))) {
       Optional<HeartbeatDate> date =
           pauseDetector
-              .date(dateNanos, state.epoch(), 0)
+              .date(dateNanos, state.epoch(), HeartbeatDate.REPLACED_NONE)
               .filter(_ -> ageNanos >= maxDelayNanos)
               .map(last.in(state)::notBeforeSharedRow);
       if (date.isPresent()) {
@@ -270,6 +291,24 @@ final class SessionAttach implements UnitOfWork {
         || pauseDetector.ofHandshake(claim.arrival.nanos) != PauseDetector.Verdict.FRESH;
   }
 
+  /**
+   * Whether its client has this epoch's password already, from an attach at the same version that
+   * was answered and has not committed. Its abandoned handshakes would then pass for the newest.
+   */
+  private boolean wasToldOf(long epoch, SessionState state) {
+    byte[] secret = Passwords.current(state.password());
+    return MessageDigest.isEqual(Passwords.ofConnection(secret, epoch), claim.password);
+  }
+
+  private long assuredNanos(SessionState state, List<Heartbeat> heartbeat) {
+    int timeoutMillis = Math.min(state.timeoutMillis(), claim.timeoutMillis);
+    return heartbeat.isEmpty()
+        ? 0
+        : heartbeat
+            .getFirst()
+            .nanosAssured(state.epoch(), timeoutMillis, pauseDetector::nanosSinceAtMost);
+  }
+
   private WriteGate.Doubt doubt(SessionState state) {
     return new WriteGate.Doubt(
         knowsNothingOf(state.epoch()) && !Passwords.isNewest(state, claim.password),
@@ -296,7 +335,28 @@ final class SessionAttach implements UnitOfWork {
   }
 
   @Override
+  public void sent(Store.Pending commit) {
+    if (claim.isNew || !(grant instanceof Grant offered)) {
+      return;
+    }
+    LongSupplier leftNanos = assuredNanos;
+    BooleanSupplier isCovered =
+        () -> !isDone && leftNanos.getAsLong() >= Lease.trustNanos(claim.timeoutMillis);
+    long waitNanos = claim.arrival.nanos + WORTH_WAITING.toNanos() - context.loop().nowNanos();
+    context
+        .loop()
+        .schedule(
+            Duration.ofNanos(Math.max(0, waitNanos)),
+            () -> {
+              if (wanted.getAsBoolean() && isCovered.getAsBoolean()) {
+                listener.mayWelcome(offered.password, isCovered);
+              }
+            });
+  }
+
+  @Override
   public void done(long version) {
+    isDone = true;
     if (!wanted.getAsBoolean()) {
       return;
     }

@@ -41,10 +41,11 @@ final class Lifetimes {
       verdict.exercised(Promise.FINAL);
       checkNoEarlyExpiry(session);
     }
-    if (session.honouredNanos.max() > session.knownEndedNanos()) {
+    long servedNanos = Math.max(session.honouredNanos.max(), session.welcomedNanos);
+    if (servedNanos > session.knownEndedNanos()) {
       verdict.violated(
           Promise.FINAL,
-          session.honouredNanos.max(),
+          servedNanos,
           "%s was served again after it had ended at %s"
               .formatted(session, Verdict.seconds(session.knownEndedNanos())));
     }

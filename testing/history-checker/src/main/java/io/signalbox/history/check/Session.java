@@ -24,6 +24,9 @@ final class Session {
   /** The least that it was ever granted. */
   long timeoutNanos = Long.MAX_VALUE;
 
+  /** When it sent its last handshake that was answered. */
+  long welcomedNanos = Long.MIN_VALUE;
+
   long highestReplyZxid;
   long closeSentNanos = NEVER;
   long closeAnsweredNanos = NEVER;

@@ -148,7 +148,10 @@ final class Transcript {
     connection.wasWelcomed = true;
     session.timeoutNanos =
         Math.min(session.timeoutNanos, TimeUnit.MILLISECONDS.toNanos(welcome.getTimeOut()));
-    session.honouredNanos.add(connection.handshakeNanos);
+    session.welcomedNanos = Math.max(session.welcomedNanos, connection.handshakeNanos);
+    // By itself a resumption's answer promises what any frame does: two thirds of the timeout.
+    long unsureNanos = askedId == 0 ? 0 : session.timeoutNanos / 3;
+    session.honouredNanos.add(connection.handshakeNanos - unsureNanos);
     if (askedId == 0) {
       session.frames.add(new Session.Frame(nanos, connection));
       verdict.count("sessions");

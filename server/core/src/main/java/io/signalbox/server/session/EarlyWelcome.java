@@ -1,0 +1,61 @@
+package io.signalbox.server.session;
+
+import io.signalbox.protocol.Call;
+import io.signalbox.protocol.Reply;
+import io.signalbox.protocol.Request;
+import java.nio.ByteBuffer;
+import java.util.function.BooleanSupplier;
+
+/**
+ * What a connection may send while its {@link SessionAttach} is being committed: the answer to the
+ * handshake, and those to plain logins, for which kazoo waits no longer. Neither shows any data.
+ */
+final class EarlyWelcome {
+  private final Connection connection;
+  private final Outbox outbox;
+  private BooleanSupplier isCovered = () -> false;
+  private boolean wasSent;
+
+  EarlyWelcome(Connection connection, Outbox outbox) {
+    this.connection = connection;
+    this.outbox = outbox;
+  }
+
+  /**
+   * @param covered whether the session is sure to outlast another frame, until it is admitted
+   */
+  void send(ByteBuffer answer, int timeoutMillis, BooleanSupplier covered) {
+    wasSent = true;
+    isCovered = covered;
+    outbox.add(answer);
+    outbox.sendAhead();
+    connection.liveness().noteWelcomed(timeoutMillis);
+    answerLogins();
+  }
+
+  boolean wasSent() {
+    return wasSent;
+  }
+
+  /** One that fails waits for the session, like any other call. */
+  void answerLogins() {
+    while (connection.nextCall() instanceof Call call
+        && call.request() instanceof Request.Auth auth
+        && !outbox.owesPong()
+        && isCovered.getAsBoolean()
+        && connection.login().foresee(auth)) {
+      connection.answer(0, Reply.EMPTY);
+      outbox.sendAhead();
+    }
+  }
+
+  /**
+   * The connection will not be admitted, and its client learns why from its next handshake. kazoo
+   * would take a hang-up during SASL for a refusal, so it is left to time out.
+   */
+  void turnAway() {
+    if (!wasSent || !connection.liveness().isInKazoosLogin()) {
+      connection.close();
+    }
+  }
+}

@@ -1,0 +1,225 @@
+package io.signalbox.server;
+
+import static io.signalbox.server.Client.EPHEMERAL;
+import static io.signalbox.server.Client.PERSISTENT;
+import static io.signalbox.server.Client.create;
+import static io.signalbox.server.Client.get;
+import static io.signalbox.server.Client.set;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.fakes.ModelStore;
+import io.signalbox.protocol.ErrorCode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A resumption is answered before its commit, if the session is sure to outlast that answer. */
+class EarlyWelcomeTest {
+  private final Rig rig = new Rig(3);
+
+  @Test
+  void aClientWithManyAddressesGetsBackOnSlowDisks() {
+    Client moving = rig.connect(1);
+    rig.runFor(ofSeconds(4));
+    rig.store.setSyncTime(ofMillis(500));
+
+    moving.beginToConnect(0);
+    rig.runFor(ofMillis(100));
+
+    assertThat(moving.wasAnswered()).isTrue();
+    moving.must(create("/a", PERSISTENT));
+  }
+
+  /** However old its last heartbeat is, that of its first attempt covers a later one. */
+  @ParameterizedTest
+  @CsvSource({"10000,200,0", "10000,200,6600", "10000,500,0", "10000,500,6600", "6000,500,4000"})
+  void aClientThatGivesEachAttemptATenthOfASecondGetsBack(int timeout, int sync, int away) {
+    rig.store.setSyncTime(ofMillis(sync));
+    Client moving = lockHolder(timeout);
+    rig.server(1).kill();
+    rig.runFor(ofMillis(away));
+
+    Duration since = rig.now();
+    while (!tryToResume(moving)) {
+      assertThat(rig.now().minus(since)).isLessThan(ofSeconds(4));
+      rig.runFor(ofMillis(rig.simulation.random().nextInt(1000)));
+    }
+    moving.must(get("/lock", false));
+  }
+
+  private boolean tryToResume(Client moving) {
+    moving.beginToConnect(0);
+    rig.runFor(ofMillis(100));
+    if (moving.wasAnswered()) {
+      int read = moving.send(get("/lock", false));
+      rig.await(() -> moving.hasReply(read) || !moving.isConnected());
+      return moving.hasReply(read);
+    }
+    moving.hangUp();
+    return false;
+  }
+
+  /** Each attach is lost with its server, just after the answer if there was one. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200, 500})
+  void whoeverIsAnsweredKeepsItsLockForAsLongAsItTrustsIt(int syncMillis) {
+    int answered = 0;
+    for (int awayMillis = 0; awayMillis < 9000; awayMillis += 300) {
+      Rig own = new Rig(awayMillis, 3);
+      RandomGenerator random = own.simulation.random();
+      own.store.setSyncTime(ofMillis(syncMillis));
+      own.server(random.nextInt(3)).handles().forEach(it -> it.setExtraDelay(ofMillis(20)));
+      Client holder = own.connect(1);
+      holder.must(create("/lock", EPHEMERAL));
+      own.runFor(ofSeconds(8));
+      if (random.nextBoolean()) {
+        holder.connect(2);
+        holder.must(get("/lock", false));
+      }
+      holder.cut();
+      own.runFor(ofMillis(awayMillis));
+
+      own.store.holdNext(Rig.writesFor(holder));
+      holder.pinging = false;
+      holder.beginToConnect(0);
+      own.simulation.runUntil(holder::wasAnswered, ofSeconds(1));
+      own.server(0).pause();
+      if (holder.wasAnswered()) {
+        answered++;
+        own.runFor(ofMillis(6667));
+        assertThat(own.keys(key -> key.startsWith("n/lock"))).as("%d", awayMillis).isNotEmpty();
+      }
+    }
+    assertThat(answered).isBetween(3, 20);
+  }
+
+  @Test
+  void nothingIsServedUntilTheLastConnectionHasBeenFenced() {
+    Client moving = lockHolder(10_000);
+    ModelStore.Hold late = rig.store.holdNext(Rig.touching("/lock"));
+    moving.send(set("/lock", "old"));
+    rig.await(late::hasCaught);
+
+    ModelStore.Hold attach = welcomeEarly(moving);
+    int frames = moving.frames.size();
+    int read = moving.send(get("/lock", false));
+    moving.ping();
+    Duration welcomed = moving.lastHeard;
+    rig.runFor(ofMillis(500));
+    assertThat(moving.frames).hasSize(frames);
+    assertThat(moving.lastHeard).isEqualTo(welcomed);
+
+    late.release();
+    rig.runFor(ofMillis(100));
+    attach.release();
+    assertThat(moving.reply(read).text()).isEqualTo("old");
+  }
+
+  /** kazoo gives a login no longer than a handshake. */
+  @Test
+  void aLoginIsAnsweredAsEarlyWhileTheHeartbeatCoversIt() {
+    Client moving = lockHolder(10_000);
+    moving.must(Client.setAcl("/lock", AclTest.ANN_ALL));
+    moving.pinging = false;
+    rig.runFor(ofMillis(4000));
+    ModelStore.Hold attach = welcomeEarly(moving);
+    int frames = moving.frames.size();
+
+    moving.send(AclTest.AS_ANN);
+    rig.runFor(ofMillis(100));
+    assertThat(moving.frames).hasSize(frames + 1);
+    rig.runFor(ofMillis(700));
+    moving.send(AclTest.AS_ANN);
+    rig.runFor(ofMillis(100));
+    assertThat(moving.frames).hasSize(frames + 1);
+
+    attach.release();
+    moving.ping();
+    moving.must(get("/lock", false));
+  }
+
+  /** A second answer to its handshake would be taken for a reply. */
+  @Test
+  void aClientWhoseSessionEndsMeanwhileIsHungUpOn() {
+    Client first = lockHolder(10_000);
+    Client moving = first.sameSession(first.lastZxid);
+    ModelStore.Hold attach = welcomeEarly(moving);
+
+    first.must(Client.close());
+    attach.release();
+    rig.runFor(ofSeconds(1));
+
+    assertThat(moving.isConnected()).isFalse();
+    assertThat(moving.frames).isEmpty();
+    assertThat(moving.connect(2)).isFalse();
+  }
+
+  @Test
+  void neitherAWrongPasswordNorAClosedSessionIsWelcomed() {
+    Client first = lockHolder(10_000);
+    rig.store.setSyncTime(ofMillis(500));
+    Client stranger = first.sameSession(first.lastZxid);
+    stranger.password[15]++;
+    assertThat(stranger.connect(0)).isFalse();
+
+    first.must(Client.close());
+    assertThat(first.sameSession(first.lastZxid).connect(0)).isFalse();
+  }
+
+  /** Else a handshake that was abandoned between two of them would pass for the newest. */
+  @Test
+  void noConnectionIsToldThePasswordThatItShowed() {
+    Client moving = lockHolder(10_000);
+    rig.store.setSyncTime(ofMillis(500));
+    rig.runFor(ofMillis(600));
+    List<String> told = new ArrayList<>();
+    for (int i = 0; i < 30; i++) {
+      moving.beginToConnect(0);
+      rig.runFor(ofMillis(70));
+      if (moving.wasAnswered()) {
+        told.add(HexFormat.of().formatHex(moving.password));
+      }
+      moving.cut();
+    }
+    assertThat(told).hasSizeGreaterThan(2).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aDrainLetsAWelcomedClientGo() {
+    Client moving = lockHolder(10_000);
+    ModelStore.Hold attach = welcomeEarly(moving);
+    int read = moving.send(get("/lock", false));
+    rig.runFor(ofMillis(10));
+    rig.server(0).admin().drain(Duration.ZERO, _ -> {});
+    rig.runFor(ofMillis(300));
+    attach.release();
+
+    assertThat(moving.reply(read).error()).isEqualTo(ErrorCode.OK);
+    rig.await(() -> !moving.isConnected());
+  }
+
+  private Client lockHolder(int timeoutMillis) {
+    Client holder = new Client(rig, timeoutMillis);
+    holder.connect(1);
+    holder.must(create("/lock", EPHEMERAL));
+    rig.runFor(ofMillis(timeoutMillis * 4 / 5));
+    return holder;
+  }
+
+  private ModelStore.Hold welcomeEarly(Client moving) {
+    ModelStore.Hold attach = rig.store.holdNext(Rig.writesFor(moving));
+    moving.beginToConnect(0);
+    rig.runFor(ofMillis(100));
+    assertThat(moving.wasAnswered()).isTrue();
+    assertThat(attach.hasCaught()).isTrue();
+    return attach;
+  }
+}
