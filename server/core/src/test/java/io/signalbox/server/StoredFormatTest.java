@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nothing touches a store that another version of Signalbox has laid out. */
 class StoredFormatTest {
@@ -156,26 +155,6 @@ class StoredFormatTest {
 
     assertThat(reader.hasReply(read)).isFalse();
     assertThat(thrown).isNotEmpty().hasOnlyElementsOfType(FormatMismatch.class);
-  }
-
-  /** As {@code fdbrestore} does it, which puts back every key as it was. */
-  @Test
-  @ExpectedToFail("To a server it looks like a store in which nothing has happened since")
-  void aClientIsNotLeftBelievingInALockThatWentWhenTheKeysWereSetBack() {
-    Rig rig = new Rig(1);
-    Client holder = rig.connect(0);
-    List<Mutation> setBack = new ArrayList<>();
-    setBack.add(new Mutation.ClearRange(new Range(key(""), key("\u00fe"))));
-    rig.store.contents().forEach((key, value) -> setBack.add(new Mutation.Set(key, value)));
-    holder.must(Client.create("/lock", Client.EPHEMERAL));
-    rig.server(0).kill();
-
-    Store store = rig.store.connect(rig.clientLoop);
-    rig.<Outcome>ask(done -> store.commit(Transaction.blind(setBack), done));
-
-    if (holder.connect(rig.startServer())) {
-      holder.must(Client.get("/lock", false));
-    }
   }
 
   @Test

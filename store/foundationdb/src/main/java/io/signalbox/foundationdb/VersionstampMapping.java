@@ -2,6 +2,7 @@ package io.signalbox.foundationdb;
 
 import io.signalbox.contract.VersionstampFormat;
 import java.nio.ByteBuffer;
+import java.util.OptionalLong;
 
 /**
  * Packs FoundationDB's versions and versionstamps into the contract's 63 bits, and throws rather
@@ -27,6 +28,8 @@ record VersionstampMapping(long base, long origin) implements VersionstampFormat
   private static final int LENGTH = VERSIONSTAMP_OFFSET + VERSIONSTAMP_BYTES + 1;
   private static final byte BELOW_ORIGIN = 0;
   private static final byte FROM_ORIGIN = 1;
+
+  private static final long VERSIONS_PER_SECOND = 1_000_000;
 
   private static final int SLOT_BITS = 5;
   private static final int PLACE_BITS = 8;
@@ -73,6 +76,11 @@ record VersionstampMapping(long base, long origin) implements VersionstampFormat
   @Override
   public int maxSlots() {
     return 1 << SLOT_BITS;
+  }
+
+  @Override
+  public OptionalLong perSecond() {
+    return OptionalLong.of(VERSIONS_PER_SECOND << LOW_BITS);
   }
 
   @Override

@@ -41,6 +41,7 @@ import java.util.random.RandomGenerator;
 public final class ModelStore {
   private static final Duration MAX_BATCH_WAIT = Duration.ofMillis(1);
   private static final int MAX_VERSIONSTAMP_GAP = 1000;
+  private static final long NANOS_PER_SECOND = Duration.ofSeconds(1).toNanos();
 
   /** What can go wrong with one call. See {@link #setProbability}. */
   public enum Fault {
@@ -64,7 +65,7 @@ public final class ModelStore {
   final Delays delays;
   private final RandomGenerator random;
   private final ReadableVersions versions;
-  private final VersionstampFormat versionstamps = new WideVersionstamps();
+  private final WideVersionstamps versionstamps = new WideVersionstamps();
   private final VersionedMap data = new VersionedMap(versionstamps);
   private final Map<Fault, Double> probabilities = new EnumMap<>(Fault.class);
   private final List<ModelCommit> batch = new ArrayList<>();
@@ -77,6 +78,7 @@ public final class ModelStore {
   private Predicate<Key> unreadable = _ -> false;
   private Predicate<Key> unwritable = _ -> false;
   private long syncNanos;
+  private long versionsAheadOfTime;
   private boolean outage;
   private boolean full;
   private boolean overfull;
@@ -130,6 +132,12 @@ public final class ModelStore {
   /** A store that is full and overfull also refuses deferrable transactions. */
   public void setOverfull(boolean overfull) {
     this.overfull = overfull;
+  }
+
+  /** From now on its versions go by time, as FoundationDB's do, and jump ahead by so much. */
+  public void goByTime(Duration jump) {
+    versionstamps.setPerSecond(NANOS_PER_SECOND);
+    versionsAheadOfTime = versions.newest() - simulation.nowNanos() + jump.toNanos();
   }
 
   public void setProbability(Fault fault, double probability) {
@@ -227,6 +235,9 @@ public final class ModelStore {
     Set<Key> written = new LinkedHashSet<>();
     List<Runnable> answers = new ArrayList<>();
     long lastVersionstamp = versions.newest();
+    if (versionstamps.perSecond().isPresent()) {
+      lastVersionstamp = Math.max(lastVersionstamp, simulation.nowNanos() + versionsAheadOfTime);
+    }
     // A verdict adds the dependents that were waiting for it to this batch.
     for (int i = 0; i < batch.size(); i++) {
       ModelCommit commit = batch.get(i);

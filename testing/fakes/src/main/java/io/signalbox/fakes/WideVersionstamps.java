@@ -2,6 +2,7 @@ package io.signalbox.fakes;
 
 import io.signalbox.contract.VersionstampFormat;
 import java.nio.ByteBuffer;
+import java.util.OptionalLong;
 
 /**
  * Versionstamps shaped like FoundationDB's: a version, a place in its batch and a slot, in 12
@@ -10,6 +11,17 @@ import java.nio.ByteBuffer;
 final class WideVersionstamps implements VersionstampFormat {
   private static final int SLOT_BITS = 5;
   private static final int PLACE_BITS = 10;
+
+  private OptionalLong perSecond = OptionalLong.empty();
+
+  void setPerSecond(long rate) {
+    perSecond = OptionalLong.of(rate);
+  }
+
+  @Override
+  public OptionalLong perSecond() {
+    return perSecond;
+  }
 
   @Override
   public int length() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Transaction;
+import io.signalbox.contract.VersionstampFormat;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.TransactionBuilder;
@@ -84,8 +85,17 @@ final class Heartbeats {
     this.waryUntilNanos = context.loop().nowNanos();
   }
 
+  VersionstampFormat versionstamps() {
+    return context.store().versionstamps();
+  }
+
   PauseDetector pauseDetector() {
     return pauseDetector;
+  }
+
+  /** No frame that this loop sends has a later zxid. */
+  long watermark() {
+    return context.tail().watermark();
   }
 
   /** Keeps trying until the lease is renewed or no longer wanted. */
@@ -214,7 +224,7 @@ final class Heartbeats {
 
     private void onOutcome(Outcome outcome) {
       if (outcome instanceof Outcome.Committed committed) {
-        onCommitted(committed.version());
+        onCommitted(committed.firstVersionstamp(), committed.version());
       } else if (outcome instanceof Outcome.Unknown || outcome == Outcome.Aborted.REFUSED) {
         mayLand |= outcome instanceof Outcome.Unknown;
         waryUntilNanos = context.loop().nowNanos() + WARY.toNanos();
@@ -224,7 +234,7 @@ final class Heartbeats {
       retryIfOver();
     }
 
-    private void onCommitted(long version) {
+    private void onCommitted(long versionstamp, long version) {
       hasCommitted = true;
       isCopying = false;
       unknown.removeAll(aborts);
@@ -235,7 +245,7 @@ final class Heartbeats {
               version,
               () -> {
                 for (int i = 0; i < leases.size(); i++) {
-                  leases.get(i).renewed(renewals.get(i), version);
+                  leases.get(i).renewed(renewals.get(i), versionstamp, version);
                 }
               });
     }

@@ -160,7 +160,8 @@ final class SessionAttach implements UnitOfWork {
     boolean resumes =
         state.live()
             && Passwords.accept(state.password(), claim.password)
-            && !importLock.hasLostWhatWasSeen(state, heartbeat, claim.lastZxidSeen);
+            && !importLock.hasLostWhatWasSeen(state, heartbeat, claim.lastZxidSeen)
+            && !hasOutlivedItsHeartbeats(state, heartbeat);
     long epoch = Math.max(state.epoch() + 1, txn.view().version());
     locked =
         !importLock.admitsClients(migration.awaitImport())
@@ -279,6 +280,18 @@ final class SessionAttach implements UnitOfWork {
         Math.clamp(timeoutNanos / 2 - PAUSES_OF_A_CLIENT.toNanos(), 0, timeoutNanos / 3);
     long countedNanos = Math.min(waitedNanos, spareNanos);
     return pauseDetector.timeOfHandshake(claim.arrival.readNanos - countedNanos, timeoutMillis);
+  }
+
+  /**
+   * Whether its client has a zxid that no heartbeat in the store can have allowed. The store has
+   * then been set back, as by {@code fdbrestore}, and may have lost its locks. Servers of 0.3 did
+   * not end a {@link Lease} in versions.
+   */
+  private boolean hasOutlivedItsHeartbeats(SessionState state, List<Heartbeat> heartbeat) {
+    long length = Lease.lengthInVersions(state.timeoutMillis(), context.store().versionstamps());
+    return context.tail().format() >= Release.FORMAT_0_4
+        && claim.lastZxidSeen > 0
+        && heartbeat.stream().anyMatch(last -> claim.lastZxidSeen - last.versionstamp() > length);
   }
 
   /** Whether it has outwaited an absence of this server, or the session has moved since it came. */
