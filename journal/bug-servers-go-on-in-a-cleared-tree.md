@@ -16,7 +16,7 @@ That covers `backup`, `restore` and `import` too. Reading the header before ever
 
 **Cost.** One new key, from the format of 0.3 on. On FoundationDB, up to one more key is read with each read, a blind commit takes one more trip, and all reads need the header's shard.
 
-**What is left.** `fdbrestore` puts every key back as it was, the header too, and the cluster's version goes on rising. So a server that starts afterwards sees the same keys and the same version in two runs:
+**What was left,** until [a lease ended in versions too](a-lease-in-versions.md). `fdbrestore` puts every key back as it was, the header too, and the cluster's version goes on rising. So a server that starts afterwards sees the same keys and the same version in two runs:
 one in which a restore undid a client's lock, and one with no restore, in which it only read. The client's handshake is the same as well, since a read also gives it a new zxid. It must be told "expired" in the first run, and must keep its session in the second.
 A key that every commit writes would warn only the servers that slept through it. The guide says to use `signalbox restore`, which leaves a record of itself.
 `StoredFormatTest.aClientIsNotLeftBelievingInALockThatWentWhenTheKeysWereSetBack` is expected to fail.

@@ -4,16 +4,22 @@ import static io.signalbox.server.Client.create;
 import static io.signalbox.server.Client.delete;
 import static io.signalbox.server.Client.exists;
 import static io.signalbox.server.Client.withTtl;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Outcome;
+import io.signalbox.contract.Transaction;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.runtime.Release;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.schema.StoredFormat;
 import io.signalbox.server.schema.Tables;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A long time to live that began before a load or an upgrade, and that only its mtime dates. */
 class InheritedTtlTest {
@@ -67,7 +72,31 @@ class InheritedTtlTest {
     rig.server(server).kill();
     rig.runFor(ofMinutes(10));
     startServer();
+    load(Duration.ZERO, rig.now());
+
+    checkGoesAt(TTL);
+  }
+
+  /** Nobody could set it meanwhile, and no clock that can be trusted says how long that was. */
+  @Test
+  void theTimeFromItsSourcesLastWriteToTheLoadDoesNotCount() {
+    ahead = ofMinutes(18);
+    startServer();
     load();
+
+    checkGoesAt(ofMinutes(8));
+  }
+
+  @Test
+  void aWrongTimeInAnOlderNodeOfTheSourceDoesNotCount() {
+    Rig old = new Rig(1);
+    old.connect(0).must(withTtl("/t", TTL));
+    int fast = old.startServer(ServerSettings.DEFAULTS, ofDays(1));
+    old.connect(fast).must(create("/wrong", Client.PERSISTENT));
+    old.connect(0).must(create("/last", Client.PERSISTENT));
+    ahead = ofDays(1);
+    startServer();
+    assertThat(new Copy(old).finish().load(rig)).isCompleted();
 
     checkGoesAt(TTL);
   }
@@ -80,7 +109,7 @@ class InheritedTtlTest {
     startServer();
     startServer();
     rig.runFor(ofMinutes(2));
-    load();
+    load(Duration.ZERO, ofMinutes(17));
     ahead = ofDays(1);
 
     checkGoesAt(ofMinutes(5));
@@ -89,7 +118,7 @@ class InheritedTtlTest {
   @Test
   void clocksThatWereYearsBehindAtTheLoadCostItsWholeTimeAtMost() {
     startServer();
-    load(ofDays(1000));
+    load(ofDays(1000), Duration.ZERO);
     rig.runFor(ofMinutes(3));
     ahead = ofDays(1000).plusMinutes(5);
 
@@ -98,38 +127,55 @@ class InheritedTtlTest {
     assertThat(rig.connect(server).call(exists("/t", false)).error()).isEqualTo(ErrorCode.NO_NODE);
   }
 
+  /** Version 0.2 keeps the ages of versionstamps for only some minutes. */
   @ParameterizedTest
-  @CsvSource({"0, 0", "0, 86400"})
-  void oneFromBeforeAnUpgradeHasWhatWasLeftAtItsConfirmation(int secondsUntilJump, int seconds) {
-    rig = Rig.ofOldFormat(0);
+  @ValueSource(ints = {0, 86_400})
+  void oneThatOnlyItsMtimeDatesGetsItsWholeTimeOnceMore(int secondsAhead) {
+    setAndForgetItsAge();
+    startServer();
+    ahead = ofSeconds(secondsAhead);
+
+    checkGoesAt(rig.now().plus(TTL));
+  }
+
+  @Test
+  void unlessThePreviousVersionNotedTheWallClocksForIt() {
+    setAndForgetItsAge();
+    long wallMillis = rig.now().toMillis();
+    byte[] origin = ByteBuffer.allocate(12).putLong(wallMillis).putInt(3).array();
+    Key key = new Key("ytime\0c".getBytes(UTF_8));
+    Tables tables = Tables.of(rig.store.versionstamps());
+    rig.commit(into -> tables.storeTime().write(0, Map.of(), into));
+    Transaction noting =
+        Transaction.blind(List.of(new Mutation.SetVersionstampedValue(key, 0, origin)));
+    rig.<Outcome>ask(done -> rig.store.connect(rig.clientLoop).commit(noting, done));
+    startServer();
+    ahead = ofDays(1);
+
+    checkGoesAt(TTL);
+  }
+
+  private void setAndForgetItsAge() {
     startServer();
     rig.connect(server).must(withTtl("/t", TTL));
-    rig.runFor(ofMinutes(12));
+    rig.runFor(ofSeconds(30));
     rig.server(server).kill();
-    // Version 0.2 keeps the ages of versionstamps for only some minutes.
-    Tables tables = Tables.of(rig.store.connect(rig.clientLoop).versionstamps());
+    rig.runFor(ofMinutes(12));
+    Tables tables = Tables.of(rig.store.versionstamps());
     rig.commit(into -> tables.expiry().publish(List.of(), into));
-    startServer();
-    rig.runFor(ofSeconds(3));
-    confirm();
-    rig.runFor(ofSeconds(secondsUntilJump));
-    ahead = ofSeconds(seconds);
-
-    checkGoesAt(TTL.plusSeconds(3));
   }
 
   /** Such a load has left no note of its end. */
   @ParameterizedTest
   @ValueSource(ints = {0, 86_400})
-  void soHasOneThatWasLoadedInTheOldFormat(int secondsAhead) {
+  void soDoesOneThatWasLoadedInTheOldFormat(int secondsAhead) {
     rig = Rig.ofOldFormat(0);
     ahead = ofMinutes(12);
     startServer();
     load();
-    confirm();
     ahead = ahead.plusSeconds(secondsAhead);
 
-    checkGoesAt(ofMinutes(8));
+    checkGoesAt(rig.now().plus(TTL));
   }
 
   @Test
@@ -160,26 +206,6 @@ class InheritedTtlTest {
     checkGoesAt(ofMinutes(8));
   }
 
-  /** Any of the three may be the one on duty. */
-  @ParameterizedTest
-  @CsvSource({"0, -600", "1, -600", "2, -600", "0, 600", "1, 600", "2, 600"})
-  void oneWrongClockOfThreeAtTheConfirmationChangesNothing(int wrong, int secondsAhead) {
-    rig = Rig.ofOldFormat(0);
-    ahead = ofMinutes(12);
-    var error = new AtomicReference<>(ofSeconds(secondsAhead));
-    for (int i = 0; i < 3; i++) {
-      boolean isWrong = i == wrong;
-      rig.startServer(ServerSettings.DEFAULTS, () -> isWrong ? ahead.plus(error.get()) : ahead);
-    }
-    load();
-    rig.runFor(ofSeconds(70));
-    confirm();
-    rig.runFor(ofSeconds(10));
-    error.set(Duration.ZERO);
-
-    checkGoesAt(ofMinutes(8));
-  }
-
   @Test
   void norDoesAFastClockOnTheFirstServerToStartAfterTheLoad() {
     startThreeAfterALoad(ofDays(1));
@@ -188,7 +214,6 @@ class InheritedTtlTest {
   }
 
   @Test
-  @ExpectedToFail("To let later servers move the origin ahead would let a jump end nodes early")
   void norDoesASlowOne() {
     startThreeAfterALoad(ofMinutes(-10));
 
@@ -196,7 +221,6 @@ class InheritedTtlTest {
   }
 
   @Test
-  @ExpectedToFail("The store clock leaves out what may have been an outage, and that adds up")
   void aSlowAndUnevenStoreDoesNotMakeItLate() {
     ahead = ofMinutes(12);
     startServer();
@@ -210,19 +234,16 @@ class InheritedTtlTest {
   }
 
   @Test
-  @ExpectedToFail("It looks like an older backup under good clocks")
   void clocksThatAreAheadAtTheLoadDoNotMakeItEarly() {
     checkAfterAnErrorAtTheLoad(ofDays(1));
   }
 
   @Test
-  @ExpectedToFail("It looks like a newer backup, and then a jump ahead")
   void clocksThatAreBehindAtTheLoadDoNotMakeItLate() {
     checkAfterAnErrorAtTheLoad(ofMinutes(-10));
   }
 
   @Test
-  @ExpectedToFail("The old format has no store time, and an old versionstamp's age is rough")
   void oneThatWasSetLongBeforeTheConfirmationIsNotLate() {
     rig = Rig.ofOldFormat(0);
     startServer();
@@ -241,19 +262,34 @@ class InheritedTtlTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {5, 200})
+  void anOutageOfTheStoreDoesNotMakeALongTimeLate(int secondsUntilThen) {
+    startServer();
+    rig.runFor(ofMinutes(2));
+    rig.connect(server).must(withTtl("/t", TTL));
+    Duration end = rig.now().plus(TTL);
+    rig.runFor(ofSeconds(secondsUntilThen));
+    rig.store.setOutage(true);
+    rig.runFor(ofMinutes(4));
+    rig.store.setOutage(false);
+
+    checkGoesAt(end);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {20, 130})
   void aLoadedNodeWhoseTimeIsUpGoesSoonAfterItsLastChild(int ttlSeconds) {
-    checkGoesWithItsChild(ofSeconds(ttlSeconds));
+    checkGoesWithItsChild(ofSeconds(ttlSeconds), Duration.ZERO);
   }
 
+  /** Such a load has left no note of its end, so the child's delete stands in for it. */
   @Test
-  @ExpectedToFail("Such a load has left no note of its end, so the child's delete stands in for it")
-  void soDoesOneThatWasLoadedInTheOldFormat() {
+  void oneThatWasLoadedInTheOldFormatGoesTwoMinutesAfterThat() {
     rig = Rig.ofOldFormat(0);
-    checkGoesWithItsChild(ofSeconds(130));
+    checkGoesWithItsChild(ofSeconds(130), ofSeconds(118));
   }
 
-  private void checkGoesWithItsChild(Duration ttl) {
+  private void checkGoesWithItsChild(Duration ttl, Duration later) {
     Rig old = new Rig(1);
     old.connect(0).must(withTtl("/t", ttl), create("/t/child", Client.PERSISTENT));
     assertThat(new Copy(old).finish().load(rig)).isCompleted();
@@ -262,7 +298,7 @@ class InheritedTtlTest {
     rig.runFor(ofMinutes(3));
     rig.connect(server).must(delete("/t/child"));
 
-    checkGoesAt(rig.now().plusSeconds(2));
+    checkGoesAt(rig.now().plusSeconds(2).plus(later));
   }
 
   private void startThreeAfterALoad(Duration errorOfTheFirst) {
@@ -289,15 +325,20 @@ class InheritedTtlTest {
     rig.runFor(ofSeconds(1));
   }
 
+  /** Its source was last written twelve minutes after the set. */
   private void load() {
-    load(Duration.ZERO);
+    load(Duration.ZERO, ofMinutes(12));
   }
 
-  private void load(Duration aheadAtTheSet) {
+  private void load(Duration aheadAtTheSet, Duration ageAtTheLastWrite) {
     Rig old = new Rig(1, 0);
-    old.startServer(ServerSettings.DEFAULTS, aheadAtTheSet);
+    var oldAhead = new AtomicReference<>(aheadAtTheSet);
+    old.startServer(ServerSettings.DEFAULTS, oldAhead::get);
     old.runFor(ofSeconds(1));
-    old.connect(0).must(withTtl("/t", TTL));
+    Client owner = old.connect(0);
+    owner.must(withTtl("/t", TTL));
+    oldAhead.set(aheadAtTheSet.plus(ageAtTheLastWrite));
+    owner.must(create("/last", Client.PERSISTENT));
     assertThat(new Copy(old).finish().load(rig)).isCompleted();
   }
 

@@ -148,11 +148,6 @@ public final class StoreClock {
     return observations.beginBefore(versionstamp);
   }
 
-  /** For how long it had run when it last moved. */
-  long nanosRun() {
-    return clockNanos + coastedNanos;
-  }
-
   /** The newest version that was at least this old at the last tick, or zero. */
   public long versionAged(Duration age) {
     return observations.versionSeenBy(clockNanos - age.toNanos());

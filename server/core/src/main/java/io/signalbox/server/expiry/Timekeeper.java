@@ -101,7 +101,7 @@ public final class Timekeeper {
     this.clusterViews = clusterViews;
     this.clock = new StoreClock(context.settings().tuning().markLifetime());
     this.wallClock = new AgreedWallClock(ownWallClock);
-    this.longClock = new LongClock(context, clock, wallClock);
+    this.longClock = new LongClock(context, clock);
     this.ticker = new Ticker(context, random, this::writeMembership, this::onConfirmed);
     this.transfers = new TransferMonitor(context, clock);
     this.quotas = new QuotaMonitor(context);
@@ -206,7 +206,7 @@ public final class Timekeeper {
       expirer.expireDue();
     }
     announce(membership, others, tick.sentNanos());
-    longClock.onTick(tickedVersion, others, hasLowestId());
+    longClock.onTick(tickedVersion, hasLowestId());
     quotas.onTick(hasLowestId() && !resigned && !transfers.isLocked());
   }
 

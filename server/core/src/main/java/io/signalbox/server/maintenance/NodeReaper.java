@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * no harm.
  *
  * <p>A time to live is measured by the {@link StoreClock}, like a session's timeout. That is rough
- * for a long one, which the {@link LongClock} measures. The wall clocks say when to look at it, and
- * can make it late but not early.
+ * for a long one, and leaves out too much, so the {@link LongClock} measures it. The wall clocks
+ * say when to look at it, and can make it late but not early.
  */
 public final class NodeReaper {
   /** Bounds how long a candidate outlives a node that somebody has deleted. */
@@ -70,7 +70,9 @@ public final class NodeReaper {
         delay.equals(Lifespan.CONTAINER)
             ? context.settings().containerGrace()
             : Duration.ofMillis(Math.min(delay.ttlMillis(), Lifespan.MAX_SHORT_TTL.toMillis()));
-    return clock.nanosSince(versionstamp) >= wait.toNanos();
+    long ageNanos =
+        delay.hasLongTtl() ? longClock.nanosSince(versionstamp) : clock.nanosSince(versionstamp);
+    return ageNanos >= wait.toNanos();
   }
 
   /**
@@ -96,16 +98,27 @@ public final class NodeReaper {
       long ttlMillis = lifespan.ttlMillis();
       long nowMillis = wallClock.millis();
       long endMillis = node.content().mtime() + ttlMillis;
+      long mtime = node.content().mtime();
+      long beforeMillis = wasLoaded ? longClock.millisBeforeLoad(mtime, opened, txn.view()) : 0;
+      long setBy = since != 0 ? since : candidate.versionstamp();
       long ageMillis =
-          !wasLoaded && clock.ranBefore(mzxid)
-              ? longClock.millisSinceSet(path, mzxid, ttlMillis, txn.view(), txn.builder())
-              : longClock.millisSinceMtime(node.content().mtime(), mzxid, txn.view());
+          beforeMillis
+              + longClock.millisSinceSet(
+                  path, mzxid, setBy, ttlMillis - beforeMillis, txn.view(), txn.builder());
+      if (wasLoaded || !clock.ranBefore(mzxid)) {
+        ageMillis = Math.max(ageMillis, longClock.millisByOrigin(mtime, opened, txn.view()));
+      }
       if (nowMillis < endMillis) {
         // The path's own moment of the hour: all its candidates meet there, and no others.
         long periodMillis = MAX_POSTPONEMENT.toMillis();
+        long hourlyMillis = periodMillis - Math.floorMod(nowMillis - path.hashCode(), periodMillis);
         long nextMillis =
-            nowMillis + periodMillis - Math.floorMod(nowMillis - path.hashCode(), periodMillis);
-        return Optional.of(new Candidate(path, Math.min(endMillis, nextMillis), since, lifespan));
+            nowMillis
+                + longClock
+                    .untilDatable(setBy, txn.view())
+                    .map(Duration::toMillis)
+                    .orElse(hourlyMillis);
+        return Optional.of(new Candidate(path, Math.min(endMillis, nextMillis), setBy, lifespan));
       }
       if (hasAged && ageMillis < ttlMillis) {
         // The wall clocks are ahead, and a later date by them would be late once they are right.

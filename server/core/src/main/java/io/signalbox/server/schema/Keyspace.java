@@ -75,6 +75,7 @@ import java.util.HexFormat;
  *       slice     a               published ages of its long sessions
  *       time      a, b            vs, store time; that of some versions    StoreTime
  *                 c               vs, the wall clocks' time at its zero
+ *                 d               vs, the last time of the last load's source
  * g               a               the loader at work, the zxid loaded      ImportLock
  *                 b               vs of the end of the last load
  * G     stream    a               how many batches it has loaded
@@ -126,6 +127,7 @@ final class Keyspace {
   static final char READING = 'a';
   static final char VERSIONS_SEEN = 'b';
   static final char ORIGIN = 'c';
+  static final char SOURCE = 'd';
 
   static final char NODES_USED = 'a';
   static final char BYTES_USED = 'b';

@@ -11,9 +11,9 @@ import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
- * The <i>store time</i>: for how many milliseconds the store clock has run, on whichever server. It
- * never runs faster than real time. A node with a long time to live is dated in it, since the age
- * of an old versionstamp is known only roughly. The table is new in the format 0.3.
+ * The <i>store time</i>: for how many milliseconds some server has run on this store. It never runs
+ * faster than real time. A node with a long time to live is dated in it, since the age of an old
+ * versionstamp is known only roughly. The table is new in the format 0.3.
  */
 public final class StoreTime {
   private final Versionstamps versionstamps;
@@ -28,20 +28,28 @@ public final class StoreTime {
   /** The set that has this zxid had happened by that store time. */
   public record LastSet(long mzxid, long millis) {}
 
-  /** As of that commit, the wall clocks of so many servers were so far ahead of the store time. */
-  public record Origin(long versionstamp, long wallMillis, int servers) {}
+  /** As of that commit, the wall clocks were so far ahead of the store time. Only 0.3 notes it. */
+  public record Origin(long versionstamp, long wallMillis) {}
+
+  /** The data of the load that ended with that commit show this time, by their source's clocks. */
+  public record Source(long versionstamp, long lastMillis) {}
 
   public RangeRead<Optional<Origin>> origin() {
     return value(
         Keyspace.storeTime(Keyspace.ORIGIN),
-        value -> new Origin(versionstamps.get(value), value.getLong(), value.getInt()));
+        value -> new Origin(versionstamps.get(value), value.getLong()));
   }
 
-  /** Only together with a reading. */
-  public void writeOrigin(long wallMillis, int servers, TransactionBuilder into) {
-    byte[] time =
-        ByteBuffer.allocate(Long.BYTES + Integer.BYTES).putLong(wallMillis).putInt(servers).array();
-    into.add(new Mutation.SetVersionstampedValue(Keyspace.storeTime(Keyspace.ORIGIN), 0, time));
+  public RangeRead<Optional<Source>> source() {
+    return value(
+        Keyspace.storeTime(Keyspace.SOURCE),
+        value -> new Source(versionstamps.get(value), value.getLong()));
+  }
+
+  /** Only in the transaction that ends a load. */
+  public void writeSource(long lastMillis, TransactionBuilder into) {
+    byte[] time = ByteBuffer.allocate(Long.BYTES).putLong(lastMillis).array();
+    into.add(new Mutation.SetVersionstampedValue(Keyspace.storeTime(Keyspace.SOURCE), 0, time));
   }
 
   public RangeRead<Optional<Reading>> reading() {

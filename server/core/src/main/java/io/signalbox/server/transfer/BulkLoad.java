@@ -247,6 +247,7 @@ public final class BulkLoad {
           if (importLock.isLocked() || importLock.loadedZxid() != expected.zxid()) {
             requireOwn(importLock, builder);
             tables.importLock().open(expected.zxid(), isRestore, ending.format.orElse(0), builder);
+            tables.storeTime().writeSource(expected.lastMillis(), builder);
           }
           return builder;
         },

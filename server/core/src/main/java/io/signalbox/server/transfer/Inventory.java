@@ -29,6 +29,9 @@ public final class Inventory {
   private long ephemerals;
   private long children;
   private long sumOfHashes;
+  private long lastSetZxid;
+  private long lastSetMillis;
+  private long sourceMillis;
 
   /** An empty one, for items that show the moment of this zxid. */
   public Inventory(long zxid) {
@@ -45,6 +48,16 @@ public final class Inventory {
 
   public long zxid() {
     return zxid;
+  }
+
+  /** Notes a time that the source had reached by that moment, by its own clock. */
+  public void noteSourceTime(long millis) {
+    sourceMillis = millis;
+  }
+
+  /** The latest set counts, and not the latest time, which one wrong clock may have left. */
+  long lastMillis() {
+    return Math.max(sourceMillis, lastSetMillis);
   }
 
   /** Throws {@link TransferFailure} if no store could hold the item. */
@@ -129,6 +142,10 @@ public final class Inventory {
         isPast(node.czxid()) && isPast(node.mzxid()) && isPast(node.pzxid()),
         node,
         "it is newer than the rest, so a part of the log is missing");
+    if (node.mzxid() >= lastSetZxid) {
+      lastSetZxid = node.mzxid();
+      lastSetMillis = node.mtime();
+    }
     nodes++;
     children += node.children();
     if (node.owner() != 0) {
