@@ -13,6 +13,7 @@ import io.signalbox.bench.stress.HotKeysCommand;
 import io.signalbox.bench.stress.PipelineCommand;
 import io.signalbox.bench.stress.RackLossCommand;
 import io.signalbox.bench.stress.StormCommand;
+import io.signalbox.bench.summary.LedgerCommand;
 import io.signalbox.bench.summary.SummaryCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -35,6 +36,7 @@ import picocli.CommandLine.Command;
       IdleCommand.class,
       StoreCommand.class,
       SummaryCommand.class,
+      LedgerCommand.class,
       ReportCommand.class,
       PlotCommand.class,
     })

@@ -32,6 +32,14 @@ final class Witness {
   /** Paths that the server may be watching for us, although we hold no watch. */
   private final Set<String> doubtfulPaths = new HashSet<>();
 
+  /**
+   * A Bloom filter of the watched paths, with a bit in each word. Few replies are about one, and
+   * looking in the tables costs several misses of the processor's cache.
+   */
+  private long lowBits;
+
+  private long highBits;
+
   private long replyZxid;
   private long eventZxid;
   private long writeZxid;
@@ -127,6 +135,7 @@ final class Witness {
               request.path(),
               new Watch(nodeZxid, request.watcher()),
               (old, added) -> new Watch(old.nodeZxid, old.watcher.andThen(added.watcher)));
+      addToFilter(request.path());
     }
   }
 
@@ -179,6 +188,9 @@ final class Witness {
           reply.children().size(),
           stat.getNumChildren());
     }
+    if ((lowBits & lowBit(path)) == 0 || (highBits & highBit(path)) == 0) {
+      return;
+    }
     Watch data = dataWatches.get(path);
     Watch child = childWatches.get(path);
     if ((data != null && (stat == null || stat.getMzxid() != data.nodeZxid))
@@ -189,6 +201,29 @@ final class Witness {
           reply.zxid(),
           path);
     }
+  }
+
+  /** A watch that has fired leaves its bits, until those outnumber the others. */
+  private void addToFilter(String path) {
+    setBits(path);
+    if (Long.bitCount(lowBits) > 2 * (dataWatches.size() + childWatches.size())) {
+      lowBits = 0;
+      highBits = 0;
+      watchedPaths().forEach(this::setBits);
+    }
+  }
+
+  private void setBits(String path) {
+    lowBits |= lowBit(path);
+    highBits |= highBit(path);
+  }
+
+  private static long lowBit(String path) {
+    return 1L << path.hashCode();
+  }
+
+  private static long highBit(String path) {
+    return 1L << (path.hashCode() >>> 6);
   }
 
   private void wrong(String promise, String format, Object... arguments) {

@@ -88,7 +88,7 @@ final class Fleet {
       session.onReplaced(() -> own.forEach(watch -> watch.start(() -> {})));
       watches.addAll(own);
     }
-    shard.forEach(watches.iterator(), PersistentWatch::start);
+    shard.forEach(watches.iterator(), Shard.MAX_READS, PersistentWatch::start);
   }
 
   void start(int rate) {

@@ -27,9 +27,6 @@ public final class DataNodes {
   private static final String VERSIONS_IN_DOUBT = "versions in doubt";
   private static final String VERSIONS_FOUND = "versions found";
 
-  /** For each shard. Deep pipelines are what a service reads fastest. */
-  private static final int AUDIT_READS_IN_FLIGHT = 1000;
-
   /** A setData, and the newest version that had been seen before it was sent. */
   private record Update(int node, byte[] value, int expectedVersion, int floor) {}
 
@@ -186,11 +183,11 @@ public final class DataNodes {
   private void readAll(Shard shard) {
     shard.forEach(
         shard.numbersOf(count()).iterator(),
-        AUDIT_READS_IN_FLIGHT,
+        Shard.MAX_READS,
         (node, done) -> {
           Consumer<Reply> check = readCheck(shard, node);
           shard
-              .janitor()
+              .janitorFor(node)
               .insist(
                   Request.getData(path(node), null),
                   reply -> {

@@ -45,6 +45,7 @@ public final class Report {
       Map<String, Object> fields = new LinkedHashMap<>();
       fields.put("name", stage.name);
       fields.putAll(stage.figures());
+      fields.put("measured", stage.usage().span());
       fields.put("latencies", stage.tally().latencies());
       fields.put("counts", stage.tally().totals());
       if (timelines) {

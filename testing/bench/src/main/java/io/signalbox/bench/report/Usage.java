@@ -19,6 +19,8 @@ public final class Usage {
   private long writes;
   private long idleNanos;
   private long stolenNanos;
+  private long fromMillis = Long.MAX_VALUE;
+  private long toMillis;
 
   public void add(String role, long cpuNanos, long allocatedBytes) {
     roles.merge(role, new Used(cpuNanos, allocatedBytes), Used::plus);
@@ -36,7 +38,19 @@ public final class Usage {
     this.writes += writes;
   }
 
+  /** Notes a moment at which measuring began or ended, by which a profile can be cut. */
+  public void include(long wallMillis) {
+    fromMillis = Math.min(fromMillis, wallMillis);
+    toMillis = Math.max(toMillis, wallMillis);
+  }
+
+  /** Empty if no moment was noted. */
+  Map<String, Long> span() {
+    return toMillis == 0 ? Map.of() : Map.of("fromMillis", fromMillis, "toMillis", toMillis);
+  }
+
   void add(Usage more) {
+    more.span().values().forEach(this::include);
     more.roles.forEach((role, used) -> roles.merge(role, used, Used::plus));
     addUnused(more.idleNanos, more.stolenNanos);
     addTime(more.seconds, more.writes);

@@ -49,9 +49,15 @@ final class Nodes {
 
   /** Gives a call that adds what has been used since this one. A node that died adds nothing. */
   Consumer<Usage> begin() {
+    if (nodes.isEmpty()) {
+      return _ -> {};
+    }
+    long beganMillis = System.currentTimeMillis();
     Map<Node, Reading> before = read();
     long[] machineBefore = machineTicks();
     return usage -> {
+      usage.include(beganMillis);
+      usage.include(System.currentTimeMillis());
       read()
           .forEach(
               (node, now) -> {
@@ -87,10 +93,7 @@ final class Nodes {
   }
 
   /** The machine's idle and stolen time, where Linux tells them. */
-  private long[] machineTicks() {
-    if (nodes.isEmpty()) {
-      return new long[0];
-    }
+  private static long[] machineTicks() {
     try (var lines = Files.newBufferedReader(MACHINE_TIMES)) {
       String[] columns = lines.readLine().split(" +", -1);
       return new long[] {

@@ -21,6 +21,9 @@ public final class Shard extends Clients {
   /** Set-up jobs in flight: enough to fill a service's batches, too few to overrun a backlog. */
   private static final int MAX_JOBS = 128;
 
+  /** As many, of jobs that are single reads on open sessions. Deep pipelines are served fastest. */
+  public static final int MAX_READS = 1000;
+
   /** Large enough to load quickly. */
   private static final int MAX_STEPS_A_MULTI = 200;
 
@@ -104,6 +107,11 @@ public final class Shard extends Clients {
   /** A session outside the workload. */
   public Session janitor() {
     return anyOf(janitors);
+  }
+
+  /** The same one for a long run of numbers, so that their requests travel together. */
+  public Session janitorFor(int number) {
+    return janitors.get(number / MAX_JOBS % JANITORS);
   }
 
   /** Does a job for each item, a few at a time. A job says when it is done, but never at once. */

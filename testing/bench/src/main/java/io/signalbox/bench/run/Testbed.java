@@ -8,7 +8,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 
 /** Where a run's clients live: this machine, or a simulation. Only the script's thread calls it. */
-interface Testbed {
+interface Testbed extends AutoCloseable {
   Loop newLoop(String name);
 
   Network network();
@@ -25,8 +25,16 @@ interface Testbed {
   /** Counts what the service has done since the last call, if that can be seen from here. */
   default void countService(Tally into) {}
 
+  @Override
+  default void close() {}
+
   /** Real threads, sockets and time. */
-  record Real(Function<String, Loop> loops, Network network) implements Testbed {
+  record Real(Function<String, Loop> loops, Network network, Runnable end) implements Testbed {
+    @Override
+    public void close() {
+      end.run();
+    }
+
     @Override
     public Loop newLoop(String name) {
       return loops.apply(name);

@@ -1,12 +1,12 @@
 package io.signalbox.bench.run;
 
+import io.signalbox.bench.net.LeanRuntime;
 import io.signalbox.bench.report.Report;
 import io.signalbox.netty.NettyNetwork;
 import io.signalbox.netty.NettyRuntime;
 import io.signalbox.netty.Tls;
 import io.signalbox.netty.TlsFiles;
 import io.signalbox.runtime.Address;
-import io.signalbox.runtime.Network;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -74,9 +75,9 @@ public abstract class Workload implements Callable<Integer> {
   public final Integer call() throws IOException, InterruptedException {
     chooseSizes();
     List<Process> workers = new ArrayList<>();
-    try (NettyRuntime host = new NettyRuntime();
-        Party party = gather(workers)) {
-      return perform(host, party);
+    try (Party party = gather(workers);
+        Testbed testbed = testbed(party)) {
+      return perform(testbed, party);
     } catch (IOException failure) {
       spec.commandLine().getErr().println("The run could not go on: " + failure);
       return UNFINISHED_STATUS;
@@ -166,15 +167,11 @@ public abstract class Workload implements Callable<Integer> {
     }
   }
 
-  private int perform(NettyRuntime host, Party party) throws IOException {
+  private int perform(Testbed testbed, Party party) throws IOException {
     Map<String, String> settings = CommonOptions.settings(spec);
     settings.put("seed", Long.toString(party.seed()));
     Report report = new Report(spec.name(), settings);
     PrintWriter out = spec.commandLine().getOut();
-    Testbed testbed =
-        options.simulate == null
-            ? new Testbed.Real(name -> host.newLoop(name, beat()), network(host, party))
-            : new SimulatedTestbed(options.simulatedLatencies(), party.seed());
     Nodes nodes = new Nodes(party.index() == 0 ? options.nodes : Map.of());
     Run run = new Run(testbed, party, nodes, options, report, out);
     int status = 0;
@@ -195,20 +192,32 @@ public abstract class Workload implements Callable<Integer> {
     return run.whole().wrongAnswers() > 0 ? WRONG_ANSWER_STATUS : status;
   }
 
+  private Testbed testbed(Party party) throws IOException {
+    if (options.simulate != null) {
+      return new SimulatedTestbed(options.simulatedLatencies(), party.seed());
+    }
+    Optional<String> source = sourceAddress(party);
+    if (options.tls == null && LeanRuntime.isAvailable()) {
+      LeanRuntime lean = new LeanRuntime(source);
+      return new Testbed.Real(name -> lean.newLoop(name, beat()), lean, lean::close);
+    }
+    Optional<Tls> tls = Optional.ofNullable(options.tls).map(TlsFiles::read).map(Tls::mutual);
+    NettyRuntime host = new NettyRuntime();
+    NettyNetwork network = tls.map(host.network()::securedBy).orElse(host.network());
+    return new Testbed.Real(
+        name -> host.newLoop(name, beat()), source.map(network::from).orElse(network), host::close);
+  }
+
   /**
    * One source address has some 28,000 ports for each server. Linux answers on all of 127.0.0.0/8,
    * so there each process of a loopback run takes an address of its own.
    */
-  private Network network(NettyRuntime host, Party party) {
+  private Optional<String> sourceAddress(Party party) {
     boolean loopback =
         options.connect.stream()
             .allMatch(server -> server.host().matches("localhost|127(\\.\\d+){3}"));
-    NettyNetwork network =
-        options.tls == null
-            ? host.network()
-            : host.network().securedBy(Tls.mutual(TlsFiles.read(options.tls)));
     return loopback && System.getProperty("os.name").equals("Linux")
-        ? network.from("127.0.0." + (1 + party.index() % 250))
-        : network;
+        ? Optional.of("127.0.0." + (1 + party.index() % 250))
+        : Optional.empty();
   }
 }

@@ -1,0 +1,204 @@
+package io.signalbox.bench.net;
+
+import io.netty.channel.epoll.Native;
+import io.netty.channel.unix.Socket;
+import io.signalbox.runtime.Address;
+import io.signalbox.runtime.Link;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** A client's socket. It holds a buffer only while a frame is part way in or out. */
+final class LeanLink implements Link {
+  private static final int IPPROTO_IP = 0;
+
+  /** Without it, binding takes a port away from every other destination on the machine. */
+  private static final int IP_BIND_ADDRESS_NO_PORT = 24;
+
+  private final LeanLoop loop;
+  private final Address peer;
+  private final int maxFrameBytes;
+  private final Receiver receiver;
+  private final Socket socket = Socket.newSocketStream();
+
+  /** What the kernel has not taken. Null if there is nothing, and never until it has connected. */
+  private Queue<ByteBuffer> unsent = new ArrayDeque<>();
+
+  /** Null between frames. */
+  private ByteBuffer arriving;
+
+  private int length;
+  private int lengthBytesRead;
+  private boolean isConnected;
+  private boolean isClosed;
+
+  LeanLink(LeanLoop loop, Address peer, int maxFrameBytes, Receiver receiver) {
+    this.loop = loop;
+    this.peer = peer;
+    this.maxFrameBytes = maxFrameBytes;
+    this.receiver = receiver;
+  }
+
+  /** The local address is null unless it matters. */
+  void connect(InetSocketAddress local) {
+    loop.assign(socket.intValue(), this);
+    InetSocketAddress remote = new InetSocketAddress(peer.host(), peer.port());
+    if (remote.isUnresolved()) {
+      close();
+      return;
+    }
+    try {
+      socket.setTcpNoDelay(true);
+      if (local != null) {
+        socket.setIntOpt(IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+        socket.bind(local);
+      }
+      socket.connect(remote);
+      loop.poller.add(socket.intValue(), Native.EPOLLIN | Native.EPOLLOUT);
+    } catch (IOException _) {
+      close();
+    }
+  }
+
+  @Override
+  public void send(ByteBuffer frame) {
+    if (!isClosed) {
+      loop.send(this, frame);
+    }
+  }
+
+  @Override
+  public boolean isWritable() {
+    return true;
+  }
+
+  @Override
+  public void setReading(boolean reading) {
+    throw new UnsupportedOperationException("the generator's sessions always read");
+  }
+
+  @Override
+  public void close() {
+    if (!isClosed) {
+      isClosed = true;
+      // Later, since this turn may hold an event for the descriptor, which a new link could get.
+      loop.execute(
+          () -> {
+            loop.flush();
+            release();
+            receiver.onClosed();
+          });
+    }
+  }
+
+  @Override
+  public Address peer() {
+    return peer;
+  }
+
+  void release() {
+    loop.assign(socket.intValue(), null);
+    try {
+      socket.close();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Sends what the kernel takes of the bytes, and keeps a copy of the rest. */
+  void write(ByteBuffer bytes) {
+    try {
+      if (unsent == null && !trySend(bytes)) {
+        unsent = new ArrayDeque<>();
+        loop.poller.change(socket.intValue(), Native.EPOLLIN | Native.EPOLLOUT);
+      }
+      if (unsent != null) {
+        unsent.add(ByteBuffer.allocate(bytes.remaining()).put(bytes).flip());
+      }
+    } catch (IOException _) {
+      close();
+    }
+  }
+
+  void onReady(int readiness) {
+    try {
+      if (!isClosed && !isConnected) {
+        isConnected = socket.finishConnect();
+        // TCP allows this when nobody listens on a local port in the ephemeral range.
+        if (isConnected && socket.localAddress().equals(socket.remoteAddress())) {
+          close();
+        }
+      }
+      if (!isClosed && isConnected && (readiness & Native.EPOLLOUT) != 0) {
+        sendUnsent();
+      }
+      if (!isClosed && (readiness & ~Native.EPOLLOUT) != 0) {
+        read();
+      }
+    } catch (IOException _) {
+      close();
+    }
+  }
+
+  private void sendUnsent() throws IOException {
+    // The kernel cannot read the heap, and the loop's input is free between reads.
+    for (; !unsent.isEmpty(); unsent.remove()) {
+      ByteBuffer next = unsent.element();
+      ByteBuffer copy = loop.input.clear().put(next.duplicate()).flip();
+      if (!trySend(copy)) {
+        next.position(next.position() + copy.position());
+        return;
+      }
+    }
+    unsent = null;
+    loop.poller.change(socket.intValue(), Native.EPOLLIN);
+  }
+
+  private boolean trySend(ByteBuffer bytes) throws IOException {
+    int sent = socket.send(bytes, bytes.position(), bytes.limit());
+    return !bytes.position(bytes.position() + sent).hasRemaining();
+  }
+
+  private void read() throws IOException {
+    ByteBuffer input = loop.input.clear();
+    int received = socket.recv(input, 0, input.capacity());
+    if (received < 0) {
+      close();
+      return;
+    }
+    input.limit(received);
+    while (!isClosed && input.hasRemaining()) {
+      ByteBuffer frame = arriving != null ? arriving : beginFrame(input);
+      if (frame == null) {
+        return;
+      }
+      int bytes = Math.min(frame.remaining(), input.remaining());
+      input.get(frame.array(), frame.arrayOffset() + frame.position(), bytes);
+      boolean isWhole = !frame.position(frame.position() + bytes).hasRemaining();
+      arriving = isWhole ? null : frame;
+      if (isWhole) {
+        receiver.onFrame(frame.flip());
+      }
+    }
+  }
+
+  /** Reads a length. Null if the input ends first, or the length is refused. */
+  private ByteBuffer beginFrame(ByteBuffer input) {
+    for (; lengthBytesRead < Integer.BYTES; lengthBytesRead++) {
+      if (!input.hasRemaining()) {
+        return null;
+      }
+      length = length << Byte.SIZE | Byte.toUnsignedInt(input.get());
+    }
+    lengthBytesRead = 0;
+    if (length < 0 || length > maxFrameBytes) {
+      receiver.onFrameRefused(length);
+      close();
+      return null;
+    }
+    return ByteBuffer.allocate(length);
+  }
+}

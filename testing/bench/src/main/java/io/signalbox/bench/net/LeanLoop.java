@@ -1,0 +1,184 @@
+package io.signalbox.bench.net;
+
+import io.signalbox.runtime.Loop;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * A thread that works in turns: it reads the sockets that are ready, and then runs its timers and
+ * tasks. With a beat, a turn begins no sooner than that after the last, so nobody has to wake it.
+ */
+final class LeanLoop implements Loop {
+  private static final int BUFFER_BYTES = 64 * 1024;
+  private static final long MAX_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** So that tasks which beget tasks cannot keep the sockets waiting. */
+  private static final int MAX_TASKS_OF_A_TURN = 1024;
+
+  /** The exit status after a task has thrown, as a node's. */
+  private static final int BROKEN_STATUS = 70;
+
+  final Poller poller = new Poller();
+  final ByteBuffer input = ByteBuffer.allocateDirect(BUFFER_BYTES);
+
+  private final Thread thread;
+  private final long beatNanos;
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final PriorityQueue<Alarm> alarms = new PriorityQueue<>();
+
+  /** The frames that one link was given in a row, which leave together. */
+  private final ByteBuffer output = ByteBuffer.allocateDirect(BUFFER_BYTES);
+
+  private LeanLink sender;
+  private LeanLink[] linksByDescriptor = {};
+  private long alarmsSet;
+  private boolean isStopped;
+
+  LeanLoop(String name, Duration beat) throws IOException {
+    beatNanos = beat.toNanos();
+    thread = Thread.ofPlatform().name(name).unstarted(this::run);
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  /** Closes its sockets, and waits for its thread to end. */
+  void stop() throws InterruptedException {
+    execute(() -> isStopped = true);
+    thread.join();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+    if (!thread.equals(Thread.currentThread())) {
+      poller.ring();
+    }
+  }
+
+  @Override
+  public Timer schedule(Duration delay, Runnable task) {
+    Alarm alarm = new Alarm(nowNanos() + delay.toNanos(), alarmsSet++, task);
+    alarms.add(alarm);
+    return alarm;
+  }
+
+  @Override
+  public long nowNanos() {
+    return System.nanoTime();
+  }
+
+  /** Has the link hear of its descriptor, or nobody if it is null. */
+  void assign(int descriptor, LeanLink link) {
+    if (descriptor >= linksByDescriptor.length) {
+      linksByDescriptor = Arrays.copyOf(linksByDescriptor, 2 * descriptor + 1);
+    }
+    linksByDescriptor[descriptor] = link;
+  }
+
+  void send(LeanLink link, ByteBuffer frame) {
+    if (link != sender || output.remaining() < Integer.BYTES) {
+      flush();
+      sender = link;
+    }
+    output.putInt(frame.remaining());
+    for (int at = frame.position(); at < frame.limit(); ) {
+      if (!output.hasRemaining()) {
+        flush();
+      }
+      int bytes = Math.min(frame.limit() - at, output.remaining());
+      output.put(output.position(), frame, at, bytes).position(output.position() + bytes);
+      at += bytes;
+    }
+  }
+
+  void flush() {
+    if (output.position() > 0) {
+      sender.write(output.flip());
+      output.clear();
+    }
+  }
+
+  private void run() {
+    try {
+      while (!isStopped) {
+        takeTurn();
+      }
+      for (LeanLink link : linksByDescriptor) {
+        if (link != null) {
+          link.release();
+        }
+      }
+      poller.close();
+    } catch (Throwable broken) {
+      thread.getUncaughtExceptionHandler().uncaughtException(thread, broken);
+      Runtime.getRuntime().halt(BROKEN_STATUS);
+    }
+  }
+
+  private void takeTurn() {
+    int ready = poller.await(nanosUntilWork());
+    long beganNanos = nowNanos();
+    for (int event = 0; event < ready; event++) {
+      int descriptor = poller.descriptor(event);
+      if (descriptor < linksByDescriptor.length && linksByDescriptor[descriptor] != null) {
+        linksByDescriptor[descriptor].onReady(poller.readiness(event));
+      }
+    }
+    long nowNanos = nowNanos();
+    while (!alarms.isEmpty() && alarms.peek().dueNanos - nowNanos <= 0) {
+      alarms.remove().ring();
+    }
+    for (int left = MAX_TASKS_OF_A_TURN; left > 0 && !tasks.isEmpty(); left--) {
+      tasks.remove().run();
+    }
+    flush();
+    if (beatNanos > 0 && !Poller.isFull(ready) && tasks.isEmpty()) {
+      LockSupport.parkNanos(beganNanos + beatNanos - nowNanos());
+    }
+  }
+
+  private long nanosUntilWork() {
+    if (!tasks.isEmpty()) {
+      return 0;
+    }
+    return alarms.isEmpty() ? MAX_WAIT_NANOS : Math.max(0, alarms.peek().dueNanos - nowNanos());
+  }
+
+  /** One that is cancelled stays in the queue until its time, which is seconds at most. */
+  private static final class Alarm implements Timer, Comparable<Alarm> {
+    private final long dueNanos;
+    private final long number;
+    private Runnable task;
+
+    Alarm(long dueNanos, long number, Runnable task) {
+      this.dueNanos = dueNanos;
+      this.number = number;
+      this.task = task;
+    }
+
+    void ring() {
+      if (task != null) {
+        task.run();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      task = null;
+    }
+
+    @Override
+    public int compareTo(Alarm other) {
+      return Long.signum(
+          dueNanos == other.dueNanos ? number - other.number : dueNanos - other.dueNanos);
+    }
+  }
+}
