@@ -1,6 +1,6 @@
 # A dead client's backlog
 
-2027-01-04 · current
+2027-01-04 · current, for clients that [have pinged behind a call](a-served-call-is-a-heartbeat.md)
 
 ## Problem
 

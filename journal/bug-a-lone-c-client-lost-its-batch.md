@@ -1,6 +1,6 @@
 # One C client lost its batch, on an idle cluster
 
-2027-01-06 · current
+2027-01-06 · replaced by [A served call is a heartbeat](a-served-call-is-a-heartbeat.md)
 
 **How it showed.** A tester of the stock clients had one C client, which owned an ephemeral, send 150,000 asynchronous sets with T = 4 s. In three runs of four it lost its connection and the remaining calls,
 and in two of three with 300,000 and T = 10 s. ZooKeeper answers them all. It is not new: 0.2 lost four of four.

@@ -1,6 +1,6 @@
 # A refused multi killed the C client
 
-2027-01-06 · current
+2027-01-06 · replaced by [the same form for every client](answers-in-the-order-of-asking.md#the-guesses-that-are-left)
 
 A tester of the clients found this. A synchronous `zoo_multi` that was refused whole aborted its process, with `Assertion 'entry' failed`. It was too large, or found no room, or came from a connection that had yet to show that it was the newest.
 

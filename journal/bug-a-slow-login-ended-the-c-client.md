@@ -1,6 +1,6 @@
 # A slow login ended the C client
 
-2027-01-06 · current
+2027-01-06 · replaced by [A served call is a heartbeat](a-served-call-is-a-heartbeat.md)
 
 A tester of the clients found this. With syncs of 500 ms, up to 192 of 200 C clients ended in `AUTH_FAILED` with the right password, and never tried again. Version 0.2 did not do that.
 

@@ -1,6 +1,6 @@
 # A C client with a long batch was left hanging
 
-2027-01-05 · current
+2027-01-05 · replaced by [A served call is a heartbeat](a-served-call-is-a-heartbeat.md)
 
 **How it showed.** With no fault, a C client whose asynchronous calls took over T/3 + 1.5 s got only the first replies. It left 2T/3 later, and with a large batch lost its session. ZooKeeper answers the whole batch.
 

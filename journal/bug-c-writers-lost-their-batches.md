@@ -1,6 +1,6 @@
 # Several C clients lost their batches together
 
-2027-01-06 · current
+2027-01-06 · replaced by [A served call is a heartbeat](a-served-call-is-a-heartbeat.md)
 
 **How it showed.** A tester of the stock clients had twelve C clients with T = 10 s send 25,000 asynchronous calls each, half of them sets, with clients, server and store on three cores.
 With no fault, four to ten of them were hung up on after 5 s. They kept their sessions. ZooKeeper answers them all.

@@ -1,6 +1,6 @@
 # A ping's answer waits for older events
 
-2027-01-05 · current
+2027-01-05 · current, and that answer now [also waits for its turn](answers-in-the-order-of-asking.md)
 
 ## Problem
 

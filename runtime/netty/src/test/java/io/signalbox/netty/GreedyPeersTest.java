@@ -18,6 +18,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -79,6 +80,28 @@ class GreedyPeersTest {
 
     assertThat(CompletableFuture.supplyAsync(link::unsentBytes, loop).join())
         .isGreaterThan(1 << 20);
+  }
+
+  @Test
+  void aLinkKnowsWhenItsPeerLastTookAnything() throws Exception {
+    assumeTrue(Transport.best() == Transport.EPOLL);
+    Socket socket = new Socket();
+    sockets.add(socket);
+    socket.setReceiveBufferSize(16 * 1024);
+    socket.connect(new InetSocketAddress(listener.address().host(), listener.address().port()));
+    Link link = accepted.take().link;
+    onLoop(() -> link.send(ByteBuffer.allocate(128 * 1024)));
+    Supplier<Long> untaken = () -> CompletableFuture.supplyAsync(link::untakenNanos, loop).join();
+
+    // The link stays writable, and the peer's machine answers the kernel's probes.
+    while (untaken.get() < Duration.ofSeconds(1).toNanos()) {
+      Thread.sleep(10);
+    }
+    long beganNanos = System.nanoTime();
+    socket.getInputStream().skipNBytes(128 * 1024);
+
+    assertThat(untaken.get())
+        .isLessThan(System.nanoTime() - beganNanos + Duration.ofMillis(500).toNanos());
   }
 
   @Test

@@ -21,7 +21,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A handshake that arrives after its client has given up on it, and one that only looks so. */
 class AbandonedHandshakeTest {
@@ -237,15 +236,20 @@ class AbandonedHandshakeTest {
     assertThat(observer.call(exists("/route", false)).stat().getVersion()).isZero();
   }
 
+  /** Frame for frame, it is that late write. */
   @Test
-  @ExpectedToFail("Frame for frame, it is that late write")
-  void butAClientThatWasIdleThroughTwoReconnectsWritesAtOnce() {
+  void soAClientThatWasIdleThroughTwoReconnectsWritesOnlyAfterItsPing() {
     int server = startExportableServer();
     owner.connect(server);
     Client idle = owner.sameSession(owner.lastZxid);
     idle.connect(server);
+    int write = idle.send(set("/route", "new"));
+    rig.runFor(TIMEOUT.dividedBy(3));
+    assertThat(observer.call(get("/route", false)).text()).isEmpty();
 
-    idle.must(set("/route", "new"));
+    idle.ping();
+
+    assertThat(idle.reply(write).error()).isEqualTo(ErrorCode.OK);
   }
 
   @Test

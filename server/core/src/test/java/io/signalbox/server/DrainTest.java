@@ -23,7 +23,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server that has been asked to stop. */
 class DrainTest {
@@ -240,17 +239,21 @@ class DrainTest {
     assertThat(clean).isCompletedWithValue(false);
   }
 
+  /** The reply needs longer than the process may take to end. */
   @Test
-  @ExpectedToFail("The reply needs longer than the process may take to end")
-  void aWriteThatTookEffectIsAnsweredHoweverNarrowTheLink() {
+  void aWriteWhoseReplyMissesTheEndMayHaveTakenEffectAndItsSessionGoesOn() {
     Client client = rig.connect(0);
     int write = sendBehindALongReply(client, 1_000, create("/once", PERSISTENT));
     rig.runFor(ofMillis(100));
 
-    rig.await(drain(ofSeconds(5))::isDone);
+    CompletableFuture<Boolean> clean = drain(ofSeconds(5));
+    rig.await(clean::isDone);
 
-    assertThat(client.hasReply(write))
-        .isEqualTo(rig.connect(1).call(Client.exists("/once", false)).error() == ErrorCode.OK);
+    assertThat(clean).isCompletedWithValue(false);
+    assertThat(client.hasReply(write)).isFalse();
+    client.cut();
+    assertThat(client.connect(1)).isTrue();
+    client.must(Client.exists("/once", false));
   }
 
   /** Nobody is served until the last server has ended and started again. */

@@ -199,18 +199,21 @@ class SocketFloodTest {
     assertThat(waiter.reply(xid).error()).isEqualTo(ErrorCode.OK);
   }
 
+  /** It looks dead, and an answer would let it trust its locks for too long. */
   @Test
-  @ExpectedToFail("It looks dead, and an answer would let it trust its locks for too long")
-  void aClientThatDoesNotPingWhileItWaitsIsAnsweredWithinItsTimeout() {
+  void aClientThatDoesNotPingDuringOneSlowCallLosesItsConnectionButNotItsSession() {
     Client waiter = new Client(rig, (int) TIMEOUT.toMillis());
     waiter.pinging = false;
     waiter.connect(0);
     int xid = beginSlowCall(waiter);
 
-    rig.runFor(TIMEOUT.minusSeconds(1));
+    rig.await(() -> !waiter.isConnected());
+    assertThat(rig.now().minus(waiter.lastSent))
+        .isBetween(TIMEOUT.dividedBy(3), TIMEOUT.dividedBy(3).plusSeconds(2));
+    assertThat(waiter.hasReply(xid)).isFalse();
     rig.store.setPartialOutage(_ -> false, _ -> false);
 
-    assertThat(waiter.reply(xid).error()).isEqualTo(ErrorCode.OK);
+    assertThat(waiter.connect(0)).isTrue();
   }
 
   private int beginSlowCall(Client client) {

@@ -113,6 +113,7 @@ final class Script {
 
   Verdict verdict() {
     Checker checker = new Checker();
+    checker.expectPongsInOrder();
     entries.forEach(checker);
     outages.forEach(checker::noteOutage);
     return checker.verdict();
@@ -233,8 +234,12 @@ final class Script {
     }
 
     void ping() {
-      entries.add(new Entry.Sent(++nanos, connection, Frames.encode(Frame.PING_XID, Request.PING)));
+      sendPing();
       answer(Frame.PING_XID, 0);
+    }
+
+    void sendPing() {
+      entries.add(new Entry.Sent(++nanos, connection, Frames.encode(Frame.PING_XID, Request.PING)));
     }
 
     void hears(EventType type, String path, long zxid) {

@@ -12,6 +12,7 @@ import io.signalbox.protocol.EventType;
 import io.signalbox.protocol.OpCode;
 import java.time.Duration;
 import java.util.List;
+import org.apache.zookeeper.proto.CreateResponse;
 import org.junit.jupiter.api.Test;
 
 class SessionPromisesTest {
@@ -87,6 +88,24 @@ class SessionPromisesTest {
         (script, lie) -> {
           ownEphemeral(script);
           script.work(lie ? 10 : 8, 100);
+          script.open().list("/d", 999, "e");
+        });
+  }
+
+  @Test
+  void repliesKeepAClientAliveOnlyUntilItHasPingedBehindACall() {
+    assertCaught(
+        PROMPT_CLEANUP,
+        (script, lie) -> {
+          Peer owner = ownEphemeral(script);
+          int first = owner.send(Step.create("/a", null, Step.PERSISTENT));
+          owner.send(Step.create("/b", null, Step.PERSISTENT));
+          if (lie) {
+            owner.sendPing();
+          }
+          script.work(6, 100);
+          owner.answer(first, 200, new CreateResponse("/a"));
+          script.work(6, 300);
           script.open().list("/d", 999, "e");
         });
   }

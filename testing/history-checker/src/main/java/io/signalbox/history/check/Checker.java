@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 public final class Checker implements Consumer<Entry> {
   private final Verdict verdict = new Verdict();
   private final Transcript transcript = new Transcript(verdict);
+  private boolean arePongsInOrder;
 
   @Override
   public void accept(Entry entry) {
@@ -23,6 +24,11 @@ public final class Checker implements Consumer<Entry> {
   /** Declares that the store was out during the fault of this name, so no session may have aged. */
   public void noteOutage(String fault) {
     transcript.outages.add(fault);
+  }
+
+  /** Declares that every server is of 0.4 or later, and so answers pings in their turn. */
+  public void expectPongsInOrder() {
+    arePongsInOrder = true;
   }
 
   public Verdict verdict() {
@@ -46,6 +52,7 @@ public final class Checker implements Consumer<Entry> {
       lifetimes.check(session);
     }
     transcript.connections().forEach(new Gaps(transcript, tree, writes, guards, verdict)::check);
+    transcript.connections().forEach(new Pongs(verdict, arePongsInOrder)::check);
     new RealTime(transcript, timeline, verdict).check();
     new Service(transcript, excuses, verdict).check();
     new Locks(transcript, verdict).check();
