@@ -3,6 +3,7 @@ package io.signalbox.netty;
 import io.signalbox.runtime.DiskException;
 import io.signalbox.runtime.FormatMismatch;
 import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Stalled;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -76,8 +77,16 @@ public final class NettyRuntime implements AutoCloseable {
           .atError()
           .setCause(forOperator ? null : failure)
           .log("Stopping: {}", failure.getMessage());
+      if (failure instanceof Stalled) {
+        Thread.getAllStackTraces().forEach(NettyRuntime::logStack);
+      }
     } finally {
       Runtime.getRuntime().halt(forOperator ? 1 : BROKEN_STATUS);
     }
+  }
+
+  private static void logStack(Thread thread, StackTraceElement[] stack) {
+    LoggerFactory.getLogger(NettyRuntime.class)
+        .error("Thread {} is {} at {}", thread.getName(), thread.getState(), List.of(stack));
   }
 }

@@ -66,6 +66,7 @@ public final class StoreNode {
   private final Loop loop;
   private final Loop backgroundLoop;
   private final Identity identity;
+  private final Watchdog watchdog;
   private final Gossip gossip = new Gossip();
   private final List<Mailbox> mailboxes = new ArrayList<>();
   private final List<Frontend> frontends = new ArrayList<>();
@@ -115,7 +116,8 @@ public final class StoreNode {
     this.disk = disk;
     this.random = new SplittableRandom(seeds.nextLong());
     this.loop = newLoop.apply("store-control");
-    this.backgroundLoop = newLoop.apply("store-chores");
+    this.watchdog = new Watchdog(loop);
+    this.backgroundLoop = newDiskLoop("store-chores");
     // The port may be chosen only by listening, so what arrives meanwhile is held back.
     CompletableFuture<Void> built = new CompletableFuture<>();
     @SuppressWarnings("FutureReturnValueIgnored") // The task runs, and may fail, on the loop.
@@ -227,6 +229,7 @@ public final class StoreNode {
       removalListeners.clear();
     } else if (parts.isPresent()) {
       GossipView view = view();
+      watchdog.tick(view, identity.node());
       parts.get().order().onView(view);
       parts.get().data().tick(view);
       if (identity.takeForce()) {
@@ -346,21 +349,21 @@ public final class StoreNode {
     gossipMailbox = newMailbox(loop);
     Loop orderLoop = newLoop.apply("store-order");
     Loop dataLoop = newLoop.apply("store-data");
-    Loop readLoop = newLoop.apply("store-reads");
+    Loop readLoop = newDiskLoop("store-reads");
     LogListener logListener = new LogListener();
     OrderNode orderNode =
         new OrderNode(
             context(hasher, orderLoop),
             new WriteAheadLog.Loops(
-                orderLoop, newLoop.apply("store-sync-order"), readLoop, backgroundLoop),
+                orderLoop, newDiskLoop("store-sync-order"), readLoop, backgroundLoop),
             logListener);
     DataNode dataNode =
         new DataNode(
             context(hasher, dataLoop),
             new DataNode.Loops(
                 new WriteAheadLog.Loops(
-                    dataLoop, newLoop.apply("store-sync-sections"), readLoop, backgroundLoop),
-                newLoop.apply("store-checkpoints"),
+                    dataLoop, newDiskLoop("store-sync-sections"), readLoop, backgroundLoop),
+                newDiskLoop("store-checkpoints"),
                 IntStream.range(0, settings.shardLoops())
                     .mapToObj(i -> newLoop.apply("store-shard-" + i))
                     .toList()),
@@ -376,6 +379,10 @@ public final class StoreNode {
     orderNode.useFormat(latest.format());
     orderNode.start(!latest.voters().equals(List.of(identity.node())));
     LOG.info("This is node {} of the store", identity.node() + 1);
+  }
+
+  private Loop newDiskLoop(String name) {
+    return watchdog.excusing(newLoop.apply(name));
   }
 
   private NodeContext context(KeyHasher hasher, Loop owner) {

@@ -127,7 +127,7 @@ public final class StoreStatus {
     for (int partition = 0; partition < layout.partitions(); partition++) {
       int number = partition;
       List<Integer> replicas = layout.replicas(partition);
-      int serving = spare(replicas, node -> serves(node, number));
+      int serving = spare(replicas, node -> serves(node, number) && hasCaughtUp(node));
       // A replica that is catching up logs new writes all the same, and one is enough to read from.
       boolean getsBy =
           spare(replicas, this::logs) >= 0

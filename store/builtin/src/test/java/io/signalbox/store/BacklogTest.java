@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A few callers take writes from one queue, which grows whether or not the store keeps up. */
 class BacklogTest {
@@ -44,10 +43,10 @@ class BacklogTest {
     assertThat(timeToCatchUpAt(0.8)).isLessThan(Duration.ofSeconds(5 * OUTAGE_SECONDS));
   }
 
+  /** Only what the peak leaves over can go to a backlog: at 97%, a second takes 32 to make up. */
   @Test
-  @ExpectedToFail("Only what the peak leaves over can go to a backlog")
-  void aStoreNearItsPeakCatchesUpWithinAMinute() {
-    assertThat(timeToCatchUpAt(0.97)).isLessThan(Duration.ofMinutes(1));
+  void soItIsNearThePeak() {
+    assertThat(timeToCatchUpAt(0.97)).isLessThan(Duration.ofSeconds(40 * OUTAGE_SECONDS));
   }
 
   private Duration timeToCatchUpAt(double shareOfPeak) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Outcome;
+import io.signalbox.contract.ReadResult;
 import io.signalbox.contract.Transaction;
 import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.runtime.Disk;
@@ -19,7 +20,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node whose own files show that it has lost writes says so, and destroys no only copy. */
 class DamagedDiskTest {
@@ -58,13 +58,21 @@ class DamagedDiskTest {
 
   @Test
   void soDoesOneThatWasKilledAndHasLostOnlyItsLastWrite() {
-    assertStopsWithoutItsLastWrite(cluster -> cluster.process(0).kill());
+    Story story = withoutItsLastWrite(cluster -> cluster.process(0).kill());
+
+    assertStops(story, "order.log.* is corrupt: it ends at round");
   }
 
+  /** The power failure also loses the note of how far the log had come. */
   @Test
-  @ExpectedToFail("A power failure also loses the note of how far the log had come")
-  void soDoesOneThatHasLostOnlyItsLastMoment() {
-    assertStopsWithoutItsLastWrite(SimulatedCluster::crash);
+  void oneWhoseDiskForgetsItsLastSyncInAPowerFailureServesAllThatCameBefore() {
+    Story story = withoutItsLastWrite(SimulatedCluster::crash);
+    story.cluster.start(0);
+    story.awaitCaughtUp();
+
+    var pages = ((ReadResult.Found) story.readAll(story.tryFreshVersion().orElseThrow())).pages();
+    assertThat(pages.subList(0, pages.size() - 1)).allMatch(page -> page.value() != null);
+    assertThat(pages.getLast().value()).isNull();
   }
 
   @Test
@@ -102,7 +110,7 @@ class DamagedDiskTest {
     story.awaitCaughtUp();
   }
 
-  private static void assertStopsWithoutItsLastWrite(Consumer<SimulatedCluster> end) {
+  private static Story withoutItsLastWrite(Consumer<SimulatedCluster> end) {
     Story story = idleAfterWriting(1, 100);
     SimulatedDisk disk = story.cluster.disks[0];
     String last = inUse(disk, "order").getLast();
@@ -110,8 +118,7 @@ class DamagedDiskTest {
     story.write(1);
     end.accept(story.cluster);
     disk.open(last).truncate(bytes);
-
-    assertStops(story, "order.log.* is corrupt: it ends at round");
+    return story;
   }
 
   /**

@@ -19,7 +19,7 @@ import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How long, in virtual time, a leader's trouble is its clients' trouble. */
 class FailoverTest {
@@ -82,10 +82,25 @@ class FailoverTest {
     assertThat(stallWithSyncsOf(50, loss)).isLessThanOrEqualTo(MAX_STALL);
   }
 
+  /** An election and the first commit after it take that many in a row. */
+  @ParameterizedTest
+  @ValueSource(ints = {150, 300})
+  void slowerDisksAddAtMostSixSyncs(int millis) {
+    assertThat(stallWithSyncsOf(millis, Loss.KILLED))
+        .isLessThanOrEqualTo(MAX_STALL.plusMillis(6L * millis));
+  }
+
   @Test
-  @ExpectedToFail("An election and the first commit after it take up to six syncs in a row")
-  void andWithSyncsThreeTimesAsLong() {
-    assertThat(stallWithSyncsOf(150, Loss.KILLED)).isLessThanOrEqualTo(MAX_STALL);
+  void statusShowsHowLongASlowDiskTakes() {
+    Story story = settledStory(Shape.of(3), 0);
+    int slow = (story.leader() + 1) % 3;
+    story.cluster.disks[slow].setSyncTime(story.cluster.simulation, Duration.ofMillis(300));
+    story.letPass(3000);
+    assertThat(story.status().render()).containsOnlyOnce("300.0 ms");
+
+    story.cluster.disks[slow].setSyncTime(story.cluster.simulation, Duration.ZERO);
+    story.letPass(2000);
+    assertThat(story.view().order(slow).syncMicros()).isLessThan(40_000);
   }
 
   private static Duration stallWithSyncsOf(int millis, Loss loss) {

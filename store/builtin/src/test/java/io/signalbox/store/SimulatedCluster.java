@@ -46,6 +46,7 @@ public final class SimulatedCluster implements StoreUnderTest {
   private final Bottleneck bottleneck;
   private final Map<Route, Long> stuckThrough = new HashMap<>();
 
+  private final Map<Route, Duration> delays = new HashMap<>();
   private long linksMade;
   private StoreClient shared;
   private int clients;
@@ -136,7 +137,12 @@ public final class SimulatedCluster implements StoreUnderTest {
     long number = ++linksMade;
     return frame -> {
       if (number > stuckThrough.getOrDefault(new Route(loop, link.peer()), 0L)) {
-        sender.accept(frame);
+        Duration delay = delays.get(new Route(loop, link.peer()));
+        if (delay == null) {
+          sender.accept(frame);
+        } else {
+          loop.schedule(delay, () -> sender.accept(frame));
+        }
       }
     };
   }
@@ -149,6 +155,11 @@ public final class SimulatedCluster implements StoreUnderTest {
   /** The same, but new links are no better. */
   public void stickForGood(int from, String loop, int to) {
     stuckThrough.put(new Route(loops(from).get(loop), address(to)), Long.MAX_VALUE);
+  }
+
+  /** All that this loop of a node sends to another node comes so much later. */
+  public void delay(int from, String loop, int to, Duration delay) {
+    delays.put(new Route(loops(from).get(loop), address(to)), delay);
   }
 
   /** How many links the nodes have opened. */

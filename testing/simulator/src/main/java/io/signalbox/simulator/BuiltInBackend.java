@@ -248,6 +248,9 @@ final class BuiltInBackend implements Backend {
         .status(
             status -> {
               wholeNanos = status.allHaveCaughtUp() ? askedNanos : wholeNanos;
+              if (status.render().contains("must name it")) {
+                machines.forEach(it -> it.node().setSeeds(seeds()));
+              }
               if (status.allHaveCaughtUp()
                   && status.isBalanced()
                   && seeds().stream().allMatch(it -> status.nodeAt(it).isPresent())) {

@@ -140,8 +140,8 @@ class SeedsTest {
     pass(20824001493L);
   }
 
+  /** The operator ends the wait of the new nodes, by naming them to that voter. */
   @Test
-  @ExpectedToFail("Its one voter's store.nodes does not name the nodes that would join")
   void aStoreThatIsLeftWithOneVoterGrowsAgain() {
     pass(20824001134L);
   }

@@ -1,13 +1,14 @@
 package io.signalbox.store.disk;
 
 import io.signalbox.runtime.Loop;
+import java.util.stream.LongStream;
 
 /**
  * How long a log's syncs have lately taken, by which a slow disk is told from a sound one.
  *
  * <p>The mean is over time, not over syncs, because that is how transactions meet the disk. One
  * that is held to a rate is quick for most syncs, and yet spends much of each second in a few
- * stalls.
+ * stalls. The mean counts no sync as long, so a disk whose syncs are mostly longer goes by those.
  */
 final class SyncTimes {
   /** About how far back the mean sync looks. */
@@ -22,7 +23,12 @@ final class SyncTimes {
   /** A sync that has not ended after this long counts for all of its length, while it lasts. */
   private static final int HUNG_MICROS = 2_000_000;
 
+  /** A few stalls in a row are not yet most of this many syncs. */
+  private static final int RECENT_SYNCS = 7;
+
   private final Loop loop;
+  private final long[] recentMicros = new long[RECENT_SYNCS];
+  private int oldest;
   private double meanMicros = 100;
   private long lastSyncNanos;
   private boolean syncing;
@@ -35,7 +41,9 @@ final class SyncTimes {
 
   long meanMicros() {
     long waitedMicros = syncing ? (loop.nowNanos() - beganNanos) / 1000 : 0;
-    return waitedMicros > HUNG_MICROS ? waitedMicros : Math.round(meanMicros);
+    long medianMicros = LongStream.of(recentMicros).sorted().toArray()[RECENT_SYNCS / 2];
+    long usualMicros = medianMicros > MAX_COUNTED_MICROS ? medianMicros : Math.round(meanMicros);
+    return Math.max(usualMicros, waitedMicros > HUNG_MICROS ? waitedMicros : 0);
   }
 
   void begin() {
@@ -51,5 +59,7 @@ final class SyncTimes {
         Math.clamp((nowNanos - lastSyncNanos) / 1000.0, 0, MAX_COUNTED_MICROS) / MEAN_SPAN_MICROS;
     meanMicros += weight * (Math.clamp(micros, 0, MAX_COUNTED_MICROS) - meanMicros);
     lastSyncNanos = nowNanos;
+    recentMicros[oldest] = micros;
+    oldest = (oldest + 1) % RECENT_SYNCS;
   }
 }

@@ -105,6 +105,9 @@ public record Report(
     /** The obstacle of a node that logs no sections for now, since they would fill its disk. */
     public static final String OUT_OF_ROOM = "waiting for room on its disk";
 
+    /** That of a node which has yet to catch up since it started, and waits for nothing. */
+    public static final String REPLAYING = "replaying its log";
+
     public static final Data NONE =
         new Data("loading its checkpoint", 0, 0, 0, 0, 0, false, false, List.of(), List.of());
 

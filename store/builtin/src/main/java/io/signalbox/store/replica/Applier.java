@@ -10,10 +10,13 @@ import io.signalbox.store.protocol.GossipView;
 import io.signalbox.store.protocol.LogUpdate;
 import io.signalbox.store.protocol.NodeContext;
 import io.signalbox.store.protocol.Position;
+import io.signalbox.store.protocol.Report;
 import io.signalbox.store.protocol.Rounds;
+import io.signalbox.store.protocol.StoreTuning;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -113,7 +116,7 @@ final class Applier {
   String obstacle() {
     return stuckTicks >= STUCK_TICKS
         ? "waiting for writes that no peer in reach has"
-        : hasCaughtUp ? "" : "replaying its log";
+        : hasCaughtUp ? "" : Report.Data.REPLAYING;
   }
 
   /** Whether it is back where it was before it started, as far as its order log tells. */
@@ -224,6 +227,9 @@ final class Applier {
         blocker.filter(part -> !isInterrupted(part, view)).isPresent() ? askedTicks + 1 : 0;
     witnesses.tick(view);
     blocker.ifPresent(part -> unblock(part, view));
+    if (!loading && hasMoreLogThanACopy()) {
+      copyWhereBehind(_ -> true, view, "they have more log to replay than data");
+    }
     if (!loading && applied.round() >= view.requiredRound()) {
       hasCaughtUp = true;
       fetcher.onKeptUp();
@@ -261,17 +267,35 @@ final class Applier {
    * whose own disk has nearly all of it keeps its checkpoints: it could not copy all of that back.
    */
   private void stopReplaying(GossipView view) {
-    long round = handedOn().round();
-    long muchLater = Rounds.firstOfPeriod(Rounds.period(round) + BEHIND_PERIODS);
     boolean hasGrown = fetcher.fetchedBytes() > context.tuning().maxDataBytes() / MARK_PER_GROWTH;
+    copyWhereBehind(
+        it -> hasGrown || localPartitions.firstRound(it) == 0,
+        view,
+        "their replay would fill the heap");
+  }
+
+  /**
+   * A node that replays no faster than its peers write would never catch up, and its log would grow
+   * for as long. To copy takes a time that depends only on the data.
+   */
+  private boolean hasMoreLogThanACopy() {
+    StoreTuning tuning = context.tuning();
+    long most = tuning.keptLogBytes() + 2 * tuning.segmentBytes() + shards.heapBytes();
+    return sections.weight() > most && sections.weightAfter(applied.round()) > most;
+  }
+
+  /** Gives up those of the partitions that some peer has at a much later round. */
+  private void copyWhereBehind(IntPredicate partitions, GossipView view, String reason) {
+    long muchLater = Rounds.firstOfPeriod(Rounds.period(handedOn().round()) + BEHIND_PERIODS);
     int[] behind =
         localPartitions
             .in(LocalPartitions.State.LOADED)
-            .filter(it -> hasGrown || localPartitions.firstRound(it) == 0)
+            .filter(partitions)
+            .filter(it -> localPartitions.firstRound(it) < muchLater)
             .filter(it -> isAtAPeer(it, muchLater, view))
             .toArray();
     if (behind.length > 0) {
-      LOG.warn("Copying {} partitions, since their replay would fill the heap", behind.length);
+      LOG.warn("Copying {} partitions, since {}", behind.length, reason);
       IntStream.of(behind).forEach(this::giveUp);
       replan();
     }

@@ -11,10 +11,10 @@ import io.signalbox.store.protocol.NodeContext;
 import io.signalbox.store.protocol.Position;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
@@ -115,11 +115,14 @@ final class Checkpoints {
             || isDueEarly()
             || applier.appliedWeight() >= dueOrderWeight
             || newView.leadersLog().isFull();
-    // A node that is catching up would checkpoint a round that is soon far behind.
-    boolean isCurrent =
-        applier.hasReplayed() && applier.applied().round() >= newView.requiredRound();
+    // A node that is catching up would checkpoint a round that is soon far behind, so it waits for
+    // as long as its log has room.
+    boolean isWorthIt =
+        applier.hasReplayed()
+            && (applier.applied().round() >= newView.requiredRound()
+                || sections.weight() > context.tuning().keptLogBytes());
     if (isDue
-        && (isCurrent || (room.isExhausted() && !applier.isLoading() && applier.hasPeers()))
+        && (isWorthIt || (room.isExhausted() && !applier.isLoading() && applier.hasPeers()))
         && stale().findAny().isEmpty()) {
       dueRound = applier.applied().round();
       scheduleNext();
@@ -188,13 +191,19 @@ final class Checkpoints {
         applier.layout().replicas(partition).contains(context.self()));
   }
 
-  /** Those of which this node is a replica come first: the others only help a move along. */
+  /**
+   * Those of which this node is a replica come first: the others only help a move along. Then the
+   * oldest file does, which holds back the log, even on a node that falls behind again and again.
+   */
   private IntStream missing() {
     Layout layout = applier.layout();
-    IntPredicate isReplica = partition -> layout.replicas(partition).contains(context.self());
-    return IntStream.concat(
-        localPartitions.in(LocalPartitions.State.MISSING).filter(isReplica),
-        localPartitions.in(LocalPartitions.State.MISSING).filter(isReplica.negate()));
+    return localPartitions
+        .in(LocalPartitions.State.MISSING)
+        .boxed()
+        .sorted(
+            Comparator.comparing((Integer it) -> !layout.replicas(it).contains(context.self()))
+                .thenComparingLong(it -> localPartitions.file(it).round()))
+        .mapToInt(Integer::intValue);
   }
 
   private IntStream stale() {

@@ -32,6 +32,12 @@ final class Lookahead {
   private static final int MAX_LACKING = 2048;
   private static final int MAX_BYTES = 16 << 20;
 
+  /**
+   * Later sections that were in memory may take up all of {@link #MAX_BYTES}. Those before them
+   * must still be fetched many at a time, or a node that is nearly there never gets there.
+   */
+  private static final int MAX_BYTES_WITH_FETCHED = 2 * MAX_BYTES;
+
   /** Few enough to stay in a cache. A read whose group shares a slot may wait for a round. */
   private static final int MAX_GROUP_SLOTS = 1 << 16;
 
@@ -155,7 +161,7 @@ final class Lookahead {
   /** In the order of the log. While it holds enough, only what the first incomplete step lacks. */
   Stream<ApplyStep.Part> lacking() {
     return lacking.values().stream()
-        .takeWhile(part -> bytes < MAX_BYTES || part.step() == incomplete.getFirst());
+        .takeWhile(part -> bytes < MAX_BYTES_WITH_FETCHED || part.step() == incomplete.getFirst());
   }
 
   /** The section that stands between the node and a committed entry, if one does. */

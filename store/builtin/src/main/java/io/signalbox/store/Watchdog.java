@@ -1,0 +1,66 @@
+package io.signalbox.store;
+
+import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Stalled;
+import io.signalbox.store.protocol.GossipView;
+import io.signalbox.store.protocol.NodeContext;
+import io.signalbox.store.protocol.Report;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Stops a node that applies nothing while its peers commit, and knows no reason for that. A restart
+ * is well tested, and whatever it is stuck in is not. It counts its owner's ticks, so a pause of
+ * the process blames nobody.
+ */
+final class Watchdog {
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final long PATIENCE_TICKS = PATIENCE.dividedBy(NodeContext.TICK);
+
+  private final Loop loop;
+  private final List<Loop> diskLoops = new ArrayList<>();
+  private long appliedRound;
+  private long stalledTicks;
+  private int unansweredLoops;
+
+  Watchdog(Loop loop) {
+    this.loop = loop;
+  }
+
+  /** Time in which this loop is held up does not count, since it may be waiting for the disk. */
+  Loop excusing(Loop diskLoop) {
+    diskLoops.add(diskLoop);
+    return diskLoop;
+  }
+
+  /** Throws {@link Stalled} once its patience is over. */
+  void tick(GossipView view, int self) {
+    Report own = view.report(self).orElseThrow();
+    long before = appliedRound;
+    appliedRound = own.data().appliedRound();
+    if (appliedRound != before || !shouldAdvance(own, view)) {
+      stalledTicks = 0;
+    } else if (unansweredLoops == 0) {
+      unansweredLoops = diskLoops.size();
+      diskLoops.forEach(it -> it.execute(() -> loop.execute(() -> unansweredLoops--)));
+      if (++stalledTicks > PATIENCE_TICKS) {
+        throw new Stalled(
+            "this node has applied nothing for %d s, though the leader has committed round %d: %s"
+                .formatted(PATIENCE.toSeconds(), view.leadersLog().committed().round(), own));
+      }
+    }
+  }
+
+  private static boolean shouldAdvance(Report own, GossipView view) {
+    return own.obstacle().isEmpty()
+        && own.order().isJoined()
+        && List.of("", Report.Data.REPLAYING).contains(own.data().obstacle())
+        && own.data().appliedRound() < view.requiredRound()
+        && view.leader()
+            .flatMap(view::report)
+            .filter(leader -> leader.hears().contains(own.self().id()))
+            .filter(leader -> leader.order().committed().round() > own.data().appliedRound())
+            .isPresent();
+  }
+}
