@@ -1,6 +1,6 @@
 # An export of a backup repeated the lost cluster's zxids
 
-2027-01-05 · current
+2027-01-05 · replaced by [restoring above what was lost](restoring-above-what-was-lost.md)
 
 `export --backup` started ZooKeeper just above the backup's zxid, so fencing tokens from after the backup were given out again.
 

@@ -1,6 +1,6 @@
 # An import of a running ZooKeeper was served
 
-2027-01-06 · current
+2027-01-06 · replaced by [rehearsals that say so](rehearsals-say-so.md)
 
 Without `--follow`, an import of a ZooKeeper that went on writing let clients in, then warned, and exited with 0.
 

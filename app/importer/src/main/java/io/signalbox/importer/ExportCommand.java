@@ -1,4 +1,11 @@
 package io.signalbox.importer;
+import io.signalbox.cli.transfer.BackupFile;
+import io.signalbox.cli.transfer.RaisedItems;
+import io.signalbox.cli.transfer.Recovery;
+import io.signalbox.cli.common.PrivateFiles;
+import io.signalbox.server.transfer.Leap;
+import java.util.function.BooleanSupplier;
+import java.time.Instant;
 
 import io.signalbox.cli.Signalbox;
 import io.signalbox.cli.common.CommandFailure;
@@ -27,11 +34,12 @@ import picocli.CommandLine.Parameters;
     name = "signalbox export",
     description = {
       "Writes every node and session, as of one zxid, as a data directory for ZooKeeper.",
-      "Stop the servers first if ZooKeeper is to take over from them."
+      "Stop the servers first."
     })
 public final class ExportCommand implements Runnable {
   @Mixin HelpOption help;
   @Mixin private ClusterOptions cluster;
+  @Mixin private Recovery recovery;
 
   @Parameters(paramLabel = "DATA_DIR", description = "The new dataDir. It must have no version-2.")
   private Path dataDirectory;
@@ -42,13 +50,15 @@ public final class ExportCommand implements Runnable {
       description = "Take them from what 'signalbox backup' wrote, and not from a store.")
   private @Nullable Path backup;
 
+  /**
+   * Lets an export be tried while the cluster serves. It is off because ZooKeeper would lack the
+   * later writes. Give it only for a copy that no client will use. Nothing was measured. See
+   * journal/rehearsals-say-so.md.
+   */
   @Option(
-      names = "--above",
-      paramLabel = "ZXID",
-      converter = Zxid.class,
-      description =
-          "With --backup, start above the last zxid of the lost cluster, and end its sessions.")
-  private long aboveZxid;
+      names = "--rehearsal",
+      description = "Export though servers are running. Their later writes will be missing.")
+  private boolean isRehearsal;
 
   /**
    * Gets an export where ZooKeeper cannot hold everything. It is off because a counter then wraps,
@@ -68,8 +78,9 @@ public final class ExportCommand implements Runnable {
 
   @Override
   public void run() {
-    if (backup == null && aboveZxid != 0) {
-      throw new CommandFailure("--above is for --backup: a store knows its last zxid");
+    if (backup == null && recovery.isGiven()) {
+      throw new CommandFailure(
+          "--above, --counter-margin and --planned-move are for --backup: a store has lost nothing");
     }
     ZooKeeperLibrary.configure();
     Report report = new Report();
@@ -82,15 +93,13 @@ public final class ExportCommand implements Runnable {
         export.letCountersWrap();
         export.endDoubtfulSessions();
       }
-      long zxid = backup == null ? readStore(export, report) : readBackup(export, report);
+      long zxid = backup == null ? readStore(export, report) : readBackup(backup, export, report);
       // Only its owner can read it, as is right for nodes whose ACLs guard them.
       Path partial = Files.createTempDirectory(dataDirectory, DataFiles.FOLDER + ".partial.");
       partial.toFile().deleteOnExit();
       report.say("Writing " + folder);
       String summary = "Exported " + export.write(zxid, partial);
-      sync(partial);
-      Files.move(partial, folder, StandardCopyOption.ATOMIC_MOVE);
-      sync(dataDirectory);
+      PrivateFiles.putInPlace(partial, folder);
       report.say(summary);
       export.warnings().forEach(Report::warn);
     } catch (IOException failure) {
@@ -100,26 +109,38 @@ public final class ExportCommand implements Runnable {
 
   private long readStore(Export into, Report report) {
     try (Target target = new Target(cluster.configuration())) {
-      return target.copyTo(into, report);
+      BooleanSupplier servers = isRehearsal ? () -> false : target.watchForServers();
+      requireNone(servers);
+      long zxid = target.copyTo(into, report);
+      requireNone(servers);
+      return zxid;
     }
   }
 
-  private long readBackup(Export into, Report report) {
-    report.say("Reading " + backup);
-    try (InputStream in = Files.newInputStream(backup)) {
-      BackupReader reader = new BackupReader(in);
-      reader.forEachRemaining(into::add);
-      if (aboveZxid > reader.zxid()) {
-        into.endSessions();
-      } else if (aboveZxid == 0) {
-        Report.warn("if the cluster served on after this backup, its zxids repeat without --above");
-      }
-      return Zxid.above(reader.zxid(), aboveZxid);
-    } catch (IOException failure) {
-      throw new CommandFailure("cannot read " + backup, failure);
-    } catch (UncheckedIOException failure) {
-      throw new CommandFailure("cannot read " + backup, failure);
+  private static void requireNone(BooleanSupplier servers) {
+    if (servers.getAsBoolean()) {
+      throw new CommandFailure(
+          "a server is running, and ZooKeeper would lack what it serves from now on. Stop every"
+              + " server, or give --rehearsal if no client will use this export");
     }
+  }
+
+  private long readBackup(Path file, Export into, Report report) {
+    report.say("Reading " + file);
+    return BackupFile.read(
+        file,
+        reader -> {
+          long zxid = reader.get().zxid();
+          Leap leap = recovery.leap(reader.get(), Instant.now());
+          RaisedItems items = new RaisedItems(reader.get(), leap);
+          items.forEachRemaining(into::add);
+          items.explain(report);
+          if (!recovery.isPlannedMove()) {
+            into.endSessions();
+            report.say("The sessions are left out, with their ephemerals");
+          }
+          return Math.max(zxid, leap.aboveZxid());
+        });
   }
 
   /** ZooKeeper would mix old files with the new, and an old epoch would stop it from starting. */
@@ -130,12 +151,6 @@ public final class ExportCommand implements Runnable {
           throw new CommandFailure(folder + " is not empty, and was left as it is: move it away");
         }
       }
-    }
-  }
-
-  private static void sync(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
     }
   }
 }

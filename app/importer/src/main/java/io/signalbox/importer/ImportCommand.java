@@ -92,8 +92,19 @@ public final class ImportCommand implements Runnable {
       names = "--last-zxid",
       paramLabel = "ZXID",
       converter = Zxid.class,
-      description = "Refuse files that end before this, which is what the leader's 'srvr' showed.")
-  private long lastZxid;
+      description = "The Zxid that the leader's 'srvr' showed last. Files that end before it are refused.")
+  private @Nullable Long lastZxid;
+
+  /**
+   * Lets an import be tried on a ZooKeeper that still runs. It is off because acknowledged writes
+   * may be missing, and two services would give out locks. Give it only for a store that no client
+   * will use. Nothing was measured. See journal/rehearsals-say-so.md.
+   */
+  @Option(
+      names = "--rehearsal",
+      description =
+          "Import without --last-zxid, and though ZooKeeper is running. Writes may be missing.")
+  private boolean isRehearsal;
 
   public static void main(String[] arguments) {
     Signalbox.execute(new ImportCommand(), arguments);
@@ -104,8 +115,11 @@ public final class ImportCommand implements Runnable {
     if (follow && mayBeIncomplete) {
       throw new CommandFailure("--follow needs the whole log, so it cannot be --incomplete");
     }
-    if (follow && lastZxid != 0) {
+    if (follow && lastZxid != null) {
       throw new CommandFailure("with --follow, write the last zxid in the cut-over file");
+    }
+    if (follow && isRehearsal) {
+      throw new CommandFailure("--follow serves nothing until its cut-over, and needs no --rehearsal");
     }
     ZooKeeperLibrary.configure();
     Report report = new Report();
@@ -121,34 +135,40 @@ public final class ImportCommand implements Runnable {
     }
   }
 
-  private Inventory load(DataFiles files, Target target, Report report)
-      throws IOException, InterruptedException {
+  private Inventory load(DataFiles files, Target target, Report report) throws IOException {
     try (ZooKeeperData data = read(files, report)) {
       List<Item> items = data.takeItems(report);
       data.takeWarnings().forEach(Report::warn);
-      Replay.requireReaches(data.zxid(), lastZxid);
-      if (lastZxid == 0 && files.epoch() > 0) {
-        Report.warn("one member's log may lack the ensemble's last writes: check with --last-zxid");
-      }
+      requireStopped(data, files);
+      requireLastWrite(data.zxid());
       Inventory inventory = Inventory.of(data.zxid(), items.iterator());
       BulkLoad load = target.newLoad(inventory, report);
       target.await(() -> load.fill(items.iterator(), 0));
-      Activity activity = Activity.of(data, files, Thread::sleep);
-      if (activity == Activity.WRITING) {
-        String loss =
-            "ZooKeeper is still running, and what it has written since is not in the store";
-        if (!mayBeIncomplete) {
-          throw new CommandFailure(
-              loss + ", which is not served. Stop it, use --follow, or rehearse with --incomplete");
-        }
-        Report.warn(loss);
-      } else if (activity == Activity.IDLE) {
-        Report.warn(
-            "ZooKeeper seems to be running, and what it writes from now on will not be in the store."
-                + " Unless this is a rehearsal, stop it at once");
-      }
+      requireStopped(data, files);
       target.await(load::open);
       return inventory;
+    }
+  }
+
+  private void requireStopped(ZooKeeperData data, DataFiles files) throws IOException {
+    Optional<String> sign = isRehearsal ? Optional.empty() : Activity.sign(data, files);
+    if (sign.isPresent()) {
+      throw new CommandFailure(
+          "ZooKeeper is still running (%s), so its data are not served. Stop it, or use --follow, or"
+                  .formatted(sign.get())
+              + " give --rehearsal if no client will use this store");
+    }
+  }
+
+  private void requireLastWrite(long loggedZxid) {
+    if (lastZxid != null) {
+      Replay.requireReaches(loggedZxid, lastZxid);
+    } else if (!isRehearsal) {
+      throw new CommandFailure(
+          ("these files end at the zxid 0x%x, and cannot show that ZooKeeper got no further. Give"
+                  + " --last-zxid with the Zxid that its leader's 'srvr' showed last, or use"
+                  + " --follow, or give --rehearsal if no client will use this store")
+              .formatted(loggedZxid));
     }
   }
 

@@ -51,41 +51,36 @@ class ActivityTest {
   }
 
   @Test
-  void aWriteDuringTheLoadIsSeenAtOnce() throws Exception {
+  void aWriteDuringTheLoadIsSeenThoughItsWriterIsOutOfSight() throws Exception {
+    holder.destroyForcibly().onExit().join();
     ReplayTest.append(log, 2, 10);
 
-    assertThat(Activity.of(data, files, _ -> fail("it waits"))).isEqualTo(Activity.WRITING);
-  }
-
-  @Test
-  void oneJustAfterTheLoadIsWaitedFor() throws Exception {
-    assertThat(Activity.of(data, files, _ -> ReplayTest.append(log, 2, 10)))
-        .isEqualTo(Activity.WRITING);
+    assertThat(Activity.sign(data, files)).contains("its log has grown");
   }
 
   @Test
   void aServerThatWritesNothingIsNoticedToo() throws Exception {
-    assertThat(Activity.of(data, files, _ -> {})).isEqualTo(Activity.IDLE);
+    assertThat(Activity.sign(data, files)).isPresent();
   }
 
   @Test
-  void oneThatHasStoppedCostsNoWait() throws Exception {
+  void oneThatHasStoppedIsNot() throws Exception {
     holder.destroyForcibly().onExit().join();
 
-    assertThat(Activity.of(data, files, _ -> fail("it waits"))).isEqualTo(Activity.NONE);
+    assertThat(Activity.sign(data, files)).isEmpty();
   }
 
   /** It has no file open until its first write, and no election port if it stands alone. */
   @ParameterizedTest
   @CsvSource({
-    "quorum.QuorumPeerMain zoo.cfg, IDLE",
-    "ZooKeeperServerMain zoo.cfg, IDLE",
-    "ZooKeeperServerMain 2181 data 2000, IDLE",
-    "ZooKeeperServerMain 2181 other, NONE",
-    "SnapshotFormatter zoo.cfg, NONE"
+    "quorum.QuorumPeerMain zoo.cfg, true",
+    "ZooKeeperServerMain zoo.cfg, true",
+    "ZooKeeperServerMain 2181 data 2000, true",
+    "ZooKeeperServerMain 2181 other, false",
+    "SnapshotFormatter zoo.cfg, false"
   })
   void oneThatHasStartedAgainIsNoticedAndHoldsUpACutOver(
-      String command, Activity expected, @TempDir Path home) throws Exception {
+      String command, boolean runs, @TempDir Path home) throws Exception {
     holder.destroyForcibly().onExit().join();
     Files.createDirectories(home.resolve("other/version-2"));
     Files.createSymbolicLink(
@@ -96,19 +91,10 @@ class ActivityTest {
     holder = new ProcessBuilder(words).directory(home.toFile()).start();
     holder.inputReader().readLine();
 
-    assertThat(Activity.of(data, files, _ -> {})).isEqualTo(expected);
+    assertThat(Activity.sign(data, files).isPresent()).isEqualTo(runs);
     var membership = new Membership(files, Optional.empty());
     try (CutOver cutOver = new CutOver(home.resolve("go"), files, membership, List.of())) {
-      assertThat(cutOver.objection(data.ensemble()).isEmpty()).isEqualTo(expected == Activity.NONE);
+      assertThat(cutOver.objection(data.ensemble()).isPresent()).isEqualTo(runs);
     }
-  }
-
-  @Test
-  @ExpectedToFail("Until it writes, it looks like the idle server of a rehearsal")
-  void oneThatWritesOnlyLaterDoesNotOvertakeAnImportThatIsServed() throws Exception {
-    boolean isServed = Activity.of(data, files, _ -> {}) != Activity.WRITING;
-    ReplayTest.append(log, 2, 10);
-
-    assertThat(isServed && data.hasMovedOn()).isFalse();
   }
 }

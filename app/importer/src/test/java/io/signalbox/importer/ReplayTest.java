@@ -261,15 +261,16 @@ class ReplayTest {
 
   /** The files that are left are those of a history in which that write never came. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void aMissingLastLogOfAnEarlierEpochIsFoundThoughNothingLaterDependsOnIt() throws Exception {
+  void aMissingLastLogOfAnEarlierEpochGoesUnnoticedIfNothingLaterDependsOnIt() throws Exception {
     log.rollLog();
     append(log, 3, 10);
     log.rollLog();
     append(log, 0x1_0000_0001L, 10);
     Files.delete(folder.resolve("log.3"));
 
-    checkIsRefused("gap");
+    try (Replay rest = new Replay(DataFiles.in(folder, folder), false, _ -> {})) {
+      assertThat(rest.zxid()).isEqualTo(0x1_0000_0001L);
+    }
   }
 
   @Test

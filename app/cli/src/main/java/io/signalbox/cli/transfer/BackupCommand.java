@@ -1,8 +1,10 @@
 package io.signalbox.cli.transfer;
 
 import io.signalbox.cli.common.CommandFailure;
+import io.signalbox.cli.common.PrivateFiles;
 import io.signalbox.cli.store.ClusterOptions;
 import io.signalbox.contract.Limits;
+import io.signalbox.server.transfer.BackupNote;
 import io.signalbox.server.transfer.BackupReader;
 import io.signalbox.server.transfer.BackupWriter;
 import io.signalbox.server.transfer.Inventory;
@@ -15,9 +17,10 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -57,9 +60,15 @@ public final class BackupCommand implements Runnable {
     }
     try (Target target = new Target(cluster.configuration());
         Spool spool = new Spool(newFileBeside())) {
+      Instant begun = Instant.now();
+      BooleanSupplier servers = target.watchForServers();
       long zxid = target.copyTo(spool, report);
+      BackupNote note = new BackupNote(begun, servers.getAsBoolean());
+      if (!note.sawServers()) {
+        report.say("No server ran. If none is started again, restore this with --planned-move");
+      }
       report.say("Writing " + file);
-      report.say("Backed up " + write(zxid, spool));
+      report.say("Backed up " + write(zxid, note, spool));
       if (zxid > Limits.MAX_SKIPPED_VERSIONSTAMP) {
         Report.warn("its zxid is too high to be restored, so only 'export --backup' can use it");
       }
@@ -70,13 +79,13 @@ public final class BackupCommand implements Runnable {
     }
   }
 
-  private Inventory write(long zxid, Spool spool) throws IOException {
+  private Inventory write(long zxid, BackupNote note, Spool spool) throws IOException {
     Path partial = newFileBeside();
     partial.toFile().deleteOnExit();
     Inventory inventory = new Inventory(zxid);
     Optional<Lineage> lineage = readEarlier();
     try (FileChannel out = FileChannel.open(partial, StandardOpenOption.WRITE)) {
-      BackupWriter writer = new BackupWriter(Channels.newOutputStream(out), zxid);
+      BackupWriter writer = new BackupWriter(Channels.newOutputStream(out), zxid, note);
       spool.drain(
           item -> {
             inventory.add(item);
@@ -91,12 +100,8 @@ public final class BackupCommand implements Runnable {
                 .formatted(file, objection.get()));
       }
       writer.finish();
-      out.force(true);
     }
-    Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
-    try (FileChannel directory = FileChannel.open(partial.getParent())) {
-      directory.force(true);
-    }
+    PrivateFiles.putInPlace(partial, file);
     return inventory;
   }
 

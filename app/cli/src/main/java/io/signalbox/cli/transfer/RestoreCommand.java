@@ -1,18 +1,15 @@
 package io.signalbox.cli.transfer;
 
-import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.store.ClusterOptions;
 import io.signalbox.server.transfer.BackupReader;
 import io.signalbox.server.transfer.BulkLoad;
 import io.signalbox.server.transfer.Inventory;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
+import io.signalbox.server.transfer.Leap;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code signalbox restore}. */
@@ -20,45 +17,36 @@ import picocli.CommandLine.Parameters;
     name = "restore",
     description = {
       "Fills an empty store from a backup, which it checks first.",
+      "Zxids and sequential names go on above those that a lost cluster may have given out.",
       "No client is served until all is there. If it is interrupted, run it again."
     })
 public final class RestoreCommand implements Runnable {
   @Mixin private ClusterOptions cluster;
+  @Mixin private Recovery recovery;
 
   @Parameters(paramLabel = "FILE", description = "What 'signalbox backup' wrote.")
   private Path file;
 
-  @Option(
-      names = "--above",
-      paramLabel = "ZXID",
-      converter = Zxid.class,
-      description = "Start above this zxid too, such as the last that the lost cluster gave out.")
-  private long aboveZxid;
-
   @Override
   public void run() {
     Report report = new Report();
-    try (FileChannel in = FileChannel.open(file);
-        Target target = open(Zxid.above(fromTheStart(in).zxid(), aboveZxid))) {
-      target.requireEmpty();
-      report.say("Checking " + file);
-      BackupReader check = fromTheStart(in);
-      Inventory inventory = Inventory.of(check.zxid(), check);
-      target.load(inventory, fromTheStart(in), aboveZxid, report);
-      report.say("Restored and verified " + inventory);
-    } catch (IOException failure) {
-      throw new CommandFailure("cannot read " + file, failure);
-    } catch (UncheckedIOException failure) {
-      throw new CommandFailure("cannot read " + file, failure);
-    }
+    report.say("Restored and verified " + BackupFile.read(file, it -> restore(it, report)));
   }
 
-  private Target open(long lastZxid) {
+  private Inventory restore(Supplier<BackupReader> backup, Report report) {
+    report.say("Checking " + file);
+    long zxid = backup.get().zxid();
+    Leap leap = recovery.leap(backup.get(), Instant.now());
+    long lastZxid = Math.max(zxid, leap.aboveZxid());
     BulkLoad.requireRoomAbove(lastZxid);
-    return new Target(cluster.configuration(), lastZxid);
-  }
-
-  private static BackupReader fromTheStart(FileChannel in) throws IOException {
-    return new BackupReader(Channels.newInputStream(in.position(0)));
+    try (Target target = new Target(cluster.configuration(), lastZxid)) {
+      target.requireEmpty();
+      // The inventory keeps the backup's own zxid, by which sessions are judged.
+      Inventory inventory = Inventory.of(zxid, new RaisedItems(backup.get(), leap));
+      RaisedItems items = new RaisedItems(backup.get(), leap);
+      target.load(inventory, items, lastZxid, report);
+      items.explain(report);
+      return inventory;
+    }
   }
 }

@@ -13,10 +13,12 @@ import io.signalbox.server.transfer.BulkLoad;
 import io.signalbox.server.transfer.Inventory;
 import io.signalbox.server.transfer.Item;
 import io.signalbox.server.transfer.Occupancy;
+import io.signalbox.server.transfer.ServerLookout;
 import java.security.SecureRandom;
 import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** The store that a command fills or copies, and a loop on which to do so. */
@@ -60,6 +62,12 @@ public final class Target implements AutoCloseable {
           "this store awaits an import or a restore (cluster.await-import), and has nothing to copy");
     }
     return await(() -> Backup.start(loop, store, newId(), sink, report));
+  }
+
+  /** The result tells whether any server has run since this call. */
+  public BooleanSupplier watchForServers() {
+    ServerLookout lookout = await(() -> ServerLookout.post(loop, store));
+    return () -> await(lookout::hasSeenOne);
   }
 
   /** Whether servers turn clients away until an import or a restore has finished. */

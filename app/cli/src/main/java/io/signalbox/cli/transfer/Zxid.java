@@ -23,12 +23,15 @@ public final class Zxid implements ITypeConverter<Long> {
    * The zxid above which data of this one go on, given an {@code --above}. None is ever given back,
    * so that must leave enough of those from which a backup can be restored, or half of them.
    */
-  public static long above(long zxid, long above) {
-    long left = Math.max(0, Limits.MAX_SKIPPED_VERSIONSTAMP - zxid);
-    long highest = zxid + Math.max(left / 2, left - ENOUGH_ZXIDS);
-    if (above > highest) {
-      throw new CommandFailure("--above must be at most 0x%x".formatted(highest));
+  static long above(long zxid, long above) {
+    if (above > highestAbove(zxid)) {
+      throw new CommandFailure("--above must be at most 0x%x".formatted(highestAbove(zxid)));
     }
     return Math.max(zxid, above);
+  }
+
+  static long highestAbove(long zxid) {
+    long left = Math.max(0, Limits.MAX_SKIPPED_VERSIONSTAMP - zxid);
+    return zxid + Math.max(left / 2, left - ENOUGH_ZXIDS);
   }
 }

@@ -13,6 +13,7 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
+import java.util.Optional;
 import java.util.zip.CRC32C;
 
 /**
@@ -26,6 +27,7 @@ public final class BackupReader implements Iterator<Item> {
   private final DataInputStream in;
   private final CRC32C checksum = new CRC32C();
   private final long zxid;
+  private final Optional<BackupNote> note;
   private long offset = BackupWriter.FORMAT.length();
   private ByteBuffer next;
 
@@ -43,6 +45,19 @@ public final class BackupReader implements Iterator<Item> {
     require(header.remaining() == Long.BYTES);
     zxid = header.getLong();
     next = readBlock();
+    ByteBuffer rest = next.duplicate();
+    if (rest.hasRemaining()) {
+      decode(rest);
+    }
+    note =
+        rest.remaining() < BackupNote.BYTES
+            ? Optional.empty()
+            : Optional.of(BackupNote.decode(rest));
+  }
+
+  /** Absent from a backup of 0.3 or before. */
+  public Optional<BackupNote> note() {
+    return note;
   }
 
   /** The version that the backup shows. */
@@ -60,10 +75,14 @@ public final class BackupReader implements Iterator<Item> {
     if (!hasNext()) {
       throw new NoSuchElementException();
     }
+    Item item = decode(next);
+    next = readBlock();
+    return item;
+  }
+
+  private Item decode(ByteBuffer block) {
     try {
-      Item item = ItemFormat.decode(next);
-      next = readBlock();
-      return item;
+      return ItemFormat.decode(block);
     } catch (BufferUnderflowException _) {
       throw damage();
     }

@@ -9,11 +9,14 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a backup's bytes: a line that names the format, a block with the zxid, a block for each
  * item, and an empty block. A block is a length, that many bytes and a checksum. Each checksum
  * covers all the blocks so far, so none can be lost, repeated or moved unnoticed.
+ *
+ * <p>A {@link BackupNote} follows the first item in its block, where earlier versions pass over it.
  */
 public final class BackupWriter {
   static final String FORMAT = "Signalbox backup, format 1\n";
@@ -21,6 +24,14 @@ public final class BackupWriter {
 
   private final DataOutputStream out;
   private final CRC32C checksum = new CRC32C();
+
+  /** Null once it has been written. */
+  private @Nullable BackupNote note;
+
+  public BackupWriter(OutputStream stream, long zxid, BackupNote note) {
+    this(stream, zxid);
+    this.note = note;
+  }
 
   public BackupWriter(OutputStream stream, long zxid) {
     out = new DataOutputStream(new BufferedOutputStream(stream, BUFFER_BYTES));
@@ -33,7 +44,9 @@ public final class BackupWriter {
   }
 
   public void add(Item item) {
-    writeBlock(ItemFormat.encode(item));
+    ByteBuffer block = ItemFormat.encode(item);
+    writeBlock(note == null ? block : note.appendTo(block));
+    note = null;
   }
 
   /** Ends the backup, and flushes the stream. */

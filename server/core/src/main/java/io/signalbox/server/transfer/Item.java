@@ -38,6 +38,12 @@ public sealed interface Item {
       return Items.builtIn(path);
     }
 
+    Node withChildrenCreated(long count) {
+      return new Node(
+          path, data, acl, owner, lifespan, czxid, mzxid, pzxid, ctime, mtime, version, aversion,
+          count, children);
+    }
+
     @Override
     public ItemId itemId() {
       return new ItemId.Path(path);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.signalbox.server.schema.Lifespan;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -86,6 +87,22 @@ class BackupFormatTest {
                 new Item.Node(null, null, ACL, 0, Lifespan.UNLIMITED, 1, 1, 1, 1, 1, 0, 0, 0, 0)));
 
     assertThatThrownBy(() -> read(pathless)).isInstanceOf(TransferFailure.class);
+  }
+
+  /** Earlier versions decode an item from the start of each block, and look no further. */
+  @Test
+  void aNoteIsReadBackAndChangesNeitherTheHeaderNorTheItems() {
+    var note = new BackupNote(Instant.ofEpochMilli(1_800_000_000_123L), true);
+    var bytes = new ByteArrayOutputStream();
+    BackupWriter writer = new BackupWriter(bytes, 77, note);
+    read(file).forEach(writer::add);
+    writer.finish();
+    byte[] noted = bytes.toByteArray();
+
+    assertThat(new BackupReader(new ByteArrayInputStream(noted)).note()).contains(note);
+    assertThat(new BackupReader(new ByteArrayInputStream(file)).note()).isEmpty();
+    assertThat(noted).startsWith(Arrays.copyOf(file, BackupWriter.FORMAT.length() + 16));
+    assertThat(write(read(noted))).isEqualTo(file);
   }
 
   private static byte[] write(List<Item> items) {

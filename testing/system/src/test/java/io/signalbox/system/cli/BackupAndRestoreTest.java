@@ -2,6 +2,8 @@ package io.signalbox.system.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
+import static org.apache.zookeeper.CreateMode.PERSISTENT_SEQUENTIAL;
+import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.system.Eventually;
@@ -63,6 +65,67 @@ class BackupAndRestoreTest {
       long zxid = Long.decode(output.substring(output.lastIndexOf("0x")).strip());
       checkAccounts(cluster, zxid, transfers);
     }
+  }
+
+  @Test
+  void noZxidAndNoNameComesAgainThoughOneFileIsRestoredTwice() throws Exception {
+    Path file = directory.resolve("backup");
+    Ticket last;
+    try (LocalCluster lost = LocalCluster.up(directory.resolve("lost"), 1, 1)) {
+      Clients.create(lost.connectString(), "/queue");
+      Launcher.run("backup", "--dir", lost.directory(), file).orThrow();
+      drawTickets(lost);
+      last = drawTickets(lost).getLast();
+    }
+
+    for (String name : List.of("second", "third")) {
+      try (LocalCluster cluster = LocalCluster.up(directory.resolve(name), 1, 1)) {
+        Path store = cluster.directory();
+        checkRefused(Launcher.run("restore", "--planned-move", "--dir", store, file), "server ran");
+        assertThat(Launcher.run("restore", "--dir", store, file).orThrow())
+            .contains("raised by 1,", "cannot prove");
+        List<Ticket> tickets = drawTickets(cluster);
+        assertThat(tickets.getFirst().name).isGreaterThan(last.name);
+        assertThat(tickets.getFirst().czxid).isGreaterThan(last.czxid);
+        last = tickets.getLast();
+      }
+    }
+  }
+
+  @Test
+  void aPlannedMoveGoesOnWithTheNextName() throws Exception {
+    Path file = directory.resolve("backup");
+    Ticket last;
+    try (LocalCluster old = LocalCluster.up(directory.resolve("old"), 1, 1)) {
+      Clients.create(old.connectString(), "/queue");
+      last = drawTickets(old).getLast();
+      old.stop("server-1");
+      assertThat(Launcher.run("backup", "--dir", old.directory(), file).orThrow())
+          .contains("--planned-move");
+    }
+
+    try (LocalCluster cluster = LocalCluster.up(directory.resolve("new"), 1, 1)) {
+      Launcher.run("restore", "--planned-move", "--dir", cluster.directory(), file).orThrow();
+
+      Ticket next = drawTickets(cluster).getFirst();
+      assertThat(next.name).isEqualTo("/queue/t-0000000100");
+      assertThat(next.czxid).isGreaterThan(last.czxid);
+    }
+  }
+
+  private record Ticket(String name, long czxid) {}
+
+  private static List<Ticket> drawTickets(LocalCluster cluster) throws Exception {
+    List<Ticket> tickets = new ArrayList<>();
+    try (ZooKeeper client = Clients.connect(cluster.connectString())) {
+      while (tickets.size() < 100) {
+        Stat stat = new Stat();
+        String name =
+            client.create("/queue/t-", null, OPEN_ACL_UNSAFE, PERSISTENT_SEQUENTIAL, stat);
+        tickets.add(new Ticket(name, stat.getCzxid()));
+      }
+    }
+    return tickets;
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.server.schema.Lifespan;
+import io.signalbox.server.transfer.BackupNote;
 import io.signalbox.server.transfer.BackupWriter;
 import io.signalbox.server.transfer.Item;
 import io.signalbox.system.Eventually;
@@ -17,6 +18,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -62,7 +64,10 @@ class ExportTest {
         client.create("/lock", null, OPEN_ACL_UNSAFE, CreateMode.EPHEMERAL, lock);
         Eventually.holds(() -> assertThat(client.getChildren("/routes/0", false)).hasSize(3));
         Map<String, String> before = settledNodes(client);
-        assertThat(export(cluster, directory.resolve("rehearsal")).orThrow())
+        Launcher.Result early = export(cluster, directory.resolve("rehearsal"));
+        assertThat(early.status()).isEqualTo(1);
+        assertThat(early.output()).contains("a server is running");
+        assertThat(rehearse(cluster, directory.resolve("rehearsal")).orThrow())
             .contains("7 of 7 sessions", "session.exportable=true", "extendedTypesEnabled");
 
         Files.writeString(cluster.configuration(), "session.exportable=true\n", APPEND);
@@ -93,7 +98,8 @@ class ExportTest {
   void theLockOfASessionThatHasEndedIsOnNoMember() throws Exception {
     Path backup = backUpOneLock(1, false);
 
-    Launcher.run("export", "--backup", backup, ensemble.dataDirectory(1)).orThrow();
+    Launcher.run("export", "--planned-move", "--backup", backup, ensemble.dataDirectory(1))
+        .orThrow();
     copyToTheOthersAndStart();
 
     for (int member : RealEnsemble.MEMBERS) {
@@ -107,16 +113,18 @@ class ExportTest {
 
   @Test
   void afterADisasterZooKeeperGoesOnAboveTheLostZxidsAndWithoutTheirSessions() throws Exception {
-    long lost = 0x7_0000_0005L;
+    long lost = 100 + (1L << 50);
     Path data = ensemble.dataDirectory(1);
 
-    Launcher.run("export", "--backup", backUpOneLock(1, true), "--above", lost, data).orThrow();
+    Launcher.run("export", "--backup", backUpOneLock(1, true), data).orThrow();
 
     try (var alone = RealZooKeeper.start(data);
         ZooKeeper client = Clients.connect("127.0.0.1:" + alone.address().getPort())) {
       Stat lock = new Stat();
       client.create("/lock", null, OPEN_ACL_UNSAFE, CreateMode.EPHEMERAL, lock);
       assertThat(lock.getCzxid()).isGreaterThan(lost);
+      assertThat(client.create("/", null, OPEN_ACL_UNSAFE, CreateMode.PERSISTENT_SEQUENTIAL))
+          .isGreaterThan("/0087400000");
     }
   }
 
@@ -152,10 +160,10 @@ class ExportTest {
                 .toList());
         client.setData(Quotas.limitPath("/a"), "count=9,bytes=-1".getBytes(UTF_8), 0);
         client.setData(Quotas.statPath("/a"), "count=wrong".getBytes(UTF_8), -1);
-        assertThat(export(cluster, ensemble.dataDirectory(1)).orThrow()).doesNotContain("jute");
+        assertThat(rehearse(cluster, ensemble.dataDirectory(1)).orThrow()).doesNotContain("jute");
 
         client.create("/large", new byte[1_500_000], OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
-        assertThat(export(cluster, large).orThrow()).contains("jute.maxbuffer");
+        assertThat(rehearse(cluster, large).orThrow()).contains("jute.maxbuffer");
       }
     }
 
@@ -170,7 +178,8 @@ class ExportTest {
   private Path backUpOneLock(long childrenCreated, boolean isOwnerLive) throws Exception {
     Path backup = directory.resolve("backup");
     try (OutputStream out = Files.newOutputStream(backup)) {
-      BackupWriter writer = new BackupWriter(out, 100);
+      var aDayAgo = new BackupNote(Instant.now().minus(Duration.ofDays(1)), false);
+      BackupWriter writer = new BackupWriter(out, 100, aDayAgo);
       writer.add(node("/", 0, childrenCreated, 2));
       Stream.of("/zookeeper", "/zookeeper/config", "/zookeeper/quota")
           .forEach(path -> writer.add(Item.Node.builtIn(path)));
@@ -202,6 +211,10 @@ class ExportTest {
 
   private static Launcher.Result export(LocalCluster cluster, Path into) {
     return Launcher.run("export", "--dir", cluster.directory(), into);
+  }
+
+  private static Launcher.Result rehearse(LocalCluster cluster, Path into) {
+    return Launcher.run("export", "--rehearsal", "--dir", cluster.directory(), into);
   }
 
   private static Item node(String path, long owner, long created, int children) {

@@ -68,12 +68,13 @@ class FoundationDbMovingTest {
       tree = Trees.dump(client);
     }
     Path file = directory.resolve("backup-" + ++stays);
+    cluster.stop("server-1");
     Launcher.run("backup", "--dir", cluster.directory(), file).orThrow();
     return file;
   }
 
   private void restoreAndCompare(Path backup, LocalCluster cluster) throws Exception {
-    Launcher.run("restore", "--dir", cluster.directory(), backup).orThrow();
+    Launcher.run("restore", "--planned-move", "--dir", cluster.directory(), backup).orThrow();
     try (ZooKeeper client = Clients.connect(cluster.connectString())) {
       assertThat(Trees.dump(client)).isEqualTo(tree);
     }

@@ -42,7 +42,9 @@ class FoundationDbNeighbourTest {
     liveZxid = nextZxid(live);
     assertThat(liveZxid).isGreaterThan(A_YEAR_OLD);
     tree = dump(live);
+    live.stop("server-1");
     Launcher.run("backup", "--dir", live.directory(), backup).orThrow();
+    live.start("server-1");
   }
 
   @AfterEach
@@ -52,11 +54,11 @@ class FoundationDbNeighbourTest {
 
   @Test
   void noRestoreAgesTheLiveTreesZxids() throws Exception {
-    restore("before-its-servers").orThrow();
+    restore("before-its-servers", "--planned-move").orThrow();
     checkLiveTreeHasNotAged();
     checkServesAbove("before-its-servers", liveZxid);
 
-    restore("from-an-older-cluster", "--above", 10 * A_YEAR_OLD).orThrow();
+    restore("from-an-older-cluster", "--above", 10 * A_YEAR_OLD, "--counter-margin=0").orThrow();
     checkLiveTreeHasNotAged();
     checkServesAbove("from-an-older-cluster", 10 * A_YEAR_OLD);
 
@@ -65,7 +67,7 @@ class FoundationDbNeighbourTest {
       assertThat(tooOld.status()).isEqualTo(1);
       assertThat(tooOld.output()).contains("new foundationdb.prefix").doesNotContain("\tat ");
 
-      restore("after-its-servers").orThrow();
+      restore("after-its-servers", "--planned-move").orThrow();
       assertThat(dump(scratch)).isEqualTo(tree);
       assertThat(nextZxid(scratch)).isBetween(liveZxid, liveZxid + ZXIDS_IN_AN_HOUR);
     }

@@ -101,7 +101,8 @@ class FullSizeCutOverTest {
             dispatchers.turns(), dispatchers.longestAbsence().toMillis());
       }
       Path exported = directory.resolve("exported");
-      System.out.print(Launcher.run("export", "--dir", cluster.directory(), exported).orThrow());
+      System.out.print(
+          Launcher.run("export", "--rehearsal", "--dir", cluster.directory(), exported).orThrow());
       Summary before = summarize(read(ensemble.dataDirectory(leader)), "/");
       assertThat(summarize(read(exported), "/")).isEqualTo(before);
       assertThat(before.nodes).isGreaterThanOrEqualTo(NODES);

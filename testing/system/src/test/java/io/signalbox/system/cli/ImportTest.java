@@ -24,6 +24,7 @@ import org.apache.zookeeper.AddWatchMode;
 import org.apache.zookeeper.WatchedEvent;
 import org.apache.zookeeper.Watcher.Event.EventType;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.FourLetterWordMain;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,7 @@ class ImportTest {
   private Path data;
   private LocalCluster cluster;
   private RealZooKeeper zooKeeper;
+  private long lastZxid;
 
   @BeforeEach
   void start() throws Exception {
@@ -84,7 +86,7 @@ class ImportTest {
       client.addWatch("/queue", events::add, AddWatchMode.PERSISTENT_RECURSIVE);
       Map<String, String> before = Trees.dump(client);
 
-      zooKeeper.close();
+      stopZooKeeper();
       Map<Path, Integer> files = checksums();
       assertThat(importData().orThrow())
           .contains("Writing", "Imported and verified")
@@ -111,9 +113,10 @@ class ImportTest {
     try (ZooKeeper client = Clients.connect(oldServer())) {
       Trees.plantBulk(client);
     }
-    zooKeeper.close();
+    stopZooKeeper();
 
-    Process first = Launcher.start("import", "--dir", cluster.directory(), data);
+    Process first =
+        Launcher.start("import", "--last-zxid", lastZxid, "--dir", cluster.directory(), data);
     Trees.awaitLine(first, "Verifying");
     assertThat(first.destroyForcibly().onExit().join().exitValue()).isEqualTo(128 + 9);
     assertThat(Trees.answers(cluster)).isFalse();
@@ -134,7 +137,7 @@ class ImportTest {
       Clients.create(oldServer(), path);
       restartZooKeeper();
     }
-    zooKeeper.close();
+    stopZooKeeper();
     Path logs = Files.createDirectory(directory.resolve("logs"));
     List<Path> logFiles = files("log.");
     for (Path log : logFiles) {
@@ -156,35 +159,67 @@ class ImportTest {
   @Test
   void aMissingLastLogIsFoundByTheZxidThatTheOperatorNames() throws Exception {
     restartZooKeeper();
-    long last;
     try (ZooKeeper client = Clients.connect(oldServer())) {
-      last = client.setData("/", NOTHING, -1).getMzxid();
+      client.setData("/", NOTHING, -1);
     }
-    zooKeeper.close();
+    stopZooKeeper();
     Path lastLog = files("log.").getLast();
     Path aside = Files.move(lastLog, directory.resolve("aside"));
-    checkRefused(importData("--last-zxid", last), "a file is missing");
+    checkRefused(Launcher.run("import", "--dir", cluster.directory(), data), "Give --last-zxid");
+    checkRefused(importData(), "a file is missing");
 
     Files.move(aside, lastLog);
-    importData("--last-zxid", last).orThrow();
+    importData().orThrow();
   }
 
   @Test
   void anImportThatZooKeeperHasOvertakenIsNotServed() throws Exception {
+    stopZooKeeper();
     Process held =
         Launcher.startWithJavaOption(
-            HoldAtVerifying.javaOption(directory), "import", "--dir", cluster.directory(), data);
+            HoldAtVerifying.javaOption(directory),
+            "import",
+            "--last-zxid",
+            lastZxid,
+            "--dir",
+            cluster.directory(),
+            data);
     try (var _ = held.getOutputStream()) {
       Trees.awaitLine(held, HoldAtVerifying.STAGE);
+      zooKeeper = RealZooKeeper.start(data);
       Clients.create(oldServer(), "/late");
     }
 
     checkRefused(Launcher.finish(held), "ZooKeeper is still running");
 
     assertThat(Trees.answers(cluster)).isFalse();
-    zooKeeper.close();
+    stopZooKeeper();
     importData().orThrow();
     assertThat(Clients.exists(cluster.connectString(), "/late")).isTrue();
+  }
+
+  @Test
+  void anIdleZooKeeperIsImportedOnlyInARehearsal() throws Exception {
+    Clients.create(oldServer(), "/routes");
+    lastZxid = askForLastZxid();
+
+    checkRefused(importData(), "ZooKeeper is still running");
+    checkRefused(importData("--incomplete"), "ZooKeeper is still running");
+    assertThat(Clients.exists(cluster.connectString(), "/routes")).isFalse();
+
+    Launcher.run("import", "--rehearsal", "--dir", cluster.directory(), data).orThrow();
+    assertThat(Clients.exists(cluster.connectString(), "/routes")).isTrue();
+  }
+
+  private void stopZooKeeper() throws Exception {
+    lastZxid = askForLastZxid();
+    zooKeeper.close();
+  }
+
+  private long askForLastZxid() throws Exception {
+    String answer =
+        FourLetterWordMain.send4LetterWord("127.0.0.1", zooKeeper.address().getPort(), "srvr");
+    return Long.decode(answer.replaceAll("(?s).*Zxid: (\\w+).*", "$1"));
   }
 
   private static void checkRefused(Launcher.Result result, String reason) {
@@ -227,7 +262,9 @@ class ImportTest {
 
   private Launcher.Result importData(Object... options) {
     return Launcher.run(
-        Stream.concat(Stream.of("import", "--dir", cluster.directory(), data), Stream.of(options))
+        Stream.concat(
+                Stream.of("import", "--last-zxid", lastZxid, "--dir", cluster.directory(), data),
+                Stream.of(options))
             .toArray());
   }
 

@@ -33,7 +33,8 @@ class OldBackupTest {
   @Test
   void oneMadeByC05ab9aRestoresWithItsStatsAndItsSession() throws Exception {
     try (var cluster = LocalCluster.up(directory, 1, 1, "cluster.await-import=true")) {
-      Launcher.run("restore", "--dir", directory, BACKUPS.resolve("c05ab9a.bak")).orThrow();
+      Launcher.run("restore", "--planned-move", "--dir", directory, BACKUPS.resolve("c05ab9a.bak"))
+          .orThrow();
 
       String servers = cluster.connectString();
       try (var client =

@@ -43,7 +43,7 @@ class RaisedRequestLimitTest {
     try (var raised =
         LocalCluster.up(
             directory.resolve("raised"), 3, 1, "server.max-request-bytes=" + LIMIT_BYTES)) {
-      Launcher.run("import", "--dir", raised.directory(), data).orThrow();
+      Launcher.run("import", "--rehearsal", "--dir", raised.directory(), data).orThrow();
       try (ZooKeeper client = Clients.connect(raised.connectString())) {
         client.create("/largest", LARGEST, OPEN_ACL_UNSAFE, PERSISTENT);
       }

@@ -76,7 +76,7 @@ class QuotaComparisonTest {
         var cluster = LocalCluster.up(directory.resolve("signalbox"), 1, 2)) {
       String reference = "127.0.0.1:" + zooKeeper.address().getPort();
       type(reference, IMPORTED);
-      Launcher.run("import", "--dir", cluster.directory(), data).orThrow();
+      Launcher.run("import", "--rehearsal", "--dir", cluster.directory(), data).orThrow();
       Eventually.holds(
           () ->
               assertThat(type(cluster.server(2), "listquota /old\n"))

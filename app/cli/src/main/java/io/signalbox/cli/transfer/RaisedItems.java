@@ -1,0 +1,58 @@
+package io.signalbox.cli.transfer;
+
+import io.signalbox.server.transfer.Item;
+import io.signalbox.server.transfer.Leap;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+
+/** A backup's items after a {@link Leap}, and what the operator must know of it. */
+public final class RaisedItems implements Iterator<Item> {
+  private static final int MAX_NAMED = 5;
+
+  private final Iterator<Item> items;
+  private final Leap leap;
+  private final List<String> firstShort = new ArrayList<>();
+  private long shortCount;
+
+  public RaisedItems(Iterator<Item> items, Leap leap) {
+    this.items = items;
+    this.leap = leap;
+  }
+
+  @Override
+  public boolean hasNext() {
+    return items.hasNext();
+  }
+
+  @Override
+  public Item next() {
+    Item item = items.next();
+    if (item instanceof Item.Node node && leap.fallsShortAt(node) && shortCount++ < MAX_NAMED) {
+      firstShort.add("%.200s".formatted(node.path()));
+    }
+    return leap.raise(item);
+  }
+
+  /** Call it once all have been taken. */
+  public void explain(Report report) {
+    if (leap.equals(Leap.NONE)) {
+      return;
+    }
+    report.say(
+        "New zxids lie above 0x%x, and the counters of sequential names are raised by %,d"
+            .formatted(leap.aboveZxid(), leap.counterMargin()));
+    Report.warn(
+        "a backup cannot prove sequential names unique: they repeat under a parent that got more"
+            + " children than that after it, or was itself created after it");
+    if (shortCount > 0) {
+      Report.warn(
+          ("%,d counters are raised by less, so their names may repeat sooner: %s%s. None gives up"
+                  + " over a quarter of its room below 2^31, and an unused container's stays zero")
+              .formatted(
+                  shortCount,
+                  String.join(", ", firstShort),
+                  shortCount > MAX_NAMED ? ", ..." : ""));
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package io.signalbox.server.transfer;
+
+import io.signalbox.server.schema.Lifespan;
+import java.time.Duration;
+
+/**
+ * How far a copy of a tree must jump ahead before it is served, so that it gives out nothing that
+ * the lost original gave out after the copy was taken.
+ *
+ * <p>Both numbers grow with the copy's age faster than a cluster uses them up. So a second leap
+ * from the same copy also clears what was served after the first.
+ *
+ * @param aboveZxid new zxids lie above this
+ * @param counterMargin is added to the counter of each node that can have sequential children
+ */
+public record Leap(long aboveZxid, long counterMargin) {
+  /** For a copy after which nothing was served. */
+  public static final Leap NONE = new Leap(0, 0);
+
+  /** FoundationDB's zxids rise the fastest, at 63% of this. */
+  private static final long ZXIDS_A_DAY = 1L << 50;
+
+  /** For clocks that differ, and for the 100 s that FoundationDB skips at each recovery. */
+  private static final Duration ZXID_SLACK = Duration.ofHours(1);
+
+  /** A parent that keeps up more than this passes 2^31 within 25 days by itself. */
+  private static final long NAMES_A_SECOND = 1000;
+
+  private static final long NAME_SLACK = 1_000_000;
+
+  /** The highest suffix that has room in ten digits. */
+  private static final long LAST_NAME = 9_999_999_999L;
+
+  /** A leap takes at most a quarter of the names that a parent has left. */
+  private static final int SHARES_OF_ROOM = 4;
+
+  /** The leap from a copy of this zxid that was taken so long ago. */
+  public static Leap over(long zxid, Duration age) {
+    double days = age.plus(ZXID_SLACK).toMillis() / (double) Duration.ofDays(1).toMillis();
+    long zxids = Math.min((long) (days * ZXIDS_A_DAY), Long.MAX_VALUE - zxid);
+    return new Leap(zxid + zxids, NAME_SLACK + NAMES_A_SECOND * age.toSeconds());
+  }
+
+  /** The item as it is to be served. Of its Stat, only the cversion can differ. */
+  public Item raise(Item item) {
+    return item instanceof Item.Node node && mayBeRaised(node)
+        ? node.withChildrenCreated(node.childrenCreated() + step(node.childrenCreated()))
+        : item;
+  }
+
+  /** Whether the item may have had sequential children, and gets less than the whole margin. */
+  public boolean fallsShortAt(Item item) {
+    return item instanceof Item.Node node
+        && mayBeParent(node)
+        && (mayBeRaised(node) ? step(node.childrenCreated()) : 0) < counterMargin;
+  }
+
+  /** Recipes parse a suffix as an int, so no counter is taken across 2^31. */
+  private long step(long counter) {
+    long last = counter <= Integer.MAX_VALUE ? Integer.MAX_VALUE : LAST_NAME;
+    return Math.min(counterMargin, Math.max(0, last - counter) / SHARES_OF_ROOM);
+  }
+
+  private static boolean mayBeParent(Item.Node node) {
+    String path = node.path();
+    return node.owner() == 0 && !path.equals("/zookeeper") && !path.startsWith("/zookeeper/");
+  }
+
+  /** An empty container is deleted once its counter says that it has had a child. */
+  private static boolean mayBeRaised(Item.Node node) {
+    return mayBeParent(node)
+        && (node.childrenCreated() > 0 || !node.lifespan().equals(Lifespan.CONTAINER));
+  }
+}
