@@ -31,7 +31,7 @@ A fixed margin would give the same names after two restores of one file. No coun
 |---|---|
 | Those with numbered children. | A lock's or a queue's parent is empty most of the time. |
 | Those that have ever had a child. | It costs nothing, but misses a queue that was made before the backup and first used after it. |
-| **All that can have children.** | Chosen. Each leaf gets three small keys. MEASURED |
+| **All that can have children.** | Chosen. Each leaf gets three small keys. |
 | One offset for the whole store, added when a name is made. | It needs no keys, leaves each Stat alone, and could cover parents that were created after the backup. But every create would read it, servers of 0.3 would ignore it, and backups and exports would have to carry it. Not built. |
 
 A parent that was created after the backup is not in it, so its count starts again, as it does after any delete. An unused container is left alone, because a counter that says it has had a child gets it reaped. The command says both.

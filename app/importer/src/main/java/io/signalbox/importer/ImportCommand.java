@@ -92,7 +92,8 @@ public final class ImportCommand implements Runnable {
       names = "--last-zxid",
       paramLabel = "ZXID",
       converter = Zxid.class,
-      description = "The Zxid that the leader's 'srvr' showed last. Files that end before it are refused.")
+      description =
+          "The Zxid that the leader's 'srvr' showed last. Files that end before it are refused.")
   private @Nullable Long lastZxid;
 
   /**
@@ -119,7 +120,8 @@ public final class ImportCommand implements Runnable {
       throw new CommandFailure("with --follow, write the last zxid in the cut-over file");
     }
     if (follow && isRehearsal) {
-      throw new CommandFailure("--follow serves nothing until its cut-over, and needs no --rehearsal");
+      throw new CommandFailure(
+          "--follow serves nothing until its cut-over, and needs no --rehearsal");
     }
     ZooKeeperLibrary.configure();
     Report report = new Report();

@@ -51,10 +51,10 @@ import java.util.stream.Stream;
 final class Identity {
   static final RecordCodec<Stored> RECORDS = new RecordCodec<>(Stored.class);
 
-  private static final String FILE = "identity";
+  static final String FILE = "identity";
 
   /** Is there if the store began alone, and may grow. It is empty. */
-  private static final String MAY_GROW_FILE = "may-grow";
+  static final String MAY_GROW_FILE = "may-grow";
 
   private static final String UNCONFIRMED =
       "waiting for force-rejoin to confirm that the store has no nodes besides store.nodes";

@@ -12,6 +12,8 @@ public final class ConfigCommand implements Runnable {
 
   @Override
   public void run() {
-    System.out.print(options.load().describe());
+    Configuration configuration = options.load();
+    IdleSettings.refuse(configuration);
+    System.out.print(configuration.describe());
   }
 }

@@ -1,16 +1,13 @@
 package io.signalbox.cli.config;
 
 import io.signalbox.cli.common.CommandFailure;
-import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.Properties;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.commons.text.similarity.LevenshteinDistance;
@@ -24,13 +21,14 @@ public final class Configuration {
   /** The wire carries a session's timeout as an int32 of milliseconds. */
   private static final Duration MAX_SESSION_TIMEOUT = Duration.ofMillis(Integer.MAX_VALUE);
 
+  private static final String HIDDEN = "(hidden)";
+
   private final Map<String, String> given;
 
   /** Takes the values that differ from the defaults, or throws {@link CommandFailure}. */
   public Configuration(Map<String, String> given) {
     this.given = Map.copyOf(given);
-    given.keySet().forEach(Configuration::checkKnown);
-    Settings.all().forEach(this::get);
+    given.forEach((key, value) -> check(key, value.strip()));
     if (usesFoundationDb() && isGiven(Settings.STORE_NODES)) {
       throw new CommandFailure("both FoundationDB and store.nodes are given: choose one store");
     }
@@ -44,23 +42,30 @@ public final class Configuration {
 
   /** Reads the lines of {@code key=value} in a Java properties file. */
   public static Map<String, String> read(Path file) {
-    Properties properties = new Properties();
-    try (Reader reader = Files.newBufferedReader(file)) {
-      properties.load(reader);
-    } catch (IOException failure) {
-      throw new CommandFailure("cannot read " + file, failure);
-    }
-    Map<String, String> values = new HashMap<>();
-    properties.forEach((key, value) -> values.put(key.toString(), value.toString()));
-    return values;
+    return ConfigurationFile.read(file);
   }
 
   public <T> T get(Setting<T> setting) {
+    return parse(setting, text(setting));
+  }
+
+  /** Throws {@link CommandFailure} unless a setting has the key, and can have the value. */
+  static void check(String key, String value) {
+    Object _ = parse(named(key), value);
+  }
+
+  private static <T> T parse(Setting<T> setting, String text) {
     try {
-      return setting.parser().apply(text(setting));
+      return setting.parser().apply(text);
     } catch (IllegalArgumentException invalid) {
-      throw new CommandFailure(setting.key() + "=" + shown(setting) + ": " + invalid.getMessage());
+      String shown = setting.secret() ? HIDDEN : text;
+      throw new CommandFailure(setting.key() + "=" + shown + ": " + invalid.getMessage());
     }
+  }
+
+  /** Whether the setting has another value than its default. */
+  boolean isChanged(Setting<?> setting) {
+    return !get(setting).equals(parse(setting, setting.defaultText()));
   }
 
   /** This configuration with one value replaced, unless the new one is null. */
@@ -119,34 +124,39 @@ public final class Configuration {
                         setting.help(),
                         isGiven(setting) ? "" : "#",
                         setting.key(),
-                        value.apply(setting).replace("\\", "\\\\")))
+                        ConfigurationFile.escape(value.apply(setting))))
         .collect(Collectors.joining("\n"));
   }
 
   /** The value as anyone may see it. */
   public String shown(Setting<?> setting) {
-    return setting.secret() && isGiven(setting) ? "(hidden)" : text(setting);
+    if (setting.secret() && isGiven(setting)) {
+      return HIDDEN;
+    }
+    Object value = get(setting);
+    return value instanceof Boolean || value instanceof String ? value.toString() : text(setting);
   }
 
   private String text(Setting<?> setting) {
     return given.getOrDefault(setting.key(), setting.defaultText()).strip();
   }
 
-  private static void checkKnown(String key) {
-    String nearest =
+  private static Setting<?> named(String key) {
+    Setting<?> nearest =
         Settings.all().stream()
-            .map(Setting::key)
-            .min(Comparator.comparingInt(known -> distance(key, known)))
+            .min(Comparator.comparingInt(known -> distance(key, known.key())))
             .orElseThrow();
-    if (!nearest.equals(key)) {
-      throw new CommandFailure("unknown setting '" + key + "'. Did you mean '" + nearest + "'?");
+    if (!nearest.key().equals(key)) {
+      throw new CommandFailure(
+          "unknown setting '" + key + "'. Did you mean '" + nearest.key() + "'?");
     }
+    return nearest;
   }
 
   /** A key that lacks only its prefix is as near as one with a wrong letter. */
   private static int distance(String key, String known) {
     return known.endsWith("." + key)
         ? 1
-        : LevenshteinDistance.getDefaultInstance().apply(key, known);
+        : LevenshteinDistance.getDefaultInstance().apply(key.toLowerCase(Locale.ROOT), known);
   }
 }

@@ -172,7 +172,7 @@ public final class Settings {
           Values.oneOf("3", "5").andThen(Integer::parseInt),
           "3",
           "How many copies a new store keeps of everything, for good: 3 survive any one failure, and"
-              + " 5 any two.");
+              + " 5 any two. A node of a store with another number refuses to start.");
 
   public static final Setting<Boolean> STORE_HOLDS_DATA =
       new Setting<>(

@@ -5,6 +5,7 @@ import io.signalbox.store.layout.Layout;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -29,7 +30,7 @@ final class Values {
 
   static String digest(String text) {
     expect(
-        text.matches("[^:]*:[A-Za-z0-9+/]{27}="),
+        text.matches("[^:\\[]*:[A-Za-z0-9+/]{27}="),
         "USER:BASE64, where BASE64 is the SHA-1 of USER:PASSWORD");
     return text;
   }
@@ -54,8 +55,9 @@ final class Values {
 
   static Function<String, String> oneOf(String... choices) {
     return text -> {
-      expect(List.of(choices).contains(text), "one of " + String.join(", ", choices));
-      return text;
+      String choice = text.toLowerCase(Locale.ROOT);
+      expect(List.of(choices).contains(choice), "one of " + String.join(", ", choices));
+      return choice;
     };
   }
 
@@ -73,9 +75,12 @@ final class Values {
 
   /** With commas between. None at all is allowed. */
   static List<String> texts(String text) {
-    return text.isEmpty()
-        ? List.of()
-        : Arrays.stream(text.split(",")).map(String::strip).map(Values::text).toList();
+    return listOf(Values::name).apply(text);
+  }
+
+  private static String name(String text) {
+    expect(text.matches("[^\\s;\\[\\]]+"), "names with only commas between");
+    return text;
   }
 
   static Duration duration(String text) {

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.common.PrivateFiles;
 import io.signalbox.cli.config.Configuration;
+import io.signalbox.cli.config.IdleSettings;
 import io.signalbox.cli.config.Setting;
 import io.signalbox.cli.config.Settings;
 import io.signalbox.cli.local.Plan.Kind;
@@ -222,6 +223,7 @@ final class Cluster {
     if (!given.usesFoundationDb() && requested.stores() == 0) {
       throw new CommandFailure("a local cluster needs a store node, or --foundationdb");
     }
+    IdleSettings.refuse(given);
     int copies = given.get(Settings.STORE_COPIES);
     if (isNew && requested.stores() > 1 && requested.stores() < copies) {
       throw new CommandFailure(

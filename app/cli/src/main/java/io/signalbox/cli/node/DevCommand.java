@@ -3,6 +3,7 @@ package io.signalbox.cli.node;
 import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.ConfigurationOptions;
+import io.signalbox.cli.config.IdleSettings;
 import io.signalbox.cli.config.Settings;
 import io.signalbox.cli.local.Supervision;
 import io.signalbox.runtime.Address;
@@ -43,8 +44,12 @@ public final class DevCommand implements Runnable {
     if (configuration.isGiven(Settings.STORE_NODES)) {
       throw new CommandFailure("dev has a store of its own: use 'server' with store.nodes");
     }
-    NodeProcess process = new NodeProcess(configuration, new Supervision());
+    IdleSettings.refuse(
+        configuration, List.of(Settings.STORE_ADDRESS), "in dev, whose store takes any free port");
+    IdleSettings.refuse(configuration);
     Address anyPort = new Address("127.0.0.1", 0);
+    FixedSettings.check(configuration, List.of(anyPort), anyPort, false);
+    NodeProcess process = new NodeProcess(configuration, new Supervision());
     List<Address> store = List.of(process.startStore(List.of(anyPort), anyPort).address());
     process.awaitStore(store);
     Address address = process.startServer(store);

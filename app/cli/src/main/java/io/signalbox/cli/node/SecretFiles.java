@@ -2,12 +2,10 @@ package io.signalbox.cli.node;
 
 import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.config.Configuration;
+import io.signalbox.cli.config.IdleSettings;
 import io.signalbox.cli.config.Settings;
 import io.signalbox.server.auth.Secrets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.NoSuchAlgorithmException;
-import java.security.URIParameter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,14 +15,11 @@ import javax.security.auth.login.AppConfigurationEntry;
 
 /** Reads what a server checks its clients against, in the forms in which ZooKeeper keeps it. */
 final class SecretFiles {
-  private static final String USER_PREFIX = "user_";
-
   private SecretFiles() {}
 
   static Secrets load(Configuration configuration) {
     Optional<Path> jaasFile = configuration.get(Settings.AUTH_JAAS_FILE).map(Path::of);
-    List<AppConfigurationEntry> modules =
-        jaasFile.map(file -> List.of(serverSection(file))).orElse(List.of());
+    List<AppConfigurationEntry> modules = jaasFile.map(JaasFile::serverSection).orElse(List.of());
     Secrets secrets =
         new Secrets(
             configuration.get(Settings.AUTH_SUPER_DIGEST),
@@ -39,6 +34,16 @@ final class SecretFiles {
           jaasFile.get()
               + " has no user_NAME=\"PASSWORD\" and no Krb5LoginModule in a section named Server");
     }
+    if (jaasFile.isEmpty()) {
+      IdleSettings.refuse(
+          configuration, List.of(Settings.AUTH_SUPER_USERS), "without auth.jaas-file");
+    }
+    if (secrets.kerberos().isEmpty()) {
+      IdleSettings.refuse(
+          configuration,
+          List.of(Settings.AUTH_KERBEROS_REMOVE_HOST, Settings.AUTH_KERBEROS_REMOVE_REALM),
+          "without a Krb5LoginModule in auth.jaas-file");
+    }
     return secrets;
   }
 
@@ -49,8 +54,8 @@ final class SecretFiles {
           .getOptions()
           .forEach(
               (key, password) -> {
-                if (key.startsWith(USER_PREFIX)) {
-                  passwords.put(key.substring(USER_PREFIX.length()), password.toString());
+                if (key.startsWith(JaasFile.USER_PREFIX)) {
+                  passwords.put(key.substring(JaasFile.USER_PREFIX.length()), password.toString());
                 }
               });
     }
@@ -68,21 +73,5 @@ final class SecretFiles {
         new PrincipalNames(
             configuration.get(Settings.AUTH_KERBEROS_REMOVE_HOST),
             configuration.get(Settings.AUTH_KERBEROS_REMOVE_REALM)));
-  }
-
-  private static AppConfigurationEntry[] serverSection(Path file) {
-    if (!Files.isReadable(file)) {
-      throw new CommandFailure("cannot read " + file + ", which auth.jaas-file names");
-    }
-    try {
-      AppConfigurationEntry[] section =
-          javax.security.auth.login.Configuration.getInstance(
-                  "JavaLoginConfig", new URIParameter(file.toUri()))
-              .getAppConfigurationEntry("Server");
-      return section == null ? new AppConfigurationEntry[0] : section;
-    } catch (NoSuchAlgorithmException | SecurityException _) {
-      // The parser's own complaint quotes the file, and so perhaps a password.
-      throw new CommandFailure(file + " is not in the syntax of a JAAS file");
-    }
   }
 }

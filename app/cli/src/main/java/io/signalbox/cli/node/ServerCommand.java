@@ -2,6 +2,7 @@ package io.signalbox.cli.node;
 
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.ConfigurationOptions;
+import io.signalbox.cli.config.IdleSettings;
 import io.signalbox.cli.config.Settings;
 import io.signalbox.cli.local.Supervision;
 import io.signalbox.runtime.Address;
@@ -24,6 +25,9 @@ public final class ServerCommand implements Runnable {
   public void run() {
     Configuration configuration = options.load().with(Settings.SERVER_PORT, port);
     List<Address> store = configuration.get(Settings.STORE_NODES);
+    IdleSettings.refuse(configuration);
+    OwnName.await(configuration.get(Settings.SERVER_HOST));
+    configuration.get(Settings.SERVER_PEER_HOST).ifPresent(OwnName::await);
     NodeProcess process = new NodeProcess(configuration, supervision);
     Address address = process.startServer(store);
     String where =

@@ -3,6 +3,7 @@ package io.signalbox.cli.node;
 import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.ConfigurationOptions;
+import io.signalbox.cli.config.IdleSettings;
 import io.signalbox.cli.config.Settings;
 import io.signalbox.cli.local.Supervision;
 import io.signalbox.runtime.Address;
@@ -59,6 +60,7 @@ public final class StoreCommand implements Runnable {
             .with(Settings.STORE_DIR, directory)
             .with(Settings.STORE_NODES, seeds)
             .with(Settings.STORE_ADDRESS, address);
+    IdleSettings.refuse(configuration);
     List<Address> nodes = configuration.get(Settings.STORE_NODES);
     Address self =
         id != null
@@ -73,6 +75,12 @@ public final class StoreCommand implements Runnable {
               + self
               + ": give it another with --address");
     }
+    if (!configuration.get(Settings.STORE_ADDRESS).orElse(self).equals(self)) {
+      throw IdleSettings.refusal(
+          configuration, Settings.STORE_ADDRESS, "with --id " + id + ", which names " + self);
+    }
+    OwnName.await(self.host());
+    FixedSettings.check(configuration, nodes, self, supervision.isPlanned());
     NodeProcess process = new NodeProcess(configuration, supervision);
     StoreNode node = process.startStore(nodes, self);
     process.repeat(() -> rereadNodes().ifPresent(node::setSeeds));
@@ -97,6 +105,13 @@ public final class StoreCommand implements Runnable {
   }
 
   private static Address findSelf(List<Address> nodes) {
+    if (nodes.size() > 1) {
+      OwnName.await(
+          "this machine's name among " + nodes,
+          () ->
+              nodes.stream().allMatch(it -> OwnName.resolves(it.host()))
+                  || nodes.stream().anyMatch(StoreCommand::isHere));
+    }
     List<Address> here =
         nodes.size() == 1 ? nodes : nodes.stream().filter(StoreCommand::isHere).toList();
     if (here.isEmpty()) {
@@ -114,6 +129,7 @@ public final class StoreCommand implements Runnable {
 
   /** Connecting a datagram socket sends nothing, but makes the kernel choose a route. */
   private static Address facing(Address seed) {
+    OwnName.await(seed.host());
     try (DatagramSocket socket = new DatagramSocket()) {
       InetAddress target = InetAddress.getByName(seed.host());
       socket.connect(target, seed.port());

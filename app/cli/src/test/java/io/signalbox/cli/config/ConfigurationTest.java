@@ -1,6 +1,8 @@
 package io.signalbox.cli.config;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.signalbox.cli.common.CommandFailure;
@@ -9,11 +11,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class ConfigurationTest {
@@ -48,9 +52,88 @@ class ConfigurationTest {
     assertThat(loaded.get(Settings.SESSION_MAX_TIMEOUT)).isEqualTo(Duration.ofSeconds(40));
   }
 
+  /** Each character stands for one byte. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\u00ef\u00bb\u00bf# Ours\r\ncluster.name=a#1\r\nserver.rebalance=TRUE\r\n",
+        "# f\u00fcr Tests\n; ours\n// too\n  cluster.name : a#1 \nserver.rebalance True",
+        "cluster.name=a\\\n   \\#1\ncluster.name=\\u0061#1\n# C:\\\nserver.rebalance\t=\ttrue\t\n"
+      })
+  void aFileIsReadAsMeant(String bytes) throws IOException {
+    Path file = Files.writeString(directory.resolve("file"), bytes, ISO_8859_1);
+
+    Configuration read = new Configuration(Configuration.read(file));
+
+    assertThat(read.get(Settings.CLUSTER_NAME)).isEqualTo("a#1");
+    assertThat(read.get(Settings.SERVER_REBALANCE)).isTrue();
+    assertThat(read.describe()).contains("\nserver.rebalance=true\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '%',
+      textBlock =
+          """
+          store.dir=/data # fast disk       | comment
+          store.dir=/data// fast ; disk     | comment
+          store.dir=/data;                  | semicolon
+          audit.dir=# none yet              | comment
+          store.dir="/data"                 | quotes
+          auth.super-users=ann, 'bob'       | quotes
+          auth.super-users=ann bob          | only commas
+          store.dir=C:\\users\\sb           | backslash
+          store.dir=C:\\temp                | backslash
+          store.dir=/data\\                 | backslash at its end
+          store.dir=~/data                  | not expanded
+          store.dir=/data/${HOST}           | not expanded
+          store.dir==/data                  | second =
+          store.dir=/gr\u00fcn              | UTF-8
+          store.dir=/data\u00c2\u00a0       | invisible
+          server.port=2                     | twice, with another value on line 1
+          SERVER.PORT=1                     | Did you mean 'server.port'?
+          auth.super-digest=super:hunter2   | auth.super-digest=(hidden): expected
+          """)
+  void orIsRefusedWithTheLineAndTheCause(String bytes, String cause) throws IOException {
+    String text = "server.port=1\n" + bytes + "\nlog.level=warn\n";
+    Path file = Files.writeString(directory.resolve("file"), text, ISO_8859_1);
+
+    assertThatThrownBy(() -> Configuration.read(file))
+        .isInstanceOf(CommandFailure.class)
+        .hasMessageStartingWith(file + ", line 2: ")
+        .hasMessageContaining(cause);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "foundationdb.prefix, mine, log.level, info",
+    "store.copies, 5, foundationdb.cluster-file, f",
+    "server.zone, a, foundationdb.cluster-file, f",
+    "audit.max-megabytes, 50, log.level, info",
+    "cluster.allow-plaintext, true, cluster.tls-dir, d",
+    "server.require-certificate, true, log.level, info"
+  })
+  void aSettingThatCannotTakeEffectIsRefused(String key, String value, String other, String its) {
+    assertThatThrownBy(() -> IdleSettings.refuse(new Configuration(Map.of(key, value, other, its))))
+        .hasMessageStartingWith(key + "=" + value + " cannot take effect");
+  }
+
+  @Test
+  void theExampleFileIsGoodForEitherStore() {
+    var values =
+        new HashMap<>(Configuration.read(Path.of("../../packaging/conf/signalbox.properties")));
+    assertThatNoException().isThrownBy(() -> IdleSettings.refuse(new Configuration(values)));
+
+    values.remove("store.nodes");
+    values.putAll(Map.of("foundationdb.cluster-file", "f", "store.copies", "3"));
+    assertThatNoException().isThrownBy(() -> IdleSettings.refuse(new Configuration(values)));
+  }
+
   @Test
   void whatIsRenderedReadsBackTheSame() throws IOException {
-    Map<String, String> given = Map.of("store.nodes", "a:1,b:2,c:3", "store.dir", "odd\\name é");
+    Map<String, String> given =
+        Map.of("store.nodes", "a:1,b:2,c:3", "store.dir", "~odd\\name é #1 //\"$x\";");
     Path file = Files.writeString(directory.resolve("file"), new Configuration(given).render());
     assertThat(Configuration.read(file)).isEqualTo(given);
   }

@@ -1,0 +1,66 @@
+package io.signalbox.cli.config;
+
+import io.signalbox.cli.common.CommandFailure;
+import java.util.List;
+
+/**
+ * Refuses settings that can take effect in no process that has this configuration. One file serves
+ * all roles, so a setting of another role is no mistake, and neither is one that restates what
+ * happens anyway. Only what starts nodes asks, so that no such line stops a backup.
+ */
+public final class IdleSettings {
+  private static final List<Setting<?>> OF_FOUNDATIONDB =
+      List.of(
+          Settings.FOUNDATIONDB_PREFIX,
+          Settings.FOUNDATIONDB_LIBRARY,
+          Settings.FOUNDATIONDB_THREADS,
+          Settings.FOUNDATIONDB_CONNECT_TIMEOUT);
+
+  /** Without store.dir and store.http-port, which the example file has. */
+  private static final List<Setting<?>> OF_THE_BUILT_IN_STORE =
+      List.of(
+          Settings.STORE_ADDRESS,
+          Settings.STORE_ZONE,
+          Settings.STORE_COPIES,
+          Settings.STORE_HOLDS_DATA,
+          Settings.STORE_MAY_GROW,
+          Settings.STORE_FRONT_LOOPS,
+          Settings.STORE_SHARD_LOOPS,
+          Settings.SERVER_ZONE);
+
+  private IdleSettings() {}
+
+  public static void refuse(Configuration given) {
+    if (given.usesFoundationDb()) {
+      refuse(given, OF_THE_BUILT_IN_STORE, "with FoundationDB");
+    } else {
+      refuse(given, OF_FOUNDATIONDB, "without foundationdb.cluster-file");
+    }
+    if (given.get(Settings.AUDIT_DIR).isEmpty()) {
+      refuse(given, List.of(Settings.AUDIT_MAX_MEGABYTES), "without audit.dir");
+    }
+    if (given.get(Settings.CLUSTER_TLS_DIR).isPresent()) {
+      refuse(given, List.of(Settings.CLUSTER_ALLOW_PLAINTEXT), "with cluster.tls-dir");
+    }
+    // It is the default, but whoever writes it believes that strangers are kept out.
+    if (given.isGiven(Settings.SERVER_REQUIRE_CERTIFICATE)
+        && given.get(Settings.SERVER_REQUIRE_CERTIFICATE)
+        && given.get(Settings.SERVER_TLS_DIR).isEmpty()) {
+      throw refusal(given, Settings.SERVER_REQUIRE_CERTIFICATE, "without server.tls-dir");
+    }
+  }
+
+  /** Refuses the first of these that has another value than its default. */
+  public static void refuse(Configuration given, List<Setting<?>> settings, String why) {
+    for (Setting<?> setting : settings) {
+      if (given.isChanged(setting)) {
+        throw refusal(given, setting, why);
+      }
+    }
+  }
+
+  public static CommandFailure refusal(Configuration given, Setting<?> setting, String why) {
+    return new CommandFailure(
+        "%s=%s cannot take effect %s".formatted(setting.key(), given.shown(setting), why));
+  }
+}

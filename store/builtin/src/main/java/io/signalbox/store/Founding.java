@@ -1,0 +1,30 @@
+package io.signalbox.store;
+
+import io.signalbox.runtime.Disk;
+import io.signalbox.store.disk.BlockFile;
+import io.signalbox.store.disk.CorruptionException;
+import io.signalbox.store.layout.Layout;
+import io.signalbox.store.layout.Member;
+import java.util.Optional;
+
+/**
+ * What was fixed when a store was founded, or a node joined it, and no setting can change.
+ *
+ * @param self the node as a member, if it is one
+ * @param staysAlone whether the store has one node, and can never admit another
+ */
+public record Founding(int copies, Optional<Member> self, boolean staysAlone) {
+  /** Empty if the disk does not say. It changes nothing there. */
+  public static Optional<Founding> on(Disk disk) {
+    try {
+      Identity.Stored stored =
+          Identity.RECORDS.decode(BlockFile.readFirstBlock(disk, Identity.FILE));
+      Layout layout = stored.latest();
+      boolean staysAlone =
+          layout.members().size() == 1 && !disk.list().contains(Identity.MAY_GROW_FILE);
+      return Optional.of(new Founding(layout.copies(), layout.member(stored.node()), staysAlone));
+    } catch (CorruptionException missingOrCorrupt) {
+      return Optional.empty();
+    }
+  }
+}
