@@ -24,12 +24,16 @@ final class Cluster {
   private final List<ServerMachine> servers = new ArrayList<>();
 
   Cluster(World world) {
+    this(world, Seams.SOUND);
+  }
+
+  Cluster(World world, Seams seams) {
     this.world = world;
     // Counters add up over the servers that share the registry, but gauges would collide.
     meters.config().meterFilter(MeterFilter.deny(id -> id.getType() == Meter.Type.GAUGE));
     backend = world.shape().storeNodes() == 0 ? new ModelBackend(world) : new BuiltInBackend(world);
     for (int number = 1; number <= world.shape().servers(); number++) {
-      servers.add(new ServerMachine(world, number, backend, meters));
+      servers.add(new ServerMachine(world, number, backend, seams, meters));
     }
     machines().forEach(Machine::start);
   }

@@ -49,12 +49,12 @@ public final class Run {
   private boolean striking;
   private boolean finished;
 
-  private Run(long seed, boolean withPileups, boolean withNetty) {
+  private Run(long seed, boolean withPileups, boolean withNetty, Seams seams) {
     options = (withPileups ? " --pile-ups" : "") + (withNetty ? " --netty-clients" : "");
     this.withPileups = withPileups;
     this.seed = seed;
     world = World.of(seed, Duration.ofSeconds(withPileups ? 20 : 6));
-    cluster = new Cluster(world);
+    cluster = new Cluster(world, seams);
     loop = world.simulation().newProcess().newLoop();
     Recorder recorder = new Recorder(loop, trace);
     recorder.undisturbed();
@@ -71,7 +71,11 @@ public final class Run {
             shape.layer().tuning().listPieceBytes());
     workload =
         new Workload(
-            loop, world.network().host(Cluster.CLIENTS), recorder, load, world.dice().random());
+            loop,
+            seams.wire().apply(world.network().host(Cluster.CLIENTS)),
+            recorder,
+            load,
+            world.dice().random());
     if (withNetty) {
       workload.includeNettyClients();
     }
@@ -83,7 +87,11 @@ public final class Run {
 
   /** Each option makes another run of the seed. */
   static Result of(long seed, boolean withPileups, boolean withNetty) {
-    return new Run(seed, withPileups, withNetty).run();
+    return new Run(seed, withPileups, withNetty, Seams.SOUND).run();
+  }
+
+  static Result of(long seed, Seams seams) {
+    return new Run(seed, false, false, seams).run();
   }
 
   /** Another run than the plain one of that seed: see {@link Pileups}. Timeouts are longer too. */

@@ -36,15 +36,17 @@ final class ServerMachine extends Machine {
   Duration cleanupTime = Duration.ZERO;
 
   private final Backend backend;
+  private final Seams seams;
   private final MeterRegistry meters;
   private int commitHoldOdds;
   private int readHoldOdds;
   private boolean repeating;
   private Instant clockOrigin = Instant.parse("2030-01-01T00:00:00Z");
 
-  ServerMachine(World world, int number, Backend backend, MeterRegistry meters) {
+  ServerMachine(World world, int number, Backend backend, Seams seams, MeterRegistry meters) {
     super(world, "server-" + number);
     this.backend = backend;
+    this.seams = seams;
     this.meters = meters;
   }
 
@@ -94,7 +96,7 @@ final class ServerMachine extends Machine {
 
   private Store tap(Function<Loop, Store> connect, Loop loop, int maxHoldMillis) {
     return new TappedStore(
-        connect.apply(loop),
+        seams.store().apply(connect.apply(loop)),
         loop,
         () ->
             nextHold(commitHoldOdds, maxHoldMillis)

@@ -8,7 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 
-/** What the simulator prints. That it can fail at all is shown by bin/plant-defects. */
+/** What the simulator prints. That it can fail at all is shown by SeamDefectsTest. */
 class ReportTest {
   @Test
   void aFailureShowsItsSeedItsPromiseAndWhatItsClientSaw() {
