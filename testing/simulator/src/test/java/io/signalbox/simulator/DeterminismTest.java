@@ -16,8 +16,11 @@ class DeterminismTest {
    * What the other JVM runs. It takes the seeds backwards, so no run can lean on an earlier one.
    */
   public static void main(String[] arguments) {
-    LongStream.iterate(SEEDS, seed -> seed > 0, seed -> seed - 1)
-        .forEach(seed -> System.out.println(Run.of(seed).fingerprint()));
+    fingerprints(LongStream.range(0, SEEDS).map(i -> SEEDS - i)).forEach(System.out::println);
+  }
+
+  private static List<String> fingerprints(LongStream seeds) {
+    return seeds.parallel().mapToObj(seed -> Run.of(seed).fingerprint()).toList();
   }
 
   /** Identity hashes, and the order of {@code Set.of}, differ only from one JVM to another. */
@@ -26,7 +29,8 @@ class DeterminismTest {
     Process other =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx1g",
+                "-Xmx2g",
+                "-XX:ActiveProcessorCount=4",
                 "-XX:+UnlockExperimentalVMOptions",
                 "-XX:hashCode=3",
                 "-cp",
@@ -34,8 +38,7 @@ class DeterminismTest {
                 DeterminismTest.class.getName())
             .redirectError(ProcessBuilder.Redirect.DISCARD)
             .start();
-    List<String> here =
-        LongStream.rangeClosed(1, SEEDS).mapToObj(seed -> Run.of(seed).fingerprint()).toList();
+    List<String> here = fingerprints(LongStream.rangeClosed(1, SEEDS));
     List<String> there = new String(other.getInputStream().readAllBytes(), UTF_8).lines().toList();
 
     assertThat(there.reversed()).isEqualTo(here).doesNotHaveDuplicates();

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Ports that are this test's alone, even while its nodes are down. Listening on the block's last
@@ -23,8 +24,15 @@ public final class PortBlock implements AutoCloseable {
     this.reservation = reservation;
   }
 
+  /**
+   * The search begins anywhere, since the block that was given back last may still be dialled by
+   * the clients of its last cluster.
+   */
   public static PortBlock reserve() {
-    for (int first = LOWEST; first < HIGHEST; first += SIZE) {
+    int blocks = (HIGHEST + 1 - LOWEST) / SIZE;
+    int start = ThreadLocalRandom.current().nextInt(blocks);
+    for (int i = 0; i < blocks; i++) {
+      int first = LOWEST + (start + i) % blocks * SIZE;
       try {
         PortBlock block = new PortBlock(listen(first + SIZE - 1));
         if (block.isFree()) {
