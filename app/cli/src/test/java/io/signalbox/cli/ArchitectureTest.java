@@ -183,6 +183,7 @@ class ArchitectureTest {
   private static final class Offender {
     static long calls;
 
+    @SuppressWarnings({"UnusedMethod", "ThreadPriorityCheck"}) // It is only read, for its faults.
     long offend() {
       assert calls++ > 0;
       Thread.yield();

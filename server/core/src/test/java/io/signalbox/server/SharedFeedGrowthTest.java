@@ -55,7 +55,7 @@ class SharedFeedGrowthTest {
 
     long made = acknowledged - madeBefore;
     assertThat(made).as("more than one step after another could trim").isGreaterThan(32 * 5500);
-    assertThat(rig.count("feeds.trimmed") - trimmedBefore).isGreaterThan(made * 4 / 5);
+    assertThat(rig.count("feeds.trimmed") - trimmedBefore).isGreaterThan(made * 0.8);
   }
 
   private void writeFor(Duration time) {

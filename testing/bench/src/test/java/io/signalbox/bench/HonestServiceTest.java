@@ -73,7 +73,7 @@ class HonestServiceTest {
                 new Relay() {
                   private final ArrayDeque<ByteBuffer> held = new ArrayDeque<>();
 
-                  /** Serves 400 sets a second. Nothing else is asked meanwhile but pings. */
+                  // Serves 400 sets a second. Nothing else is asked meanwhile but pings.
                   @Override
                   void onReply(int opCode, ByteBuffer frame) {
                     long waitNanos = 0;

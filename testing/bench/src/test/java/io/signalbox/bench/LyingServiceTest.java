@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The checks can fail: a relay tells one kind of lie, and the run must name it and exit with 1. */
+@SuppressWarnings("ByteBufferBackingArray") // A relay's frames each wrap a whole array.
 class LyingServiceTest {
   private static final String STORM = "storm --sessions 4 --seconds 1 --warmup-seconds 0";
 
@@ -218,7 +219,7 @@ class LyingServiceTest {
             new Relay() {
               private boolean hasLied;
 
-              /** The read sees the value from before the write that was sent ahead of it. */
+              // The read sees the value from before the write that was sent ahead of it.
               @Override
               void onReply(int opCode, ByteBuffer frame) {
                 if (opCode == OpCode.GET_DATA && !hasLied) {

@@ -39,6 +39,7 @@ final class Attack {
 
   private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
 
+  @SuppressWarnings("EnumOrdinal") // The corpus is written in them.
   Attack then(Move move, byte[] frame) {
     bytes.writeBytes((MARK + (char) move.ordinal()).getBytes(ISO_8859_1));
     bytes.writeBytes(frame);

@@ -24,9 +24,9 @@ class BadInputTest {
   void theFirstExampleIsAnswered(String name) {
     Port port = Port.named(name);
     byte[] example = port.examples().getFirst();
-    long sentBytes = port.greeting().length + example.length;
+    int sentBytes = port.greeting().length + example.length;
 
-    assertThat(Siege.lay(port, example)).isGreaterThan(sentBytes + 16);
+    assertThat(Siege.lay(port, example)).isGreaterThan(sentBytes + 16L);
   }
 
   @ParameterizedTest

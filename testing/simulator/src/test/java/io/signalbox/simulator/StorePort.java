@@ -190,8 +190,8 @@ final class StorePort implements Port {
     attack.then(bytes(hold));
     for (int term = 1; term <= MAX_TERM; term++) {
       attack
-          .then(order(2 * term - 1, term, List.of(name), bundle))
-          .then(order(2 * term, term, List.of(), bundle));
+          .then(order(2L * term - 1, term, List.of(name), bundle))
+          .then(order(2L * term, term, List.of(), bundle));
     }
     return attack;
   }

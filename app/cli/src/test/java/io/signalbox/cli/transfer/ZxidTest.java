@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class ZxidTest {
   /** On FoundationDB they rise by 2^13 a million times a second. */
-  private static final long A_YEAR = 365L * 24 * 3600 * 1_000_000 << 13;
+  private static final long A_YEAR = (365L * 24 * 3600 * 1_000_000) << 13;
 
   @Test
   void aRestoreMayGoOnAboveAnOldTreeIfThatLeavesYears() {

@@ -55,7 +55,7 @@ class StoreClockTest {
     assertThat(clock.nanosSince(1)).isEqualTo(StoreClock.MAX_STEP.toNanos());
 
     for (int version = 3; version <= 12; version++) {
-      clock.tick(version, (2 * version - 1) * 1000 * MILLI);
+      clock.tick(version, (2L * version - 1) * 1000L * MILLI);
       clock.learn(clock.toPublish(), version);
     }
     assertThat(clock.nanosSince(1)).isEqualTo(20_000 * MILLI + StoreClock.MAX_STEP.toNanos());
@@ -65,7 +65,7 @@ class StoreClockTest {
   void shortOutagesAreAllLeftOut() {
     StoreClock clock = new StoreClock(HORIZON);
     for (int version = 0; version <= 10; version++) {
-      clock.tickAfterFailure(version, version * 2000 * MILLI);
+      clock.tickAfterFailure(version, version * 2000L * MILLI);
     }
 
     assertThat(clock.nanosSince(0)).isEqualTo(10 * StoreClock.MAX_STEP.toNanos());
@@ -86,7 +86,7 @@ class StoreClockTest {
   void aLongHorizonStillFitsInOneValue() {
     StoreClock clock = new StoreClock(Duration.ofHours(5));
     for (int versionstamp = 0; versionstamp <= 300_000; versionstamp++) {
-      clock.tick(versionstamp, versionstamp * 76 * MILLI);
+      clock.tick(versionstamp, versionstamp * 76L * MILLI);
     }
 
     assertThat(clock.toPublish()).hasSizeLessThan(6000);
@@ -97,7 +97,7 @@ class StoreClockTest {
   void agesStaySharpAndFewForAsLongAsItRuns() {
     StoreClock clock = new StoreClock(HORIZON);
     for (int versionstamp = 0; versionstamp <= 100_000; versionstamp++) {
-      clock.tick(versionstamp, versionstamp * 10 * MILLI);
+      clock.tick(versionstamp, versionstamp * 10L * MILLI);
     }
 
     assertThat(clock.toPublish()).hasSizeLessThan(600);

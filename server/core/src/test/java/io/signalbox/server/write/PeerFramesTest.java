@@ -73,6 +73,7 @@ class PeerFramesTest {
   }
 
   private static String hex(ByteBuffer frame) {
-    return HexFormat.of().formatHex(frame.array(), 0, frame.limit());
+    return HexFormat.of()
+        .formatHex(frame.array(), frame.arrayOffset(), frame.arrayOffset() + frame.limit());
   }
 }

@@ -32,7 +32,7 @@ final class DiskFaults {
       trial.expectNoCommitsFor(trial.between(0, 3000));
       List<Integer> down = new ArrayList<>(trial.allNodes());
       while (!down.isEmpty()) {
-        trial.start(down.remove(trial.random.nextInt(down.size())));
+        trial.start(down.remove(/* index */ trial.random.nextInt(down.size())));
         trial.letPass(trial.between(0, 200));
       }
     } while (trial.random.nextBoolean());
@@ -100,7 +100,7 @@ final class DiskFaults {
   static void loseOnlyCheckpoint(Trial trial) {
     List<Integer> replicas =
         new ArrayList<>(trial.layout().replicas(trial.random.nextInt(trial.layout().partitions())));
-    int diligent = replicas.remove(trial.random.nextInt(replicas.size()));
+    int diligent = replicas.remove(/* index */ trial.random.nextInt(replicas.size()));
     for (int node : replicas) {
       trial.note("%s stops writing checkpoints", host(node));
       trial.cluster.loops(node).get("store-checkpoints").stall(Duration.ofHours(1));
@@ -148,11 +148,11 @@ final class DiskFaults {
   private static void forget(Trial trial, boolean oldDisk, List<Integer> nodes) {
     List<Integer> witnesses = new ArrayList<>(nodes);
     boolean areVoters = witnesses.equals(trial.layout().voters());
-    int forgetful = witnesses.remove(trial.random.nextInt(witnesses.size()));
+    int forgetful = witnesses.remove(/* index */ trial.random.nextInt(witnesses.size()));
     // Of five, two never know and two are witnesses.
     List<Integer> ignorant = new ArrayList<>();
     while (ignorant.size() < witnesses.size()) {
-      ignorant.add(witnesses.remove(trial.random.nextInt(witnesses.size())));
+      ignorant.add(witnesses.remove(/* index */ trial.random.nextInt(witnesses.size())));
     }
     SimulatedDisk disk =
         oldDisk ? trial.cluster.disks[forgetful].copy() : new SimulatedDisk(trial.random);

@@ -129,8 +129,8 @@ final class LayoutFaults {
    */
   static void restartCleanly(Trial trial) {
     List<Integer> voters = new ArrayList<>(trial.layout().voters());
-    int down = voters.remove(trial.random.nextInt(voters.size()));
-    int stopped = voters.remove(trial.random.nextInt(voters.size()));
+    int down = voters.remove(/* index */ trial.random.nextInt(voters.size()));
+    int stopped = voters.remove(/* index */ trial.random.nextInt(voters.size()));
     boolean downFirst = trial.random.nextBoolean();
     if (downFirst) {
       trial.kill(down);

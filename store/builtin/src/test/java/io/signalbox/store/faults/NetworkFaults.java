@@ -116,7 +116,7 @@ final class NetworkFaults {
   private static List<Integer> loseMajority(Trial trial, List<Integer> nodes) {
     List<Integer> lost = new ArrayList<>(nodes);
     while (lost.size() > Layout.majority(nodes)) {
-      lost.remove(trial.random.nextInt(lost.size()));
+      lost.remove(/* index */ trial.random.nextInt(lost.size()));
     }
     for (int node : lost) {
       if (trial.random.nextBoolean()) {

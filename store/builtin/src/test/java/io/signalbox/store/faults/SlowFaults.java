@@ -17,7 +17,7 @@ final class SlowFaults {
     Duration sync = trial.random.nextBoolean() ? Duration.ofMillis(500) : trial.between(70, 500);
     List<Integer> slow = new ArrayList<>(trial.allNodes());
     for (int spared = trial.random.nextInt(2); spared > 0; spared--) {
-      slow.remove(trial.anyOf(slow));
+      slow.remove(/* element */ trial.anyOf(slow));
     }
     trial.note("the disks of %s take %s", slow, sync);
     slow.forEach(node -> trial.cluster.disks[node].setSyncTime(trial.simulation, sync));

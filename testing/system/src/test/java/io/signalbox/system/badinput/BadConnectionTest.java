@@ -283,7 +283,7 @@ class BadConnectionTest extends BesideABystander {
 
   private void assertResumesWith(ConnectResponse session, String ephemeral) throws IOException {
     try (RawClient client = RawClient.connect(cluster.address(2))) {
-      client.handshake(RawClient.resume(session, 0)).orElseThrow();
+      assertThat(client.handshake(RawClient.resume(session, 0))).isPresent();
       Frame reply = client.call(OpCode.exists, new ExistsRequest(ephemeral, false));
       assertThat(reply.read(new ExistsResponse()).getStat().getEphemeralOwner())
           .isEqualTo(session.getSessionId());

@@ -1,5 +1,6 @@
 package io.signalbox.system.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.zookeeper.CreateMode.EPHEMERAL;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.CreateMode.PERSISTENT_SEQUENTIAL;
@@ -274,8 +275,8 @@ class AccessTest {
     }
     for (String word : List.of("conf", "envi", "stat", "srvr", "mntr")) {
       try (var socket = new Socket("127.0.0.1", cluster.address(2).getPort())) {
-        socket.getOutputStream().write(word.getBytes());
-        shown.append(new String(socket.getInputStream().readAllBytes()));
+        socket.getOutputStream().write(word.getBytes(UTF_8));
+        shown.append(new String(socket.getInputStream().readAllBytes(), UTF_8));
       }
     }
 

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 /** The contract, on three processes of FoundationDB. Each test has a prefix of its own. */
 @NeedsFoundationDb
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@SuppressWarnings("JUnitMethodInvoked") // An override prepares for the test that it inherits.
 class FoundationDbContractTest extends StoreSuite {
   private static PortBlock ports;
   private static Path directory;
