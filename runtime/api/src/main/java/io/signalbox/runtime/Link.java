@@ -96,6 +96,28 @@ public interface Link {
     return isWritable() ? 0 : Long.MAX_VALUE;
   }
 
+  /**
+   * How much of what was sent the peer's machine has yet to take, at most. It may cost a system
+   * call. A proxy takes for its client.
+   */
+  default long untakenBytes() {
+    return unsentBytes();
+  }
+
+  /**
+   * Whether the peer closed in answer to {@link #endOutput}, having taken all before it. A reset
+   * does not count, nor a close that crossed ours. Ask in {@link Receiver#onClosed}.
+   */
+  default boolean wasClosedInOrder() {
+    return false;
+  }
+
+  /**
+   * Makes the peer see a reset where it would have seen a close in order. That is for a receiver
+   * which has dropped frames, as the kernel does it for one that has left them unread.
+   */
+  default void resetAtClose() {}
+
   /** The other end. */
   Address peer();
 

@@ -245,6 +245,21 @@ final class NettyLink implements Link {
   }
 
   @Override
+  public long untakenBytes() {
+    return unsentBytes + Arrivals.untakenBytes(socket());
+  }
+
+  @Override
+  public boolean wasClosedInOrder() {
+    return arrivals.wasClosedInOrder();
+  }
+
+  @Override
+  public void resetAtClose() {
+    SocketOptions.resetAtClose(socket());
+  }
+
+  @Override
   public Address peer() {
     return peer;
   }
@@ -351,6 +366,7 @@ final class NettyLink implements Link {
 
   private void abort(Throwable cause) {
     LOG.debug("The link to {} failed: {}", peer, cause.toString());
+    arrivals.noteFailure();
     socket().close();
     loop.runGuarded(this::close);
   }
@@ -474,6 +490,9 @@ final class NettyLink implements Link {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
+      if (hasEndedOutput && !closed) {
+        arrivals.lookForPeersEnd(socket());
+      }
       if (hasYielded) {
         hasYielded = false;
         readOn();

@@ -27,4 +27,12 @@ final class SocketOptions {
       // The socket has closed, and its link will hear of that.
     }
   }
+
+  static void resetAtClose(SocketChannel socket) {
+    try {
+      socket.config().setSoLinger(0);
+    } catch (ChannelException _) {
+      // The socket has closed already.
+    }
+  }
 }

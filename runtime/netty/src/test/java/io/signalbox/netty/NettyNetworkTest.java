@@ -36,6 +36,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 @Timeout(60)
@@ -219,6 +221,54 @@ class NettyNetworkTest {
       assertThat(server.heard.take()).isEqualTo(ByteBuffer.allocate(1));
     }
     assertThat(server.heard.take()).isEqualTo(CLOSED);
+    onLoop(
+        () -> assertThat(server.link.wasClosedInOrder()).isEqualTo(transport == Transport.EPOLL));
+  }
+
+  /** With few bytes its machine takes them all and the end, and with many it does not. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "8000, false", "8000, true"})
+  void aPeerThatLeavesFramesUnreadHasNotClosedInOrder(int frames, boolean endsItsOutputFirst)
+      throws Exception {
+    End server;
+    try (Socket peer = socket()) {
+      server = accepted.take();
+      sendAndEnd(server, frames);
+      assertThat(peer.getInputStream().read()).isZero();
+      // Otherwise Java ends its output as it closes.
+      peer.setSoLinger(frames == 1, 0);
+      if (endsItsOutputFirst) {
+        peer.shutdownOutput();
+        assertThat(server.heard.take()).isEqualTo(CLOSED);
+      }
+    }
+    if (!endsItsOutputFirst) {
+      assertThat(server.heard.take()).isEqualTo(CLOSED);
+    }
+    onLoop(() -> assertThat(server.link.wasClosedInOrder()).isFalse());
+  }
+
+  @Test
+  void whatTheKernelHoldsForAPeerThatDoesNotReadIsUntaken() throws Exception {
+    assumeTrue(transport == Transport.EPOLL);
+    try (Socket peer = new Socket()) {
+      peer.setReceiveBufferSize(4096);
+      peer.connect(new InetSocketAddress(listener.address().host(), listener.address().port()));
+      End server = accepted.take();
+      onLoop(() -> assertThat(server.link.untakenBytes()).isZero());
+      sendAndEnd(server, 40);
+      assertThat(peer.getInputStream().read()).isZero();
+
+      onLoop(() -> assertThat(server.link.untakenBytes()).isGreaterThan(20_000));
+    }
+  }
+
+  private void sendAndEnd(End end, int frames) {
+    onLoop(
+        () -> {
+          IntStream.range(0, frames).forEach(_ -> end.link.send(ByteBuffer.allocate(1000)));
+          end.link.endOutput();
+        });
   }
 
   @Test

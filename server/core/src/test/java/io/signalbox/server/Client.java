@@ -303,6 +303,12 @@ final class Client {
     wire.connection.link().setReading(false);
   }
 
+  /** As on a slow link: its server's kernel takes every frame, and it gets none. */
+  void fallBehind() {
+    rig.network.bufferIncoming(wire.connection.link());
+    stopReading();
+  }
+
   void resumeReading() {
     wire.connection.link().setReading(true);
   }

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Servers whose listeners may keep 128 kB each in the store, and a writer that makes 12 kB/s. */
 class EventBudgetTest extends MovingWatcher {
@@ -45,9 +44,10 @@ class EventBudgetTest extends MovingWatcher {
   /** With nine others the events are in the shared feed, which is kept for 83 s anyway. */
   @ParameterizedTest
   @ValueSource(ints = {0, 9})
-  void aListenerWhoseEventsHadNoRoomIsToldThatItHasExpired(int others) {
+  void aListenerThatIsBehindWithEventsThatHadNoRoomIsToldThatItHasExpired(int others) {
     crowd(others, addWatch("/a", true));
     watcher.must(create("/lock", EPHEMERAL), addWatch("/a", true));
+    watcher.fallBehind();
 
     churn(220);
 
@@ -64,11 +64,24 @@ class EventBudgetTest extends MovingWatcher {
     assertGetsTheNextEvent("/a");
   }
 
-  @Test
-  @ExpectedToFail("It sends just what one does that lacks them")
-  void norIfItHasHadThemAll() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 9})
+  void norIfItHasHadThemAll(int others) {
+    crowd(others, addWatch("/a", true));
     watcher.must(addWatch("/a", true));
     churn(220);
+    assertThat(storedBytes(rig)).as("of 2.6 MB").isLessThan(others == 0 ? 600_000 : 1_500_000);
+
+    assertGetsTheNextEvent("/a");
+  }
+
+  @Test
+  void norOnceItHasCaughtUp() {
+    watcher.must(addWatch("/a", true));
+    watcher.fallBehind();
+    churn(100);
+    watcher.resumeReading();
+    rig.runFor(ofSeconds(40));
 
     assertGetsTheNextEvent("/a");
   }
@@ -76,6 +89,7 @@ class EventBudgetTest extends MovingWatcher {
   @Test
   void norOnceTheyWouldHaveGoneAnyway() {
     watcher.must(addWatch("/a", true));
+    watcher.fallBehind();
     churn(100);
     rig.runFor(ofSeconds(280));
 
@@ -293,6 +307,7 @@ class EventBudgetTest extends MovingWatcher {
     if (asks) {
       brief.must(exists("/", false));
     }
+    brief.fallBehind();
     meanwhile.run();
     brief.cut();
     watcher.password = brief.password;

@@ -18,7 +18,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Transaction;
 import io.signalbox.fakes.ModelStore;
-import io.signalbox.wireclient.Op;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
@@ -27,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What is kept for a client that may not have had its events, and that it is bounded. Tests with a
@@ -113,7 +111,7 @@ class EventRetentionTest extends MovingWatcher {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aStoreThatHasBeenFullLosesNoEventInSilence(boolean missesAReply) {
+  void aStoreThatHasBeenFullKeepsTheEventsThatAClientHasNotTaken(boolean missesAReply) {
     watcher.must(create("/lock", EPHEMERAL), addWatch("/a", false));
     fillTheStoreForAMoment();
     watcher.stopReading();
@@ -123,13 +121,9 @@ class EventRetentionTest extends MovingWatcher {
     }
     rig.runFor(ofSeconds(60));
 
-    Op list = watcher.setPersistentWatches(List.of("/a"), NONE);
-    if (missesAReply) {
-      assertExpiresAt(list);
-    } else {
-      moveWith(list);
-      assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
-    }
+    moveWith(watcher.setPersistentWatches(List.of("/a"), NONE));
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
   }
 
   private void fillTheStoreForAMoment() {
@@ -149,12 +143,18 @@ class EventRetentionTest extends MovingWatcher {
     assertNothingIsLostOnSlowLinks(slowLinks, ofSeconds(230));
   }
 
-  /** As on a link that loses all but the answers to pings. */
-  @Test
-  @ExpectedToFail("Nothing tells this from an idle client, which must not get old events again")
-  void soTheyDoWithNothingAheadOfThem() {
+  /** Nothing tells this from an idle client, which must not get old events for ever. */
+  @ParameterizedTest
+  @CsvSource({"230, 3", "400, 0"})
+  void withNothingAheadOfThemTheyAreKeptForFourMinutes(int lagSeconds, int kept) {
     watcher.must(addWatch("/a", false));
-    assertNothingIsLostOnSlowLinks(1, ofSeconds(400));
+    watcher.stopReading();
+    writer.must(set("/a", "v"), set("/a", "w"), delete("/a"));
+    rig.runFor(ofSeconds(lagSeconds));
+
+    moveWith(watcher.setPersistentWatches(List.of("/a"), NONE));
+
+    assertThat(watcher.events()).hasSize(kept);
   }
 
   private void assertNothingIsLostOnSlowLinks(int slowLinks, Duration laterLag) {
@@ -219,24 +219,31 @@ class EventRetentionTest extends MovingWatcher {
 
   @Test
   void manyPersistentEventsOutlastMinutesOnASlowLink() {
-    assertManyEventsOutlast(ofSeconds(230));
+    assertThat(manyEventsAfter(ofSeconds(230))).hasSize(500);
   }
 
+  /** No client confirms an event, and only so many are kept for longer. */
   @Test
-  @ExpectedToFail("No client confirms an event, and only so many are kept for ever")
-  void manyPersistentEventsOutlastAnyTimeOnASlowLink() {
-    assertManyEventsOutlast(ofSeconds(300));
+  void afterFourMinutesOnlyTheLastOfThemAreLeft() {
+    List<String> events = manyEventsAfter(ofSeconds(300));
+
+    assertThat(events)
+        .hasSizeBetween(50, 200)
+        .isEqualTo(
+            IntStream.range(500 - events.size(), 500).mapToObj(i -> "CREATED /a/" + i).toList());
   }
 
-  private void assertManyEventsOutlast(Duration lag) {
+  private List<String> manyEventsAfter(Duration lag) {
     watcher.must(addWatch("/", true));
+    if (lag.toMinutes() >= 4) {
+      readMuch();
+    }
     watcher.stopReading();
     writer.must(times(500, i -> create("/a/" + i, PERSISTENT)));
     rig.runFor(lag);
 
     moveWith(watcher.setPersistentWatches(NONE, List.of("/")));
-
-    assertThat(watcher.events()).hasSize(500);
+    return watcher.events().stream().filter(it -> it.startsWith("CREATED")).toList();
   }
 
   /** Eight have the events in their own logs, and more in the shared feed. */

@@ -14,6 +14,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.protocol.ErrorCode;
 import io.signalbox.server.config.ClientLimits;
 import io.signalbox.server.config.MemoryShares;
 import io.signalbox.server.config.ServerSettings;
@@ -28,7 +29,6 @@ import org.apache.zookeeper.data.Id;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server with 32 MB for buffers and 30 MB for watches, and clients that want more. */
 class MemoryBudgetTest {
@@ -121,6 +121,19 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void aWatchThatIsRefusedForWantOfRoomHasAZxidAsFreshAsAnyReply() {
+    Client greedy = rig.connect(0);
+    assertThat(greedy.outcomes(longWatches(300))).endsWith(SYSTEM_ERROR);
+    rig.runFor(ofSeconds(1));
+    honest.must(set("/", "v"));
+
+    Client.Frame refusal = greedy.call(longWatches(301)[300]);
+
+    assertThat(refusal.error()).isEqualTo(SYSTEM_ERROR);
+    assertThat(refusal.zxid()).isGreaterThanOrEqualTo(honest.lastZxid);
+  }
+
+  @Test
   void aSessionsWatchesMakeRoomWhenItEnds() {
     Client first = rig.connect(0);
     assertThat(first.outcomes(longWatches(120))).containsOnly(NO_NODE);
@@ -134,10 +147,21 @@ class MemoryBudgetTest {
     assertCacheOutlivesCrashes(1);
   }
 
+  /** Until then it looks like a stranger who fills the store with abandoned watches. */
   @Test
-  @ExpectedToFail("It looks like a stranger who fills the store with abandoned watches")
-  void andAfterEveryFurtherCrash() {
-    assertCacheOutlivesCrashes(3);
+  void afterFurtherCrashesItGetsThemOnceItsOldSessionsHaveExpired() {
+    List<ErrorCode> outcomes = List.of();
+    for (int life = 0; life <= 3; life++) {
+      Client cache = rig.connect(0);
+      outcomes = cache.outcomes(longWatches(85));
+      cache.cut();
+      rig.runFor(ofMillis(100));
+    }
+    assertThat(outcomes).contains(SYSTEM_ERROR).isSubsetOf(NO_NODE, SYSTEM_ERROR);
+
+    rig.runFor(ofSeconds(25));
+
+    assertCacheOutlivesCrashes(0);
   }
 
   @ParameterizedTest

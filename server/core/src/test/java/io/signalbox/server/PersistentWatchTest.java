@@ -22,7 +22,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Persistent and recursive watches. Tests with a count of others run with and without a high
@@ -254,7 +253,7 @@ class PersistentWatchTest {
 
   /**
    * The two runs send the server the same bytes, and one is owed what the other is not. So it must
-   * repeat events or lose them, and the next test cannot pass while this one does.
+   * repeat events or lose them.
    */
   @Test
   void nothingThatAClientSendsTellsWhetherItHasHadItsEvents() {
@@ -275,9 +274,7 @@ class PersistentWatchTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "No client confirms an event, so a persistent watch is sent again what is in doubt")
-  void anEventThatHadArrivedIsNotRepeated() {
+  void soAfterABreakAnEventThatHadArrivedComesAgainWithItsZxid() {
     watcher.must(addWatch("/a", true));
     writer.must(set("/a/b", "v"));
     rig.runFor(ofSeconds(1));
@@ -285,7 +282,9 @@ class PersistentWatchTest {
     watcher.cut();
     watcher.connect(2);
     watcher.must(watcher.setPersistentWatches(List.of(), List.of("/a")), exists("/", false));
-    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a/b");
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a/b", "DATA_CHANGED /a/b");
+    assertThat(watcher.frames.stream().filter(Client.Frame::isEvent).map(Client.Frame::zxid))
+        .containsOnly(writer.lastZxid);
   }
 
   @Test

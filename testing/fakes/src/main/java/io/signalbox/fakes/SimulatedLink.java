@@ -38,6 +38,9 @@ final class SimulatedLink implements Link {
   private boolean flightScheduled;
   private boolean peerClosed;
   private boolean hasEndedOutput;
+  private boolean hasLargeBuffer;
+  private boolean hasReadToTheEnd;
+  private boolean resetsAtClose;
   private boolean closed;
 
   SimulatedLink(Simulation simulation, SimulatedNetwork network, Address local) {
@@ -63,7 +66,7 @@ final class SimulatedLink implements Link {
     byte[] bytes = new byte[frame.remaining()];
     frame.get(frame.position(), bytes);
     unsentBytes += Integer.BYTES + bytes.length;
-    writable &= unsentBytes < MAX_UNSENT_BYTES;
+    writable &= hasLargeBuffer || unsentBytes < MAX_UNSENT_BYTES;
     transmit(Kind.FRAME, bytes);
   }
 
@@ -103,7 +106,7 @@ final class SimulatedLink implements Link {
 
   @Override
   public long unsentBytes() {
-    return unsentBytes - unsentBytes % GRAIN_BYTES;
+    return hasLargeBuffer ? 0 : unsentBytes - unsentBytes % GRAIN_BYTES;
   }
 
   @Override
@@ -119,6 +122,21 @@ final class SimulatedLink implements Link {
   @Override
   public long untakenNanos() {
     return simulation.nowNanos() - lastTakenNanos;
+  }
+
+  @Override
+  public long untakenBytes() {
+    return unsentBytes;
+  }
+
+  @Override
+  public boolean wasClosedInOrder() {
+    return hasEndedOutput && peerClosed && other.hasReadToTheEnd && !other.resetsAtClose;
+  }
+
+  @Override
+  public void resetAtClose() {
+    resetsAtClose = true;
   }
 
   @Override
@@ -156,7 +174,13 @@ final class SimulatedLink implements Link {
     throughBytes = 0;
   }
 
+  void enlargeBuffer() {
+    hasLargeBuffer = true;
+  }
+
   void reset() {
+    resetsAtClose = true;
+    other.resetsAtClose = true;
     inFlight.removeIf(packet -> packet.kind() == Kind.FRAME);
     other.inFlight.removeIf(packet -> packet.kind() == Kind.FRAME);
     close();
@@ -271,6 +295,7 @@ final class SimulatedLink implements Link {
       }
     }
     if (peerClosed) {
+      hasReadToTheEnd |= reading && !closed;
       close();
     }
   }

@@ -88,6 +88,11 @@ public final class SimulatedNetwork {
     throttle(((SimulatedLink) link).other(), bytesPerSecond);
   }
 
+  /** Lets the other end's kernel hold all that it sends, so that it stays writable. */
+  public void bufferIncoming(Link link) {
+    ((SimulatedLink) link).other().enlargeBuffer();
+  }
+
   /** Stops all traffic between two hosts. */
   public void cut(String one, String other) {
     cutOneWay(one, other);

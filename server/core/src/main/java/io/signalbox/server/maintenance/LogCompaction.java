@@ -48,7 +48,7 @@ final class LogCompaction {
   private final Map<Watch, Change> firstChanges = new LinkedHashMap<>();
   private long version;
   private long afterZxid;
-  private long sentThrough;
+  private LogPosition sentThrough = new LogPosition.EndOf(0);
   private long lostZxid;
 
   LogCompaction(
@@ -75,7 +75,10 @@ final class LogCompaction {
                 view.get(tables.unconfirmed().marks(session))),
         progress -> {
           afterZxid = Math.max(received, progress.trimmedThrough);
-          sentThrough = Math.max(afterZxid, progress.marks.sentThrough());
+          LogPosition sent =
+              new LogPosition.EndOf(Math.max(afterZxid, progress.marks.sentThrough()));
+          LogPosition arrived = progress.marks.arrivedThrough();
+          sentThrough = sent.compareTo(arrived) >= 0 ? sent : arrived;
           if (afterZxid >= dueThrough) {
             finished.run();
           } else {
@@ -136,13 +139,11 @@ final class LogCompaction {
   }
 
   private List<Change> firstOfHistory(Watch watch, ReadView view) {
-    long after = watch.isPersistent() ? sentThrough : afterZxid;
-    if (after >= throughZxid) {
+    LogPosition after = watch.isPersistent() ? sentThrough : new LogPosition.EndOf(afterZxid);
+    if (after.compareTo(new LogPosition.EndOf(throughZxid)) >= 0) {
       return List.of();
     }
-    return view
-        .get(tables.watchTables().history(watch, new LogPosition.EndOf(after), throughZxid, 1))
-        .stream()
+    return view.get(tables.watchTables().history(watch, after, throughZxid, 1)).stream()
         .map(change -> tables.feeds().withAcl(change, view))
         .toList();
   }
@@ -205,7 +206,7 @@ final class LogCompaction {
   }
 
   private void note(Watch watch, Change change) {
-    if (!watches.contains(watch) || (watch.isPersistent() && change.zxid() <= sentThrough)) {
+    if (!watches.contains(watch) || (watch.isPersistent() && change.compareTo(sentThrough) <= 0)) {
       return;
     }
     if (watch.isPersistent() || !hasItsAcl(change)) {

@@ -43,6 +43,7 @@ import java.util.HexFormat;
  *                 a fd            what its last connection knew of its watches
  *                 a fe vs ordinal the same, kept for a one-shot watch      UnconfirmedEvents
  *                 a ff a, b, c, d zxids: sent, forgotten, lost, shed
+ *                 a ff e          the last event that surely arrived
  * o     session   f kind path     since when it subscribes to that watch
  *                 e path          (an ephemeral that it owns)              Nodes
  * s     session   o               live?, epoch, timeout, feed, origin,     Sessions

@@ -34,6 +34,7 @@ public final class UnconfirmedEvents {
   private static final byte FORGOTTEN = 'b';
   private static final byte LOST = 'c';
   private static final byte SHED = 'd';
+  private static final byte ARRIVED = 'e';
 
   /** A tally has room for two counts that servers of 0.3 go by. This tells them of none. */
   private static final long NO_COUNTS = 0xffffffff_00000000L;
@@ -44,8 +45,10 @@ public final class UnconfirmedEvents {
    * @param sentThrough the events of persistent watches through this zxid have been sent
    * @param mustHaveSeen a client that has seen less may be owed an event that is no longer kept
    * @param shedThrough the same, for its persistent watches only
+   * @param arrivedThrough the client has had the events of its persistent watches through here
    */
-  public record Marks(long sentThrough, long mustHaveSeen, long shedThrough) {}
+  public record Marks(
+      long sentThrough, long mustHaveSeen, long shedThrough, LogPosition arrivedThrough) {}
 
   /** Events that a session was sent one after another, as one value. */
   public record Copy(LogPosition first, LogPosition last, byte[] value) {
@@ -206,6 +209,13 @@ public final class UnconfirmedEvents {
     }
   }
 
+  /** It follows a zero, since servers of 0.3 take a mark that they do not know for a loss. */
+  public void noteArrived(long session, LogPosition last, TransactionBuilder into) {
+    ByteBuffer place = ByteBuffer.allocate(Long.BYTES + Integer.BYTES);
+    place.putLong(last.zxid()).putInt(last.ordinal());
+    into.add(versionstamps.set(Keyspace.log(session).append(MARK, ARRIVED), 0, place.array()));
+  }
+
   public RangeRead<Marks> marks(long session) {
     return new RangeRead<>(
         Range.startingWith(Keyspace.log(session).append(MARK)), RangeRead.ALL, this::decode);
@@ -215,15 +225,18 @@ public final class UnconfirmedEvents {
     long sentThrough = 0;
     long mustHaveSeen = 0;
     long shedThrough = 0;
+    LogPosition arrivedThrough = new LogPosition.EndOf(0);
     for (Row row : rows) {
-      long zxid = versionstamps.get(ByteBuffer.wrap(row.value()));
+      ByteBuffer value = ByteBuffer.wrap(row.value());
+      long zxid = versionstamps.get(value);
       switch (row.key().bytes()[row.key().length() - 1]) {
         case SENT -> sentThrough = zxid;
         case SHED -> shedThrough = zxid;
+        case ARRIVED -> arrivedThrough = new LogPosition.At(value.getLong(), value.getInt());
         default -> mustHaveSeen = Math.max(mustHaveSeen, zxid);
       }
     }
-    return new Marks(sentThrough, mustHaveSeen, shedThrough);
+    return new Marks(sentThrough, mustHaveSeen, shedThrough, arrivedThrough);
   }
 
   public void noteTally(long session, Tally tally, TransactionBuilder into) {

@@ -15,6 +15,7 @@ import io.signalbox.server.report.ClientStats;
 import io.signalbox.server.report.ConnectedSession;
 import io.signalbox.server.report.SessionQuery;
 import io.signalbox.server.schema.Change;
+import io.signalbox.server.schema.LogPosition;
 import io.signalbox.server.watch.HeldWatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -340,21 +341,15 @@ final class Connection implements Link.Receiver {
     outbox.addReply(answered.call().xid(), zxid, adapted, answered.arrivedNanos());
   }
 
-  /** Queues the reply to the oldest piece of a watch list that has had none, out of its turn. */
-  void answerPieceAhead(int xid, long zxid) {
-    outbox.addReplyAhead(xid, zxid, heardNanos());
-  }
-
-  /** The highest zxid of its replies, or zero. */
-  long answeredZxid() {
-    return outbox.answeredZxid();
+  Outbox outbox() {
+    return outbox;
   }
 
   /** Queues an event, if the client may read its node, and tells whether it may. */
   boolean tell(Change change) {
     boolean isVisible = registry.isVisible(change, login().credentials());
     if (isVisible) {
-      outbox.add(library.event(change));
+      outbox.addEvent(library.event(change), new LogPosition.At(change.zxid(), change.ordinal()));
     }
     return isVisible;
   }

@@ -25,6 +25,7 @@ import io.signalbox.server.schema.LongAcls;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -45,6 +46,9 @@ public final class ConnectionRegistry {
   private static final Duration COMPLAINT_INTERVAL = Duration.ofSeconds(10);
 
   private static final Duration SHEDDING_TICK = Duration.ofMillis(20);
+
+  /** With this a drain still ends in its time, though the store may have stopped. */
+  private static final Duration MAX_DRAIN_HOLD = Duration.ofMillis(1500);
 
   /** No other server feels a hundred arrivals a second, so a few clients need not wait long. */
   private static final int MIN_SHED_A_TICK = 2;
@@ -77,6 +81,7 @@ public final class ConnectionRegistry {
   private record Verdict(byte[] acl, Credentials watcher, boolean isVisible) {}
 
   private final Loop loop;
+  private final Set<Object> drainHolds = new HashSet<>();
   private final Backpressure backpressure;
   private final Set<Connection> connections = new LinkedHashSet<>();
 
@@ -293,6 +298,14 @@ public final class ConnectionRegistry {
     List.copyOf(connections).forEach(Connection::closeIfOverdue);
   }
 
+  /** Keeps a drain from ending until the result is run, but not for long. */
+  Runnable holdDrain() {
+    Object hold = new Object();
+    drainHolds.add(hold);
+    loop.schedule(MAX_DRAIN_HOLD, () -> drainHolds.remove(hold));
+    return () -> drainHolds.remove(hold);
+  }
+
   boolean isDraining() {
     return toShed != null;
   }
@@ -312,7 +325,7 @@ public final class ConnectionRegistry {
     for (long shed = 0; shed < share && !toShed.isEmpty(); shed++) {
       toShed.removeFirst().retire();
     }
-    if (connections.isEmpty()) {
+    if (connections.isEmpty() && drainHolds.isEmpty()) {
       whenEmpty.run();
     } else {
       loop.schedule(SHEDDING_TICK, () -> shedSome(toShed, endNanos, whenEmpty));

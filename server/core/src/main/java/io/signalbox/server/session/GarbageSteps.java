@@ -15,6 +15,24 @@ import java.util.function.LongConsumer;
 
 /** Carries out what a session's {@link SubscriptionGc} decides, as steps of that session. */
 final class GarbageSteps {
+  /** Shows a {@link SubscriptionGc} how far a connection's client has got. */
+  record ClientProgress(Connection connection) implements SubscriptionGc.Client {
+    @Override
+    public long processedNanos() {
+      return connection.processedNanos();
+    }
+
+    @Override
+    public long sentBytes() {
+      return connection.outbox().sentBytes();
+    }
+
+    @Override
+    public long takenBytes() {
+      return connection.outbox().takenBytes();
+    }
+  }
+
   private final StoreContext context;
   private final Lease lease;
   private final StepQueue steps;

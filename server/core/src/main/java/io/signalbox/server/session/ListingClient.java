@@ -48,7 +48,7 @@ record ListingClient(Connection connection, LongSupplier knownZxid) implements L
 
   @Override
   public void answerAhead(Call piece) {
-    connection.answerPieceAhead(piece.xid(), knownZxid.getAsLong());
+    connection.outbox().addReplyAhead(piece.xid(), knownZxid.getAsLong(), connection.heardNanos());
   }
 
   @Override

@@ -17,12 +17,10 @@ import io.signalbox.server.schema.Watch;
 import io.signalbox.server.txn.ReadRunner;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.watch.AbandonedWatches;
-import io.signalbox.server.watch.CatchUp;
 import io.signalbox.server.watch.EventKeeper;
 import io.signalbox.server.watch.Examination;
 import io.signalbox.server.watch.FeedReader;
 import io.signalbox.server.watch.KeptLog;
-import io.signalbox.server.watch.ListEnd;
 import io.signalbox.server.watch.Resubscription;
 import io.signalbox.server.watch.SessionWatches;
 import io.signalbox.server.watch.SubscriptionGc;
@@ -33,15 +31,16 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Serves one session on one connection. It decides what the session does next: deliver events,
- * catch up after a reconnect, drop unused subscriptions, or pass the client's calls to its {@link
- * RequestPipeline}. Each of those is a step in its {@link StepQueue}, which keeps replies and
- * events in order.
+ * {@linkplain Restoration catch up} after a reconnect, drop unused subscriptions, or pass the
+ * client's calls to its {@link RequestPipeline}. Each of those is a step in its {@link StepQueue},
+ * which keeps replies and events in order.
  */
 final class Session implements FeedReader.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
@@ -57,12 +56,10 @@ final class Session implements FeedReader.Listener {
   private final WriteGate writeGate;
   private final long id;
   private final Handshake handshake;
-  private final long lastZxidSeen;
   private final FeedReader feedReader;
   private final WatchBudget.Share share;
   private final AbandonedWatches abandoned;
   private final SessionWatches watches;
-  private final CatchUp catchUp;
   private final SubscriptionGc subscriptionGc;
   private final GarbageSteps garbageSteps;
   private final TallyKeeper tallyKeeper;
@@ -72,14 +69,8 @@ final class Session implements FeedReader.Listener {
   /** The last step that served no reads or writes. */
   private StepQueue.Step backgroundStep;
 
-  /** The version at which its list showed that it cannot be served, until that is acted on. */
-  private long lostTrackAt;
-
-  /** Null unless a watch of an earlier connection has yet to be listed or ruled out. */
-  private @Nullable ListEnd listEnd;
-
-  /** A piece of a list has been examined. As in ZooKeeper, its events go ahead of its reply. */
-  private boolean owesReplyToPiece;
+  /** Null unless its watches are being restored. */
+  private @Nullable Restoration restoration;
 
   private boolean isProving;
   private boolean wasFull;
@@ -106,11 +97,9 @@ final class Session implements FeedReader.Listener {
     this.writeGate = writeGate;
     this.id = lease.session();
     this.handshake = handshake;
-    this.lastZxidSeen = Math.max(0, handshake.lastZxidSeen());
     this.steps = new StepQueue(context, connection, watches);
     this.requests =
         new RequestPipeline(context, router, connection, lease, watches, steps, isResumed);
-    this.catchUp = new CatchUp(context, id, watches);
     this.tallyKeeper =
         new TallyKeeper(
             context, fence(), lease.previousEpoch(), watches, handshake, lease.timeoutNanos());
@@ -119,7 +108,7 @@ final class Session implements FeedReader.Listener {
         new SubscriptionGc(
             id,
             lease.timeoutNanos(),
-            connection::processedNanos,
+            new GarbageSteps.ClientProgress(connection),
             writeGate::isSurelyNewest,
             watches,
             keptLog,
@@ -135,6 +124,7 @@ final class Session implements FeedReader.Listener {
   void start(long version) {
     tallyKeeper.noteAttached(version);
     var state = context.tables().sessions().state(id);
+    long lastZxidSeen = Math.max(0, handshake.lastZxidSeen());
     var resubscription =
         new Resubscription(
             context, fence(), lastZxidSeen, watches, connection::isOpen, this::resume);
@@ -155,18 +145,18 @@ final class Session implements FeedReader.Listener {
             });
   }
 
-  /**
-   * Once its subscriptions name this loop's feed, the session needs its log only for what came
-   * before.
-   */
   private void resume(List<Watch> subscriptions, long trimmedZxid, long version) {
     share.noteRestored();
-    catchUp.add(subscriptions, lastZxidSeen, version, trimmedZxid);
-    if (watches.hasUnlisted()) {
-      var client = new ListingClient(connection, this::knownZxid);
-      listEnd = new ListEnd(context, client, watches, tallyKeeper, handshake, lease.timeoutNanos());
-    }
+    restoration().resume(subscriptions, trimmedZxid, version, tallyKeeper);
     steps.end(backgroundStep, version);
+  }
+
+  private Restoration restoration() {
+    if (restoration == null) {
+      restoration =
+          new Restoration(context, connection, lease, handshake, steps, requests, watches);
+    }
+    return restoration;
   }
 
   /** Takes the next step, if one is due and may begin. */
@@ -177,14 +167,8 @@ final class Session implements FeedReader.Listener {
     if (!connection.isServing()) {
       return;
     }
-    if (lostTrackAt > 0 && writeGate.isSurelyNewest()) {
-      new EventKeeper(context, fence(), connection::isOpen)
-          .giveUpSession(lostTrackAt, connection::close);
-      lostTrackAt = 0;
-    }
     tallyKeeper.noteProgress(steps.cursor());
-    if (steps.awaitsList() && decideOnList(true)) {
-      steps.noteListEnded();
+    if (restoration != null && restoration.advance(writeGate::isSurelyNewest)) {
       return;
     }
     if (steps.isIdle() && connection.isReady() && !isProving) {
@@ -195,7 +179,7 @@ final class Session implements FeedReader.Listener {
     if (!steps.isIdle()
         && connection.isReady()
         && writeGate.isOpen()
-        && !catchUp.isDue()
+        && (restoration == null || !restoration.isDue())
         && !garbageSteps.isDue()) {
       requests.overlap();
     }
@@ -237,51 +221,23 @@ final class Session implements FeedReader.Listener {
     if (offeredThrough > steps.cursor()) {
       steps.advanceTo(offeredThrough);
       steps.finish();
-    } else if (catchUp.isDue()) {
-      backgroundStep = steps.beginRestoring();
-      catchUp.readOn(steps.cursor(), connection::isOpen, steps::finish);
-    } else if (owesReplyToPiece) {
-      // A newer zxid would tell the client that it has had the later pieces' events too.
-      connection.answer(knownZxid(), Reply.EMPTY);
-      owesReplyToPiece = false;
-      steps.finish();
-    } else if (listEnd != null && decideOnList(call != null && awaitsList(call.request()))) {
-      steps.finish();
-    } else if (!garbageSteps.begin(call == null, watches.hasUnlisted())
+    } else if (!beginToRestore()
+        && !garbageSteps.begin(call == null, watches.hasUnlisted())
         && call != null
-        && !awaitsList(call.request())) {
+        && (restoration == null || !restoration.holdsUpNextCall())) {
       serve(call);
     }
   }
 
-  /** A ping does not end the list while a frame from before it has yet to be decoded. */
-  private boolean decideOnList(boolean isHeldUp) {
-    if (listEnd == null || !watches.hasUnlisted()) {
-      forgetList();
-      return true;
+  private boolean beginToRestore() {
+    if (restoration != null && restoration.isOver()) {
+      restoration = null;
     }
-    Call next = connection.nextCall();
-    return (next != null || !connection.hasCalls()) && listEnd.decide(next, isHeldUp);
-  }
-
-  private void forgetList() {
-    if (listEnd != null) {
-      listEnd.close();
-      listEnd = null;
-    }
+    return restoration != null && restoration.beginStep();
   }
 
   private @Nullable Request nextRequest() {
     return connection.nextCall() instanceof Call call ? call.request() : null;
-  }
-
-  /** Whether its reply would overtake an event that the client may yet ask for. */
-  private boolean awaitsList(Request request) {
-    return !(request instanceof Request.SetWatches
-            || request instanceof Request.Proof
-            || request instanceof Request.Close)
-        && watches.hasUnlisted()
-        && watches.hasUndeliveredThrough(steps.cursor());
   }
 
   private void serve(Call call) {
@@ -298,15 +254,13 @@ final class Session implements FeedReader.Listener {
       serve(requests.nextBatch());
       return;
     }
-    if (call.request() instanceof Request.SetWatches) {
-      backgroundStep = steps.beginRestoring();
-    } else {
-      beginBackgroundStep();
+    if (call.request() instanceof Request.SetWatches piece
+        && checkRoomFor(Examination.watchesOf(piece)) == ErrorCode.OK) {
+      restoration().serve(piece);
+      return;
     }
+    beginBackgroundStep();
     switch (call.request()) {
-      case Request.SetWatches piece
-          when checkRoomFor(Examination.watchesOf(piece)) == ErrorCode.OK ->
-          applySetWatches(piece);
       // No client heeds an error here, and it must not wait for events that will never come.
       case Request.SetWatches _ -> refuseAndHangUp(ErrorCode.BAD_ARGUMENTS);
       case Request.Close _ -> close(call);
@@ -339,7 +293,7 @@ final class Session implements FeedReader.Listener {
       serve(Batching.firstAlone(calls));
     } else if (!garbageSteps.beginToUnsubscribe()) {
       beginBackgroundStep();
-      refuse(room);
+      observe(ReadRunner.FRESH, _ -> room, it -> steps.answer(steps.cursor(), Reply.refusal(it)));
     }
   }
 
@@ -351,48 +305,6 @@ final class Session implements FeedReader.Listener {
           "Session 0x{} has all the watches that session.max-watches allows", Long.toHexString(id));
     }
     return room;
-  }
-
-  private void applySetWatches(Request.SetWatches piece) {
-    List<Watch> unknown = watches.subscribe(Examination.watchesOf(piece), MAX_UPKEEP_PATH_CHARS);
-    if (!unknown.isEmpty()) {
-      requests.commitUpkeep(
-          requests.subscribing(unknown),
-          _ -> {
-            if (connection.isOpen()) {
-              applySetWatches(piece);
-            }
-          });
-      return;
-    }
-    if (listEnd != null) {
-      listEnd.noteTurn(connection.oldest().call());
-    }
-    examine(new Examination(context, watches, catchUp, piece, id, lease.received()));
-  }
-
-  /** It is all one step, so that the piece's events are given out in order. */
-  private void examine(Examination examination) {
-    examination.readOn(
-        connection::isOpen,
-        version -> {
-          if (examination.hasLostTrack()) {
-            lostTrackAt = version;
-            connection.flush();
-          } else if (examination.isFinished()) {
-            steps.endRead(backgroundStep, version, this::notePieceExamined);
-          } else {
-            connection.recount();
-            examine(examination);
-          }
-        });
-  }
-
-  private void notePieceExamined() {
-    owesReplyToPiece = true;
-    if (listEnd != null) {
-      listEnd.noteExamined();
-    }
   }
 
   /** As in ZooKeeper, the reply waits until the ephemerals are gone, and follows their events. */
@@ -448,8 +360,8 @@ final class Session implements FeedReader.Listener {
   private void proved(Reply reply, Runnable then) {
     isProving = false;
     connection.answer(0, reply);
-    if (listEnd != null) {
-      listEnd.noteLogin();
+    if (restoration != null) {
+      restoration.noteLogin();
     }
     if (!reply.isOk()) {
       context.meters().counter("signalbox.auth.failed").increment();
@@ -461,7 +373,7 @@ final class Session implements FeedReader.Listener {
   /** Answers a call that needs nothing of the store. */
   private void refuse(ErrorCode error) {
     if (nextRequest() instanceof Request.SetWatches) {
-      connection.answer(knownZxid(), Reply.refusal(error));
+      connection.answer(restoration().knownZxid(), Reply.refusal(error));
     } else {
       steps.answer(steps.cursor(), Reply.refusal(error));
     }
@@ -471,14 +383,6 @@ final class Session implements FeedReader.Listener {
   private void refuseAndHangUp(ErrorCode error) {
     refuse(error);
     connection.closeAfterQueued();
-  }
-
-  /**
-   * For the reply to a piece of a watch list. Zero will not do: the Node.js client keeps it, and
-   * would claim at its next reconnect to have seen nothing.
-   */
-  private long knownZxid() {
-    return Math.max(lastZxidSeen, connection.answeredZxid());
   }
 
   private ChangeFeeds.Fence fence() {
@@ -499,8 +403,23 @@ final class Session implements FeedReader.Listener {
     steps.observe(backgroundStep, version, look, then);
   }
 
+  /** A client that has fallen silent may have closed without reading what its machine had taken. */
+  private void noteArrivedEvents() {
+    if (context.loop().nowNanos() - connection.heardNanos() < 2 * lease.timeoutNanos() / 3) {
+      var keeper = new EventKeeper(context, fence(), () -> true);
+      Supplier<Runnable> pending = connection.registry()::holdDrain;
+      connection
+          .outbox()
+          .arrivedThrough()
+          .ifPresent(last -> keeper.noteArrived(last, watches, steps.cursor(), pending));
+    }
+  }
+
   private void stopListening() {
-    forgetList();
+    if (restoration != null) {
+      restoration.close();
+    }
+    noteArrivedEvents();
     tallyKeeper.close(true);
     watches.close();
     share.events().keep(0);

@@ -156,6 +156,10 @@ public final class CatchUp {
     return histories;
   }
 
+  public boolean isFinished() {
+    return sources.isEmpty();
+  }
+
   /** Whether there is more to read, and what was read does not wait for the client's list. */
   public boolean isDue() {
     return !sources.isEmpty() && !watches.hasUndeliveredThrough(sources.peek().after());

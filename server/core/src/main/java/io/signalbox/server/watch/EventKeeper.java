@@ -3,13 +3,19 @@ package io.signalbox.server.watch;
 import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.ChangeFeeds.Fence;
+import io.signalbox.server.schema.LogPosition;
+import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.schema.UnconfirmedEvents;
 import io.signalbox.server.schema.UnconfirmedEvents.Copy;
+import io.signalbox.server.schema.Watch;
 import io.signalbox.server.txn.StoreContext;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -121,6 +127,25 @@ public final class EventKeeper {
                   }
                 },
                 isLast ? done : next -> save(update, from + piece.size(), next, done)));
+  }
+
+  /**
+   * The connection has ended, and its client has had every frame through an event. The next
+   * connection's replay to persistent watches begins after that, unless it gets there first.
+   *
+   * @param pending is called if there is a commit to wait for, and gives what to run after it
+   */
+  public void noteArrived(
+      LogPosition last, SessionWatches watches, long version, Supplier<Runnable> pending) {
+    Optional<Watch> anchor = watches.held().filter(Watch::isPersistent).findFirst();
+    if (canSave() && anchor.isPresent() && watches.hasToldAllThrough(last)) {
+      long session = connection.session();
+      Consumer<TransactionBuilder> note =
+          into -> context.tables().unconfirmed().noteArrived(session, last, into);
+      context
+          .transactionRunner()
+          .submit(new PartingNote(session, anchor.get(), version, note, pending.get()));
+    }
   }
 
   /**

@@ -10,6 +10,7 @@ import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Tables;
+import io.signalbox.server.schema.UnconfirmedEvents;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.txn.ReadRunner;
 import io.signalbox.server.txn.StoreContext;
@@ -171,7 +172,7 @@ public final class Examination {
     for (Listed each : listed.subList(examined, listed.size())) {
       if (each.kind == Kind.PERSISTENT) {
         evident.add(null);
-        isLost |= isTooFarBehind || (canTell && view.get(marks).shedThrough() > sinceZxid);
+        isLost |= canTell && lacksEvents(view.get(marks), sharedTrimmed > Math.max(had, trimmed));
       } else if (trustsLogs && localOf(each.watch).isLoggedSince(sinceZxid)) {
         evident.add(null);
       } else if (nodes++ < pageSize.items()) {
@@ -182,6 +183,13 @@ public final class Examination {
       }
     }
     return new Findings(trimmed, evident, isLost);
+  }
+
+  /** For a persistent watch. What is known to have arrived need not have been kept. */
+  private boolean lacksEvents(UnconfirmedEvents.Marks marks, boolean lacksSharedFeed) {
+    return lacksSharedFeed
+        || marks.mustHaveSeen() > sinceZxid
+        || marks.shedThrough() > Math.max(sinceZxid, marks.arrivedThrough().zxid());
   }
 
   /** A connection that has closed has none left. */

@@ -96,6 +96,16 @@ final class LocalSubscription {
     told = told == null ? null : position;
   }
 
+  /** Makes it fire for nothing through the position, which its client is known to have had. */
+  void skipThrough(LogPosition position) {
+    told = told == null || told.compareTo(position) >= 0 ? told : position;
+  }
+
+  /** Whether a client that holds it may lack an event that this connection has passed over. */
+  boolean mayLackEvents() {
+    return withheld || (state == State.IDLE && goneAt == Long.MAX_VALUE);
+  }
+
   List<Change> takeUnsaved() {
     List<Change> taken = unsaved;
     unsaved = List.of();

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * Moves a session's subscriptions to this server after a reconnect. It reads them a page at a time,
  * listens for them, and makes them name this server's feed while the next page is read. Only this
  * connection may change them, so each page may be read at any later version. Then it reads the
- * session's unconfirmed events.
+ * session's unconfirmed events, and last of all which events are known to have arrived.
  */
 public final class Resubscription {
   /** Keeps a piece far below what any store finds too large. */
@@ -195,7 +195,21 @@ public final class Resubscription {
   }
 
   private void finishIfDone() {
-    if (hasReadAll && piecesUnderWay == 0 && wanted.getAsBoolean()) {
+    if (!hasReadAll || piecesUnderWay > 0 || !wanted.getAsBoolean()) {
+      return;
+    }
+    if (all.stream().noneMatch(Watch::isPersistent)) {
+      listener.resubscribed(all, trimmedZxid, version);
+      return;
+    }
+    // The last server began to write that before this connection's two commits, so it has had time.
+    var marks = context.tables().unconfirmed().marks(session);
+    context.readRunner().read(version, wanted, at -> at.get(marks).arrivedThrough(), this::finish);
+  }
+
+  private void finish(LogPosition arrived) {
+    if (wanted.getAsBoolean()) {
+      watches.subscriptions().values().forEach(it -> it.skipThrough(arrived));
       listener.resubscribed(all, trimmedZxid, version);
     }
   }

@@ -438,6 +438,14 @@ public final class SessionWatches implements HeldWatches {
     return !changes.isEmpty() && changes.peek().compareTo(last) <= 0;
   }
 
+  /** Whether no persistent watch is still owed a change through the position. */
+  boolean hasToldAllThrough(LogPosition last) {
+    return !hasUndeliveredThrough(last)
+        && (knownThrough == null || knownThrough.compareTo(last) >= 0)
+        && byWatch.entrySet().stream()
+            .noneMatch(entry -> entry.getKey().isPersistent() && entry.getValue().mayLackEvents());
+  }
+
   /** Null holds nothing back. */
   void holdBackAfter(@Nullable LogPosition last) {
     knownThrough = last;

@@ -5,14 +5,14 @@ import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.ChangeFeeds.Fence;
 import io.signalbox.server.schema.Tally;
+import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.schema.Watch;
-import io.signalbox.server.tree.TreeTransaction;
 import io.signalbox.server.txn.ReadRunner;
 import io.signalbox.server.txn.StoreContext;
-import io.signalbox.server.txn.UnitOfWork;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class TallyKeeper {
   /** A client that is going to set a watch again has done so by then. */
   private static final Duration IDLE = Duration.ofSeconds(1);
-
-  /** A tally only saves time, so it does not wait out an outage. */
-  private static final int MAX_ATTEMPTS = 3;
 
   /** The last connection's server may learn of its end only from this one. The pause doubles. */
   private static final Duration FIRST_PAUSE = Duration.ofMillis(50);
@@ -177,54 +174,10 @@ public final class TallyKeeper {
       var earlier = Tally.Earlier.of(lastZxidSeen, attachedZxid, gone);
       byte[] filter = Tally.filterOf(mayBeHeld, earlier.gone().size());
       Tally tally = new Tally(connection.epoch(), isFinal, answered, filter, earlier);
-      context.transactionRunner().submit(new Writing(tally, anchor));
-    }
-  }
-
-  /**
-   * It must not write for a session that has gone, and must not be aborted by the reconnect that it
-   * is for. So it depends on one subscription.
-   */
-  private final class Writing implements UnitOfWork {
-    private final Tally tally;
-    private final Watch anchor;
-    private int attempts;
-
-    Writing(Tally tally, Watch anchor) {
-      this.tally = tally;
-      this.anchor = anchor;
-    }
-
-    @Override
-    public long minVersion() {
-      return version;
-    }
-
-    @Override
-    public void prefetch(TreeTransaction txn) {
-      txn.view().want(txn.tables().watchTables().isSubscribed(connection.session(), anchor));
-    }
-
-    @Override
-    public void apply(TreeTransaction txn) {
       long session = connection.session();
-      if (txn.view().get(txn.tables().watchTables().isSubscribed(session, anchor))) {
-        txn.tables().watchTables().dependOnSubscription(session, anchor, txn.builder());
-        txn.tables().unconfirmed().noteTally(session, tally, txn.builder());
-      }
+      Consumer<TransactionBuilder> note =
+          into -> context.tables().unconfirmed().noteTally(session, tally, into);
+      context.transactionRunner().submit(new PartingNote(session, anchor, version, note, () -> {}));
     }
-
-    @Override
-    public void shrink() {
-      throw new IllegalStateException("a tally is always small");
-    }
-
-    @Override
-    public boolean shouldRetry() {
-      return ++attempts < MAX_ATTEMPTS;
-    }
-
-    @Override
-    public void done(long committed) {}
   }
 }

@@ -274,6 +274,9 @@ class StoredBytesTest {
     show("The mark of shed events", into -> tables.unconfirmed().noteShed(SESSION, OLD_ZXID, into));
     List<Change> last = List.of(new Change(OLD_ZXID, 3, EventType.DELETED, "/a/b", ACL));
     show("The last persistent events", into -> tables.unconfirmed().keepLast(SESSION, last, into));
+    show(
+        "The last that arrived",
+        into -> tables.unconfirmed().noteArrived(SESSION, last.getFirst(), into));
     var copy = UnconfirmedEvents.Copy.of(last);
     show("A copy of those", into -> tables.unconfirmed().keepCopy(SESSION, copy, into));
     show("Those, once replayed", into -> tables.unconfirmed().keepReplayed(SESSION, last, into));

@@ -154,6 +154,8 @@ final class Tap implements Network {
         framesReceived++;
         recorder.received(number, Frames.copy(frame));
         receiver.onFrame(frame);
+      } else if (link != null) {
+        link.resetAtClose();
       }
     }
 

@@ -1,0 +1,70 @@
+package io.signalbox.server.watch;
+
+import io.signalbox.server.schema.TransactionBuilder;
+import io.signalbox.server.schema.Watch;
+import io.signalbox.server.tree.TreeTransaction;
+import io.signalbox.server.txn.UnitOfWork;
+import java.util.function.Consumer;
+
+/**
+ * Something that a connection leaves in the store for the session's next. It must not write for a
+ * session that has gone, and must not be aborted by the reconnect that it is for. So it depends on
+ * one subscription, its <i>anchor</i>.
+ */
+final class PartingNote implements UnitOfWork {
+  /** The next connection can do without it, so it does not wait out an outage. */
+  private static final int MAX_ATTEMPTS = 3;
+
+  private final long session;
+  private final Watch anchor;
+  private final long minVersion;
+  private final Consumer<TransactionBuilder> note;
+  private final Runnable committed;
+  private int attempts;
+
+  PartingNote(
+      long session,
+      Watch anchor,
+      long minVersion,
+      Consumer<TransactionBuilder> note,
+      Runnable committed) {
+    this.session = session;
+    this.anchor = anchor;
+    this.minVersion = minVersion;
+    this.note = note;
+    this.committed = committed;
+  }
+
+  @Override
+  public long minVersion() {
+    return minVersion;
+  }
+
+  @Override
+  public void prefetch(TreeTransaction txn) {
+    txn.view().want(txn.tables().watchTables().isSubscribed(session, anchor));
+  }
+
+  @Override
+  public void apply(TreeTransaction txn) {
+    if (txn.view().get(txn.tables().watchTables().isSubscribed(session, anchor))) {
+      txn.tables().watchTables().dependOnSubscription(session, anchor, txn.builder());
+      note.accept(txn.builder());
+    }
+  }
+
+  @Override
+  public void shrink() {
+    throw new IllegalStateException("a note for the next connection is always small");
+  }
+
+  @Override
+  public boolean shouldRetry() {
+    return ++attempts < MAX_ATTEMPTS;
+  }
+
+  @Override
+  public void done(long version) {
+    committed.run();
+  }
+}

@@ -1,0 +1,158 @@
+package io.signalbox.server;
+
+import static io.signalbox.server.Client.PERSISTENT;
+import static io.signalbox.server.Client.addWatch;
+import static io.signalbox.server.Client.create;
+import static io.signalbox.server.Client.exists;
+import static io.signalbox.server.Client.get;
+import static io.signalbox.server.Client.multi;
+import static io.signalbox.server.Client.set;
+import static io.signalbox.server.Client.times;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.fakes.ModelStore;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A client that closes when its server has said all has had its events, though it only listens. */
+class PlannedMoveTest extends MovingWatcher {
+  /** With nine others the events are in the shared feed. */
+  @ParameterizedTest
+  @CsvSource({"0, 1, false", "0, 120, false", "9, 1, false", "9, 120, true"})
+  void aDrainRepeatsNoEventAndLosesNone(int others, int idleSeconds, boolean likeGo) {
+    watcher.likeGo = likeGo;
+    moveWith(watcher.setWatches(NONE, NONE, NONE));
+    crowd(others, addWatch("/a", true));
+    watcher.must(addWatch("/a", true));
+    writer.must(times(300, i -> create("/a/" + i, PERSISTENT)));
+    rig.runFor(ofSeconds(idleSeconds));
+
+    var _ = drain(2);
+    rig.await(() -> !watcher.isConnected());
+    writer.must(set("/a", "v"));
+    listenAt(1);
+
+    assertThat(watcher.events()).hasSize(301).doesNotHaveDuplicates().endsWith("DATA_CHANGED /a");
+  }
+
+  @Test
+  void notEvenIfTheServerEndsAsSoonAsItHasDrainedOrTheClientMovesOnAgain() {
+    hearOfAChange();
+    rig.store.setMaxDelay(ofMillis(100));
+
+    rig.await(drain(1)::isDone);
+    rig.server(1).kill();
+    listenAt(2);
+    watcher.cut();
+    listenAt(0);
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  @Test
+  void aClientThatIsBackAtOnceIsNotTooQuickForThat() {
+    hearOfAChange();
+
+    var _ = drain(1);
+    rig.await(() -> !watcher.isConnected());
+    listenAt(2);
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  @Test
+  void changesDuringTheDrainComeOnceAndInOrder() {
+    writer.must(create("/a/x", PERSISTENT));
+    watcher.must(addWatch("/a", true));
+    for (int i = 0; i < 200; i++) {
+      writer.send(multi(set("/a", "v"), set("/a/x", "v")));
+      rig.runFor(ofMillis(1));
+      if (i == 100) {
+        var _ = drain(1);
+      }
+    }
+    writer.must(exists("/", false));
+    rig.await(() -> !watcher.isConnected());
+    listenAt(2);
+
+    assertThat(watcher.frames.stream().filter(Client.Frame::isEvent).map(Client.Frame::zxid))
+        .hasSize(400)
+        .isSorted();
+  }
+
+  @Test
+  void aLinkThatBreaksDuringTheDrainShowsNothing() {
+    watcher.must(addWatch("/a", true), get("/b", true));
+    rig.network.cut("server-1", "clients");
+    writer.must(set("/b", "v"), set("/a", "v"));
+    rig.runFor(ofMillis(100));
+
+    var _ = drain(1);
+    rig.runFor(ofMillis(500));
+    watcher.cut();
+    rig.runFor(ofMillis(500));
+    watcher.connect(2);
+    watcher.must(
+        watcher.setWatches(List.of("/b"), NONE, NONE),
+        watcher.setPersistentWatches(NONE, List.of("/a")),
+        exists("/", false));
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /b", "DATA_CHANGED /a");
+  }
+
+  @Test
+  void aStoreThatIsTooSlowForThatOnlyRepeatsEventsAndHoldsUpNoDrain() {
+    hearOfAChange();
+    ModelStore.Hold note =
+        rig.store.holdNext(
+            it ->
+                it.mutations().stream().anyMatch(m -> m.leastKey().toString().endsWith("\\xffe")));
+
+    CompletableFuture<Boolean> clean = drain(1);
+    rig.await(note::hasCaught);
+    listenAt(2);
+    rig.runFor(ofSeconds(2));
+
+    assertThat(clean).isCompletedWithValue(true);
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "DATA_CHANGED /a");
+  }
+
+  /** None of its later connections sends it an event, or lasts long enough to trim its log. */
+  @Test
+  void whatHasArrivedIsNotTakenForLostIfTheClientThenKeepsMoving() {
+    hearOfAChange();
+    rig.await(drain(1)::isDone);
+
+    for (int second = 0; second < 420; second += 3) {
+      watcher.cut();
+      listenAt(2);
+      rig.runFor(ofSeconds(2));
+    }
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  private void hearOfAChange() {
+    watcher.must(addWatch("/a", true));
+    writer.must(set("/a", "v"));
+    rig.runFor(ofSeconds(1));
+  }
+
+  /** It makes no request that would move its zxid. */
+  private void listenAt(int server) {
+    assertThat(watcher.connect(server)).isTrue();
+    watcher.must(watcher.setPersistentWatches(NONE, List.of("/a")));
+    rig.runFor(ofSeconds(1));
+  }
+
+  private CompletableFuture<Boolean> drain(int server) {
+    CompletableFuture<Boolean> clean = new CompletableFuture<>();
+    rig.server(server).admin().drain(ofSeconds(3), clean::complete);
+    return clean;
+  }
+}
