@@ -19,6 +19,9 @@
 Bytes are decoded by one call that puts U+FFFD for what is not UTF-8. That is harmless in a comment, and refused elsewhere. No message quotes a line, since it may hold a digest.
 The JAAS file is still read by Java's parser, as it is for ZooKeeper. A pass over its words first finds what that parser takes in silence: a user named twice, and a password in another encoding or in curly quotes.
 
+Of 22 variants of the example file, one showed a fault: `config` printed in the locale's encoding. It now prints UTF-8. The cut-over file of an import takes its zxid behind a byte order mark, in quotes or in capitals, where it used to pass over it.
+Java reads certificates with a byte order mark, Windows line ends or a comment, so those needed nothing.
+
 ## Settings that cannot take effect
 
 We went through all the settings, and [the guide](../docs/deploying.md#the-configuration-file) has the table. Three rules keep the refusals from doing harm.

@@ -22,6 +22,8 @@ The rate is that of neither the source nor the target, so a later restore of the
 A backup had no date. A longer header would have kept 0.3 from restoring a file that was taken during an upgrade, which is just when it may have to. But 0.3 decodes an item from the start of its block and ignores the rest,
 so the note follows the first item.
 
+On real processes, a backup by 0.3 restored here above its lost zxids and names, and 0.3 restored a backup with a note.
+
 ## Counters
 
 No margin is a proof. At 150,000 creates a second one parent passes 2^31 in four hours, and recipes parse the suffix as an int. We take a million, and 1,000 for each second: a parent that keeps up more passes 2^31 in 25 days by itself.
@@ -31,7 +33,7 @@ A fixed margin would give the same names after two restores of one file. No coun
 |---|---|
 | Those with numbered children. | A lock's or a queue's parent is empty most of the time. |
 | Those that have ever had a child. | It costs nothing, but misses a queue that was made before the backup and first used after it. |
-| **All that can have children.** | Chosen. Each leaf gets three small keys. |
+| **All that can have children.** | Chosen. Each leaf gets three small keys. We feared that these would add a third to the store. With 50,000 leaves of 250 bytes, `signalbox_store_data_bytes` was 28.14 MB without them and 28.20 MB with them, and the load's log 18.9 and 20.3 MB. That is one run each, and not on FoundationDB. |
 | One offset for the whole store, added when a name is made. | It needs no keys, leaves each Stat alone, and could cover parents that were created after the backup. But every create would read it, servers of 0.3 would ignore it, and backups and exports would have to carry it. Not built. |
 
 A parent that was created after the backup is not in it, so its count starts again, as it does after any delete. An unused container is left alone, because a counter that says it has had a child gets it reaped. The command says both.

@@ -1,11 +1,13 @@
 package io.signalbox.importer;
 
 import io.signalbox.cli.common.CommandFailure;
+import io.signalbox.cli.common.TypedFile;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 
 /**
@@ -104,8 +106,9 @@ final class CutOver implements AutoCloseable {
     watch.ifPresent(EnsembleWatch::close);
   }
 
-  private List<String> words() throws IOException {
-    return Files.isReadable(file) ? List.of(Files.readString(file).split("\\s+")) : List.of();
+  private List<String> words() {
+    String text = Files.isReadable(file) ? TypedFile.read(file) : "";
+    return List.of(text.toLowerCase(Locale.ROOT).split("[\\s\\h\\uFEFF:\"']+"));
   }
 
   /** A member that cannot be reached is taken to be down, as the operator says. */

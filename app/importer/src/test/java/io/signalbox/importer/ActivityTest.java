@@ -1,6 +1,7 @@
 package io.signalbox.importer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An import that has loaded its tree looks whether ZooKeeper has gone on. */
 @EnabledOnOs(OS.LINUX)
@@ -93,6 +95,18 @@ class ActivityTest {
     var membership = new Membership(files, Optional.empty());
     try (CutOver cutOver = new CutOver(home.resolve("go"), files, membership, List.of())) {
       assertThat(cutOver.objection(data.ensemble()).isPresent()).isEqualTo(runs);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\uFEFF0x1f\r\n", "Zxid:0x1F", "\"0X1f\""})
+  void theZxidInACutOverFileCountsHoweverItIsTyped(String text, @TempDir Path home)
+      throws Exception {
+    var membership = new Membership(files, Optional.empty());
+    try (CutOver cutOver = new CutOver(home.resolve("go"), files, membership, List.of())) {
+      Files.writeString(cutOver.file(), text);
+
+      assertThatThrownBy(() -> cutOver.requireEveryWrite(1)).hasMessageContaining("before 0x1f");
     }
   }
 }

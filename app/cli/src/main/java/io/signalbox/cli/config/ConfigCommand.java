@@ -1,5 +1,7 @@
 package io.signalbox.cli.config;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -14,6 +16,7 @@ public final class ConfigCommand implements Runnable {
   public void run() {
     Configuration configuration = options.load();
     IdleSettings.refuse(configuration);
-    System.out.print(configuration.describe());
+    // It may be saved as a configuration file, so the locale must not choose its encoding.
+    System.out.writeBytes(configuration.describe().getBytes(UTF_8));
   }
 }

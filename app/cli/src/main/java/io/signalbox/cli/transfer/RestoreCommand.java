@@ -1,6 +1,7 @@
 package io.signalbox.cli.transfer;
 
 import io.signalbox.cli.store.ClusterOptions;
+import io.signalbox.server.transfer.BackupNote;
 import io.signalbox.server.transfer.BackupReader;
 import io.signalbox.server.transfer.BulkLoad;
 import io.signalbox.server.transfer.Inventory;
@@ -43,6 +44,12 @@ public final class RestoreCommand implements Runnable {
       target.requireEmpty();
       // The inventory keeps the backup's own zxid, by which sessions are judged.
       Inventory inventory = Inventory.of(zxid, new RaisedItems(backup.get(), leap));
+      backup
+          .get()
+          .note()
+          .map(BackupNote::begun)
+          .filter(Instant.now()::isAfter)
+          .ifPresent(date -> inventory.noteSourceTime(date.toEpochMilli()));
       RaisedItems items = new RaisedItems(backup.get(), leap);
       target.load(inventory, items, lastZxid, report);
       items.explain(report);
