@@ -142,6 +142,7 @@ The new store is among [the shaping decisions](#the-decisions-that-shaped-the-sy
 **Growing, shrinking and upgrading**
 - [Resizing, as an operator sees it](resizing-for-operators.md): what the commands wait for, and how the simulator resizes
 - [Shedding sessions](shedding.md) from a server that is crowded, starved or cut off
+- [Moving sessions on command](moving-sessions-on-command.md), since some clients cannot take a reconnect
 - [Pinning the stored bytes](stored-format.md), and marking a store with their version
 - [Upgrading one node at a time](upgrading.md), with one format for the whole cluster
 
@@ -160,6 +161,7 @@ The new store is among [the shaping decisions](#the-decisions-that-shaped-the-sy
 
 **A release that an operator can run**
 - [A tarball with its own Java](release.md), and no test code on a node
+- [Saying what is missing](missing-servers.md): a roster of servers, followers that count the store, and a page that says when it is stale
 - [Finding a lock's holder](console.md): the web console reads the store, then asks the servers
 - [Alerts, a dashboard and a reference](alerts-and-reference.md) that cannot go stale
 - [An exact count of nodes](counting-nodes.md), for one atomic add

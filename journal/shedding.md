@@ -1,6 +1,6 @@
 # Shedding sessions
 
-2027-01-05 · current
+2027-01-05 · current, but off by default since [Moving sessions on command](moving-sessions-on-command.md)
 
 ## Problem
 

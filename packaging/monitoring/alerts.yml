@@ -28,6 +28,22 @@ groups:
           summary: "{{ $labels.instance }} does not answer."
           description: "It is down, stuck or cut off. Restart it if its /live does not answer on its own machine."
 
+      - alert: SignalboxServerMissing
+        expr: max by (cluster) (signalbox_servers_missing and signalbox_store_silence_seconds < 2) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.cluster }} is missing {{ $value }} of its servers."
+          description: "'signalbox status' names them. Start them, or run 'signalbox forget' for one that is gone for good."
+
+      - alert: SignalboxStoreNodeMissing
+        expr: max by (cluster) (signalbox_store_nodes - signalbox_store_nodes_heard) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some store node of {{ $labels.cluster }} does not hear all the others."
+          description: "'signalbox status' names the node that is out. Bring it back, or run 'signalbox remove'."
+
       - alert: SignalboxServerNotReady
         expr: signalbox_server_ready == 0
         for: 1m

@@ -1,9 +1,15 @@
 // Uses the web console in Chromium as an operator would, on the cluster that ConsoleTest has set up.
-// Arguments: the console's port, and the sessions of the lock's holder and its waiter.
+// Arguments: the console's port, the sessions of the lock's holder and its waiter, the pids of the
+// console's server and of the other one, and that one's address.
 const assert = require('node:assert/strict');
 const { chromium } = require('playwright-core');
 
-const [port, holder, waiter] = process.argv.slice(2);
+const [port, holder, waiter, ownPid, otherPid, otherServer] = process.argv.slice(2);
+
+async function whilePaused(pid, action) {
+  process.kill(Number(pid), 'SIGSTOP');
+  await action().finally(() => process.kill(Number(pid), 'SIGCONT'));
+}
 
 async function tour(browser) {
   const page = await browser.newPage();
@@ -29,6 +35,19 @@ async function tour(browser) {
   await see('2 ephemeral');
   await see(/^(leader|The store is FoundationDB\.)$/);
   await page.locator('.chart path[d*=L]').first().waitFor({ state: 'attached' });
+
+  // Text that is selected stays so, and does not keep the page from showing what happens.
+  await page.getByRole('heading', { name: 'Servers' }).selectText();
+  await whilePaused(otherPid, async () => {
+    await see(`Missing or behind: the server ${otherServer}`);
+    assert.equal(await page.evaluate(() => getSelection().toString().trim()), 'Servers');
+    await page.reload();
+    await see('1 of 2 servers is serving');
+    assert.match(await rowOf(otherServer), /missing/);
+  });
+  await see('2 of 2 servers are serving');
+  await whilePaused(ownPid, () => see('Not refreshing.'));
+  await page.getByText('Not refreshing.').waitFor({ state: 'hidden' });
 
   await follow('Tree');
   assert.match(await rowOf('secret'), /hidden by its ACL/);

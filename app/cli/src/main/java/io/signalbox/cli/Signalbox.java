@@ -4,6 +4,7 @@ import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.common.HelpOption;
 import io.signalbox.cli.common.Version;
 import io.signalbox.cli.config.ConfigCommand;
+import io.signalbox.cli.inspect.ForgetCommand;
 import io.signalbox.cli.inspect.InspectCommand;
 import io.signalbox.cli.inspect.RebalanceCommand;
 import io.signalbox.cli.inspect.UpgradeCommand;
@@ -50,6 +51,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       LocalCommand.class,
       StatusCommand.class,
       RemoveCommand.class,
+      ForgetCommand.class,
       RebalanceCommand.class,
       UpgradeCommand.class,
       InspectCommand.class,

@@ -14,6 +14,7 @@ import io.signalbox.server.expiry.HedgedReads;
 import io.signalbox.server.expiry.StuckReads;
 import io.signalbox.server.expiry.Timekeeper;
 import io.signalbox.server.inspect.PeerPort;
+import io.signalbox.server.inspect.RosterKeeper;
 import io.signalbox.server.limits.ServerLimits;
 import io.signalbox.server.limits.StoreAlarm;
 import io.signalbox.server.report.TreeSizeEstimator;
@@ -149,6 +150,7 @@ public final class Server {
     var loadMonitor =
         new LoadMonitor(
             keeping.loop(), peering.network, shedders, limits.backpressure(), settings.rebalance());
+    var roster = new RosterKeeper(keeping, peering.network, self, () -> server.admin().name());
     Timekeeper timekeeper =
         new Timekeeper(
             keeping,
@@ -159,13 +161,17 @@ public final class Server {
             wallClock,
             loadMonitor,
             new PeerProbes(keeping.loop(), peering.network),
-            server::announce);
+            view -> {
+              server.announce(view);
+              roster.onTick(view, loadMonitor.others());
+            });
     server.admin =
         new ServerAdmin(
             keeping.loop(),
             self,
             timekeeper,
             loadMonitor,
+            roster,
             new TreeSizeEstimator(keeping),
             alarm,
             List.copyOf(server.admissions),

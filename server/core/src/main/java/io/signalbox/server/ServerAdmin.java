@@ -5,6 +5,7 @@ import io.signalbox.runtime.Loop;
 import io.signalbox.server.balance.LoadMonitor;
 import io.signalbox.server.expiry.Timekeeper;
 import io.signalbox.server.inspect.PeerPort;
+import io.signalbox.server.inspect.RosterKeeper;
 import io.signalbox.server.inspect.ServerReport;
 import io.signalbox.server.limits.StoreAlarm;
 import io.signalbox.server.report.BalanceReport;
@@ -47,6 +48,7 @@ public final class ServerAdmin implements PeerPort.Reporter {
   private final Loop loop;
   private final Timekeeper timekeeper;
   private final LoadMonitor loadMonitor;
+  private final RosterKeeper roster;
   private final TreeSizeEstimator survey;
   private final List<ConnectionRegistry> registries;
   private final List<Admission> admissions;
@@ -67,6 +69,7 @@ public final class ServerAdmin implements PeerPort.Reporter {
       Member self,
       Timekeeper timekeeper,
       LoadMonitor loadMonitor,
+      RosterKeeper roster,
       TreeSizeEstimator survey,
       StoreAlarm alarm,
       List<Admission> admissions,
@@ -77,6 +80,7 @@ public final class ServerAdmin implements PeerPort.Reporter {
     this.loop = loop;
     this.timekeeper = timekeeper;
     this.loadMonitor = loadMonitor;
+    this.roster = roster;
     this.survey = survey;
     this.registries = admissions.stream().map(Admission::registry).toList();
     this.self = self;
@@ -110,6 +114,11 @@ public final class ServerAdmin implements PeerPort.Reporter {
 
   public void status(Consumer<ServerStatus> done) {
     loop.execute(() -> done.accept(timekeeper.status()));
+  }
+
+  /** The servers that should be there and are not, by their addresses for clients. */
+  public List<String> missingServers() {
+    return roster.missing();
   }
 
   public void treeSize(Consumer<Optional<TreeSizeEstimator.Size>> done) {
@@ -209,6 +218,7 @@ public final class ServerAdmin implements PeerPort.Reporter {
   public void drain(Duration time, Consumer<Boolean> done) {
     loop.execute(
         () -> {
+          roster.leave();
           timekeeper.resign(() -> registries.forEach(each -> each.loop().execute(each::shedRest)));
           var drain =
               new Object() {

@@ -43,6 +43,8 @@ import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An operator's questions, across three servers. */
 class InspectorTest {
@@ -147,7 +149,7 @@ class InspectorTest {
   void watchersIncludeRecursiveOnesAboveAndLeaveOutThoseThatHaveFired() {
     first.must(create("/a", PERSISTENT), create("/a/b", PERSISTENT), get("/a/b", true));
     second.must(addWatch("/a", true));
-    third.must(addWatch("/a", false), get("/a", true));
+    third.must(addWatch("/", false), get("/a", true));
     third.call(exists("/absent", true));
 
     assertThat(answer(() -> inspector.watchers(STRANGER, "/a/b")).watchers())
@@ -187,6 +189,49 @@ class InspectorTest {
     assertThat(forOperator.join().watchers())
         .extracting(Answers.Watcher::session)
         .containsExactly(Optional.of(id(holder)));
+  }
+
+  @Test
+  void watchersIncludeThoseOfTheParentsChildrenWhomADeleteWouldTell() {
+    first.must(create("/a", PERSISTENT), create("/a/b", PERSISTENT), list("/a", true));
+    second.must(addWatch("/a", false));
+    third.must(get("/a", true), list("/", true));
+
+    assertThat(answer(() -> inspector.watchers(STRANGER, "/a/b")).watchers())
+        .extracting(Answers.Watcher::watches)
+        .containsExactlyInAnyOrder(List.of(Watch.children("/a")), List.of(Watch.persistent("/a")));
+  }
+
+  @Test
+  void allOfManyReadersHoldALockThoughNotAllAreListed() {
+    first.must(create("/rw", PERSISTENT));
+    first.must(Client.times(250, _ -> create("/rw/_c_1-__READ__", EPHEMERAL | SEQUENTIAL)));
+    second.must(create("/rw/_c_2-__WRIT__", EPHEMERAL | SEQUENTIAL));
+
+    Answers.Lock lock = answer(() -> inspector.lock(STRANGER, "/rw"));
+
+    assertThat(List.of(lock.count(), lock.holders())).containsExactly(251, 250);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 450", "9, 204"})
+  void openPathsThatAreTooManyToCheckAreNotSaidToBeHiddenAndLeaveRoomForWatches(
+      int depth, int shown) {
+    for (int i = 0; i < 450; i++) {
+      String path = "/" + i;
+      for (int level = 0; level < depth; level++, path += "/a") {
+        first.must(create(path, PERSISTENT));
+      }
+      first.must(create(path, EPHEMERAL));
+    }
+    first.must(get("/449", true));
+
+    Answers.Session session = answer(() -> inspector.session(STRANGER, id(first)));
+
+    assertThat(session.ephemerals()).hasSize(shown);
+    assertThat(session.unchecked()).isEqualTo(450 - shown);
+    assertThat(session.hidden()).isZero();
+    assertThat(session.watches()).containsExactly(Watch.data("/449"));
   }
 
   @Test

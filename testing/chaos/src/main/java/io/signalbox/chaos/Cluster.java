@@ -128,7 +128,7 @@ final class Cluster implements Processes, AutoCloseable {
   /** Whether the store says in time that it is whole, and so can lose a node or a disk. */
   boolean awaitWholeStore() {
     long endNanos = System.nanoTime() + MAX_CATCH_UP.toNanos();
-    while (storeStatus() != 0) {
+    while (!List.of(0, 5).contains(storeStatus())) {
       if (System.nanoTime() > endNanos) {
         return false;
       }
@@ -137,7 +137,7 @@ final class Cluster implements Processes, AutoCloseable {
   }
 
   boolean isStoreServing() {
-    return List.of(0, 3).contains(storeStatus());
+    return List.of(0, 3, 5).contains(storeStatus());
   }
 
   /** Tells what the command said last. A backup may fail, if it says so and leaves no file. */

@@ -2,6 +2,7 @@ package io.signalbox.cli.common;
 
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
+import com.google.gson.JsonObject;
 import com.google.gson.JsonSerializer;
 import java.util.Optional;
 
@@ -20,6 +21,13 @@ public final class Json {
 
   public static String of(Record value) {
     return GSON.toJson(value);
+  }
+
+  /** The same, with one more field. */
+  public static String of(Record value, String name, Record more) {
+    JsonObject object = GSON.toJsonTree(value).getAsJsonObject();
+    object.add(name, GSON.toJsonTree(more));
+    return GSON.toJson(object);
   }
 
   /** Reads back a record that has no {@link Optional}. */

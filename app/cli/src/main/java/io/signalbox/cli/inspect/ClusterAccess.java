@@ -13,10 +13,12 @@ import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
 import io.signalbox.server.inspect.InspectionFailure;
+import io.signalbox.server.inspect.MissingServers;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -35,6 +37,11 @@ public record ClusterAccess(Loop loop, Store store, Network network) {
     } catch (InspectionFailure failure) {
       throw new CommandFailure(requireNonNull(failure.getMessage()));
     }
+  }
+
+  /** Forgets the chosen ones among the missing servers, by their addresses for clients. */
+  public MissingServers.Forgotten forgetServers(Predicate<String> isChosen) {
+    return await(() -> new MissingServers(loop, store, network).forget(isChosen));
   }
 
   /** Makes the call on the loop, and returns its result or throws what it failed with. */

@@ -28,14 +28,30 @@ import picocli.CommandLine.Parameters;
     exitCodeList = {
       "0:the answer is whole",
       "1:there is no answer",
-      "3:some server did not answer, so its connections are left out"
+      "3:some server did not answer, so its connections are left out. For 'cluster', also if a server or a store node is missing or does not serve"
     })
 public final class InspectCommand {
   private static final int INCOMPLETE = 3;
 
-  @Command(name = "cluster", description = "Shows each server, its load, and the hottest paths.")
+  @Command(
+      name = "cluster",
+      description = "Shows what is missing, each server, its load, and the hottest paths.")
   int cluster(@Mixin Asking asking) {
-    return asking.print(it -> it.overview(OPERATOR), TextOutput::of, Overview::unanswered);
+    return Questions.lend(
+        asking.cluster.configuration(),
+        questions -> {
+          Overview overview = questions.ask(it -> it.overview(OPERATOR));
+          if (overview.tree().isEmpty()) {
+            throw new CommandFailure("the store does not answer, and only it knows the servers");
+          }
+          StoreSummary store = questions.store();
+          System.out.println(
+              asking.json
+                  ? Json.of(overview, "store", store)
+                  : TextOutput.of(overview, store).stripTrailing());
+          boolean isStoreOut = !store.isWhole() && store.health() != StoreSummary.Health.EXTERNAL;
+          return isStoreOut || overview.serving() < overview.expected() ? INCOMPLETE : 0;
+        });
   }
 
   @Command(name = "lock", description = "Shows who holds a lock or an election, and who waits.")
@@ -66,7 +82,7 @@ public final class InspectCommand {
         Function<Inspector, CompletableFuture<T>> question,
         Function<T, String> text,
         Function<T, List<String>> unanswered) {
-      T answer = ask(question);
+      T answer = Questions.lend(cluster.configuration(), it -> it.ask(question));
       System.out.println(json ? Json.of(answer) : text.apply(answer).stripTrailing());
       if (unanswered.apply(answer).isEmpty()) {
         return 0;
@@ -74,14 +90,6 @@ public final class InspectCommand {
       System.err.println(
           "signalbox: could not ask the servers at " + String.join(", ", unanswered.apply(answer)));
       return INCOMPLETE;
-    }
-
-    private <T> T ask(Function<Inspector, CompletableFuture<T>> question) {
-      T answer = Questions.lend(cluster.configuration(), it -> it.ask(question));
-      if (answer instanceof Overview overview && overview.tree().isEmpty()) {
-        throw new CommandFailure("the store does not answer, and only it knows the servers");
-      }
-      return answer;
     }
   }
 }

@@ -43,7 +43,7 @@ public final class Questions {
   }
 
   /** Lends them to a command, which knows of servers only what the store says. */
-  static <T> T lend(Configuration configuration, Function<Questions, T> command) {
+  public static <T> T lend(Configuration configuration, Function<Questions, T> command) {
     List<Address> nodes = configuration.get(Settings.STORE_NODES);
     return ClusterAccess.lend(
         configuration, it -> command.apply(new Questions(configuration, it, nodes, List.of())));

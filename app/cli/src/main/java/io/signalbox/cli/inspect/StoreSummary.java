@@ -13,14 +13,21 @@ import java.util.stream.Collectors;
  * The store's health and layout, for the console and for {@code signalbox status}. It tells a node
  * that is down from one that the asker could not reach, by whether the other nodes hear it.
  *
+ * @param isWhole whether it serves, and every member has caught up and is in reach
  * @param notes what else there is to say, such as warnings and moves
  * @param table the nodes as a terminal shows them
  */
 public record StoreSummary(
-    Health health, String verdict, List<String> notes, List<Node> nodes, String table) {
+    Health health,
+    boolean isWhole,
+    String verdict,
+    List<String> notes,
+    List<Node> nodes,
+    String table) {
   static final StoreSummary FOUNDATIONDB =
       new StoreSummary(
           Health.EXTERNAL,
+          false,
           "The store is FoundationDB.",
           List.of("Its fdbcli tells how it stands."),
           List.of(),
@@ -93,7 +100,16 @@ public record StoreSummary(
           "That is as far as can be told from here: no node that answered hears %s."
               .formatted(named(silent)));
     }
-    return new StoreSummary(health, verdict, notes, nodes, tableAndRest[0]);
+    boolean isWhole =
+        (health == Health.REDUNDANT || health == Health.FRAGILE)
+            && status.allHaveCaughtUp()
+            && status.allAreInReach();
+    return new StoreSummary(health, isWhole, verdict, notes, nodes, tableAndRest[0]);
+  }
+
+  /** The members that are down, behind or out of the asker's reach. */
+  public List<Node> nodesOut() {
+    return nodes.stream().filter(it -> !it.hasCaughtUp).toList();
   }
 
   /** All of it, for a terminal. */

@@ -2,6 +2,7 @@ package io.signalbox.cli.inspect;
 
 import io.signalbox.server.inspect.Answers;
 import io.signalbox.server.inspect.Overview;
+import io.signalbox.server.inspect.ServerReport;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.Watch;
 import java.time.Duration;
@@ -9,13 +10,55 @@ import java.util.Locale;
 import java.util.Optional;
 
 /** Each answer as a terminal shows it: a sentence, and then its tables. */
-final class TextOutput {
+public final class TextOutput {
   private static final String UNKNOWN = "-";
   private static final int MAX_HOT_PATHS = 10;
 
   private TextOutput() {}
 
-  static String of(Overview overview) {
+  /** How many servers serve, and a line for each that does not. */
+  public static String ofServers(Overview overview) {
+    if (overview.tree().isEmpty()) {
+      return "Could not read from the store which servers there are.\n";
+    } else if (overview.expected() == 0) {
+      return "The cluster has no servers.\n";
+    }
+    StringBuilder text =
+        new StringBuilder(
+            "%d of %s %s serving.\n"
+                .formatted(
+                    overview.serving(),
+                    count(overview.expected(), "server"),
+                    overview.serving() == 1 || overview.expected() == 1 ? "is" : "are"));
+    for (Overview.Server server : overview.servers()) {
+      if (server.state() != ServerReport.State.SERVING) {
+        text.append(
+            "The server %s does not serve: %s.\n".formatted(server.name(), word(server.state())));
+      }
+    }
+    for (String peer : overview.unanswered()) {
+      text.append("Could not ask the server whose peer port is %s.\n".formatted(peer));
+    }
+    for (String name : overview.missing()) {
+      text.append(
+          ("The server %s is MISSING: it is down, or cut off from the store. If it is gone for"
+                  + " good, run 'signalbox forget %s'.\n")
+              .formatted(name, name));
+    }
+    return text.toString();
+  }
+
+  static String of(Overview overview, StoreSummary store) {
+    StringBuilder text = new StringBuilder(ofServers(overview) + store.verdict() + "\n");
+    for (StoreSummary.Node node : store.nodesOut()) {
+      text.append(
+          "The store node %d at %s is OUT: %s.\n"
+              .formatted(node.number(), node.address(), node.state()));
+    }
+    return text + ofLoad(overview);
+  }
+
+  private static String ofLoad(Overview overview) {
     Table servers =
         new Table(
             "SERVER",
@@ -70,7 +113,11 @@ final class TextOutput {
           each.connection().map(Answers.Connection::server).orElse(UNKNOWN),
           Paths.name(each.path()));
     }
-    return "%s has %s.\n".formatted(lock.path(), count(lock.count(), "contender"))
+    return "%s has %s%s.\n"
+            .formatted(
+                lock.path(),
+                count(lock.count(), "contender"),
+                lock.holders() > 1 ? ", of which " + lock.holders() + " hold it" : "")
         + table
         + rest(lock.count(), lock.contenders().size());
   }

@@ -72,8 +72,12 @@ public final class LocalCommand {
         new Plan.Requested(
             stores, servers, zones, port, System.getenv().getOrDefault("SIGNALBOX_JAVA_OPTS", ""));
     Configuration given = tls ? withTls(configuration, in.directory) : configuration;
+    boolean isNew = Cluster.storesWithData(in.directory).isEmpty() && !given.usesFoundationDb();
     Cluster cluster = Cluster.create(in.directory, requested, given);
     new Startup(cluster).startAll();
+    if (!isNew) {
+      LocalResizing.forgetFormerServers(cluster);
+    }
     Cluster.publishConnectString(in.directory);
     System.out.print(cluster.renderStatus());
     System.out.println("Clients connect to " + cluster.connectString());

@@ -1,9 +1,12 @@
 package io.signalbox.cli.local;
 
 import io.signalbox.cli.common.CommandFailure;
+import io.signalbox.cli.inspect.ForgetCommand;
 import io.signalbox.cli.store.Resizing;
+import io.signalbox.runtime.Address;
 import io.signalbox.store.StoreStatus;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /** Adds nodes to a local cluster and removes them. Several commands may do so at once. */
@@ -37,6 +40,19 @@ final class LocalResizing {
     System.out.println("Added " + name + " at " + node.address());
   }
 
+  /** Forgets the missing servers on ports that the cluster no longer has. */
+  static void forgetFormerServers(Cluster cluster) {
+    List<Address> planned = cluster.plan().addresses(Plan.Kind.SERVER);
+    try {
+      ForgetCommand.forget(
+          cluster.configuration(),
+          name -> planned.stream().noneMatch(it -> it.port() == Address.parse(name).port()));
+    } catch (CommandFailure failure) {
+      System.out.println(
+          "A server that was killed may still count as missing, since " + failure.getMessage());
+    }
+  }
+
   /** Returns once the node is drained and stopped, and its disk is deleted. Its log stays. */
   static void remove(Path directory, String name) {
     Cluster cluster = Cluster.open(directory);
@@ -55,6 +71,9 @@ final class LocalResizing {
     node.stop();
     Cluster.drop(directory, name);
     node.deleteDisk();
+    if (!node.isStore()) {
+      forgetFormerServers(Cluster.open(directory));
+    }
     Cluster.publishConnectString(directory);
     System.out.println("Removed " + name);
   }

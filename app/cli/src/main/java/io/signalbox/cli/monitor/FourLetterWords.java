@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
@@ -41,6 +42,7 @@ public final class FourLetterWords {
       List.of("java.version", "java.vendor", "os.name", "os.arch", "os.version");
 
   private final ServerAdmin server;
+  private final StoreWatch store;
   private final Configuration configuration;
   private final MeterRegistry meters;
   private final CompletableFuture<Integer> clientPort;
@@ -48,10 +50,12 @@ public final class FourLetterWords {
   /** The port is known only once something listens, with these answers. */
   public FourLetterWords(
       ServerAdmin server,
+      StoreWatch store,
       Configuration configuration,
       MeterRegistry meters,
       CompletableFuture<Integer> clientPort) {
     this.server = server;
+    this.store = store;
     this.configuration = configuration;
     this.meters = meters;
     this.clientPort = clientPort;
@@ -146,13 +150,28 @@ public final class FourLetterWords {
       String value = BigDecimal.valueOf(metric.value()).stripTrailingZeros().toPlainString();
       lines.add("zk_" + metric.name() + "\t" + value);
     }
-    if (figures.mode().equals("leader")) {
-      for (String name : List.of("zk_learners", "zk_followers", "zk_synced_followers")) {
-        lines.add(name + "\t" + (figures.status().servers() - 1));
-      }
-    }
+    lines.addAll(ensemble(figures));
     lines.addAll(ownMeters());
     return String.join("\n", lines) + "\n";
+  }
+
+  /**
+   * Alerts that were written for ZooKeeper watch the leader's followers. So each store node that is
+   * out takes one away, as a missing server does. Until that is known they are left out.
+   */
+  private List<String> ensemble(ServerMetrics figures) {
+    List<String> lines = new ArrayList<>();
+    lines.add("zk_quorum_size\t" + figures.expectedServers());
+    lines.add("signalbox_servers_missing\t" + figures.missingServers());
+    OptionalInt out = store.nodesOut();
+    out.ifPresent(it -> lines.add("signalbox_store_nodes_out\t" + it));
+    if (figures.mode().equals("leader") && (out.isPresent() || configuration.usesFoundationDb())) {
+      int followers = Math.max(0, figures.status().servers() - 1 - out.orElse(0));
+      for (String name : List.of("zk_learners", "zk_followers", "zk_synced_followers")) {
+        lines.add(name + "\t" + followers);
+      }
+    }
+    return lines;
   }
 
   private List<String> ownMeters() {

@@ -21,7 +21,10 @@ import java.util.stream.Collectors;
 
 /** A server's metrics at one moment, for Prometheus and for the four-letter words. */
 record ServerMetrics(
-    ServerStatus status, Optional<TreeSizeEstimator.Size> tree, ClientStats clientStats) {
+    ServerStatus status,
+    int missingServers,
+    Optional<TreeSizeEstimator.Size> tree,
+    ClientStats clientStats) {
   /** Each is a series of its own in Prometheus. */
   private static final int MAX_HOT_PATHS = 10;
 
@@ -34,12 +37,19 @@ record ServerMetrics(
     CompletableFuture<ServerStatus> status = tree.thenCompose(_ -> Role.ask(server::status));
     return status
         .thenCompose(_ -> Role.ask(server::clientStats))
-        .thenApplyAsync(clientStats -> new ServerMetrics(status.join(), tree.join(), clientStats));
+        .thenApplyAsync(
+            clientStats ->
+                new ServerMetrics(
+                    status.join(), server.missingServers().size(), tree.join(), clientStats));
+  }
+
+  int expectedServers() {
+    return status.servers() + missingServers;
   }
 
   /** Servers are all alike, but tools raise an alarm unless an ensemble has exactly one leader. */
   String mode() {
-    return status.servers() <= 1 ? "standalone" : status.isFirst() ? "leader" : "follower";
+    return expectedServers() <= 1 ? "standalone" : status.isFirst() ? "leader" : "follower";
   }
 
   List<Metric> asInZooKeeper() {
@@ -116,6 +126,10 @@ record ServerMetrics(
                 "signalbox_servers",
                 "How many servers the cluster has, as this one sees it.",
                 status.servers()),
+            Metrics.gauge(
+                "signalbox_servers_missing",
+                "How many more should be there: they ran, and were neither drained nor forgotten.",
+                missingServers),
             Metrics.gauge(
                 "signalbox_store_silence_seconds",
                 "The time since this server's last sign of life reached the store. It sends ten a second.",

@@ -1,9 +1,12 @@
 package io.signalbox.cli.node;
 
+import io.signalbox.cli.inspect.Questions;
 import io.signalbox.cli.inspect.StoreSummary;
+import io.signalbox.cli.inspect.TextOutput;
 import io.signalbox.cli.store.ClusterOptions;
+import io.signalbox.server.inspect.Inspector;
+import io.signalbox.server.inspect.Overview;
 import io.signalbox.store.StoreOperator;
-import io.signalbox.store.StoreStatus;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -12,22 +15,26 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "status",
     description = {
-      "Shows the store's nodes, what is moving, and which failures it can survive.",
+      "Shows the store's nodes, what is moving, which failures it can survive, and which servers are missing.",
       "Exits with 0 if every node has caught up, 3 if it serves without some or a voter is out"
-          + " of another's or the servers' reach, 1 if it does not serve, and 4 if too few nodes could be asked to tell."
+          + " of another's or the servers' reach, 1 if it does not serve, 4 if too few nodes could be asked to tell, and 5 if the store is whole but some server is missing or does not serve."
     })
 public final class StatusCommand implements Callable<Integer> {
   @Mixin private ClusterOptions cluster;
 
   @Override
   public Integer call() {
-    StoreStatus status = cluster.ask(StoreOperator::status);
-    StoreSummary summary = StoreSummary.of(status);
+    StoreSummary summary = StoreSummary.of(cluster.ask(StoreOperator::status));
     System.out.print(summary.text());
     return switch (summary.health()) {
       case UNAVAILABLE -> 1;
       case UNKNOWN, EXTERNAL -> 4;
-      case REDUNDANT, FRAGILE -> status.allHaveCaughtUp() && status.allAreInReach() ? 0 : 3;
+      case REDUNDANT, FRAGILE -> {
+        Overview servers = Questions.lend(cluster.configuration(), it -> it.ask(Inspector::glance));
+        System.out.print(TextOutput.ofServers(servers));
+        boolean allServe = servers.tree().isPresent() && servers.serving() == servers.expected();
+        yield !summary.isWhole() ? 3 : allServe ? 0 : 5;
+      }
     };
   }
 }

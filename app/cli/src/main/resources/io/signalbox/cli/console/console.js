@@ -1,11 +1,13 @@
 // Chooses the page, logs the viewer in, and keeps the page fresh. A page is a function that asks its
 // questions and returns its elements. Where one is in the console is in the URL, after the '#'.
-import { card, element, notice } from './elements.js';
+import { age, card, element, notice, update } from './elements.js';
 import { overviewPage } from './overview.js';
 import { lockPage, sessionPage, treePage, watchersPage } from './pages.js';
 
 const REFRESH_MILLIS = 2000;
 const PATIENCE_MILLIS = 12000;
+/** A page that is older than this says so. A question may wait two seconds for a dead node. */
+const STALE_MILLIS = 5000;
 const UNAUTHORIZED = 401;
 
 const PAGES = {
@@ -17,10 +19,14 @@ const PAGES = {
 };
 
 const main = document.querySelector('main');
+const staleness = document.querySelector('#staleness');
 const account = document.querySelector('#account');
 
 /** Counts changes of page, so that an answer to an earlier page is dropped. */
 let visit = 0;
+
+/** When the answers on the page came, if it has any. */
+let shownAt;
 
 /** The login lasts as long as the tab, and no other tab or site can use it. */
 async function ask(question, parameters = {}, login = sessionStorage.getItem('login')) {
@@ -43,6 +49,7 @@ function sentence(failure) {
 
 function showLogin() {
   visit++;
+  noteShown(undefined);
   sessionStorage.removeItem('login');
   account.hidden = true;
   const user = element('input', { name: 'user', autocomplete: 'username', required: '' });
@@ -93,15 +100,21 @@ function searchForm(name, page, value) {
   return form;
 }
 
-/** Leaves alone whatever somebody is selecting in order to copy it, or has reached by keyboard. */
-function isInUse(content) {
-  const selection = getSelection();
-  return (!selection.isCollapsed && content.contains(selection.anchorNode))
-    || content.querySelector(':focus-visible, :active') !== null;
+function noteShown(at) {
+  shownAt = at;
+  showStaleness();
+}
+
+function showStaleness() {
+  const isStale = shownAt !== undefined && Date.now() - shownAt > STALE_MILLIS;
+  main.classList.toggle('stale', isStale);
+  staleness.hidden = !isStale;
+  staleness.querySelector('span').textContent = isStale ? age(Date.now() - shownAt) : '';
 }
 
 async function route() {
   const thisVisit = ++visit;
+  noteShown(undefined);
   const [, name = '', query = ''] = location.hash.match(/^#\/(\w*)\??(.*)$/) ?? [];
   const page = Object.hasOwn(PAGES, name) ? PAGES[name] : PAGES[''];
   const parameters = Object.fromEntries(new URLSearchParams(query));
@@ -127,8 +140,9 @@ async function route() {
       }
       shown = [notice('bad', sentence(failure))];
     }
-    if (!isInUse(content)) {
-      content.replaceChildren(...shown.filter(Boolean));
+    if (thisVisit === visit) {
+      update(content, shown.filter(Boolean));
+      noteShown(Date.now());
     }
     do {
       await new Promise((wake) => setTimeout(wake, REFRESH_MILLIS));
@@ -137,4 +151,6 @@ async function route() {
 }
 
 addEventListener('hashchange', route);
+document.addEventListener('visibilitychange', showStaleness);
+setInterval(showStaleness, 500);
 route();

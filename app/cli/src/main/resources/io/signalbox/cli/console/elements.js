@@ -11,6 +11,20 @@ export const element = (tag, attributes, ...children) => fill(document.createEle
 export const shape = (tag, attributes, ...children) =>
   fill(document.createElementNS('http://www.w3.org/2000/svg', tag), attributes, children);
 
+/**
+ * Gives an element these children, by replacing only what differs. So a selection, the focus and a
+ * table's scroll outlast a refresh.
+ */
+export function update(parent, children) {
+  const old = [...parent.childNodes];
+  children.forEach((child, i) => {
+    if (i >= old.length) parent.append(child);
+    else if (old[i].cloneNode().isEqualNode(child.cloneNode())) update(old[i], [...child.childNodes]);
+    else old[i].replaceWith(child);
+  });
+  old.slice(children.length).forEach((child) => child.remove());
+}
+
 export const card = (title, ...children) =>
   element('section', { class: 'card' }, element('h2', {}, title), ...children);
 

@@ -7,9 +7,6 @@ const CHART_MILLIS = 120_000;
 const MAX_GAP_MILLIS = 10_000;
 const MAX_HOT_PATHS = 6;
 
-/** A server that dies leaves the store's list within seconds, and is remembered here for this long. */
-const GONE_MILLIS = 600_000;
-
 const SERVER_STATES = {
   SERVING: ['good', 'serving'],
   DRAINING: ['warn', 'draining'],
@@ -18,16 +15,13 @@ const SERVER_STATES = {
 };
 
 let history = [];
-const lastSeen = new Map();
 
 export async function overviewPage(ask) {
   const [overview, store] = await Promise.all([ask('overview'), ask('store')]);
   const now = Date.now();
   history = [...history.filter((point) => now - point.at <= CHART_MILLIS), { at: now, ...overview }];
-  overview.servers.forEach((server) => lastSeen.set(server.name, now));
-  const missing = [...lastSeen].filter(([, at]) => at < now && now - at < GONE_MILLIS);
   return [
-    verdict(overview, missing.length, store),
+    verdict(overview, store),
     tiles(overview),
     element('div', { class: 'pair' },
       chart('Requests a second', number, [
@@ -40,25 +34,31 @@ export async function overviewPage(ask) {
         ['read p99', 'reads', (point) => point.reads.p99Millis],
         ['read p50', 'reads median', (point) => point.reads.p50Millis],
       ])),
-    serversCard(overview, missing, now),
+    serversCard(overview),
     element('div', { class: 'pair' }, storeCard(store), hotPathsCard(overview)),
   ];
 }
 
-function verdict({ servers, unanswered, tree }, missing, store) {
+function verdict({ servers, unanswered, missing, tree }, store) {
   const serving = servers.filter((server) => server.state === 'SERVING').length;
-  const all = servers.length + Math.max(unanswered.length, missing);
+  const all = servers.length + unanswered.length + missing.length;
   const ofServers = `${serving} of ${count(all, 'server')} ${serving === 1 || all === 1 ? 'is' : 'are'} serving.`;
+  const absent = [
+    ...missing.map((name) => `the server ${name}`),
+    ...store.nodes.filter((node) => !node.hasCaughtUp).map((node) => `the store node ${node.address}`),
+  ];
+  const facts = `${ofServers} ${store.verdict}${absent.length ? ` Missing or behind: ${absent.join(', ')}.` : ''}`;
   if (!tree) {
-    return notice('bad', element('b', {}, 'This server cannot read the store. '), `${ofServers} ${store.verdict}`);
+    return notice('bad', element('b', {}, 'This server cannot read the store. '), facts);
   }
   if (serving === 0 || store.health === 'UNAVAILABLE') {
-    return notice('bad', element('b', {}, 'Not serving. '), `${ofServers} ${store.verdict}`);
+    return notice('bad', element('b', {}, 'Not serving. '), facts);
   }
-  const isWhole = serving === all && ['REDUNDANT', 'EXTERNAL'].includes(store.health)
-    && store.nodes.every((node) => node.hasCaughtUp) && !store.notes.some((note) => note.startsWith('WARNING'));
-  return notice(isWhole ? 'good' : 'warn', element('b', {}, isWhole ? 'Healthy. ' : 'Serving. '),
-    `${ofServers} ${store.verdict}`);
+  const isWhole = serving === all && store.health === 'REDUNDANT' && store.isWhole
+    && !store.notes.some((note) => note.startsWith('WARNING'));
+  // Nothing here can tell how FoundationDB stands.
+  const tone = isWhole || (serving === all && store.health === 'EXTERNAL') ? 'good' : 'warn';
+  return notice(tone, element('b', {}, isWhole ? 'Healthy. ' : 'Serving. '), facts);
 }
 
 function tiles({ servers, tree, reads, writes }) {
@@ -102,7 +102,7 @@ function chart(title, format, series) {
       series.map(([, style, value]) => shape('path', { class: style, d: line(value) }))));
 }
 
-function serversCard({ servers, unanswered }, missing, now) {
+function serversCard({ servers, unanswered, missing }) {
   const tail = (traffic) => (traffic.perSecond ? millis(traffic.p99Millis) : dim('–'));
   const blank = Array(8).fill('');
   return card('Servers', table(
@@ -114,8 +114,10 @@ function serversCard({ servers, unanswered }, missing, now) {
         number(server.writes.perSecond), tail(server.writes), number(server.reads.perSecond), tail(server.reads),
       ]),
       ...unanswered.map((peer) => [[code(peer), dim(' (peer port)')], badge('bad', 'could not ask'), ...blank]),
-      ...missing.map(([name, at]) => [code(name), badge('plain', `last seen ${age(now - at)} ago`), ...blank]),
-    ]));
+      ...missing.map((name) => [code(name), badge('bad', 'missing'), ...blank]),
+    ]),
+    missing.length > 0 && element('p', { class: 'note plain' },
+      'A missing server is down, or cut off from the store. If it is gone for good, run ', code('signalbox forget ADDRESS'), '.'));
 }
 
 function storeCard({ verdict: summary, notes, nodes }) {

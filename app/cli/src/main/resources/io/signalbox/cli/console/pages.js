@@ -81,7 +81,7 @@ export async function lockPage(ask, { path }) {
   return [
     heading(lock.path, 'lock'),
     gaps(lock),
-    card(lock.count === 0 ? 'Free' : `${count(holders.length, 'holder')} and ${count(lock.count - holders.length, 'waiter')}`,
+    card(lock.count === 0 ? 'Free' : `${count(lock.holders, 'holder')} and ${count(lock.count - lock.holders, 'waiter')}`,
       lock.count === 0
         ? empty('Nobody holds it: it has no sequential children.')
         : table(['State', 'Session', 'Client', 'User', 'Server', '>Since it asked', 'Node'], [...holders, ...waiters].map(row)),
@@ -95,22 +95,25 @@ export async function sessionPage(ask, { id }) {
   }
   const session = await ask('session', { id: id.trim() });
   const { connection, ephemerals, watches } = session;
+  const none = session.hidden + session.unchecked > 0 ? 'None that can be shown.' : 'None.';
   const unconnected = session.unanswered.length ? 'no known connection' : 'disconnected';
   const state = connection ? badge('good', 'connected') : badge('warn', unconnected);
   return [
     element('div', { class: 'heading' }, element('h1', {}, code(session.id)), session.isLive ? state : badge('bad', 'ended')),
     gaps(session),
     session.hidden > 0 && notice('plain', `ACLs hide ${count(session.hidden, 'path')} of this session from you.`),
+    session.unchecked > 0 && notice('plain',
+      `This leaves out ${count(session.unchecked, 'path')} with too many ACLs above them to check. 'signalbox inspect' shows them.`),
     element('div', { class: 'split' },
       element('div', { class: 'page' },
         card(`Ephemeral nodes (${number(ephemerals.length)}${session.hasMoreEphemerals ? ', and more' : ''})`,
-          ephemerals.length === 0 ? empty('None.') : table(['Path', ''], ephemerals.map((path) => [
+          ephemerals.length === 0 ? empty(none) : table(['Path', ''], ephemerals.map((path) => [
             pathLink(path),
             /\d{10}$/.test(path) && link('lock', { path }, 'its queue'),
           ]))),
         card(`Watches (${number(session.watchCount)})`,
           watches.length === 0
-            ? empty(connection ? 'None.' : 'They are known only while it is connected.')
+            ? empty(connection ? none : 'They are known only while it is connected.')
             : table(['Path', 'Kind'], watches.map(({ path, kind }) => [link('watchers', { path }, code(path)), WATCH_KINDS[kind]])))),
       card('Client', facts([
         ['Timeout', age(session.timeoutMillis)],
@@ -132,7 +135,8 @@ export async function watchersPage(ask, { path }) {
   }
   const answer = await ask('watchers', { path });
   const describe = (watch) => element('div', {},
-    WATCH_KINDS[watch.kind], watch.path !== path && [' on ', pathLink(watch.path)]);
+    WATCH_KINDS[watch.kind], watch.path !== path && [' on ', pathLink(watch.path)],
+    watch.path !== path && watch.kind !== 'RECURSIVE' && dim(', if it is created or deleted'));
   return [
     heading(path, 'watchers'),
     gaps(answer),

@@ -71,6 +71,11 @@ public final class LoadMonitor implements Timekeeper.LoadExchange {
     }
   }
 
+  /** The latest ticks of the other servers that are alive. */
+  public List<LastTick> others() {
+    return others;
+  }
+
   /** Takes an operator's word that sessions are to be evened out for a few seconds more, or not. */
   public BalanceReport rebalance(boolean goOn) {
     long nowNanos = loop.nowNanos();

@@ -30,8 +30,10 @@ public final class Answers {
    * A lock's holders, and then its waiters in their order.
    *
    * @param count of all contenders, of which only the first may be listed
+   * @param holders how many of them all hold it
    */
-  public record Lock(String path, List<Contender> contenders, int count, List<String> unanswered) {}
+  public record Lock(
+      String path, List<Contender> contenders, int count, int holders, List<String> unanswered) {}
 
   /**
    * One node in a lock's queue.
@@ -54,6 +56,7 @@ public final class Answers {
    * @param hasMoreEphemerals whether it owns more than were looked at
    * @param watches the first that it holds, which are known only while it is connected
    * @param hidden how many of its ephemerals and watches are left out because of their ACLs
+   * @param unchecked how many more are left out, since too many ACLs would have had to be read
    */
   public record Session(
       String id,
@@ -65,6 +68,7 @@ public final class Answers {
       List<Watch> watches,
       int watchCount,
       int hidden,
+      int unchecked,
       List<String> unanswered) {}
 
   /**
@@ -75,7 +79,8 @@ public final class Answers {
   public record Watchers(String path, List<Watcher> watchers, int count, List<String> unanswered) {}
 
   /**
-   * One of those sessions. A recursive watch may be on an ancestor of the path.
+   * One of those sessions. A watch may be on the path's parent, and a recursive one on any
+   * ancestor.
    *
    * @param session absent if the viewer could take the session over with its id
    */

@@ -18,6 +18,10 @@ public final class InspectionFailure extends RuntimeException {
     this.kind = kind;
   }
 
+  static InspectionFailure storeUnreachable() {
+    return new InspectionFailure(Kind.STORE_UNREACHABLE, "the store does not answer");
+  }
+
   public Kind kind() {
     return kind;
   }

@@ -8,13 +8,13 @@ import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.report.ConnectedSession;
 import io.signalbox.server.report.SessionQuery;
 import io.signalbox.server.schema.Member;
+import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.SessionState;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.Watch;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -79,9 +79,16 @@ public final class Inspector {
             all ->
                 all.tree().isEmpty()
                     ? CompletableFuture.completedFuture(all.with(List.of()))
-                    : look(viewer, tree -> nameable(tree, all.hotPaths(), Overview.HotPath::path))
+                    : look(
+                            viewer,
+                            tree -> tree.sift(all.hotPaths(), Overview.HotPath::path).nameable())
                         .exceptionally(_ -> List.of())
                         .thenApply(all::with));
+  }
+
+  /** An overview that comes at once, and so has neither rates nor paths. */
+  public CompletableFuture<Overview> glance() {
+    return sampler.glance();
   }
 
   /** A node, with its children after the given name, which may be empty. */
@@ -153,7 +160,8 @@ public final class Inspector {
               place.session().map(Ids::text),
               place.session().map(located::get).map(Located::connection)));
     }
-    return new Answers.Lock(queue.path(), contenders, queue.length(), replies.unanswered());
+    return new Answers.Lock(
+        queue.path(), contenders, queue.length(), queue.holders(), replies.unanswered());
   }
 
   private static Owner owner(ReadView view, long session) {
@@ -172,24 +180,30 @@ public final class Inspector {
     Optional<Located> located = Optional.ofNullable(locate(replies).get(id));
     List<String> owned = owner.ephemerals.stream().limit(MAX_EPHEMERALS).toList();
     List<Watch> held = located.map(it -> it.session.watches()).orElse(List.of());
-    List<String> ephemerals = nameable(tree, owned, path -> path);
-    List<Watch> watches = nameable(tree, held, Watch::path);
+    VisibleTree.Sifted<String> ephemerals = tree.sift(owned, path -> path);
+    VisibleTree.Sifted<Watch> watches = tree.sift(held, Watch::path);
     return new Answers.Session(
         Ids.text(id),
         owner.state.live(),
         owner.state.timeoutMillis(),
         located.map(Located::connection),
-        ephemerals,
+        ephemerals.nameable(),
         owner.ephemerals.size() > MAX_EPHEMERALS,
-        watches,
+        watches.nameable(),
         located.map(it -> it.session.watchCount()).orElse(0),
-        owned.size() - ephemerals.size() + held.size() - watches.size(),
+        ephemerals.forbidden() + watches.forbidden(),
+        ephemerals.unchecked() + watches.unchecked(),
         replies.unanswered());
   }
 
   private static List<Watch> watchesOn(String path) {
     List<Watch> watches = new ArrayList<>(List.of(Watch.data(path), Watch.children(path)));
     watches.addAll(Watch.persistentFiredBy(EventType.DATA_CHANGED, path));
+    if (!path.equals(Paths.ROOT)) {
+      // To create or delete it changes its parent's children.
+      watches.add(Watch.children(Paths.parent(path)));
+      watches.add(Watch.persistent(Paths.parent(path)));
+    }
     return watches;
   }
 
@@ -218,10 +232,5 @@ public final class Inspector {
         .sorted(Comparator.comparingLong(it -> it.session.epoch()))
         .forEach(it -> located.put(it.session.id(), it));
     return located;
-  }
-
-  private static <T> List<T> nameable(
-      VisibleTree tree, Collection<T> things, Function<T, String> path) {
-    return things.stream().filter(thing -> tree.mayName(path.apply(thing))).toList();
   }
 }

@@ -20,7 +20,7 @@ import java.util.regex.Pattern;
  *
  * @param first the head of the queue
  */
-record LockQueue(String path, List<Place> first, int length) {
+record LockQueue(String path, List<Place> first, int length, int holders) {
   /** The order is not that of the names, so all must be read to find the first. */
   private static final int MAX_CHILDREN = 100_000;
 
@@ -40,7 +40,7 @@ record LockQueue(String path, List<Place> first, int length) {
     if (Ids.owner(lock).isPresent()) {
       return Paths.looksNumbered(path)
           ? of(tree, Paths.parent(path))
-          : new LockQueue(path, List.of(new Place(path, true, Optional.of(lock))), 1);
+          : new LockQueue(path, List.of(new Place(path, true, Optional.of(lock))), 1, 1);
     }
     if (lock.children().count() > MAX_CHILDREN) {
       throw new InspectionFailure(
@@ -53,12 +53,12 @@ record LockQueue(String path, List<Place> first, int length) {
             .sorted(Comparator.comparing(it -> it.substring(it.length() - Paths.SUFFIX_DIGITS)))
             .toList();
     List<Place> places = new ArrayList<>();
-    boolean onlyReaders = true;
+    long readers = names.stream().takeWhile(READER.asMatchPredicate()).count();
+    int holders = Math.clamp(readers, Math.min(1, names.size()), names.size());
     for (String name : names.subList(0, Math.min(names.size(), SessionQuery.MAX_LISTED))) {
       String child = VisibleTree.child(path, name);
-      onlyReaders &= READER.matcher(name).matches();
-      places.add(new Place(child, places.isEmpty() || onlyReaders, tree.readable(child)));
+      places.add(new Place(child, places.size() < holders, tree.readable(child)));
     }
-    return new LockQueue(path, places, names.size());
+    return new LockQueue(path, places, names.size(), holders);
   }
 }

@@ -40,8 +40,6 @@ record Lookups(Store store, Tables tables) {
   }
 
   private static void giveUp(CompletableFuture<?> result) {
-    result.completeExceptionally(
-        new InspectionFailure(
-            InspectionFailure.Kind.STORE_UNREACHABLE, "the store does not answer"));
+    result.completeExceptionally(InspectionFailure.storeUnreachable());
   }
 }

@@ -11,10 +11,13 @@ import java.util.Optional;
  *
  * @param tree absent if the store does not answer. The servers are then those last known.
  * @param unanswered the servers that did not answer, by their addresses for other servers
+ * @param missing the servers that should be there, and are down or cut off from the store, by their
+ *     addresses for clients
  */
 public record Overview(
     List<Server> servers,
     List<String> unanswered,
+    List<String> missing,
     Optional<NodeCounts> tree,
     Traffic reads,
     Traffic writes,
@@ -58,7 +61,16 @@ public record Overview(
     }
   }
 
+  public long serving() {
+    return servers.stream().filter(it -> it.state == ServerReport.State.SERVING).count();
+  }
+
+  /** How many servers should be serving. */
+  public int expected() {
+    return servers.size() + unanswered.size() + missing.size();
+  }
+
   Overview with(List<HotPath> shown) {
-    return new Overview(servers, unanswered, tree, reads, writes, shown);
+    return new Overview(servers, unanswered, missing, tree, reads, writes, shown);
   }
 }

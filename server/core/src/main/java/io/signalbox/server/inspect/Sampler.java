@@ -29,14 +29,14 @@ final class Sampler {
 
   private static final int MAX_HOT_PATHS = 32;
 
-  private record Stored(List<Member> members, Optional<NodeCounts> tree) {}
-
-  private record Sample(long atNanos, Stored stored, Servers.Replies replies) {}
+  private record Sample(
+      long atNanos, Optional<NodeCounts> tree, Servers.Replies replies, List<String> missing) {}
 
   private final Loop loop;
   private final Lookups lookups;
   private final Servers servers;
   private List<Member> members;
+  private List<String> missing = List.of();
   private Optional<Sample> last = Optional.empty();
   private CompletableFuture<Overview> latest = CompletableFuture.completedFuture(null);
 
@@ -57,9 +57,14 @@ final class Sampler {
     return latest;
   }
 
+  /** One without rates, which take a second to measure. */
+  CompletableFuture<Overview> glance() {
+    return sample().thenApply(now -> compare(now, now).with(List.of()));
+  }
+
   private CompletableFuture<Overview> overviewOf(Optional<Sample> before, Sample now) {
     // A store that does not answer has taken seconds already, and that news should not wait.
-    if (before.isPresent() || now.stored.tree.isEmpty()) {
+    if (before.isPresent() || now.tree.isEmpty()) {
       return CompletableFuture.completedFuture(compare(before.orElse(now), now));
     }
     return servers
@@ -74,17 +79,22 @@ final class Sampler {
 
   private CompletableFuture<Sample> sample() {
     return lookups
-        .read(view -> new Stored(Servers.in(view), Optional.of(NodeCounts.in(view))))
-        .exceptionally(_ -> new Stored(members, Optional.empty()))
+        .read(NodeCounts::in)
         .thenCompose(
-            stored -> {
-              members = stored.members;
-              return servers.askForReports(members).thenApply(replies -> keep(stored, replies));
-            });
+            tree ->
+                RollCall.take(lookups, servers)
+                    .thenApply(
+                        call -> {
+                          members = call.members();
+                          missing = call.missing();
+                          return keep(Optional.of(tree), call.replies());
+                        }))
+        .exceptionallyCompose(
+            _ -> servers.askForReports(members).thenApply(it -> keep(Optional.empty(), it)));
   }
 
-  private Sample keep(Stored stored, Servers.Replies replies) {
-    last = Optional.of(new Sample(loop.nowNanos(), stored, replies));
+  private Sample keep(Optional<NodeCounts> tree, Servers.Replies replies) {
+    last = Optional.of(new Sample(loop.nowNanos(), tree, replies, missing));
     return last.get();
   }
 
@@ -119,7 +129,8 @@ final class Sampler {
     return new Overview(
         listed,
         now.replies.unanswered(),
-        now.stored.tree,
+        now.missing,
+        now.tree,
         Traffic.of(allReads),
         Traffic.of(allWrites),
         hottest(now.replies.byServer().values().stream().map(Inquiry.Reply::givenReport).toList()));

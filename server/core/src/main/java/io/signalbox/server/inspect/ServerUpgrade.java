@@ -87,8 +87,7 @@ public final class ServerUpgrade {
     } else if (outcome == Outcome.Aborted.CONFLICT) {
       return raiseTo(format);
     }
-    throw new InspectionFailure(
-        InspectionFailure.Kind.STORE_UNREACHABLE, "the store does not answer");
+    throw InspectionFailure.storeUnreachable();
   }
 
   private CompletableFuture<Observation> look() {

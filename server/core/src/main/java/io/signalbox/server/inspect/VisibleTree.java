@@ -13,18 +13,26 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * The tree at one version, as far as its ACLs let one viewer see it. A viewer learns of the tree
  * only what a ZooKeeper client with the same ids could learn. Every method may miss.
  */
 final class VisibleTree {
-  /** The most nodes that one question reads for their ACLs. Paths that need more stay hidden. */
-  private static final int MAX_CHECKED = 1024;
+  /** The most nodes that are read for the ACLs above one list of paths. */
+  private static final int MAX_CHECKED = 2048;
+
+  /**
+   * What may be shown of a list.
+   *
+   * @param forbidden how many are left out for their ACLs
+   * @param unchecked how many are left out because their ACLs were too many to read
+   */
+  record Sifted<T>(List<T> nameable, int forbidden, int unchecked) {}
 
   private final ReadView view;
   private final Credentials viewer;
-  private final Set<String> checked = new HashSet<>();
 
   VisibleTree(ReadView view, Credentials viewer) {
     this.view = view;
@@ -65,22 +73,32 @@ final class VisibleTree {
   }
 
   /**
-   * Whether the viewer may be told of a path that they did not name. A name can be a secret too, so
-   * they must be able to find it from the root, one list of children after another.
+   * Picks the things of whose paths the viewer may be told, not having named them. A name can be a
+   * secret too, so they must be able to find it from the root, one list of children after another.
    */
-  boolean mayName(String path) {
+  <T> Sifted<T> sift(List<T> things, Function<T, String> path) {
     if (viewer.isSuper()) {
-      return true;
+      return new Sifted<>(things, 0, 0);
     }
-    List<String> line = new ArrayList<>(List.of(path));
-    while (!line.getLast().equals(Paths.ROOT) && line.size() <= MAX_CHECKED) {
-      line.add(Paths.parent(line.getLast()));
+    Set<String> checked = new HashSet<>();
+    List<T> nameable = new ArrayList<>();
+    int unchecked = 0;
+    for (T thing : things) {
+      List<String> line = new ArrayList<>(List.of(path.apply(thing)));
+      while (!line.getLast().equals(Paths.ROOT) && line.size() <= MAX_CHECKED) {
+        line.add(Paths.parent(line.getLast()));
+      }
+      if (checked.size() + line.stream().filter(it -> !checked.contains(it)).count()
+          > MAX_CHECKED) {
+        unchecked++;
+        continue;
+      }
+      checked.addAll(line);
+      if (line.stream().noneMatch(this::isForbidden)) {
+        nameable.add(thing);
+      }
     }
-    if (checked.size() + line.size() > MAX_CHECKED) {
-      return false;
-    }
-    checked.addAll(line);
-    return line.stream().noneMatch(this::isForbidden);
+    return new Sifted<>(nameable, things.size() - nameable.size() - unchecked, unchecked);
   }
 
   /**

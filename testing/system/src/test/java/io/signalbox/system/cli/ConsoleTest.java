@@ -20,13 +20,17 @@ import java.util.List;
 import org.apache.zookeeper.ZooKeeper;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The web console and {@code signalbox inspect}, with a lock's clients on different servers. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ConsoleTest {
   private LocalCluster cluster;
@@ -64,7 +68,9 @@ class ConsoleTest {
     cluster.close();
   }
 
+  /** It comes last, since it pauses the servers, and their clients may then reconnect. */
   @Test
+  @Order(Integer.MAX_VALUE)
   void anOperatorFindsTheLocksHolderInABrowser() throws Exception {
     Path modules = Path.of("target/node/node_modules").toAbsolutePath();
     Programs.need("chromium", "/usr/bin/chromium");
@@ -72,10 +78,27 @@ class ConsoleTest {
     String port = probes.httpAddress("server-1").split(":")[1];
     ProcessBuilder tour =
         Programs.command(
-            "node", Programs.SOURCES.resolve("console.js"), port, id(holder), id(waiter));
+            "node",
+            Programs.SOURCES.resolve("console.js"),
+            port,
+            id(holder),
+            id(waiter),
+            pid("server-1"),
+            pid("server-2"),
+            cluster.server(2));
     tour.environment().put("NODE_PATH", modules.toString());
 
     assertThat(Programs.run(tour)).contains("toured");
+  }
+
+  private String pid(String node) {
+    return cluster
+        .status()
+        .lines()
+        .filter(it -> it.startsWith(node))
+        .findAny()
+        .orElseThrow()
+        .split(" +")[2];
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.runtime.Address;
+import io.signalbox.system.Eventually;
 import io.signalbox.system.Launcher;
 import java.io.IOException;
 import java.net.Socket;
@@ -34,6 +35,11 @@ class DevTest {
     Clients.create(startDev().toString(), "/kept");
     kill();
     assertThat(Clients.exists(startDev().toString(), "/kept")).isTrue();
+    // The one that was killed had another port, and is not missed.
+    Eventually.holds(
+        () ->
+            assertThat(Launcher.run("status", "--dir", directory.resolve("data")).output())
+                .contains("1 of 1 server is serving"));
   }
 
   @Test

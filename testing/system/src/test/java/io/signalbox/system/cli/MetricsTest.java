@@ -102,6 +102,10 @@ class MetricsTest {
           assertThat(prometheus.alerts()).allMatch(name -> name.matches(".*(Slow|Elections).*"));
         });
 
+    cluster.local("add", "server").orThrow();
+    cluster.kill("server-2");
+    Eventually.holds(() -> assertThat(prometheus.alerts()).contains("SignalboxServerMissing"));
+
     Path certificates = cluster.directory().resolve("tls");
     Launcher.run("certificates", "--dir", certificates, "--renew", "--days=10").orThrow();
     cluster.kill("store-3");
@@ -110,6 +114,7 @@ class MetricsTest {
             assertThat(prometheus.alerts())
                 .contains(
                     "SignalboxNodeDown",
+                    "SignalboxStoreNodeMissing",
                     "SignalboxStoreNotRedundant",
                     "SignalboxCertificateExpiresSoon")
                 .doesNotContain("SignalboxNotServing", "SignalboxCertificateExpiresNow"));

@@ -1,0 +1,71 @@
+package io.signalbox.server.inspect;
+
+import io.signalbox.server.schema.ExpiryIndex.LastTick;
+import io.signalbox.server.schema.Member;
+import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.Roster;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Which of the servers that should be there are.
+ *
+ * @param members those that tick
+ * @param replies their reports
+ * @param missing those on the {@link Roster} that do not tick, by their addresses for clients
+ */
+record RollCall(List<Member> members, Servers.Replies replies, List<String> missing) {
+  /** A server that has the store commits a tick in this long. */
+  private static final Duration TICKING = Duration.ofSeconds(1);
+
+  private record Listed(List<LastTick> ticks, Roster roster) {
+    static Listed in(ReadView view) {
+      return new Listed(view.get(view.tables().expiry().membership()).ticks(), Roster.in(view));
+    }
+
+    List<Member> members() {
+      return ticks.stream().map(LastTick::member).toList();
+    }
+  }
+
+  /** It fails if the store does not answer. */
+  static CompletableFuture<RollCall> take(Lookups lookups, Servers servers) {
+    return lookups
+        .read(Listed::in)
+        .thenCompose(
+            first ->
+                servers
+                    .askForReports(first.members())
+                    .thenCompose(
+                        replies ->
+                            replies.unanswered().isEmpty()
+                                ? CompletableFuture.completedFuture(of(first, replies, first))
+                                : servers
+                                    .pause(TICKING)
+                                    .thenCompose(_ -> lookups.read(Listed::in))
+                                    .thenApply(later -> of(first, replies, later))));
+  }
+
+  /**
+   * Only a live server removes a dead one's tick, and the asker may be the one that is cut off. So
+   * a server that gave no answer is judged by whether its tick has changed.
+   */
+  private static RollCall of(Listed first, Servers.Replies replies, Listed later) {
+    List<Member> silent =
+        later.ticks.stream()
+            .filter(it -> !replies.byServer().containsKey(it.member()))
+            .filter(it -> !first.ticks.contains(it) || !later.roster.has(it.member()))
+            .map(LastTick::member)
+            .toList();
+    List<Member> present =
+        Stream.concat(replies.byServer().keySet().stream(), silent.stream()).toList();
+    List<String> unanswered = silent.stream().map(it -> it.address().toString()).toList();
+    List<String> names = replies.byServer().values().stream().map(Inquiry.Reply::name).toList();
+    return new RollCall(
+        present,
+        new Servers.Replies(replies.byServer(), unanswered),
+        later.roster.missingFrom(present).stream().filter(it -> !names.contains(it)).toList());
+  }
+}
