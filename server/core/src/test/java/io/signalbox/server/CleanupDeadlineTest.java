@@ -19,7 +19,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Locks go in time on slow disks, whatever else is to be cleared up. And the rest goes too. */
 class CleanupDeadlineTest {
@@ -148,17 +147,16 @@ class CleanupDeadlineTest {
   /** The promise holds for commits of up to a second, even if a cleanup needs two. */
   @Test
   void aCleanupThatMeetsAConflictGoesInTime() {
-    assertThatALockGoesInTimeAfterAConflict(ofMillis(500));
+    assertThat(lifeAfterAConflict(ofMillis(500))).isBetween(TIMEOUT, PROMISED);
   }
 
   /** With syncs of 500 ms, a commit of the built-in store takes this long during a lost rack. */
   @Test
-  @ExpectedToFail("Two commits of 1.7 s do not fit in what is left after the slack")
-  void evenOnTheSlowestDisks() {
-    // One seed in three is just in time.
+  void onSlowerDisksItTakesTheSlackAndThreeCommits() {
     for (int seed = 0; seed < 20; seed++) {
       rig = new Rig(seed, servers);
-      assertThatALockGoesInTimeAfterAConflict(ofMillis(850));
+      assertThat(lifeAfterAConflict(ofMillis(850)))
+          .isBetween(TIMEOUT, TIMEOUT.plusMillis(1500 + 3 * 1700));
     }
   }
 
@@ -199,7 +197,7 @@ class CleanupDeadlineTest {
     assertThat(rig.keys(key -> key.matches("[HJKL]/.*")).size()).isZero();
   }
 
-  private void assertThatALockGoesInTimeAfterAConflict(Duration sync) {
+  private Duration lifeAfterAConflict(Duration sync) {
     List<Client> holders = owners("/locks", 1, 1);
     rig.store.setSyncTime(sync);
     Duration died = die(holders);
@@ -214,8 +212,7 @@ class CleanupDeadlineTest {
     rig.await(() -> rig.count("commit.conflicts") > conflicts);
     rig.store.setProbability(ModelStore.Fault.FALSE_CONFLICT, 0);
     rig.await(() -> children("/locks") == 0);
-
-    assertThat(rig.now().minus(died)).isLessThanOrEqualTo(PROMISED);
+    return rig.now().minus(died);
   }
 
   @Test
@@ -234,20 +231,21 @@ class CleanupDeadlineTest {
     assertThat(children("/locks")).isZero();
   }
 
-  /** Whether its first step loses too depends on the moment, so many are tried. */
-  @Test
-  @ExpectedToFail(
-      value = "The first step and the others may each lose once, which makes four commits in a row",
-      withExceptions = AssertionError.class)
-  void andBesideNewAclsOfItsOwnNodesInEveryStep() {
+  /**
+   * The first step and the others may each lose once, which makes four commits in a row. So the 5 s
+   * hold for commits of up to 0.7 s. Much depends on the moment, so many are tried.
+   */
+  @ParameterizedTest
+  @CsvSource({"350, 5000", "500, 6500"})
+  void andBesideNewAclsOfItsOwnNodesInEveryStep(int syncMillis, int lateMillis) {
     for (int waitMillis = 0; waitMillis < 1000; waitMillis += 100) {
       rig = new Rig(servers);
       List<Client> owner = owners("/locks", 1, 5000);
       Client setter = rig.connect(0);
       setter.must(Client.addWatch("/locks", true));
-      rig.store.setSyncTime(ofMillis(500));
+      rig.store.setSyncTime(ofMillis(syncMillis));
       rig.runFor(ofSeconds(5).plusMillis(waitMillis));
-      Duration promised = die(owner).plus(PROMISED);
+      Duration promised = die(owner).plus(TIMEOUT).plusMillis(lateMillis);
 
       while (rig.now().compareTo(promised) < 0) {
         for (int from = 0; from < 5000; from += 500) {
@@ -324,28 +322,29 @@ class CleanupDeadlineTest {
   /** With this budget only a few hundred go in each commit, so the rest wait for that too. */
   @Test
   void evenIfAStrangerPutsThoseBesideTheLocks() {
-    assertThatLocksGoInTimeBesideAFloodFrom("stranger");
+    assertThatLocksGoBesideAFlood("stranger", 3000, PROMISED);
   }
 
-  @Test
-  @ExpectedToFail(
-      "Nothing tells them from the holders, so all go in the order in which they are due")
-  void evenIfThatStrangerIsOnTheHoldersHost() {
-    assertThatLocksGoInTimeBesideAFloodFrom(host);
+  /** Nothing tells them from the holders, so all go in the order in which they are due. */
+  @ParameterizedTest
+  @CsvSource({"200, 5", "3000, 50"})
+  void onTheHoldersOwnHostTheyCountTowardsWhatFitsInTime(int sessions, int lateSeconds) {
+    assertThatLocksGoBesideAFlood(host, sessions, TIMEOUT.plusSeconds(lateSeconds));
   }
 
-  private void assertThatLocksGoInTimeBesideAFloodFrom(String floodsHost) {
+  private void assertThatLocksGoBesideAFlood(String floodsHost, int sessions, Duration within) {
     rig = new Rig(1, 1, Rig.tuned(4 << 20, ServerTuning.DEFAULTS.feedRetention()));
     List<Client> holders = owners("/locks", 16, 1);
     host = floodsHost;
-    List<Client> abandoned = connect(3000);
+    List<Client> abandoned = connect(sessions);
     abandoned.forEach(
         client -> client.send(create("/locks/x" + client.session, new byte[10_000], EPHEMERAL)));
     abandoned.forEach(client -> client.reply(1));
     rig.store.setSyncTime(ofMillis(500));
     die(abandoned);
 
-    runUntilPromised(die(holders));
+    Duration died = die(holders);
+    rig.runFor(died.plus(within).minus(rig.now()));
 
     assertThat(rig.keys(key -> key.matches("n/locks/[0-9].*"))).isEmpty();
   }

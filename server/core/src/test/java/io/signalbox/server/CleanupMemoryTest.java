@@ -21,7 +21,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a server reads to clear up after the dead is bounded, however much they left. */
 class CleanupMemoryTest {
@@ -62,15 +61,16 @@ class CleanupMemoryTest {
     assertThat(rig.store.scannedBytes() - before).isLessThan(20L * 1000 * LONG_PATH.length());
   }
 
-  /** That is about the rate at which one process of FoundationDB on a busy machine cleared them. */
-  @Test
-  @ExpectedToFail(
-      value = "Nodes go in the order of their paths, and 24 MB take the store too long",
-      withExceptions = AssertionError.class)
-  void aLockGoesInTimeBehindMegabytesOfPathsOnASlowStore() {
+  /**
+   * Nodes go in the order of their paths, of which these are 1.6 and 24 MB. The rate is about that
+   * at which one process of FoundationDB on a busy machine cleared them.
+   */
+  @ParameterizedTest
+  @CsvSource({"200, 5", "3000, 20"})
+  void aLockWaitsForItsSessionsPathsOnASlowStore(int nodes, int lateSeconds) {
     Rig rig = new Rig(1);
     Client dead = rig.connect(0);
-    for (int first = 0; first < 3000; first += 100) {
+    for (int first = 0; first < nodes; first += 100) {
       String prefix = LONG_PATH + first + "-";
       dead.must(times(100, i -> create(prefix + i, EPHEMERAL)));
     }
@@ -78,7 +78,7 @@ class CleanupMemoryTest {
     dead.cut();
     rig.server(0).handles().getLast().setBandwidth(6_000_000);
 
-    rig.runFor(ofSeconds(15));
+    rig.runFor(ofSeconds(10 + lateSeconds));
 
     assertThat(rig.keys(key -> key.startsWith("n/z-lock"))).isEmpty();
   }

@@ -32,6 +32,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junitpioneer.jupiter.params.IntRangeSource;
 
 /** Sessions age while the store is slow, and do not while any part that they need is out. */
 class ExpiryClockTest {
@@ -109,20 +110,10 @@ class ExpiryClockTest {
     }
   }
 
-  /** Such a store still answers clients that try again. */
-  @Test
-  @ExpectedToFail("The clock stops, since a live client's heartbeats might not get through either")
-  void aLockGoesInTimeThoughMostCommitsFail() {
-    assertThatALockGoesInTimeBeside(ModelStore.Fault.REFUSED_COMMIT, 0.6);
-  }
-
-  @Test
-  @ExpectedToFail("The clock stops, since a live client's handshakes might not get through either")
-  void aLockGoesInTimeThoughHalfOfAllReadsFail() {
-    assertThatALockGoesInTimeBeside(ModelStore.Fault.FAILED_READ, 0.5);
-  }
-
-  private static void assertThatALockGoesInTimeBeside(ModelStore.Fault fault, double rate) {
+  /** Nobody ages meanwhile, since a live client's heartbeats might not get through either. */
+  @ParameterizedTest
+  @CsvSource({"REFUSED_COMMIT, 0.6", "FAILED_READ, 0.5"})
+  void aStoreThatFailsMoreIsOutAndALockGoesInTimeOnceItIsBack(ModelStore.Fault fault, double rate) {
     Rig rig = new Rig(3);
     Client owner = new Client(rig, 40_000);
     owner.connect(0);
@@ -131,26 +122,28 @@ class ExpiryClockTest {
 
     rig.store.setProbability(fault, rate);
     rig.runFor(ofSeconds(45));
+    assertThat(rig.keys(key -> key.startsWith("n/lock"))).isNotEmpty();
+    rig.store.setProbability(fault, 0);
+    rig.runFor(ofSeconds(45));
 
     assertThat(rig.keys(key -> key.startsWith("n/lock"))).isEmpty();
   }
 
-  @Test
-  void theLivingOutlastAStoreThatFailsAlmostHalfOfItsCommits() {
-    for (int seed = 0; seed < 150; seed++) {
-      Rig rig = new Rig(seed, 1);
-      List<Client> living = IntStream.range(0, 60).mapToObj(_ -> new Client(rig, 4000)).toList();
-      for (Client client : living) {
-        client.connect(0);
-        rig.runFor(ofMillis(22));
-      }
+  @ParameterizedTest
+  @IntRangeSource(from = 0, to = 150)
+  void theLivingOutlastAStoreThatFailsAlmostHalfOfItsCommits(int seed) {
+    Rig rig = new Rig(seed, 1);
+    List<Client> living = IntStream.range(0, 60).mapToObj(_ -> new Client(rig, 4000)).toList();
+    for (Client client : living) {
+      client.connect(0);
+      rig.runFor(ofMillis(22));
+    }
 
-      rig.store.setProbability(ModelStore.Fault.UNKNOWN_AND_LOST, 0.48);
-      for (int tenth = 0; tenth < 2000; tenth++) {
-        rig.runFor(ofMillis(100));
-        living.stream().filter(it -> !it.isConnected()).forEach(it -> it.beginToConnect(0));
-        assertThat(rig.count("sessions.expired")).isZero();
-      }
+    rig.store.setProbability(ModelStore.Fault.UNKNOWN_AND_LOST, 0.48);
+    for (int tenth = 0; tenth < 2000; tenth++) {
+      rig.runFor(ofMillis(100));
+      living.stream().filter(it -> !it.isConnected()).forEach(it -> it.beginToConnect(0));
+      assertThat(rig.count("sessions.expired")).isZero();
     }
   }
 

@@ -19,6 +19,7 @@ import io.signalbox.runtime.Release;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.schema.StoredFormat;
 import io.signalbox.server.schema.Tables;
+import io.signalbox.server.transfer.Inventory;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -83,6 +84,20 @@ class InheritedTtlTest {
     ahead = ofMinutes(18);
     startServer();
     load();
+
+    checkGoesAt(ofMinutes(8));
+  }
+
+  @Test
+  void aBackupsDateCountsThoughItsTreeWasQuiet() {
+    Rig old = new Rig(1);
+    old.connect(0).must(withTtl("/t", TTL));
+    Copy backup = new Copy(old).finish();
+    Inventory inventory = backup.inventory();
+    inventory.noteSourceTime(old.now().plusMinutes(12).toMillis());
+    ahead = ofMinutes(12);
+    startServer();
+    rig.await(backup.beginToLoad(rig, inventory).outcome::isDone);
 
     checkGoesAt(ofMinutes(8));
   }

@@ -66,10 +66,16 @@ class SocketFloodTest {
     assertThat(rig.now().minus(owner.lastSent)).isLessThanOrEqualTo(TIMEOUT.plusSeconds(5));
   }
 
+  /** Else a live client's next handshake would not have been read when its session is due. */
   @Test
-  @ExpectedToFail("A live client's next handshake would not have been read by then")
-  void evenIfItsHandshakeWaitsForMostOfItsTimeout() {
-    aClientThatDiesMeanwhileLosesItsLockInTime(9600, true);
+  void ifItsHandshakeWaitsForLongerTheDeadlineRunsFromWhenThatIsRead() {
+    flood(ofMillis(9600));
+    owner.beginToConnect(FLOODED);
+    rig.runFor(ofMillis(20));
+    owner.hangUp();
+
+    rig.await(() -> !observer.events().isEmpty());
+    assertThat(rig.now().minus(owner.lastSent)).isBetween(TIMEOUT, TIMEOUT.plusMillis(9600 + 1500));
   }
 
   @ParameterizedTest
@@ -135,28 +141,26 @@ class SocketFloodTest {
   }
 
   @Test
-  @ExpectedToFail("No server has heard of it when its session is due")
-  void andOneWhoseFirstHandshakeWaitsForLongerThanThat() {
+  void butNotOneOfWhichNoServerHasHeardWhenItsSessionIsDue() {
     flood(TIMEOUT.plusSeconds(3));
 
     owner.beginToConnect(FLOODED);
     rig.runFor(TIMEOUT.plusSeconds(4));
 
-    observer.must(exists("/lock", false));
+    assertThat(observer.events()).containsExactly("DELETED /lock");
+    assertThat(owner.connect(0)).isFalse();
   }
 
   /** What the server's socket has no room for stays in the client's, until the first is read. */
   @Test
-  @ExpectedToFail("That rest looks just like the next request of a live client")
-  void aDeadClientThatSentMuchBehindItsHandshakeLosesItsLockInTime() {
+  void whatADeadClientSentBehindItsHandshakeCountsFromWhenItArrives() {
     flood(ofSeconds(4));
-    Duration died = rig.now();
     owner.beginToConnect(FLOODED);
     rig.runFor(ofSeconds(4));
     owner.send(get("/lock", false));
 
     rig.await(() -> !observer.events().isEmpty());
-    assertThat(rig.now().minus(died)).isLessThanOrEqualTo(TIMEOUT.plusSeconds(5));
+    assertThat(rig.now().minus(owner.lastSent)).isBetween(TIMEOUT, TIMEOUT.plusSeconds(2));
   }
 
   @Test
