@@ -34,6 +34,10 @@ If the heartbeat is too old, all goes as before: the attach commits though its c
 **One password for two connections.** The epoch is a read version, and on slow disks that stands still for a whole sync. A client could be told an epoch's password by an attach that never commits, and get the same epoch at its next attempt.
 A handshake that it had abandoned in between would then pass for the newest, and its old write could land. A handshake that shows the password which it is about to be given is now hung up on.
 
+**A ping no longer showed what it used to.** Our first version let an old write land, and neither 700 seeds nor the real clients found that. Rereading `WriteGate` did. It takes a ping for proof that its connection was the newest when it attached.
+After an early answer, a client can ping, write and move on while the attach is still under way. If the next connection read at the same version, the first one's retry did not count as overtaken, took the session back, and had its gate open.
+An attach that has been answered now gives up if the session's epoch changes at all, even by an attempt of its own whose outcome was unknown. The test failed at 4 of 20 phases of the sync.
+
 **kazoo gives a login no longer than a handshake.** Reading its source showed that. With `auth_data` it would have connected and timed out in turn. So plain logins are answered early too, on the same heartbeat.
 
 ## Measured
@@ -47,10 +51,12 @@ Three store nodes and two servers as processes, on three cores of a machine with
 | Now, 500 ms, kill | 14, 0 | 11, 11 | 8, 8 |
 | Now, 200 ms, pause | 16, 0 | 10, 10 | 7, 7 |
 
-No client was suspended a second time. The tests in virtual time are `EarlyWelcomeTest`.
+No client was suspended a second time. With T = 6 s and syncs of 500 ms, a handshake's share is less than the one sync that its read may take. There 9 of 33 Curator clients still lost their sessions, where under 0.3 all 17 did.
+None of 80 kazoo clients did, though most were suspended again later. Under 0.3 two of 40 lost theirs, and none of those that moved was back.
+The tests in virtual time are `EarlyWelcomeTest`.
 
 ## What it costs, and what is left
 
 - The answer to a resumption now promises 2T/3, like an event, where it promised T. The history checker was changed to match. Any request or ping that is answered still promises T.
 - A new session needs its commit, and so does a SASL login. Both must still fit three syncs, or two, into a share of the timeout.
-- If an answered attach is tried again, its client holds an outdated password. Should it move again before any reply, its first write waits for a ping.
+- If an answered attach is tried again at a later version, its client holds an outdated password. Should it move again before any reply, its first write waits for a ping.

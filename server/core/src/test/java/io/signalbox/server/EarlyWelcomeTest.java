@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.params.IntRangeSource;
 
 /** A resumption is answered before its commit, if the session is sure to outlast that answer. */
 class EarlyWelcomeTest {
@@ -136,7 +137,7 @@ class EarlyWelcomeTest {
     moving.send(AclTest.AS_ANN);
     rig.runFor(ofMillis(100));
     assertThat(moving.frames).hasSize(frames + 1);
-    rig.runFor(ofMillis(700));
+    rig.runFor(ofMillis(750));
     moving.send(AclTest.AS_ANN);
     rig.runFor(ofMillis(100));
     assertThat(moving.frames).hasSize(frames + 1);
@@ -192,6 +193,26 @@ class EarlyWelcomeTest {
     assertThat(told).hasSizeGreaterThan(2).doesNotHaveDuplicates();
   }
 
+  /** Its ping shows only that it was the newest before that. Both may read at one version. */
+  @ParameterizedTest
+  @IntRangeSource(from = 0, to = 500, step = 25)
+  void aWelcomedConnectionTakesNoSessionFromALaterOne(int phaseMillis) {
+    Client left = lockHolder(10_000);
+    Client later = left.sameSession(left.lastZxid);
+    rig.store.setSyncTime(ofMillis(500));
+    rig.runFor(ofMillis(phaseMillis));
+    ModelStore.Hold attach = welcomeEarly(left);
+    left.ping();
+    left.send(set("/lock", "old"));
+    later.connect(2);
+    later.must(set("/lock", "new"));
+
+    attach.release();
+    rig.runFor(ofSeconds(4));
+
+    assertThat(rig.connect(1).call(get("/lock", false)).text()).isEqualTo("new");
+  }
+
   @Test
   void aDrainLetsAWelcomedClientGo() {
     Client moving = lockHolder(10_000);
@@ -217,8 +238,7 @@ class EarlyWelcomeTest {
   private ModelStore.Hold welcomeEarly(Client moving) {
     ModelStore.Hold attach = rig.store.holdNext(Rig.writesFor(moving));
     moving.beginToConnect(0);
-    rig.runFor(ofMillis(100));
-    assertThat(moving.wasAnswered()).isTrue();
+    assertThat(rig.simulation.runUntil(moving::wasAnswered, ofMillis(100))).isTrue();
     assertThat(attach.hasCaught()).isTrue();
     return attach;
   }

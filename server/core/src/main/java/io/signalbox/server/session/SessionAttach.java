@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -110,6 +111,9 @@ final class SessionAttach implements UnitOfWork {
   private boolean locked;
   private boolean isGivenUp;
   private boolean isDone;
+
+  /** The epoch that the session had for the run on which the handshake was answered early. */
+  private OptionalLong welcomedOverEpoch = OptionalLong.empty();
 
   /** For how long the heartbeat that the last run found keeps the session alive from now. */
   private LongSupplier assuredNanos = () -> 0;
@@ -300,7 +304,10 @@ final class SessionAttach implements UnitOfWork {
         state.epoch() > claim.arrival.version
             && knowsNothingOf(state.epoch())
             && !ownEpochs.contains(state.epoch());
+    // Its client may have pinged, which opens the write gate, and have moved on since.
+    boolean hasMovedSinceWelcome = welcomedOverEpoch.orElse(state.epoch()) != state.epoch();
     return overtaken
+        || hasMovedSinceWelcome
         || pauseDetector.ofHandshake(claim.arrival.nanos) != PauseDetector.Verdict.FRESH;
   }
 
@@ -362,6 +369,8 @@ final class SessionAttach implements UnitOfWork {
             Duration.ofNanos(Math.max(0, waitNanos)),
             () -> {
               if (wanted.getAsBoolean() && isCovered.getAsBoolean()) {
+                welcomedOverEpoch =
+                    OptionalLong.of(welcomedOverEpoch.orElse(offered.previousEpoch));
                 listener.mayWelcome(offered.password, isCovered);
               }
             });
