@@ -220,6 +220,13 @@ final class Script {
       answer(send(Request.setWatches(list)), 0);
     }
 
+    /** Sends a read and then a list, which is answered first. */
+    void listWatchesPastARead(String path, long zxid, String data, Stat stat) {
+      int read = send(Step.read(OpCode.GET_DATA, path, false));
+      listWatches(1);
+      answer(read, zxid, new GetDataResponse(Frames.bytes(data), stat));
+    }
+
     void logIn(String user) {
       entries.add(
           new Entry.Sent(

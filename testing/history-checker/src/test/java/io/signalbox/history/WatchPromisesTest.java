@@ -218,6 +218,15 @@ class WatchPromisesTest {
   }
 
   @Test
+  void onlyGosListMayBeAnsweredOutOfTurn() {
+    assertCaught(
+        ORDERED,
+        (script, lie) ->
+            heardThenReconnected(script, lie ? ClientKind.JAVA : ClientKind.GO)
+                .listWatchesPastARead("/n", 2, "a", stat(2, 2, 0)));
+  }
+
+  @Test
   void theOfficialClientHearsAnEventAgainOnlyIfItStillListsTheWatch() {
     assertCaught(
         RESUMABLE,

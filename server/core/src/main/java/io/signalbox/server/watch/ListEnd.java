@@ -5,10 +5,13 @@ import io.signalbox.protocol.Handshake;
 import io.signalbox.protocol.Request;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.schema.Paths;
+import io.signalbox.server.schema.Watch;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * none if they hold no watch. A request that is held up waits until the last piece can be seen
  * behind it, or until pings or the {@link TallyKeeper tally} show that there is none. Go sends a
  * further piece only when the last has been answered, so such a piece is answered ahead of its
- * turn. Node.js would hang up at that, but it never cuts its list.
+ * turn. Node.js would hang up at that, but it never cuts its list
+ * (journal/where-a-list-of-watches-ends.md).
  */
 public final class ListEnd {
   /** Java and C give their pieces this xid, and Go and Node.js an ordinary one. */
@@ -202,10 +206,29 @@ public final class ListEnd {
   private void note(Call piece) {
     mayListLate &= piece.xid() != XID_OF_A_LIST_SENT_FIRST;
     if (piece.request() instanceof Request.SetWatches list) {
-      idleTurns = watches.noteListed(Examination.watchesOf(list)) ? 0 : idleTurns + 1;
+      idleTurns = noteListed(Examination.watchesOf(list)) ? 0 : idleTurns + 1;
     }
     rest = restAfter(piece.sizeBytes());
     restartWaiting();
+  }
+
+  /** Tells whether that is news of any watch of an earlier connection. */
+  private boolean noteListed(List<Watch> listed) {
+    boolean isNews = false;
+    for (Watch watch : listed) {
+      if (watches.subscriptions().get(watch) instanceof LocalSubscription local) {
+        isNews |= local.isUnnamed();
+        local.isInWaitingList = true;
+      }
+    }
+    return isNews;
+  }
+
+  /** The watches that a further piece could name. */
+  private Stream<Watch> unnamed() {
+    return watches.subscriptions().entrySet().stream()
+        .filter(entry -> entry.getValue().isUnnamed())
+        .map(Map.Entry::getKey);
   }
 
   private Rest restAfter(int sizeBytes) {
@@ -214,7 +237,7 @@ public final class ListEnd {
     if (roomBytes >= Paths.MAX_PATH_BYTES || (mayListLate && sizeBytes > 2 * pieceBytes)) {
       return Rest.NONE;
     }
-    int longestBytes = watches.longestUnnamedPathBytes();
+    int longestBytes = unnamed().mapToInt(watch -> Paths.sizeBytes(watch.path())).max().orElse(0);
     if (longestBytes == 0 || roomBytes >= Math.max(longestBytes, pieceBytes / 16)) {
       return Rest.NONE;
     }
@@ -281,8 +304,18 @@ public final class ListEnd {
     return hasRunOutOfPatience;
   }
 
+  /**
+   * Should that be wrong, a persistent watch would miss events for good. So neither this connection
+   * nor the next drops one at once.
+   */
   private boolean endWithoutAPiece() {
-    watches.noteListMissing();
+    watches.fired().noteListMissing();
+    watches
+        .subscriptions()
+        .forEach(
+            (watch, local) ->
+                local.goneAt =
+                    local.isUnnamed() && watch.isPersistent() ? Long.MAX_VALUE : local.goneAt);
     return end();
   }
 

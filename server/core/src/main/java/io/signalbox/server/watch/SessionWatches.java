@@ -8,7 +8,6 @@ import io.signalbox.protocol.Request;
 import io.signalbox.server.limits.WatchBudget;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.LogPosition;
-import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.Tally;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.schema.WatchTables;
@@ -332,42 +331,6 @@ public final class SessionWatches implements HeldWatches {
             .flatMap(change -> watchesFiredBy(change).stream())
             .flatMap(watch -> Stream.ofNullable(byWatch.get(watch)))
             .anyMatch(local -> local.state == State.UNLISTED);
-  }
-
-  /**
-   * A piece names these, whether or not it has had its turn. Tells whether that is news of any
-   * watch of an earlier connection.
-   */
-  boolean noteListed(List<Watch> listed) {
-    boolean isNews = false;
-    for (Watch watch : listed) {
-      if (byWatch.get(watch) instanceof LocalSubscription local) {
-        isNews |= local.state == State.UNLISTED && !local.isInWaitingList;
-        local.isInWaitingList = true;
-      }
-    }
-    return isNews;
-  }
-
-  /** Of the watches that a further piece could name. Zero if there are none. */
-  int longestUnnamedPathBytes() {
-    return byWatch.entrySet().stream()
-        .filter(entry -> entry.getValue().isUnnamed())
-        .mapToInt(entry -> Paths.sizeBytes(entry.getKey().path()))
-        .max()
-        .orElse(0);
-  }
-
-  /**
-   * The client is about to be taken to have no more of a list. Should that be wrong, a persistent
-   * watch would miss events for good, so neither this connection nor the next drops one at once.
-   */
-  void noteListMissing() {
-    fired.noteListMissing();
-    byWatch.forEach(
-        (watch, local) ->
-            local.goneAt =
-                local.isUnnamed() && watch.isPersistent() ? Long.MAX_VALUE : local.goneAt);
   }
 
   /**
