@@ -41,8 +41,16 @@ Four changes serve both.
 
 `RebalancingTest` checks in virtual time that the summary's counts are the clients' own, from 13 sessions to 1,503.
 
+On real processes (one run, three shared cores), 300 idle sessions on one server of two or three lost no connection in 20 s. Then `fleet` ran 1,200 sessions at 600 writes a second, and a third server was started.
+
+| Sessions before | After | Closed, by the command | Connections lost, by the clients | Requests lost | Sessions expired | Wrong answers |
+|---|---|---|---|---|---|---|
+| 606, 596, 0 | 420, 420, 362 | 976 | 976 | 11 | 0 | 0 |
+
+It took about a minute. The machine was too crowded to tell what it cost in latency. A move that lands on the other full server is wasted, so each arrival cost 2.7.
+
 We read every other place where a server closes a connection. Each has a cause in that connection or in the server: a drain, the loss of the store, a
-malformed or oversized frame, silence or deafness for a session's timeout, frames that waited out a pause, a write whose outcome is lost, a session that has moved or ended, and want of memory.
+malformed or oversized frame, silence or deafness for a session's timeout, frames that waited out a pause, a write whose outcome is lost, a session that has moved or ended, a server that has fallen behind its change feed, and want of memory.
 
 ## Wrong guesses
 
