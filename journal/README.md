@@ -63,6 +63,7 @@ new store rides out a slow node, and grows and shrinks while it serves. Its comm
 - [The herd](herd.md): 20,000 sessions watch one directory
 - [A ping's answer waits for older events](pings-and-events.md): how a slow server broke *event-first*
 - [Pings and calls are answered in the order of asking](answers-in-the-order-of-asking.md), and [a served call is a heartbeat](a-served-call-is-a-heartbeat.md)
+- [A saved password gets no exception](no-exception-for-saved-passwords.md)
 - [Deep pipelines](deep-pipelines.md): one session has a thousand requests in flight
 - Three trade-offs that we built both ways: [which writes to forward](forwarding.md),
   [when a watch counts as crowded](crowd-bound.md), and [one heartbeat for each session or for many](heartbeats.md)

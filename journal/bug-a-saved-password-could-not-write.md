@@ -1,6 +1,6 @@
 # A client with a saved password could not write
 
-2027-01-05 · current
+2027-01-05 · replaced by [A saved password gets no exception](no-exception-for-saved-passwords.md)
 
 **How it showed.** It was the cost of [holding the writes behind a suspect handshake](bug-old-write-lands-after-a-reconnect.md), and never released. An application that had saved its session's id and first password waited T/3 for its first write after a restart.
 A hand-written client that never pings was hung up on, every time. ZooKeeper serves both at once.

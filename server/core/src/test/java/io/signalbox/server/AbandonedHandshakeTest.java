@@ -175,19 +175,8 @@ class AbandonedHandshakeTest {
     heir.must(get("/lock", false));
   }
 
-  /** An abandoned handshake has the zxid of the one that replaced it, and none had this one's. */
   @Test
-  void theFirstProcessToTakeOverWithASavedPasswordNeedsNoPingToWrite() {
-    Client heir = owner.sameSession(0);
-    owner.connect(1);
-    owner.connect(2);
-
-    assertThat(heir.connect(0)).isTrue();
-    heir.must(set("/route", "new"));
-  }
-
-  @Test
-  void butItsOwnAbandonedHandshakeIsSuspectThoughTheWriteComesAfterTheAnswer() {
+  void itsOwnAbandonedHandshakeIsSuspectThoughTheWriteComesAfterTheAnswer() {
     Client heir = owner.sameSession(0);
     owner.connect(1);
     Client abandoned = owner.sameSession(0);
@@ -195,6 +184,7 @@ class AbandonedHandshakeTest {
     // Its first xid went to the write that it gave up on.
     heir.xids = 1;
     heir.connect(2);
+    heir.ping();
     heir.must(set("/route", "new"));
     heir.connect(1);
 

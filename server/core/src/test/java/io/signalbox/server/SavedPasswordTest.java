@@ -8,16 +8,14 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.signalbox.fakes.ModelStore;
 import io.signalbox.protocol.ErrorCode;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Clients that keep a session's first password, and never ping. */
+/** Clients that keep a session's first password, and do not ping unless they are told to. */
 class SavedPasswordTest {
   private final Rig rig = new Rig(3);
   private final Client first = rig.connect(0);
@@ -31,17 +29,28 @@ class SavedPasswordTest {
   /** Its xids begin again each time, or go on. */
   @ParameterizedTest
   @ValueSource(ints = {0, 10})
-  void oneThatShowsNoZxidWritesAtOnceHoweverOftenItResumes(int xidsEachTime) {
+  void oneThatShowsNoZxidWritesOnceItHasPingedHoweverOftenItResumes(int xidsEachTime) {
     Duration start = rig.now();
     for (int i = 0; i < 6; i++) {
-      resume(i % 3, 0, i * xidsEachTime).must(set("/route", "new"));
+      Client heir = resume(i % 3, 0, i * xidsEachTime);
+      heir.ping();
+      heir.must(set("/route", "new"));
     }
 
     assertThat(rig.now().minus(start)).isLessThan(ofSeconds(1));
   }
 
   @Test
-  void soDoesOneThatShowsItsLastZxid() {
+  void oneThatSavesEachNewPasswordNeedsNoPing() {
+    for (int i = 0; i < 6; i++) {
+      Client heir = resume(i % 3, 0, 0);
+      heir.must(set("/route", "new"));
+      first.password = heir.password;
+    }
+  }
+
+  @Test
+  void norDoesOneThatShowsItsLastZxid() {
     Duration start = rig.now();
     Client last = first;
     for (int i = 0; i < 6; i++) {
@@ -52,12 +61,14 @@ class SavedPasswordTest {
     assertThat(rig.now().minus(start)).isLessThan(ofSeconds(1));
   }
 
+  /** The store does not know that the connection in between was asked nothing. */
   @Test
-  @ExpectedToFail("The store does not know that the connection in between was asked nothing")
-  void evenIfItAskedNothingOnItsLastConnection() {
+  void oneWithAnOlderZxidIsRefusedWithNoEffect() {
     resume(1, first.lastZxid, 0);
 
-    resume(2, first.lastZxid, 0).must(set("/route", "new"));
+    assertThat(resume(2, first.lastZxid, 0).call(set("/route", "held")).error())
+        .isEqualTo(ErrorCode.CONNECTION_LOSS);
+    assertThat(observer.call(get("/route", false)).text()).isEmpty();
   }
 
   @Test
@@ -81,19 +92,7 @@ class SavedPasswordTest {
   }
 
   @Test
-  void becauseThatReadWaitsUntilItsXidIsInTheStore() {
-    Client heir = resume(1, 0, 1);
-    ModelStore.Hold note = rig.store.holdNext(Rig.writesFor(heir));
-    int xid = heir.send(get("/route", false));
-    rig.runFor(ofMillis(500));
-    assertThat(heir.hasReply(xid)).isFalse();
-    note.release();
-
-    assertThat(heir.reply(xid).error()).isEqualTo(ErrorCode.OK);
-  }
-
-  @Test
-  void aFullStoreTakesThatXid() {
+  void aFullStoreServesIt() {
     rig.store.setFull(true);
     rig.store.setOverfull(true);
 
@@ -118,14 +117,14 @@ class SavedPasswordTest {
   @Test
   void aNewProcessThatIsTakenForSuchAWriteGetsThroughAtItsNextTry() {
     resume(1, 0, 0);
-    resume(2, 0, 0).call(set("/route", "held"));
+    Client heir = resume(2, 0, 0);
+    assertThat(heir.call(set("/route", "held")).error()).isEqualTo(ErrorCode.CONNECTION_LOSS);
 
-    resume(0, 0, 0).must(set("/route", "new"));
+    heir.connect(0);
+    heir.must(set("/route", "new"));
   }
 
-  /** Frame for frame, it is a client that resumes twice and must write at once. */
   @Test
-  @ExpectedToFail("The xids of two processes say nothing of their order")
   void aWriteThatAnEarlierProcessGaveUpDoesNotHappenEither() {
     resume(1, 0, 0).must(set("/route", "new"));
 

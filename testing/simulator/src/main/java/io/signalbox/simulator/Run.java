@@ -232,6 +232,7 @@ public final class Run {
 
   private void check() {
     Checker checker = new Checker();
+    checker.expectPongsInOrder();
     trace.entries().forEach(checker);
     episodes.outages().forEach(checker::noteOutage);
     Verdict verdict = checker.verdict();

@@ -8,20 +8,10 @@ package io.signalbox.server.schema;
  *     earlier ones
  * @param feed that of the loop which holds that connection
  * @param password one or two, as {@link Passwords} keeps them
- * @param resumedAtXid the highest xid with which a connection began whose handshake had no zxid. It
- *     is at least 1, or zero if that is not known.
- * @param awaitsXid whether the last such connection has yet to tell its first
  * @param origin a hash of the host from which the last connection came, or zero
  */
 public record SessionState(
-    boolean live,
-    long epoch,
-    int timeoutMillis,
-    int feed,
-    byte[] password,
-    int resumedAtXid,
-    boolean awaitsXid,
-    int origin) {
+    boolean live, long epoch, int timeoutMillis, int feed, byte[] password, int origin) {
   /** The state of a session that never was, or of which nothing is left. */
   public static final SessionState NONE = new SessionState(false, 0, 0, 0, new byte[0]);
 
@@ -29,15 +19,9 @@ public record SessionState(
     this(live, epoch, timeoutMillis, feed, password, 0);
   }
 
-  public SessionState(
-      boolean live, long epoch, int timeoutMillis, int feed, byte[] password, int resumedAtXid) {
-    this(live, epoch, timeoutMillis, feed, password, resumedAtXid, false, 0);
-  }
-
   /** It needs the format of 0.3. */
   public SessionState from(String host) {
-    return new SessionState(
-        live, epoch, timeoutMillis, feed, password, resumedAtXid, awaitsXid, (int) Hashes.of(host));
+    return new SessionState(live, epoch, timeoutMillis, feed, password, (int) Hashes.of(host));
   }
 
   /** Whether the connection that was given this epoch may still act for the session. */
@@ -47,17 +31,7 @@ public record SessionState(
 
   /** No handshake can resume it then, so it lives only until it expires. */
   public SessionState withoutPassword() {
-    return new SessionState(live, epoch, timeoutMillis, feed, new byte[0], 0, false, origin);
-  }
-
-  public SessionState resumedAt(int xid) {
-    return new SessionState(
-        live, epoch, timeoutMillis, feed, password, Math.max(resumedAtXid, xid), false, origin);
-  }
-
-  /** It needs the format of 0.3. */
-  public SessionState awaitingXid() {
-    return new SessionState(live, epoch, timeoutMillis, feed, password, resumedAtXid, true, origin);
+    return new SessionState(live, epoch, timeoutMillis, feed, new byte[0], origin);
   }
 
   public boolean canBeResumed() {

@@ -26,14 +26,11 @@ public final class Sessions {
   /** Of the state's flags. Servers of 0.2 also set the next one, which means nothing now. */
   private static final int LIVE = 1;
 
-  /** An xid comes before the password. New in the format 0.3. */
+  /** Only servers of 0.3 set it, and 16. Four bytes that mean nothing now precede the password. */
   private static final int HAS_XID = 4;
 
   /** New in the format 0.3. The origin follows the feed. */
   private static final int HAS_ORIGIN = 8;
-
-  /** New in the format 0.3. */
-  private static final int AWAITS_XID = 16;
 
   private final Versionstamps versionstamps;
 
@@ -72,19 +69,16 @@ public final class Sessions {
 
   public void write(long session, SessionState state, TransactionBuilder into) {
     into.change(new ItemId.Session(session));
-    boolean hasXid = state.resumedAtXid() > 0;
     boolean hasOrigin = state.origin() != 0;
-    int flags = (state.live() ? LIVE : 0) | (hasXid ? HAS_XID : 0) | (hasOrigin ? HAS_ORIGIN : 0);
-    flags |= state.awaitsXid() ? AWAITS_XID : 0;
+    int flags = (state.live() ? LIVE : 0) | (hasOrigin ? HAS_ORIGIN : 0);
     ByteBuffer value =
-        ByteBuffer.allocate(
-            (hasXid ? 19 : 15) + (hasOrigin ? Integer.BYTES : 0) + state.password().length);
+        ByteBuffer.allocate(15 + (hasOrigin ? Integer.BYTES : 0) + state.password().length);
     value.put((byte) flags).putLong(state.epoch()).putInt(state.timeoutMillis());
     value.putShort((short) state.feed());
     if (hasOrigin) {
       value.putInt(state.origin());
     }
-    (hasXid ? value.putInt(state.resumedAtXid()) : value).put(state.password());
+    value.put(state.password());
     into.add(new Mutation.Set(Keyspace.session(session, STATE), value.array()));
   }
 
@@ -182,12 +176,10 @@ public final class Sessions {
     int timeoutMillis = value.getInt();
     int feed = value.getShort();
     int origin = (flags & HAS_ORIGIN) == 0 ? 0 : value.getInt();
-    int xid = (flags & HAS_XID) == 0 ? 0 : value.getInt();
+    value.position(value.position() + ((flags & HAS_XID) == 0 ? 0 : Integer.BYTES));
     byte[] password = new byte[value.remaining()];
     value.get(password);
-    boolean awaitsXid = (flags & AWAITS_XID) != 0;
-    return new SessionState(
-        (flags & LIVE) != 0, epoch, timeoutMillis, feed, password, xid, awaitsXid, origin);
+    return new SessionState((flags & LIVE) != 0, epoch, timeoutMillis, feed, password, origin);
   }
 
   private Versionstamped decodeReceipt(List<Row> chunks) {

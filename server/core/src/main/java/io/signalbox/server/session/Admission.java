@@ -179,7 +179,7 @@ public final class Admission {
           @Override
           public void attached(SessionAttach.Grant grant, long version) {
             Lease lease = new Lease(heartbeats, connection, id, timeoutMillis, grant);
-            var gate = new WriteGate(context, connection, grant.doubt());
+            var gate = new WriteGate(context.loop(), connection.liveness(), grant.isSuspect());
             Session session =
                 new Session(context, router, feedReader, connection, lease, handshake, gate);
             if (!early.wasSent()) {

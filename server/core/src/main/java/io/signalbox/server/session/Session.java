@@ -241,11 +241,6 @@ final class Session implements FeedReader.Listener {
   }
 
   private void serve(Call call) {
-    if (writeGate.noteCall(call.xid())) {
-      beginBackgroundStep();
-      writeGate.save(fence(), call.xid(), steps.cursor(), this::endBackgroundStep);
-      return;
-    }
     if (call.request() instanceof Request.Write && !writeGate.isOpen()) {
       holdWrite();
       return;
@@ -339,7 +334,6 @@ final class Session implements FeedReader.Listener {
     if (steps.isRestoring()
         && !isProving
         && connection.isReady()
-        && !writeGate.awaitsFirstXid()
         && nextRequest() instanceof Request.Proof proof) {
       prove(proof, connection::flush);
     }

@@ -58,11 +58,7 @@ final class SessionAttach implements UnitOfWork {
       Arrival arrival) {}
 
   record Grant(
-      byte[] password,
-      long epoch,
-      long previousEpoch,
-      FirstBeat heartbeat,
-      WriteGate.Doubt doubt) {}
+      byte[] password, long epoch, long previousEpoch, FirstBeat heartbeat, boolean isSuspect) {}
 
   /**
    * An attach is a heartbeat.
@@ -179,20 +175,15 @@ final class SessionAttach implements UnitOfWork {
             && wanted.getAsBoolean()
             && (resumes || (claim.isNew && state == SessionState.NONE));
     if (granted) {
-      WriteGate.Doubt doubt = resumes ? doubt(state) : WriteGate.Doubt.NONE;
+      boolean isSuspect = resumes && isSuspect(state);
       ownEpochs.add(epoch);
       byte[] secret = resumes ? Passwords.current(state.password()) : claim.password;
       secret = migration.exportableSessions() ? ZooKeeperPasswords.of(claim.session) : secret;
       byte[] passwords = Passwords.of(secret, claim.password);
-      int firstXid = context.tail().format() >= Release.FORMAT_0_3 ? WriteGate.FIRST_XID : 0;
-      int resumedAtXid = resumes ? state.resumedAtXid() : firstXid;
-      var attached =
-          new SessionState(true, epoch, claim.timeoutMillis, claim.feed, passwords, resumedAtXid);
-      if (state.awaitsXid() || doubt.resumedAtXid() > 0) {
-        attached = attached.awaitingXid();
-      }
+      var attached = new SessionState(true, epoch, claim.timeoutMillis, claim.feed, passwords);
       grant =
-          new Grant(password(secret, epoch), epoch, state.epoch(), beat(state, epoch, txn), doubt);
+          new Grant(
+              password(secret, epoch), epoch, state.epoch(), beat(state, epoch, txn), isSuspect);
       pauseDetector.guard(txn.builder());
       tables.importLock().dependOn(txn.builder());
       tables.sessions().dependOnEntry(claim.session, txn.builder());
@@ -329,11 +320,8 @@ final class SessionAttach implements UnitOfWork {
             .nanosAssured(state.epoch(), timeoutMillis, pauseDetector::nanosSinceAtMost);
   }
 
-  private WriteGate.Doubt doubt(SessionState state) {
-    return new WriteGate.Doubt(
-        knowsNothingOf(state.epoch()) && !Passwords.isNewest(state, claim.password),
-        claim.lastZxidSeen <= 0 ? state.resumedAtXid() : 0,
-        state.awaitsXid());
+  private boolean isSuspect(SessionState state) {
+    return knowsNothingOf(state.epoch()) && !Passwords.isNewest(state, claim.password);
   }
 
   /** Whether the client had had no reply from the connection, if any, that got this epoch. */

@@ -179,6 +179,19 @@ class StoredBytesTest {
         into -> tables.quotas().correct("/a", new Usage(2, 300), into));
   }
 
+  /** Only 0.3 writes this form, so it is put together here, and must still be read. */
+  private Consumer<TransactionBuilder> withXid(int flags) {
+    byte[] password = "sixteen byte key".getBytes(UTF_8);
+    ByteBuffer value = ByteBuffer.allocate(19 + password.length).put((byte) flags);
+    value.putLong(OLD_ZXID).putInt(30_000).putShort((short) 7).putInt(9).put(password);
+    Key key = Keyspace.session(SESSION, Keyspace.STATE);
+    assertThat(
+            tables.sessions().state(SESSION).meaning().apply(List.of(new Row(key, value.array()))))
+        .usingRecursiveComparison()
+        .isEqualTo(new SessionState(true, OLD_ZXID, 30_000, 7, password));
+    return into -> into.add(new Mutation.Set(key, value.array()));
+  }
+
   private void showSessions() {
     var state = new SessionState(true, OLD_ZXID, 30_000, 7, "sixteen byte key".getBytes(UTF_8));
     show("A live session", into -> tables.sessions().write(SESSION, state, into));
@@ -186,13 +199,8 @@ class StoredBytesTest {
     show(
         "A session with its origin",
         into -> tables.sessions().write(SESSION, state.from("host"), into));
-    var shown = new SessionState(true, OLD_ZXID, 30_000, 7, state.password(), 9);
-    show(
-        "A session that a client with no zxid resumed at xid 9, from 0.3 on",
-        into -> tables.sessions().write(SESSION, shown, into));
-    show(
-        "The same, resumed again by one that has asked nothing",
-        into -> tables.sessions().write(SESSION, shown.awaitingXid(), into));
+    show("A session that a client with no zxid resumed at xid 9, from 0.3 on", withXid(0x05));
+    show("The same, resumed again by one that has asked nothing", withXid(0x15));
     show("A heartbeat", into -> tables.expiry().writeHeartbeat(SESSION, 30_000, OLD_ZXID, into));
     for (long least : List.of(0L, OLD_ZXID + 1)) {
       long row = least == 0 ? ExpiryIndex.SHARED_ROW : OLD_ZXID + 2;
