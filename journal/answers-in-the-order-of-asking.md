@@ -49,6 +49,7 @@ The price is that kazoo returns that error among the results, where it used to r
 
 - We first had only the first moment. It saves kazoo's first ping and not its second, and no client that sends one ping at a time.
 - An answer that went ahead at first waited only for events from before its heartbeat. But it has waited for seconds by then, and kept a client from leaving a server on which a newer event was stuck. `WatchTest` showed that.
+- When one answer was in its turn and a later one was not, both went after a long silence, though the first had ended it. The checker's new rule found that in its first 80 seeds.
 
 ## What stays
 

@@ -107,6 +107,20 @@ class PingOrderTest {
     assertAllIsAnsweredInOrder(client);
   }
 
+  @Test
+  void orWhileAnEarlierOneEndsTheSilence() {
+    Client client = connect(10_000);
+    rig.runFor(ofSeconds(6));
+    rig.store.setSyncTime(ofMillis(50));
+    client.ping();
+    client.send(set("/route", "v"));
+    client.send(list("/", false));
+    client.send(set("/route", "v"));
+    client.ping();
+
+    assertAllIsAnsweredInOrder(client);
+  }
+
   /** As Java does, which pings when it has sent nothing for a while. */
   @ParameterizedTest
   @CsvSource({"4000, 0", "4000, 1200", "10000, 0", "10000, 3000", "30000, 9000"})

@@ -394,9 +394,13 @@ final class Connection implements Link.Receiver {
         && lease().allowsFrameAt(loop.nowNanos())
         && !delaysEventsThrough.test(lease().heartbeatVersion())
         && liveness.allowsFrame()) {
+      outbox.sendCoveredPongs(lease(), false);
       // One that goes ahead is to keep the client here, where no event may be stuck.
-      boolean goesAhead = liveness.cannotWaitForPong() && !delaysEventsThrough.test(Long.MAX_VALUE);
-      outbox.sendCoveredPongs(lease(), goesAhead);
+      if (outbox.owesPong()
+          && liveness.cannotWaitForPong()
+          && !delaysEventsThrough.test(Long.MAX_VALUE)) {
+        outbox.sendCoveredPongs(lease(), true);
+      }
     }
   }
 
