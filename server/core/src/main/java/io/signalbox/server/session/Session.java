@@ -388,10 +388,6 @@ final class Session implements FeedReader.Listener {
     backgroundStep = steps.begin(List.of());
   }
 
-  private void endBackgroundStep(long version) {
-    steps.end(backgroundStep, version);
-  }
-
   /** Ends the background step, by looking at the given version or a later one. */
   private <T> void observe(long version, Function<ReadView, T> look, Consumer<T> then) {
     steps.observe(backgroundStep, version, look, then);
