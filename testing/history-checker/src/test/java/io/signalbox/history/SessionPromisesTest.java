@@ -111,6 +111,21 @@ class SessionPromisesTest {
   }
 
   @Test
+  void soMayRepliesThatItNeverSawButOnlyUntilItsLinkCloses() {
+    assertCaught(
+        PROMPT_CLEANUP,
+        (script, lie) -> {
+          Peer owner = ownEphemeral(script);
+          owner.send(Step.create("/a", null, Step.PERSISTENT));
+          owner.send(Step.create("/b", null, Step.PERSISTENT));
+          script.work(4, 100);
+          owner.loseConnection(true);
+          script.work(lie ? 10 : 8, 300);
+          script.open().list("/d", 999, "e");
+        });
+  }
+
+  @Test
   void onlyItsEventShowsThatAnEphemeralStayedTooLong() {
     assertCaught(
         PROMPT_CLEANUP,

@@ -164,6 +164,9 @@ final class Lifetimes {
       if (call.request.op() != OpCode.PING) {
         if (previous != null && previous.reply != null) {
           servedNanos = previous.answeredNanos;
+        } else if (previous != null && connection.closedNanos != Session.NEVER) {
+          // The recorder's end of the link may have taken that reply, and dropped it.
+          servedNanos = connection.closedNanos;
         }
         previous = call;
       } else if (previous != null && waitedBehind(call, previous)) {
