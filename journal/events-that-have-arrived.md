@@ -12,12 +12,12 @@ A drain or a rebalance ends the server's output and waits for the client to clos
 One-shot watches still go by the client's list.
 
 - **What counts as that close.** The kernel shows that the peer acknowledged our end before it sent its own, and no reset has come (`Arrivals`). And the client has been heard within 2T/3, since one that was paused may give up without reading. Only Linux's native transport tells. Elsewhere events are repeated as before.
-- **The race.** The note takes one commit, and begins before the client dials. The next connection reads it last of all, after its own two commits. So nothing waits for it, and to lose the race only repeats events. A drain waits up to 1.5 s for its notes.
+- **The race.** The note takes one commit, and begins before the client dials. The next connection reads it after its own two commits, with the client's list. So nothing waits for it, and to lose the race only repeats events. A drain waits up to 1.5 s for its notes.
 - **The form.** A server of 0.3 takes any mark that it does not know for a lost event, and every other place beside the log is scanned or cleared. So the mark begins with a zero where that server looks for its zxid.
 
 Twenty stock Java listeners heard of about 950 creates while both servers were restarted in turn. They got 17,186 repeats before and none now, and lost none either time.
 
-**The price** is one commit for each such move, one more read at a reconnect with a persistent watch, and trust in a proxy. One that acknowledges and closes for a client whose own link breaks just then loses the events that it held.
+**The price** is one commit for each such move, one more read when Go reconnects with a persistent watch, and trust in a proxy. One that acknowledges and closes for a client whose own link breaks just then loses the events that it held.
 The recording tap of the simulator and of `chaos` is such a proxy while it is deaf. It now resets a link whose frames it has dropped, as a kernel would.
 
 ## Want of room
@@ -34,6 +34,7 @@ It costs one system call a round, for a session whose persistent watches have ha
 - **"Unacknowledged segments show a peer that is behind."** A closed window has none, and a busy healthy stream always has some. Counting bytes settles both. Netty's `tcp_info` stops short of the unsent bytes, so it is read raw.
 - **A throttled link did not make a test's listener fall behind.** The simulated link has no kernel buffer, so the server just held the events back, and kept them. The tests now give it one.
 - **A replay that sends nothing records nothing,** so the compaction of a log would have taken the skipped events for never sent. Reading the fix found that (`whatHasArrivedIsNotTakenForLostIfTheClientThenKeepsMoving`).
+- **A read of its own for the note** cost every such reconnect a trip, which `CatchUpMemoryTest` counts. Only Go, whose watches can fire before its list has had its turn, still makes it.
 - **To wait for the note at the next server** would close the race, but would delay every reconnect after a crash, when no note comes. It was not built.
 
 **The tests.** `PlannedMoveTest`; `EventBudgetTest`, from `aListenerThatIsBehindWithEventsThatHadNoRoomIsToldThatItHasExpired` to `norOnceItHasCaughtUp`; `EventRetentionTest.aStoreThatHasBeenFullKeepsTheEventsThatAClientHasNotTaken`; `NettyNetworkTest`.

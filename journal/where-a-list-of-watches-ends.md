@@ -52,6 +52,7 @@ The checker excuses no event to Go any more. In 31 seeds, 56 pieces were answere
 
 - A hand-written client that cuts its list short gets ZooKeeper's behaviour: each piece brings its own events, once, perhaps after later ones. Before, that mostly held in order (`aPieceThatFollowsAShortOneGetsItsEventLateButOnce`).
 - Go or Node.js with no watch waits 2T/3 for a reply, where it waited T/3, if a spent watch's node has changed since its last reply and no tally rules that out. A busy Node.js waits T, where it waited T/2.
+- Go waits T, until its third ping, if besides its list ends within one path of a full piece. With paths of 40 bytes that is one in 3,000 of the lists that are so long.
 - Node.js with a list of 128 to 256 kB waits likewise, since it looks like a client that cuts a little late. If its list ends within one path of 128 kB, it is taken for Go, and hangs up at the answer out of turn. That takes a request ahead of its list and such a spent watch, and can repeat for as long as both hold.
 
 ## Wrong guesses and paths not taken
@@ -59,6 +60,9 @@ The checker excuses no event to Go any more. In 31 seeds, 56 pieces were answere
 - **"Only Go gives a piece an ordinary xid."** That was the plan, and it would have broken Node.js. That sets -8 as Java does, but its queue then numbers every frame but pings and logins, and it destroys its socket at a reply out of turn.
   So a piece goes ahead only if it ends just where Go would cut it: the longest path that is still unnamed would not have fitted (`nodeGetsItsRepliesInOrderHoweverLongItsList`).
 - **"Go's frame never passes 128 kB."** Seven of the first 39 seeds broke *resumable*. The imitation counted 28 bytes for a frame's head, which has 36 with persistent watches. Shopify's fork counts just so, and the server now allows for it.
+- **"To shrink a piece on both sides changes nothing else."** At 160 bytes a good part of all lists end where a piece is full. With pile-ups and timeouts of up to 20 s, about one seed in 40 then broke a deadline, with a Go client that waited for its third ping.
+  The server cannot end that wait sooner without a guess by time, which a stalled link would make wrong far more often than such a list comes. So the checker stays as strict, a shrunken list gets an empty last piece where it would end so,
+  and the wait has a test of its own (`goWhoseListEndsJustWhereAPieceIsFullIsAnsweredAtItsThirdPing`).
 - **One ping and a short wait** would keep T/3, but is one more guess by time.
 - **A tally of two zxids,** between which the client holds no watch, would be a third of the code. But after a crash one watch stays in doubt until a connection lasts for two pings, and meanwhile no spent subscription could go (`spentWatchesGoEvenIfGoNeverStaysUntilItsFirstPingAfterACrash`). Neither of these two was built.
 

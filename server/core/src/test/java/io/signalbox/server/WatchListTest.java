@@ -442,6 +442,23 @@ class WatchListTest extends MovingWatcher {
     assertThat(watcher.events()).last().isEqualTo("CREATED /y");
   }
 
+  /** Until then it sends just what a client does whose next piece is held up. */
+  @Test
+  void goWhoseListEndsJustWhereAPieceIsFullIsAnsweredAtItsThirdPing() {
+    watcher.likeGo = true;
+    watcher.must(get("/a", true), get("/b", true));
+    writer.must(set("/a", "v"));
+    loseTheConnection(false);
+
+    watcher.connect(2);
+    Duration start = rig.now();
+    watcher.must(watcher.fullPiece(List.of("/b"), NONE));
+    watcher.must(get("/a", false));
+
+    assertThat(rig.now().minus(start)).isBetween(ofMillis(9900), ofMillis(10_200));
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
   /** Its list has an ordinary xid too, but it hangs up at a reply that is out of turn. */
   @ParameterizedTest
   @ValueSource(ints = {1, 3900, 4090, 4200, 9000})

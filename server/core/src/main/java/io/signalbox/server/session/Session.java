@@ -124,10 +124,8 @@ final class Session implements FeedReader.Listener {
   void start(long version) {
     tallyKeeper.noteAttached(version);
     var state = context.tables().sessions().state(id);
-    long lastZxidSeen = Math.max(0, handshake.lastZxidSeen());
     var resubscription =
-        new Resubscription(
-            context, fence(), lastZxidSeen, watches, connection::isOpen, this::resume);
+        new Resubscription(context, fence(), handshake, watches, connection::isOpen, this::resume);
     context
         .readRunner()
         .forHandshakes()

@@ -6,6 +6,7 @@ import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.Acls;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.ChangeFeeds;
+import io.signalbox.server.schema.LogPosition;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.ReadView;
@@ -53,7 +54,11 @@ public final class Examination {
    *
    * @param evident for each, the change that its node shows to have been missed, or null
    */
-  private record Findings(long trimmedZxid, List<@Nullable Change> evident, boolean hasLostTrack) {}
+  private record Findings(
+      long trimmedZxid,
+      LogPosition arrivedThrough,
+      List<@Nullable Change> evident,
+      boolean hasLostTrack) {}
 
   private final StoreContext context;
   private final SessionWatches watches;
@@ -182,7 +187,8 @@ public final class Examination {
         break;
       }
     }
-    return new Findings(trimmed, evident, isLost);
+    LogPosition arrived = canTell ? view.get(marks).arrivedThrough() : new LogPosition.EndOf(0);
+    return new Findings(trimmed, arrived, evident, isLost);
   }
 
   /** For a persistent watch. What is known to have arrived need not have been kept. */
@@ -239,6 +245,7 @@ public final class Examination {
       Watch watch = listed.get(examined++).watch;
       long since = evident == null ? sinceZxid : Math.min(sinceZxid, evident.zxid() - 1);
       boolean restored = localOf(watch).isRestoredSince(sinceZxid);
+      localOf(watch).skipThrough(findings.arrivedThrough);
       if (watches.applySetWatches(watch, since)) {
         if (evident != null) {
           watches.add(evident);

@@ -1,5 +1,6 @@
 package io.signalbox.server.watch;
 
+import io.signalbox.protocol.Handshake;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.ChangeFeeds;
 import io.signalbox.server.schema.LogPosition;
@@ -22,7 +23,7 @@ import java.util.stream.Stream;
  * Moves a session's subscriptions to this server after a reconnect. It reads them a page at a time,
  * listens for them, and makes them name this server's feed while the next page is read. Only this
  * connection may change them, so each page may be read at any later version. Then it reads the
- * session's unconfirmed events, and last of all which events are known to have arrived.
+ * session's unconfirmed events.
  */
 public final class Resubscription {
   /** Keeps a piece far below what any store finds too large. */
@@ -54,6 +55,7 @@ public final class Resubscription {
   private final long session;
   private final long epoch;
   private final long lastZxidSeen;
+  private final boolean mayListLate;
   private final SessionWatches watches;
   private final BooleanSupplier wanted;
   private final Listener listener;
@@ -69,14 +71,15 @@ public final class Resubscription {
   public Resubscription(
       StoreContext context,
       ChangeFeeds.Fence connection,
-      long lastZxidSeen,
+      Handshake handshake,
       SessionWatches watches,
       BooleanSupplier wanted,
       Listener listener) {
     this.context = context;
     this.session = connection.session();
     this.epoch = connection.epoch();
-    this.lastZxidSeen = lastZxidSeen;
+    this.lastZxidSeen = Math.max(0, handshake.lastZxidSeen());
+    this.mayListLate = !handshake.hasReadOnlyByte();
     this.watches = watches;
     this.wanted = wanted;
     this.listener = listener;
@@ -198,11 +201,11 @@ public final class Resubscription {
     if (!hasReadAll || piecesUnderWay > 0 || !wanted.getAsBoolean()) {
       return;
     }
-    if (all.stream().noneMatch(Watch::isPersistent)) {
+    if (!mayListLate || all.stream().noneMatch(Watch::isPersistent)) {
       listener.resubscribed(all, trimmedZxid, version);
       return;
     }
-    // The last server began to write that before this connection's two commits, so it has had time.
+    // Its watches may fire before their Examination, which tells the others what has arrived.
     var marks = context.tables().unconfirmed().marks(session);
     context.readRunner().read(version, wanted, at -> at.get(marks).arrivedThrough(), this::finish);
   }

@@ -21,7 +21,7 @@ public record Load(
     Duration sessionTimeout,
     Duration meanTimeBetweenCuts,
     int listPieceBytes) {
-  private static final int STOCK_PIECE_BYTES = 128 * 1024;
+  static final int STOCK_PIECE_BYTES = 128 * 1024;
 
   /** Its clients cut their lists where stock ones do. */
   public Load(

@@ -144,6 +144,7 @@ public final class WireClient implements Client {
               .add(watch.path());
         });
     persistent.forEach(watch -> pieces.withRoomFor(watch.path()).persistent().add(watch));
+    pieces.endAsAtFullSize();
     return pieces.lists.stream().map(Request::setWatches).collect(toCollection(ArrayDeque::new));
   }
 
@@ -161,6 +162,19 @@ public final class WireClient implements Client {
       }
       bytes += more;
       return lists.getLast();
+    }
+
+    /**
+     * A list that ends just where a piece is full must be waited for until some pings. At 128 kB
+     * about one long list in 3,000 does, but at a shrunken size a good part of all lists would.
+     */
+    void endAsAtFullSize() {
+      if (listPieceBytes < Load.STOCK_PIECE_BYTES && !lists.isEmpty()) {
+        int frameBytes = kind == ClientKind.GO ? bytes : PIECE_HEAD_BYTES + 2 * bytes;
+        if (frameBytes > listPieceBytes / 2) {
+          lists.add(newList());
+        }
+      }
     }
   }
 
