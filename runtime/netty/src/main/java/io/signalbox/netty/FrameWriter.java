@@ -9,7 +9,7 @@ import java.util.Queue;
 /** The frames that a link was given and has yet to write, each after its length. */
 final class FrameWriter {
   /** Frames share a buffer up to this size, which the allocator still serves from its pool. */
-  static final int MAX_BATCH_BYTES = 64 * 1024;
+  private static final int MAX_BATCH_BYTES = 64 * 1024;
 
   static final ByteBuffer NO_BODY = ByteBuffer.allocate(0);
 
@@ -22,24 +22,17 @@ final class FrameWriter {
   /** Whether a batch has had a part of the first piece, and so any length before it. */
   private boolean isBegun;
 
-  /** Tells how many bytes that adds. */
-  int add(ByteBuffer head, ByteBuffer body) {
+  void add(ByteBuffer head, ByteBuffer body) {
     int frameBytes = head.remaining() + body.remaining();
     pieces.add(new Piece(head.duplicate(), true, frameBytes));
     if (body.hasRemaining()) {
       pieces.add(new Piece(body.duplicate(), false, frameBytes));
     }
     bytes += Integer.BYTES + frameBytes;
-    return Integer.BYTES + frameBytes;
   }
 
   long bytes() {
     return bytes;
-  }
-
-  /** Whether all that is left can be {@linkplain #writeTo written at once}. */
-  boolean isShort() {
-    return !isBegun && bytes <= MAX_BATCH_BYTES;
   }
 
   /** Whether the next batch would be nothing but a part of one body. */
@@ -47,12 +40,6 @@ final class FrameWriter {
     return pieces.peek() instanceof Piece next
         && !next.beginsFrame
         && next.bytes.remaining() > MAX_BATCH_BYTES;
-  }
-
-  void writeTo(ByteBuffer out) {
-    for (Piece piece : pieces) {
-      (piece.beginsFrame ? out.putInt(piece.frameBytes) : out).put(piece.bytes);
-    }
   }
 
   /** A large frame is cut up too, so that its memory is freed, and counted, as it leaves. */

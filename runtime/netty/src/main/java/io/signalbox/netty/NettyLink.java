@@ -62,10 +62,15 @@ final class NettyLink implements Link {
   /** What lies under the socket, if it is native and has no TLS. Otherwise null. */
   private @Nullable Socket bare;
 
-  /** Null while there are none, so that an idle link leaves the collector nothing young to keep. */
+  /** Its run of the loop's {@link SendBuffer}. */
+  private int runStart;
+
+  private int runBytes;
+
+  /** The frames after those, which found no room there. Null while there are none. */
   private @Nullable FrameWriter queued;
 
-  /** What is queued, and what Netty has been given and has yet to send. */
+  /** Its run, what is queued, and what Netty has been given and has yet to send. */
   private long unsentBytes;
 
   private long readAheadBytes;
@@ -73,6 +78,7 @@ final class NettyLink implements Link {
   /** Whether what is queued waits until Netty has sent all that it has. */
   private boolean isHoldingBack;
 
+  private boolean isConnected;
   private boolean writable = true;
   private boolean reading = true;
   private boolean answering;
@@ -102,11 +108,12 @@ final class NettyLink implements Link {
   boolean adopt(SocketChannel adopted) {
     boolean hasTls = adopted.pipeline().first() != null;
     adopted.pipeline().addLast(new Events());
-    if (!loop.register(adopted).isSuccess()) {
+    if (!loop.events().register(adopted, this)) {
       close();
       return false;
     }
     socket = adopted;
+    isConnected = adopted.isActive();
     if (socket instanceof UnixChannel unix && !hasTls) {
       bare = (Socket) unix.fd();
     }
@@ -141,9 +148,18 @@ final class NettyLink implements Link {
                 // TCP allows this when nobody listens on a local port in the ephemeral range.
                 abort(new IOException("connected to itself"));
               } else {
-                loop.runGuarded(hasEndedOutput ? this::drain : this::flush);
+                loop.runGuarded(this::onConnected);
               }
             });
+  }
+
+  private void onConnected() {
+    isConnected = true;
+    if (hasEndedOutput) {
+      drain();
+    } else {
+      flush();
+    }
   }
 
   @Override
@@ -157,11 +173,22 @@ final class NettyLink implements Link {
     if (hasEndedOutput) {
       return;
     }
-    if (queued == null) {
-      queued = new FrameWriter();
-      loop.execute(this::flush);
+    int bytes = Integer.BYTES + head.remaining() + body.remaining();
+    int start =
+        isConnected && queued == null
+            ? loop.sendBuffer().add(this, runStart, runBytes, head, body)
+            : SendBuffer.NO_ROOM;
+    if (start != SendBuffer.NO_ROOM) {
+      runStart = start;
+      runBytes += bytes;
+    } else {
+      if (queued == null) {
+        queued = new FrameWriter();
+        loop.execute(this::flush);
+      }
+      queued.add(head, body);
     }
-    unsentBytes += queued.add(head, body);
+    unsentBytes += bytes;
     writable &= unsentBytes < MAX_UNSENT_BYTES;
   }
 
@@ -210,6 +237,7 @@ final class NettyLink implements Link {
 
   @Override
   public void abort() {
+    runBytes = 0;
     queued = null;
     close();
     if (socket != null) {
@@ -278,15 +306,12 @@ final class NettyLink implements Link {
   }
 
   private void flush() {
+    sendRun();
     if (queued == null || socket == null || !socket.isActive()) {
       return;
     }
     FrameWriter frames = queued;
     queued = null;
-    if (bare != null && frames.bytes() == unsentBytes && frames.isShort()) {
-      sendBare(bare, frames);
-      return;
-    }
     while (frames.bytes() > 0 && queued == null) {
       if (!hasEndedOutput
           && frames.isInLongBody()
@@ -302,21 +327,55 @@ final class NettyLink implements Link {
   }
 
   /**
-   * Goes past Netty, whose dozen objects for this socket have long left the processor's cache. It
-   * gets only what the kernel has no room for.
+   * Goes past Netty if it can, whose dozen objects for this socket have long left the processor's
+   * cache. It gets only what the kernel has no room for.
    */
-  private void sendBare(Socket bare, FrameWriter frames) {
-    ByteBuffer out = loop.emptySendBuffer();
-    frames.writeTo(out);
+  void sendRun() {
+    int bytes = runBytes;
+    runBytes = 0;
+    if (bytes == 0 || !(bare == null ? socket().isActive() : bare.isOpen())) {
+      return;
+    }
+    ByteBuffer run = loop.sendBuffer().bytes();
+    boolean isFirst = unsentBytes == bytes + (queued == null ? 0 : queued.bytes());
     try {
-      int sent = bare.send(out, 0, out.position());
-      if (out.flip().position(sent).hasRemaining()) {
-        write(socket().alloc().directBuffer(out.remaining()).writeBytes(out));
+      int sent = bare != null && isFirst ? bare.send(run, runStart, runStart + bytes) : 0;
+      if (sent < bytes) {
+        ByteBuffer rest = run.slice(runStart + sent, bytes - sent);
+        loop.events()
+            .noteWritten(write(socket().alloc().directBuffer(bytes - sent).writeBytes(rest)));
         socket().flush();
       }
       onSent(sent);
     } catch (IOException failure) {
       abort(failure);
+    }
+  }
+
+  /**
+   * Reads past Netty, if the link is between frames and nothing holds it back. It tells whether
+   * that was all there was to do.
+   */
+  boolean readBare() {
+    if (bare == null
+        || !bare.isOpen()
+        || !reading
+        || closed
+        || answering
+        || readAheadBytes > 0
+        || reader.missingBytes() > 0
+        || !loop.events().hasRoomForLongFrames()) {
+      return false;
+    }
+    try {
+      ByteBuf input = loop.events().receive(bare);
+      boolean isAll = input.isReadable() && input.isWritable();
+      loop.events().noteRead(input.readableBytes());
+      loop.runGuarded(() -> read(input));
+      return isAll || !bare.isOpen();
+    } catch (IOException failure) {
+      abort(failure);
+      return true;
     }
   }
 

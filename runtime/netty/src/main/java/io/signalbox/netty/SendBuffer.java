@@ -1,0 +1,73 @@
+package io.signalbox.netty;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/**
+ * Memory that the kernel can read, into which all of one loop's links copy their small frames. Each
+ * link has one <i>run</i> of it, and one task sends them all. So a small frame costs no object and
+ * no task, and leaves nothing in its link that the collector must follow.
+ */
+final class SendBuffer {
+  /** In place of where a run begins. */
+  static final int NO_ROOM = -1;
+
+  private static final int CAPACITY_BYTES = 256 * 1024;
+
+  /** A run that others have followed is moved when it grows, so it must be short. */
+  private static final int MAX_RUN_BYTES = 32 * 1024;
+
+  private final ByteBuffer bytes = ByteBuffer.allocateDirect(CAPACITY_BYTES);
+  private final List<NettyLink> senders = new ArrayList<>();
+  private final Executor loop;
+  private final Runnable sendAll = this::sendAll;
+  private int end;
+
+  SendBuffer(Executor loop) {
+    this.loop = loop;
+  }
+
+  /** Adds a frame to the link's run, which may be empty, and tells where the run now begins. */
+  int add(NettyLink link, int start, int runBytes, ByteBuffer head, ByteBuffer body) {
+    int frameBytes = head.remaining() + body.remaining();
+    int newStart = start + runBytes == end ? start : end;
+    long newRunBytes = (long) runBytes + Integer.BYTES + frameBytes;
+    if (newRunBytes > MAX_RUN_BYTES || newStart + newRunBytes > CAPACITY_BYTES) {
+      return NO_ROOM;
+    }
+    if (runBytes == 0) {
+      if (senders.isEmpty()) {
+        loop.execute(sendAll);
+      }
+      senders.add(link);
+    } else if (newStart != start) {
+      bytes.put(newStart, bytes, start, runBytes);
+    }
+    bytes.putInt(newStart + runBytes, frameBytes);
+    end = newStart + runBytes + Integer.BYTES;
+    append(head);
+    append(body);
+    return newStart;
+  }
+
+  /** Nobody may move its position or its limit. */
+  ByteBuffer bytes() {
+    return bytes;
+  }
+
+  private void append(ByteBuffer part) {
+    bytes.put(end, part, part.position(), part.remaining());
+    end += part.remaining();
+  }
+
+  private void sendAll() {
+    // A link that has room again may be given more at once, and then joins the end of the list.
+    for (int i = 0; i < senders.size(); i++) {
+      senders.get(i).sendRun();
+    }
+    senders.clear();
+    end = 0;
+  }
+}
