@@ -1,10 +1,11 @@
 package io.signalbox.protocol;
 
+import static java.nio.ByteOrder.BIG_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.List;
 import java.util.TreeMap;
 import org.apache.jute.OutputArchive;
@@ -13,27 +14,33 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Jute's binary format, into memory. The library's own archive takes a kilobyte and a lock for each
- * field, which was a tenth of what a read cost.
+ * field, which was a tenth of what a read cost. Records are given to it twice: it first only counts
+ * their bytes, and so makes one array of the right size.
  */
 final class Encoder implements OutputArchive {
-  /** A Stat and a short path. */
-  private ByteBuffer out = ByteBuffer.allocate(128);
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, BIG_ENDIAN);
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, BIG_ENDIAN);
 
-  byte[] toBytes() {
-    return out.hasRemaining() ? Arrays.copyOf(out.array(), out.position()) : out.array();
-  }
+  /** Null while it counts. */
+  private byte @Nullable [] out;
 
-  /** If it begins with a node's data, and a Stat follows, the buffer fits and needs no copy. */
-  private ByteBuffer room(int bytes) {
-    if (out.remaining() < bytes) {
-      out = ByteBuffer.allocate(2 * out.position() + bytes + Reply.STAT_BYTES).put(out.flip());
-    }
+  private int size;
+
+  /** Ends the counting, and gives the array that is filled from now on. */
+  byte[] beginWriting() {
+    out = new byte[size];
+    size = 0;
     return out;
   }
 
   @Override
   public void writeByte(byte value, String tag) {
-    room(Byte.BYTES).put(value);
+    if (out != null) {
+      out[size] = value;
+    }
+    size++;
   }
 
   @Override
@@ -43,35 +50,60 @@ final class Encoder implements OutputArchive {
 
   @Override
   public void writeInt(int value, String tag) {
-    room(Integer.BYTES).putInt(value);
+    if (out != null) {
+      INTS.set(out, size, value);
+    }
+    size += Integer.BYTES;
   }
 
   @Override
   public void writeLong(long value, String tag) {
-    room(Long.BYTES).putLong(value);
+    if (out != null) {
+      LONGS.set(out, size, value);
+    }
+    size += Long.BYTES;
   }
 
   @Override
   public void writeFloat(float value, String tag) {
-    room(Float.BYTES).putFloat(value);
+    writeInt(Float.floatToRawIntBits(value), tag);
   }
 
   @Override
   public void writeDouble(double value, String tag) {
-    room(Double.BYTES).putDouble(value);
+    writeLong(Double.doubleToRawLongBits(value), tag);
   }
 
   @Override
   public void writeString(@Nullable String value, String tag) {
-    writeBuffer(value == null ? null : value.getBytes(UTF_8), tag);
+    if (value == null || !isAscii(value)) {
+      writeBuffer(value == null ? null : value.getBytes(UTF_8), tag);
+      return;
+    }
+    writeInt(value.length(), tag);
+    for (int i = 0; out != null && i < value.length(); i++) {
+      out[size + i] = (byte) value.charAt(i);
+    }
+    size += value.length();
+  }
+
+  private static boolean isAscii(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) > Byte.MAX_VALUE) {
+        return false;
+      }
+    }
+    return true;
   }
 
   @Override
   public void writeBuffer(byte @Nullable [] value, String tag) {
-    if (value == null) {
-      writeInt(-1, tag);
-    } else {
-      room(Integer.BYTES + value.length).putInt(value.length).put(value);
+    writeInt(value == null ? -1 : value.length, tag);
+    if (value != null) {
+      if (out != null) {
+        System.arraycopy(value, 0, out, size, value.length);
+      }
+      size += value.length;
     }
   }
 
@@ -104,6 +136,6 @@ final class Encoder implements OutputArchive {
 
   @Override
   public long getDataSize() {
-    return out.position();
+    return size;
   }
 }

@@ -23,6 +23,13 @@ public final class Jute {
 
   public static byte[] bytes(Record... records) {
     var out = new Encoder();
+    write(records, out);
+    byte[] bytes = out.beginWriting();
+    write(records, out);
+    return bytes;
+  }
+
+  private static void write(Record[] records, Encoder out) {
     try {
       for (Record record : records) {
         record.serialize(out, "");
@@ -30,6 +37,5 @@ public final class Jute {
     } catch (IOException e) {
       throw new UncheckedIOException("writing to memory cannot fail", e);
     }
-    return out.toBytes();
   }
 }
