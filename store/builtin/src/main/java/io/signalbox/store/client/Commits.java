@@ -279,7 +279,8 @@ final class Commits {
 
   private void send(Bundle bundle, BundleWriter writer) {
     Map<Integer, ByteBuffer> sections = writer.sections();
-    if (Stream.concat(Stream.of(writer.headers()), sections.values().stream())
+    ByteBuffer headers = writer.headers();
+    if (Stream.concat(Stream.of(headers), sections.values().stream())
         .anyMatch(part -> part.remaining() > MAX_PART_BYTES)) {
       bundle.commits.forEach(commit -> refuse(commit, Outcome.Aborted.TOO_LARGE));
       return;
@@ -314,7 +315,7 @@ final class Commits {
             oldestOpenSequence(),
             List.copyOf(bundle.predecessors),
             names,
-            writer.headers()));
+            headers));
     bundle.deliveries.forEach(this::deliver);
   }
 

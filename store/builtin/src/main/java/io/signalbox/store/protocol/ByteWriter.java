@@ -1,5 +1,9 @@
 package io.signalbox.store.protocol;
 
+import static java.lang.invoke.MethodHandles.byteArrayViewVarHandle;
+import static java.nio.ByteOrder.BIG_ENDIAN;
+
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -8,33 +12,41 @@ public final class ByteWriter {
   /** A large part is often followed by a few small ones, which should not double the buffer. */
   private static final int TRAILER_BYTES = 64;
 
-  private ByteBuffer buffer;
+  private static final VarHandle SHORTS = byteArrayViewVarHandle(short[].class, BIG_ENDIAN);
+  private static final VarHandle INTS = byteArrayViewVarHandle(int[].class, BIG_ENDIAN);
+  private static final VarHandle LONGS = byteArrayViewVarHandle(long[].class, BIG_ENDIAN);
+
+  private byte[] array;
+  private int size;
 
   public ByteWriter(int expectedBytes) {
-    buffer = ByteBuffer.allocate(expectedBytes);
+    array = new byte[expectedBytes];
   }
 
   public int size() {
-    return buffer.position();
+    return size;
   }
 
   public ByteWriter putByte(int value) {
-    room(Byte.BYTES).put((byte) value);
+    int at = take(Byte.BYTES);
+    array[at] = (byte) value;
     return this;
   }
 
   public ByteWriter putShort(int value) {
-    room(Short.BYTES).putShort((short) value);
+    int at = take(Short.BYTES);
+    SHORTS.set(array, at, (short) value);
     return this;
   }
 
   public ByteWriter putInt(int value) {
-    room(Integer.BYTES).putInt(value);
+    fillInt(take(Integer.BYTES), value);
     return this;
   }
 
   public ByteWriter putLong(long value) {
-    room(Long.BYTES).putLong(value);
+    int at = take(Long.BYTES);
+    LONGS.set(array, at, value);
     return this;
   }
 
@@ -48,7 +60,8 @@ public final class ByteWriter {
   }
 
   public ByteWriter put(byte[] bytes, int offset, int length) {
-    room(length).put(bytes, offset, length);
+    int at = take(length);
+    System.arraycopy(bytes, offset, array, at, length);
     return this;
   }
 
@@ -71,22 +84,22 @@ public final class ByteWriter {
   }
 
   public void fillInt(int offset, int value) {
-    buffer.putInt(offset, value);
+    INTS.set(array, offset, value);
   }
 
   /** Starts again, over whatever {@link #finish} gave. */
   public void clear() {
-    buffer.clear();
+    size = 0;
   }
 
   /** What was written. */
   public ByteBuffer finish() {
-    return buffer.slice(0, size());
+    return ByteBuffer.wrap(array).slice(0, size);
   }
 
   /** What was written, in an array of its own. */
   public ByteBuffer copy() {
-    return ByteBuffer.wrap(Arrays.copyOf(buffer.array(), size()));
+    return ByteBuffer.wrap(Arrays.copyOf(array, size));
   }
 
   /** The remaining bytes, in an array with nothing else in it. */
@@ -94,11 +107,13 @@ public final class ByteWriter {
     return ByteBuffer.allocate(bytes.remaining()).put(bytes.duplicate()).flip();
   }
 
-  private ByteBuffer room(int bytes) {
-    if (buffer.remaining() < bytes) {
-      int capacity = Math.max(size() + bytes + TRAILER_BYTES, 2 * buffer.capacity());
-      buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
+  /** Tells where the next so many bytes go. It may replace the array. */
+  private int take(int bytes) {
+    int at = size;
+    if (array.length - at < bytes) {
+      array = Arrays.copyOf(array, Math.max(at + bytes + TRAILER_BYTES, 2 * array.length));
     }
-    return buffer;
+    size = at + bytes;
+    return at;
   }
 }

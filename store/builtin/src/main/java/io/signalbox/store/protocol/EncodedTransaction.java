@@ -19,8 +19,8 @@ public final class EncodedTransaction {
   /** In place of a partition, for a range that is wider than a group. */
   static final int EVERY_PARTITION = -1;
 
-  /** About what a key's footprints and its lengths take. */
-  private static final int BYTES_PER_KEY = 12;
+  /** Enough for a key's footprints and lengths. With fewer, most buffers would have to double. */
+  private static final int BYTES_PER_KEY = 16;
 
   /**
    * Consecutive mutations of one group. In the bytes, the group's name comes first, right after the
