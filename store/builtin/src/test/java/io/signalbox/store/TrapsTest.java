@@ -151,7 +151,7 @@ class TrapsTest {
       story.client = story.cluster.connect();
       story.cluster.network.cut("client-" + (node + 2), SimulatedCluster.host((node + 1) % 3));
       story.cluster.network.cut("client-" + (node + 2), SimulatedCluster.host((node + 2) % 3));
-      assertThat(story.readAll(version)).usingRecursiveComparison().isEqualTo(expected);
+      assertThat(story.readAll(version)).isEqualTo(expected);
     }
   }
 

@@ -24,6 +24,9 @@ public final class Key implements Comparable<Key> {
   private final byte[] bytes;
   private int hash;
 
+  /** One more than the length of its group, or zero until that is needed. */
+  private int groupLengthPlusOne;
+
   /** Takes the array over: nobody may change it afterwards. */
   public Key(byte[] bytes) {
     this.bytes = bytes;
@@ -40,9 +43,12 @@ public final class Key implements Comparable<Key> {
 
   /** The length of this key's group. */
   public int groupLength() {
-    int length = 0;
-    while (length < bytes.length && bytes[length] != 0) {
-      length++;
+    int length = groupLengthPlusOne - 1;
+    if (length < 0) {
+      do {
+        length++;
+      } while (length < bytes.length && bytes[length] != 0);
+      groupLengthPlusOne = length + 1;
     }
     return length;
   }

@@ -84,7 +84,7 @@ public final class VersionedMap {
   /** Applies the mutations, and names each key that they write. Versionstamps must rise. */
   public void apply(List<Mutation> mutations, long firstVersionstamp, Consumer<Key> written) {
     for (Mutation mutation : mutations) {
-      for (Row row : effectsOf(mutation, firstVersionstamp)) {
+      for (Effect row : effectsOf(mutation, firstVersionstamp)) {
         histories
             .computeIfAbsent(row.key(), _ -> new TreeMap<>())
             .put(firstVersionstamp, row.value());
@@ -113,26 +113,29 @@ public final class VersionedMap {
     }
   }
 
-  private List<Row> effectsOf(Mutation mutation, long firstVersionstamp) {
+  /** What a key becomes. The value is null if it is cleared. */
+  private record Effect(Key key, byte[] value) {}
+
+  private List<Effect> effectsOf(Mutation mutation, long firstVersionstamp) {
     return switch (mutation) {
-      case Mutation.Set(Key key, byte[] value) -> List.of(new Row(key, value));
-      case Mutation.Clear(Key key) -> List.of(new Row(key, null));
+      case Mutation.Set(Key key, byte[] value) -> List.of(new Effect(key, value));
+      case Mutation.Clear(Key key) -> List.of(new Effect(key, null));
       case Mutation.ClearRange(Range range) ->
           scan(range, Integer.MAX_VALUE, firstVersionstamp).stream()
-              .map(row -> new Row(row.key(), null))
+              .map(row -> new Effect(row.key(), null))
               .toList();
       case Mutation.Add(Key key, long delta) ->
-          List.of(new Row(key, sum(get(key, firstVersionstamp), delta)));
+          List.of(new Effect(key, sum(get(key, firstVersionstamp), delta)));
       case Mutation.Count(Key key, long delta) ->
           effectsOf(new Mutation.Add(key, delta), firstVersionstamp);
       case Mutation.SetVersionstampedKey(Key prefix, int slot, byte[] suffix, byte[] value) ->
           List.of(
-              new Row(
+              new Effect(
                   prefix.append(versionstamps.encode(firstVersionstamp + slot)).append(suffix),
                   value));
       case Mutation.SetVersionstampedValue(Key key, int slot, byte[] suffix) ->
           List.of(
-              new Row(
+              new Effect(
                   key,
                   new Key(versionstamps.encode(firstVersionstamp + slot)).append(suffix).bytes()));
     };

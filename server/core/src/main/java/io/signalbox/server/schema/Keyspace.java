@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Range;
+import io.signalbox.contract.Row;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 
@@ -308,6 +309,10 @@ final class Keyspace {
 
   static char item(Key key) {
     return (char) key.bytes()[key.groupLength() + 1];
+  }
+
+  static char item(Row row) {
+    return (char) row.keyByteAfterGroup(1);
   }
 
   static Key withId(Key prefix, long id) {

@@ -11,7 +11,6 @@ import static io.signalbox.server.schema.Keyspace.LAST_CHILD_CHANGE;
 import static io.signalbox.server.schema.Keyspace.MARK;
 import static io.signalbox.server.schema.Keyspace.PRESENT;
 import static io.signalbox.server.schema.Keyspace.VERSION;
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -311,7 +310,7 @@ public final class Nodes {
   private Node decode(String path, List<Row> rows) {
     Node blank = blank(path);
     Identity identity = blank.exists() ? blank.identity() : null;
-    ByteBuffer content = null;
+    Row content = null;
     int version = 0;
     long created = 0;
     long reserved = 0;
@@ -319,34 +318,42 @@ public final class Nodes {
     long pzxid = 0;
     ContentionMark mark = null;
     for (Row row : rows) {
-      ByteBuffer value = ByteBuffer.wrap(row.value());
-      switch (Keyspace.item(row.key())) {
-        case IDENTITY ->
-            identity =
-                new Identity(
-                    versionstamps.get(value),
-                    value.getLong(),
-                    value.getLong(),
-                    Lifespan.ofCode(value.getLong()),
-                    value.getInt(),
-                    rest(value));
-        case CONTENT -> content = value;
-        case VERSION -> version = value.order(LITTLE_ENDIAN).getInt();
-        case CHILDREN_CREATED -> created = value.order(LITTLE_ENDIAN).getLong();
-        case CHILDREN_RESERVED -> reserved = value.order(LITTLE_ENDIAN).getLong();
-        case CHILDREN_DELETED -> deleted = value.order(LITTLE_ENDIAN).getLong();
-        case LAST_CHILD_CHANGE -> pzxid = versionstamps.get(value);
-        default ->
-            mark = new ContentionMark(versionstamps.get(value), value.get() == 1, value.get() == 1);
+      switch (Keyspace.item(row)) {
+        case IDENTITY -> identity = decodeIdentity(row.valueBuffer());
+        case CONTENT -> content = row;
+        case VERSION -> version = (int) count(row);
+        case CHILDREN_CREATED -> created = count(row);
+        case CHILDREN_RESERVED -> reserved = count(row);
+        case CHILDREN_DELETED -> deleted = count(row);
+        case LAST_CHILD_CHANGE -> pzxid = versionstamps.get(row.valueBuffer());
+        default -> mark = decodeMark(row.valueBuffer());
       }
     }
     return identity == null
         ? Node.NONE
         : new Node(
             identity,
-            content == null ? blank.content() : decodeContent(content, version),
+            content == null ? blank.content() : decodeContent(content.valueBuffer(), version),
             new Children(blank.children().builtIn(), created, reserved, deleted, pzxid),
             mark);
+  }
+
+  private Identity decodeIdentity(ByteBuffer value) {
+    return new Identity(
+        versionstamps.get(value),
+        value.getLong(),
+        value.getLong(),
+        Lifespan.ofCode(value.getLong()),
+        value.getInt(),
+        rest(value));
+  }
+
+  private ContentionMark decodeMark(ByteBuffer value) {
+    return new ContentionMark(versionstamps.get(value), value.get() == 1, value.get() == 1);
+  }
+
+  private static long count(Row row) {
+    return Long.reverseBytes(row.valueBuffer().getLong());
   }
 
   private Content decodeContent(ByteBuffer value, int version) {

@@ -32,8 +32,8 @@ final class Connection implements Link.Receiver {
 
   final Address address;
 
-  /** By id, in the order sent. Their age tells how prompt the node is. */
-  final LinkedHashMap<Long, Reads.Attempt> reads = new LinkedHashMap<>();
+  /** Their age tells how prompt the node is. */
+  final Flights reads = new Flights();
 
   final Map<Long, KeyWatch> watches = new LinkedHashMap<>();
 

@@ -243,10 +243,7 @@ final class Nodes {
   void beginSend(long nowNanos) {
     rotation++;
     for (Connection connection : connections()) {
-      long owedNanos =
-          connection.reads.isEmpty()
-              ? 0
-              : nowNanos - connection.reads.firstEntry().getValue().sentNanos;
+      long owedNanos = connection.reads.longestWaitNanos(nowNanos);
       connection.delayNanos = Math.max(owedNanos, connection.meanAnswerNanos);
     }
   }

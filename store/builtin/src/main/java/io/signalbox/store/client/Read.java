@@ -1,12 +1,14 @@
 package io.signalbox.store.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Page;
 import io.signalbox.contract.Query;
-import io.signalbox.contract.Range;
 import io.signalbox.contract.ReadResult;
 import io.signalbox.contract.Row;
 import io.signalbox.store.protocol.Codec;
+import io.signalbox.store.protocol.KeyHasher;
 import io.signalbox.store.protocol.LookupFormat;
 import io.signalbox.store.protocol.Position;
 import io.signalbox.store.protocol.Rounds;
@@ -18,14 +20,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** One call to read, while its pages are gathered. See {@link Reads}. */
-final class Read {
+/**
+ * One call to read, while its pages are gathered. Any loop may make it, and then it belongs to the
+ * dispatcher's. See {@link Reads}.
+ */
+public final class Read {
   private static final int NOT_SPLIT = -1;
 
   final List<Query> queries;
-  final long deadlineNanos;
   final Consumer<ReadResult> done;
+  long deadlineNanos;
 
   /** Empty while it is a fresh read on its first pass. */
   OptionalLong version;
@@ -38,6 +44,7 @@ final class Read {
   boolean ended;
 
   private final Page[] pages;
+  private @Nullable EncodedQueries encoded;
 
   /** The rounds at which all the answers so far are right. */
   private Optional<Span> span = Optional.empty();
@@ -45,6 +52,10 @@ final class Read {
   /** Rounds in the log of one term's leader. */
   record Span(int term, long firstRound, long lastRound) {
     static final Span NONE = new Span(0, Long.MAX_VALUE, 0);
+
+    boolean isWithin(Span other) {
+      return term == other.term && firstRound >= other.firstRound && lastRound <= other.lastRound;
+    }
 
     Span intersect(Span other) {
       return term != other.term
@@ -57,20 +68,33 @@ final class Read {
   /** One of {@link LookupFormat}'s answers. It has rows only if its kind says so. */
   record Answer(byte kind, Page page, Span span) {}
 
-  Read(OptionalLong version, List<Query> queries, long deadlineNanos, Consumer<ReadResult> done) {
+  public Read(OptionalLong version, List<Query> queries, Consumer<ReadResult> done) {
     this.version = version;
     this.queries = queries;
-    this.deadlineNanos = deadlineNanos;
     this.done = done;
     this.pages = new Page[queries.size()];
     this.unanswered = queries.isEmpty() ? 0 : NOT_SPLIT;
   }
 
-  static Key keyOf(Query query) {
-    return switch (query) {
-      case Query.Get get -> get.key();
-      case Query.Scan scan -> scan.range().begin();
-    };
+  /** Its maker should call this first, unless no node has spoken yet and there is no hasher. */
+  public void encode(KeyHasher hasher) {
+    if (encoded == null) {
+      encoded = new EncodedQueries(queries, hasher);
+    }
+  }
+
+  EncodedQueries encoded() {
+    return requireNonNull(encoded);
+  }
+
+  /** A scan across groups has been answered by every partition, and only its whole can be cut. */
+  public static ReadResult withinLimits(List<Query> queries, ReadResult result) {
+    for (int i = 0; result instanceof ReadResult.Found found && i < queries.size(); i++) {
+      if (queries.get(i) instanceof Query.Scan scan && scan.maxBytes() != Query.Scan.ANY_BYTES) {
+        found.pages().set(i, found.pages().get(i).within(scan.maxBytes()));
+      }
+    }
+    return result;
   }
 
   Answer parse(int index, ByteBuffer in) {
@@ -80,15 +104,14 @@ final class Read {
       said = new Span((int) Codec.number(in), Codec.number(in), Codec.number(in));
       kind = in.get();
     }
-    Query query = queries.get(index);
     Page page = Page.EMPTY;
-    if (kind == LookupFormat.VALUE && query instanceof Query.Get get) {
+    if (kind == LookupFormat.ROWS && encoded().groupScanned(index) instanceof Key ofGroup) {
+      page = LookupFormat.rowsInPlace(in, ofGroup);
+    } else if (kind == LookupFormat.VALUE && queries.get(index) instanceof Query.Get get) {
       byte[] value = Codec.valueOrNull(in);
       page = value == null ? page : new Page(List.of(new Row(get.key(), value)), false);
-    } else if (kind == LookupFormat.ROWS && query instanceof Query.Scan(Range range, _, _)) {
-      page =
-          LookupFormat.rows(
-              in, range.isWithinGroup() ? range.begin().group().bytes() : new byte[0]);
+    } else if (kind == LookupFormat.ROWS && queries.get(index) instanceof Query.Scan) {
+      page = LookupFormat.rows(in, new byte[0]);
     } else {
       Codec.require(
           kind == LookupFormat.TOO_OLD
@@ -102,7 +125,7 @@ final class Read {
   void add(int index, Answer answer) {
     unanswered--;
     pages[index] = pages[index] == null ? answer.page : merge(index, pages[index], answer.page);
-    if (version.isEmpty()) {
+    if (version.isEmpty() && (span.isEmpty() || !span.get().isWithin(answer.span))) {
       span = Optional.of(span.map(answer.span::intersect).orElse(answer.span));
     }
   }
@@ -111,12 +134,6 @@ final class Read {
   Optional<ReadResult> result() {
     if (unanswered != 0 || (version.isEmpty() && (fresh.isEmpty() || mustReadAgain()))) {
       return Optional.empty();
-    }
-    for (int i = 0; i < pages.length; i++) {
-      // A scan across groups has been answered by every partition, and only its whole can be cut.
-      if (queries.get(i) instanceof Query.Scan scan && scan.maxBytes() != Query.Scan.ANY_BYTES) {
-        pages[i] = pages[i].within(scan.maxBytes());
-      }
     }
     long at = version.orElseGet(() -> Rounds.version(freshRound()));
     return Optional.of(new ReadResult.Found(at, Arrays.asList(pages)));

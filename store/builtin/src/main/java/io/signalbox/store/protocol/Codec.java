@@ -205,7 +205,7 @@ public final class Codec {
   }
 
   /** Passes over a length and that many bytes, and tells how many. */
-  private static int skip(ByteBuffer in, int maxBytes) {
+  static int skip(ByteBuffer in, int maxBytes) {
     long length = number(in);
     require(isBelow(length, Math.min(maxBytes, in.remaining()) + 1L), "a shorter key or value");
     in.position(in.position() + (int) length);

@@ -1,8 +1,10 @@
 package io.signalbox.store.protocol;
 
+import io.signalbox.contract.Key;
 import io.signalbox.contract.Page;
 import io.signalbox.contract.Row;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -54,11 +56,36 @@ public final class LookupFormat {
   public static final byte MORE = 1;
   public static final byte DID_NOT_FIT = 2;
 
+  /** Rows keep the message in which they lie, so those of a longer one are copied out of it. */
+  private static final int MAX_KEPT_MESSAGE_BYTES = 32 << 10;
+
   private LookupFormat() {}
+
+  /** Reads rows whose keys lack the group of the given one, and copies as little as it can. */
+  public static Page rowsInPlace(ByteBuffer in, Key ofGroup) {
+    byte[] message = in.array();
+    if (message.length > MAX_KEPT_MESSAGE_BYTES) {
+      return rows(in, ofGroup.group().bytes());
+    }
+    int count = in.getInt();
+    Codec.require(Codec.isBelow(count, in.remaining() + 1L), "a count that the input can hold");
+    List<Row> rows = count == 0 ? List.of() : new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      int restLength = Codec.skip(in, Integer.MAX_VALUE);
+      int restStart = in.arrayOffset() + in.position() - restLength;
+      int valueLength = Codec.skip(in, Integer.MAX_VALUE);
+      int valueStart = in.arrayOffset() + in.position() - valueLength;
+      rows.add(new Row(message, ofGroup, restStart, restLength, valueStart, valueLength));
+    }
+    return pageOf(rows, in);
+  }
 
   /** Reads rows whose keys lack their first bytes. */
   public static Page rows(ByteBuffer in, byte[] group) {
-    List<Row> rows = Codec.list(in.getInt(), in, each -> Codec.row(each, group));
+    return pageOf(Codec.list(in.getInt(), in, each -> Codec.row(each, group)), in);
+  }
+
+  private static Page pageOf(List<Row> rows, ByteBuffer in) {
     byte end = in.get();
     return new Page(rows, end != LAST, end == DID_NOT_FIT ? in.getInt() : 0);
   }

@@ -36,7 +36,7 @@ class ReadTest {
 
   private static Optional<ReadResult> resultOf(Read.Span... spans) {
     Query get = new Query.Get(new Key(new byte[] {'k'}));
-    Read read = new Read(OptionalLong.empty(), Collections.nCopies(spans.length, get), 0, _ -> {});
+    Read read = new Read(OptionalLong.empty(), Collections.nCopies(spans.length, get), _ -> {});
     read.fresh = Optional.of(new Position(2, 10));
     read.unanswered = spans.length;
     for (int index = 0; index < spans.length; index++) {
