@@ -51,7 +51,7 @@ Three store nodes and two servers as processes, on three cores of a machine with
 | Now, 500 ms, kill | 14, 0 | 11, 11 | 8, 8 |
 | Now, 200 ms, pause | 16, 0 | 10, 10 | 7, 7 |
 
-No client was suspended a second time. With T = 6 s and syncs of 500 ms, a handshake's share is less than the one sync that its read may take. There 9 of 33 Curator clients still lost their sessions, where under 0.3 all 17 did.
+The kill and the pause at 200 ms were run again after the last fix, and lost none of 25 Curator and 42 kazoo clients that moved. No client was suspended a second time. With T = 6 s and syncs of 500 ms, a handshake's share is less than the one sync that its read may take. There 9 of 33 Curator clients still lost their sessions, where under 0.3 all 17 did.
 None of 80 kazoo clients did, though most were suspended again later. Under 0.3 two of 40 lost theirs, and none of those that moved was back.
 The tests in virtual time are `EarlyWelcomeTest`.
 
