@@ -37,9 +37,11 @@ The minute is counted in ticks, so a pause counts for nothing, and one applied e
 
 ## The figure for syncs
 
-`status` showed 32 ms for a disk that took 300, since the mean counts no sync as over 40 ms, so that one stall moves no leader. A second figure in the report would have needed a new format. So the one figure is now the median of
-the last seven syncs if that is over 40 ms, and otherwise the mean as before. Beside a node of 0.3 on an equally slow disk, a new node therefore looks the slower, and may hand it the lead.
+`status` showed 32 ms for a disk that took 300, since the mean counts no sync as over 40 ms, so that one stall moves no leader. What a node tells an operator, or shows in its metrics, is now the median of its last seven syncs if that is over 40 ms.
+Its peers are told the mean as before.
 
 ## Wrong guesses
 
 Our first test of the wall passed on the old code. A node that is only a second behind has planned each entry while its section was still in memory. It must come from further back.
+
+At first the peers were told the new figure too. When two or three disks slowed to 500 ms together, a write then took over 5 s, and `SlowServiceTest` failed. The median jumps, so one disk looks far slower than the others for a moment, and such a look moves the leadership.

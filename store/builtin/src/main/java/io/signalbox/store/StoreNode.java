@@ -207,7 +207,7 @@ public final class StoreNode {
 
   private StoreStatus currentStatus() {
     List<Report> reports = new ArrayList<>(gossip.peers());
-    reports.add(report());
+    reports.add(reportToShow());
     return new StoreStatus(
         identity.clusterId(), identity.layout(), settings.seeds(), reports, List.of(), Set.of());
   }
@@ -280,6 +280,20 @@ public final class StoreNode {
   }
 
   private Report report() {
+    return report(order, data);
+  }
+
+  /**
+   * Peers are told only the mean sync, which moves slowly. Of disks that slow down together one
+   * shows it first, and that must not move the leadership.
+   */
+  private Report reportToShow() {
+    return report(
+        order.withSyncsOfAtLeast(parts.map(it -> it.order().slowSyncMicros()).orElse(0L)),
+        data.withSyncsOfAtLeast(parts.map(it -> it.data().slowSyncMicros()).orElse(0L)));
+  }
+
+  private Report report(Report.Order ofOrder, Report.Data ofData) {
     Optional<Layout> layout = identity.layout();
     List<Integer> hears = new ArrayList<>(members().keySet());
     hears.removeIf(this::failsToReach);
@@ -296,8 +310,8 @@ public final class StoreNode {
             : stopping ? Report.STOPPING : parts.isEmpty() ? identity.obstacle() : "",
         hears,
         layout.map(it -> gossip.roundTripMicros(it.voters(), hears, identity.node())).orElse(0L),
-        order,
-        data);
+        ofOrder,
+        ofData);
   }
 
   private boolean failsToReach(int node) {
@@ -478,7 +492,7 @@ public final class StoreNode {
                   parts.ifPresentOrElse(NodeComponents::force, identity::force);
             }
             gossip.capacityOf(identity.node()).ifPresent(done);
-            done.accept(new Message.Status(gossip.forOperator(report()), identity.layout()));
+            done.accept(new Message.Status(gossip.forOperator(reportToShow()), identity.layout()));
           });
     }
 

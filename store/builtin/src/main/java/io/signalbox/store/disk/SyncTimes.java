@@ -8,7 +8,7 @@ import java.util.stream.LongStream;
  *
  * <p>The mean is over time, not over syncs, because that is how transactions meet the disk. One
  * that is held to a rate is quick for most syncs, and yet spends much of each second in a few
- * stalls. The mean counts no sync as long, so a disk whose syncs are mostly longer goes by those.
+ * stalls.
  */
 final class SyncTimes {
   /** About how far back the mean sync looks. */
@@ -29,6 +29,7 @@ final class SyncTimes {
   private final Loop loop;
   private final long[] recentMicros = new long[RECENT_SYNCS];
   private int oldest;
+  private volatile long slowMicros;
   private double meanMicros = 100;
   private long lastSyncNanos;
   private boolean syncing;
@@ -41,9 +42,12 @@ final class SyncTimes {
 
   long meanMicros() {
     long waitedMicros = syncing ? (loop.nowNanos() - beganNanos) / 1000 : 0;
-    long medianMicros = LongStream.of(recentMicros).sorted().toArray()[RECENT_SYNCS / 2];
-    long usualMicros = medianMicros > MAX_COUNTED_MICROS ? medianMicros : Math.round(meanMicros);
-    return Math.max(usualMicros, waitedMicros > HUNG_MICROS ? waitedMicros : 0);
+    return waitedMicros > HUNG_MICROS ? waitedMicros : Math.round(meanMicros);
+  }
+
+  /** What most of the last syncs took, if the mean would hide that, or else zero. From any loop. */
+  long slowMicros() {
+    return slowMicros;
   }
 
   void begin() {
@@ -61,5 +65,9 @@ final class SyncTimes {
     lastSyncNanos = nowNanos;
     recentMicros[oldest] = micros;
     oldest = (oldest + 1) % RECENT_SYNCS;
+    if (micros > MAX_COUNTED_MICROS || slowMicros > 0) {
+      long medianMicros = LongStream.of(recentMicros).sorted().toArray()[RECENT_SYNCS / 2];
+      slowMicros = medianMicros > MAX_COUNTED_MICROS ? medianMicros : 0;
+    }
   }
 }

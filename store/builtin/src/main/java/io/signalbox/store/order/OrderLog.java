@@ -244,6 +244,10 @@ final class OrderLog {
     return wal.syncMicros();
   }
 
+  long slowSyncMicros() {
+    return wal.slowSyncMicros();
+  }
+
   /** Present if the log ended in a seal when it was recovered. */
   Optional<Seal> seal() {
     return seal;

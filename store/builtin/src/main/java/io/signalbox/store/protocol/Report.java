@@ -78,6 +78,21 @@ public record Report(
     public boolean isJoined() {
       return obstacle.isEmpty();
     }
+
+    public Order withSyncsOfAtLeast(long micros) {
+      return equals(NONE)
+          ? this
+          : new Order(
+              term,
+              leading,
+              obstacle,
+              lastRound,
+              committed,
+              Math.max(syncMicros, micros),
+              logBytes,
+              baseRound,
+              isFull);
+    }
   }
 
   /**
@@ -110,6 +125,22 @@ public record Report(
 
     public static final Data NONE =
         new Data("loading its checkpoint", 0, 0, 0, 0, 0, false, false, List.of(), List.of());
+
+    public Data withSyncsOfAtLeast(long micros) {
+      return equals(NONE)
+          ? this
+          : new Data(
+              obstacle,
+              appliedRound,
+              durableRound,
+              Math.max(syncMicros, micros),
+              logBytes,
+              heapBytes,
+              heapIsFull,
+              diskIsFull,
+              loadedRounds,
+              fileRounds);
+    }
 
     /** The round that the partition is at in memory, or {@link #ABSENT}. */
     public long roundOf(int partition) {
