@@ -62,8 +62,6 @@ new store rides out a slow node, and grows and shrinks while it serves. Its comm
 - [Losing a rack](rack-loss.md) of 3,000 sessions at once
 - [The herd](herd.md): 20,000 sessions watch one directory
 - [A ping's answer waits for older events](pings-and-events.md): how a slow server broke *event-first*
-- [Pings and calls are answered in the order of asking](answers-in-the-order-of-asking.md), and [a served call is a heartbeat](a-served-call-is-a-heartbeat.md)
-- [A saved password gets no exception](no-exception-for-saved-passwords.md)
 - [Deep pipelines](deep-pipelines.md): one session has a thousand requests in flight
 - Three trade-offs that we built both ways: [which writes to forward](forwarding.md),
   [when a watch counts as crowded](crowd-bound.md), and [one heartbeat for each session or for many](heartbeats.md)
@@ -143,7 +141,6 @@ The new store is among [the shaping decisions](#the-decisions-that-shaped-the-sy
 **Growing, shrinking and upgrading**
 - [Resizing, as an operator sees it](resizing-for-operators.md): what the commands wait for, and how the simulator resizes
 - [Shedding sessions](shedding.md) from a server that is crowded, starved or cut off
-- [Moving sessions on command](moving-sessions-on-command.md), since some clients cannot take a reconnect
 - [Pinning the stored bytes](stored-format.md), and marking a store with their version
 - [Upgrading one node at a time](upgrading.md), with one format for the whole cluster
 
@@ -162,7 +159,6 @@ The new store is among [the shaping decisions](#the-decisions-that-shaped-the-sy
 
 **A release that an operator can run**
 - [A tarball with its own Java](release.md), and no test code on a node
-- [Saying what is missing](missing-servers.md): a roster of servers, followers that count the store, and a page that says when it is stale
 - [Finding a lock's holder](console.md): the web console reads the store, then asks the servers
 - [Alerts, a dashboard and a reference](alerts-and-reference.md) that cannot go stale
 - [An exact count of nodes](counting-nodes.md), for one atomic add
@@ -353,3 +349,38 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A container is late on slow disks](bug-a-container-is-late-on-slow-disks.md)
 - [The last testers, and the checks of the final code](third-round-last-testers.md)
 - [A stalled client was taken to have no list of watches](bug-a-stalled-client-was-taken-to-have-no-list.md)
+
+## The fourth round
+
+It began with the known issues of version 0.3. Each was fixed, most often by deleting a mechanism, or became a stated limit.
+
+**On the wire, no stranger than ZooKeeper**
+- [Pings and calls are answered in the order of asking](answers-in-the-order-of-asking.md)
+- [A served call is a heartbeat](a-served-call-is-a-heartbeat.md), so the C client is sent no padding
+- [A saved password gets no exception](no-exception-for-saved-passwords.md)
+- [No room is a system error](no-room-is-a-system-error.md), which every client survives
+
+**Watches across a reconnect**
+- [Where a list of watches ends](where-a-list-of-watches-ends.md), by what the stock clients send and not by time
+- [What the socket shows of events that have arrived](events-that-have-arrived.md), so that a planned move repeats none
+- [A refused watch had an old zxid](bug-a-refused-watch-had-an-old-zxid.md)
+
+**Sessions and time**
+- [An early answer to a resumption](an-early-answer-to-a-resumption.md), while its commit is under way
+- [A lease ends in versions too](a-lease-in-versions.md), which shows a store that was set back
+- [Long TTLs by monotonic time](long-ttls-by-monotonic-time.md)
+- [Deadlines hold within a capacity](deadlines-within-a-capacity.md)
+
+**Defaults and commands that are safe without options**
+- [Moving sessions on command](moving-sessions-on-command.md), since some clients cannot take a reconnect
+- [Saying what is missing](missing-servers.md): a roster of servers, followers that count the store, and a page that says when it is stale
+- [A rehearsal must say that it is one](rehearsals-say-so.md)
+- [Restoring above what was lost](restoring-above-what-was-lost.md): the jump in zxids and in counters
+- [The id of an imported session is its key](session-ids-are-keys.md)
+- [Files as people type them, and settings that do nothing](files-as-people-type-them.md)
+
+**The store**
+- [A store node never caught up](bug-a-store-node-never-caught-up.md) under heavy writes
+
+**Speed**
+- [A mirror of the tree in each server](a-mirror-of-the-tree.md), a path not taken

@@ -1,6 +1,6 @@
 # A full store killed old clients
 
-2027-01-06 · superseded by [No room is a system error](no-room-is-a-system-error.md)
+2027-01-06 · replaced by [No room is a system error](no-room-is-a-system-error.md)
 
 A tester of the clients found this. In a full store, one refused create ended a Node.js process with `Unknown code: -125`, and stopped kazoo 2.8's connection thread for good. Both lost their locks.
 

@@ -1,6 +1,6 @@
 # A login between two pieces of a list made an event late
 
-2027-01-06 · superseded by [Where a list of watches ends](where-a-list-of-watches-ends.md)
+2027-01-06 · replaced by [Where a list of watches ends](where-a-list-of-watches-ends.md)
 
 The simulator found this, with `--netty-clients` and seed 20824100072, and it is **open**. A client like Go got an event after replies with later zxids.
 

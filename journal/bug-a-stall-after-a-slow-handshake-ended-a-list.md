@@ -1,6 +1,6 @@
 # A stall after a slow handshake ended a list of watches
 
-2027-01-05 · superseded by [Where a list of watches ends](where-a-list-of-watches-ends.md)
+2027-01-05 · replaced by [Where a list of watches ends](where-a-list-of-watches-ends.md)
 
 **How it showed.** In a seed with pile-ups, a Go client that had fallen silent got an event for a watch that it never had. With fewer requests waiting, one whose list was held up got a read ahead of its event.
 

@@ -1,6 +1,6 @@
 # A stalled client was taken to have no list of watches
 
-2027-01-06 · superseded by [Where a list of watches ends](where-a-list-of-watches-ends.md)
+2027-01-06 · replaced by [Where a list of watches ends](where-a-list-of-watches-ends.md)
 
 `StoreCrashTest` and `FiveCopiesChaosTest` found this, in one run on a crowded machine. A client like Go, with T = 4 s, had replies ahead of its persistent watches' events.
 

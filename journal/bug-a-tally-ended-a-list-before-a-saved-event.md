@@ -1,6 +1,6 @@
 # A tally ended a list before the watch of a saved event
 
-2027-01-06 · superseded by [Where a list of watches ends](where-a-list-of-watches-ends.md)
+2027-01-06 · replaced by [Where a list of watches ends](where-a-list-of-watches-ends.md)
 
 **How it showed.** Reading the fix found it. A node came and went while the event was on a slow link for a minute. After the reconnect the client named that watch in a later piece of its list, and never heard of it.
 A stock client with over 128 kB of watches could meet that.

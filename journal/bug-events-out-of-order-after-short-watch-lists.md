@@ -1,6 +1,6 @@
 # Short pieces of a watch list gave events out of order
 
-2027-01-06 · superseded by [Where a list of watches ends](where-a-list-of-watches-ends.md)
+2027-01-06 · replaced by [Where a list of watches ends](where-a-list-of-watches-ends.md)
 
 **How it showed.** A client listed one watch, paused for 400 ms, and listed another whose change was earlier. It got the later event first.
 

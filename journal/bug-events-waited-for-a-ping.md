@@ -1,6 +1,6 @@
 # Events after a reconnect waited for a ping
 
-2027-01-05 · superseded by [Where a list of watches ends](where-a-list-of-watches-ends.md)
+2027-01-05 · replaced by [Where a list of watches ends](where-a-list-of-watches-ends.md)
 
 **How it showed.** A client that only listened got its events up to T/3 late, if a watch that it had spent had an earlier change. The comparison with ZooKeeper was given a ping, which hid this.
 

@@ -1,6 +1,6 @@
 # One server's fast wall clock ended a long TTL
 
-2027-01-06 · superseded in part by [Long TTLs by monotonic time](long-ttls-by-monotonic-time.md)
+2027-01-06 · replaced in part by [Long TTLs by monotonic time](long-ttls-by-monotonic-time.md)
 
 With one server's clock a day ahead, a node with a TTL of four minutes went after two.
 

@@ -1,6 +1,6 @@
 # The Go client got events again after a reconnect
 
-2027-01-05 · superseded by [Where a list of watches ends](where-a-list-of-watches-ends.md)
+2027-01-05 · replaced by [Where a list of watches ends](where-a-list-of-watches-ends.md)
 
 **How it showed.** After a reconnect the stock Go client's event channel showed events that it had had, and events of watches that were long spent. The checker excused any event to a Go client.
 

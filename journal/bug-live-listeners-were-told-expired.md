@@ -1,6 +1,6 @@
 # Listeners that were owed nothing were told that they had expired
 
-2027-01-06 · superseded in part by [Where a list of watches ends](where-a-list-of-watches-ends.md)
+2027-01-06 · replaced in part by [Where a list of watches ends](where-a-list-of-watches-ends.md)
 
 **How it showed.** A client with a persistent watch made no requests, and its connections were short. After six minutes it was told "expired", though it had had every event, and though its session lived a timeout more.
 

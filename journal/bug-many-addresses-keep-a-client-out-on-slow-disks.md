@@ -1,6 +1,6 @@
 # Many addresses keep a client out on slow disks
 
-2027-01-06 · superseded by [An early answer to a resumption](an-early-answer-to-a-resumption.md)
+2027-01-06 · replaced by [An early answer to a resumption](an-early-answer-to-a-resumption.md)
 
 A tester of the clients found this, and it is **open**. With five servers, a timeout of 6 s and syncs of 500 ms, none of the Java clients of a killed server was back after 30 s. They kept their sessions and their locks. With three addresses all got back, and so they did on ZooKeeper with five.
 

@@ -1,6 +1,6 @@
 # A persistent watch gets events again after a reconnect
 
-2027-01-05 · superseded in part by [What the socket shows of events that have arrived](events-that-have-arrived.md)
+2027-01-05 · replaced in part by [What the socket shows of events that have arrived](events-that-have-arrived.md)
 
 **How it shows.** A client hears of a change, reconnects without having had a reply since, and hears of it again.
 

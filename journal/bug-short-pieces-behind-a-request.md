@@ -1,6 +1,6 @@
 # A request that overtook short pieces of a watch list preceded their events
 
-2027-01-06 · superseded by [Where a list of watches ends](where-a-list-of-watches-ends.md)
+2027-01-06 · replaced by [Where a list of watches ends](where-a-list-of-watches-ends.md)
 
 **How it showed.** The `chaos --upgrade-to` of 0.2 failed against 0.3, with thousands of events after later replies. Its imitation of Go cuts its list at 100 characters, sends a piece when the last is answered,
 and lets requests overtake. If the connection broke again before the last piece, such a reply had moved the client's zxid past an event. 0.2 served that client rightly.
