@@ -14,7 +14,7 @@ This is from their sources: samuel/go-zookeeper, go-zookeeper/zk, Shopify/zk, no
 
 | Client | Handshake | Its list | Cut | Matches replies | Pings |
 |---|---|---|---|---|---|
-| Java, Rust | long | First, all pieces at once | Once the paths have 128 kB | By order | When idle |
+| Java, Rust | long | First, all pieces at once. **Java's are in reverse, the short one first** | Once the paths have 128 kB | By order | When idle |
 | C | long, but short in 3.4 | First | Never | By order | Never while it waits |
 | Go | short | Among its requests, after its logins. A further piece only when the last is answered | Before a frame would pass 128 kB | By xid | Every T/3 |
 | Node.js | short | Behind the requests that waited for the connection, and its logins | Never | **By order** | When idle |
@@ -25,7 +25,7 @@ None sends a list if it holds no watch.
 
 `ListEnd` goes by that table.
 
-- **A piece that had room for another path is the last.** One of 120 kB or more is followed by a wait for the next, unless it has named every watch.
+- **A piece that had room for another path is the last,** unless its client lists first and the watches that are left could fill a piece. One of 120 kB or more is followed by a wait for the next, unless it has named every watch.
 - **A piece of Go's is answered ahead of a request that waits for the list,** with a zxid that the client has already. Go then sends the next, and the server sees the whole list before it answers anything else. The pieces are still examined in their turn.
   Their watches fire only when the list is over, so a login between two pieces counts for both.
 - **No watch is presumed to be held.**
@@ -59,6 +59,7 @@ The checker excuses no event to Go any more. In 31 seeds, 56 pieces were answere
 
 - **"Only Go gives a piece an ordinary xid."** That was the plan, and it would have broken Node.js. That sets -8 as Java does, but its queue then numbers every frame but pings and logins, and it destroys its socket at a reply out of turn.
   So a piece goes ahead only if it ends just where Go would cut it: the longest path that is still unnamed would not have fitted (`nodeGetsItsRepliesInOrderHoweverLongItsList`).
+- **"A short piece is the last."** Java puts each piece at the head of its queue, so what is left over comes first. We had taken Java's habits for known, and our new imitation shared the mistake. `UpgradeTest` found it with the official client, as an event out of order (`javaSendsItsShortPieceAheadOfTheFullOnes`).
 - **"Go's frame never passes 128 kB."** Seven of the first 39 seeds broke *resumable*. The imitation counted 28 bytes for a frame's head, which has 36 with persistent watches. Shopify's fork counts just so, and the server now allows for it.
 - **"To shrink a piece on both sides changes nothing else."** At 160 bytes a good part of all lists end where a piece is full. With pile-ups and timeouts of up to 20 s, about one seed in 40 then broke a deadline, with a Go client that waited for its third ping.
   The server cannot end that wait sooner without a guess by time, which a stalled link would make wrong far more often than such a list comes. So the checker stays as strict, a shrunken list gets an empty last piece where it would end so,

@@ -459,6 +459,22 @@ class WatchListTest extends MovingWatcher {
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
   }
 
+  @Test
+  void javaSendsItsShortPieceAheadOfTheFullOnes() {
+    List<String> full = IntStream.range(0, 4700).mapToObj(i -> "/%027d".formatted(i)).toList();
+    watcher.outcomes(times(full.size(), i -> exists(full.get(i), true)));
+    watcher.must(get("/a", true));
+    watcher.cut();
+    writer.must(create(full.getFirst(), PERSISTENT), set("/a", "v"));
+
+    watcher.connect(2);
+    watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
+    rig.runFor(ofSeconds(1));
+    watcher.must(watcher.setWatches(NONE, full, NONE));
+
+    assertThat(watcher.events()).containsExactly("CREATED " + full.getFirst(), "DATA_CHANGED /a");
+  }
+
   /** Its list has an ordinary xid too, but it hangs up at a reply that is out of turn. */
   @ParameterizedTest
   @ValueSource(ints = {1, 3900, 4090, 4200, 9000})

@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  * exists only while there is such a watch.
  *
  * <p>No stock client cuts its list before a piece has 128 kB, so a piece that had room for another
- * path is the last. Java and C send every piece ahead of anything else, and kazoo sends none, so
- * any other request or a ping ends their lists too.
+ * path is the last, unless the watches that are left could fill one of Java's. Java and C send
+ * every piece ahead of anything else, and kazoo sends none, so any other request or a ping ends
+ * their lists too.
  *
  * <p>Go and Node.js, known by their shorter handshake, may send requests before their list, and
  * none if they hold no watch. A request that is held up waits until the last piece can be seen
@@ -209,6 +210,9 @@ public final class ListEnd {
       idleTurns = noteListed(Examination.watchesOf(list)) ? 0 : idleTurns + 1;
     }
     rest = restAfter(piece.sizeBytes());
+    if (rest == Rest.NONE && !mayListLate && couldFillAPiece()) {
+      rest = Rest.POSSIBLE;
+    }
     restartWaiting();
   }
 
@@ -229,6 +233,12 @@ public final class ListEnd {
     return watches.subscriptions().entrySet().stream()
         .filter(entry -> entry.getValue().isUnnamed())
         .map(Map.Entry::getKey);
+  }
+
+  /** Java sends its pieces in reverse, so the one that had room comes ahead of the full ones. */
+  private boolean couldFillAPiece() {
+    return unnamed().mapToLong(watch -> Paths.sizeBytes(watch.path())).sum()
+        >= pieceBytes - pieceBytes / 16;
   }
 
   private Rest restAfter(int sizeBytes) {

@@ -19,6 +19,7 @@ import io.signalbox.wireclient.RecordWriter;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -144,6 +145,10 @@ public final class WireClient implements Client {
               .add(watch.path());
         });
     persistent.forEach(watch -> pieces.withRoomFor(watch.path()).persistent().add(watch));
+    if (kind != ClientKind.GO) {
+      // Java puts each piece at the head of its queue.
+      Collections.reverse(pieces.lists);
+    }
     pieces.endAsAtFullSize();
     return pieces.lists.stream().map(Request::setWatches).collect(toCollection(ArrayDeque::new));
   }
@@ -171,7 +176,7 @@ public final class WireClient implements Client {
     void endAsAtFullSize() {
       if (listPieceBytes < Load.STOCK_PIECE_BYTES && !lists.isEmpty()) {
         int frameBytes = kind == ClientKind.GO ? bytes : PIECE_HEAD_BYTES + 2 * bytes;
-        if (frameBytes > listPieceBytes / 2) {
+        if (frameBytes > listPieceBytes / 2 || (kind != ClientKind.GO && lists.size() > 1)) {
           lists.add(newList());
         }
       }
