@@ -31,7 +31,7 @@ The first round ended at `c05ab9a`. It carried the 150,000 writes a second, but 
 is 25, because every commit waited for the slowest of several Raft logs and every write went to the store three times.
 [The second round](#the-second-round) changed those two things, and mended the faults that an independent check found. The
 new store rides out a slow node, and grows and shrinks while it serves. Its commit was at first no quicker than the old one's, and became so only after
-[we traced one](order-log.md#tracing-a-commit). On separate machines a write now takes [about 60% of the time that it did](../docs/performance.md#as-the-rate-rises), but the latency target is still missed.
+[we traced one](order-log.md#tracing-a-commit). On separate machines a write now takes [about 60% of the time that it did](results-of-version-0.2.md#as-the-rate-rises), but the latency target is still missed.
 
 ## The decisions that shaped the system
 
@@ -55,6 +55,7 @@ new store rides out a slow node, and grows and shrinks while it serves. Its comm
 **Measuring**
 - [The main job, and how it is measured](main-job-and-target.md)
 - [The baseline](baseline.md): the first complete version, beside ZooKeeper
+- [Finding the rate that holds](finding-the-rate.md), [a cheaper load generator](a-cheaper-generator.md), and [counting what a request costs](counting-costs.md)
 - [Measuring overload, greed and memory](measuring-overload-and-memory.md) without flattering the result
 - Every run of the first round, [on one machine](first-round-on-one-machine.md) and [on separate machines](first-round-on-separate-machines.md)
 
@@ -134,6 +135,7 @@ The new store is among [the shaping decisions](#the-decisions-that-shaped-the-sy
 - [One write path, in five stages](write-path.md): which fast paths earn their place
 - [Catching up 10,000 watches](many-watches.md) without a look at each
 - [The second round on one machine](second-round-on-one-machine.md): what became slower, and the goals missed
+- [The results of version 0.2](results-of-version-0.2.md), on one machine and on many
 - [The main job on separate machines](main-job-second-round.md), after the second design: each goal, and why most are missed
 - [A limit for a lost rack that throttled the main job](listing-limit.md), found in the closing runs
 - [Where a write's CPU goes](cpu-of-a-write.md), and the last run on one machine

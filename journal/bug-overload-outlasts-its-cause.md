@@ -2,7 +2,7 @@
 
 2027-01-06 · current
 
-**How it showed.** On separate machines a cluster [did not recover](../docs/performance.md#a-store-node-and-a-server-lost-at-the-peak) when it lost its leader at the peak, nor [from a cold start at the full rate](order-log.md).
+**How it showed.** On separate machines a cluster [did not recover](results-of-version-0.2.md#a-store-node-and-a-server-lost-at-the-peak) when it lost its leader at the peak, nor [from a cold start at the full rate](order-log.md).
 
 **The question** is whether a backlog makes the cluster do less, so that it feeds itself, or whether there is just too little room above the offered rate to work it off.
 

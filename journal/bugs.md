@@ -78,7 +78,7 @@ system was found. [What is proved and what is not](a-false-wrong-answer.md).
 The second round's bugs are told in its own entries, under their wrong guesses. These are open at its end:
 
 - [Live sessions expire when a zone is lost](main-job-second-round.md#what-was-measured), up to 0.8% of that zone's. Near saturation a backlog lasts for minutes, and a quick rolling restart makes one.
-- At 150,000 writes a second on crowded hosts, a cluster that had a backlog and then lost a store node [did not recover](../docs/performance.md#a-store-node-and-a-server-lost-at-the-peak). A server expired one session in it, which we did not trace.
+- At 150,000 writes a second on crowded hosts, a cluster that had a backlog and then lost a store node [did not recover](results-of-version-0.2.md#a-store-node-and-a-server-lost-at-the-peak). A server expired one session in it, which we did not trace.
 - A founder whose disk and `store.nodes` [both go back to when it was alone](closing-review-of-the-store.md#the-founder) serves from that disk, for as long as no other member can reach it.
 - A zone that is lost in the second or two when [it has two of four voters](closing-review-of-the-store.md#what-is-left) stops the store until one of those is back.
 - A tail of a log that has had [over 1,000 markers](closing-review-of-the-store.md#a-last-reading) can miss some after others are cleared. The servers write only a handful.

@@ -32,7 +32,7 @@ The seeds no longer reach the other three soon enough, so a test now names each:
 
 ## Every goal of the round
 
-Times are in ms. [The page on performance](../docs/performance.md) has the latest runs. The rest are in [the store's entry](order-log.md), [the layout's](layout.md) and [the main job's](main-job-second-round.md).
+Times are in ms. [Version 0.2's results](results-of-version-0.2.md) has the latest runs. The rest are in [the store's entry](order-log.md), [the layout's](layout.md) and [the main job's](main-job-second-round.md).
 
 | figure | goal | measured | commit | |
 |---|---|---|---|---|

@@ -98,7 +98,7 @@ shared memory, which these kernels do not, and the launcher [already asks](launc
 
 ## The last run
 
-[The commands and all figures](../docs/results/one-machine/earlier/README.md) are kept. Every run is shown, in order, and none gave a wrong answer or expired a live
+[The commands and all figures](results/one-machine/earlier/README.md) are kept. Every run is shown, in order, and none gave a wrong answer or expired a live
 session. The host held up the first `fleet` of each commit, and the second of `c05ab9a`. Times are in milliseconds unless marked.
 
 | | `c05ab9a` | `59df923` | goal |

@@ -1,6 +1,6 @@
 # The first round, measured on one machine
 
-2027-01-04 · replaced by [the present version's results](../docs/performance.md)
+2027-01-04 · replaced by [version 0.2's results](results-of-version-0.2.md)
 
 This page is a record and not a decision. It has every run of version 0.1 on one machine, scored against [the first round's goals](goals.md). `fleet` is
 [the main job](main-job-and-target.md), and [the words](words.md) has the other workloads. The raw results behind its plots were not kept.

@@ -1,6 +1,6 @@
 # The first round, measured on separate machines
 
-2027-01-04 · replaced by [the present version's results](../docs/performance.md)
+2027-01-04 · replaced by [version 0.2's results](results-of-version-0.2.md)
 
 This page is a record and not a decision. It has the runs of [the main job](main-job-and-target.md), `fleet`, on version 0.1, scored against [the first round's goals](goals.md).
 That version's store had [several Raft logs](store-design.md), called *lanes*. The raw results behind the plots were not kept.

@@ -35,7 +35,7 @@ We also thought of limiting listings by rate, which would not depend on the stor
 ## Choice
 
 A listing takes one place again, as in version 0.1 (`534fdf96`). On the same machines, a fresh sweep then had a write p99 of 69 ms at 100,000 where it had had 206, and 207 ms at 150,000 where it had had 844.
-Those are single runs 25 minutes apart, and the first had a change of leader at 100,000. The price is what the eight places had gained: bystanders' p99 during a lost rack, which was then about 125 ms against 205. On a crowded host it has since been [309 to 399 ms](../docs/results/one-machine/final.md).
+Those are single runs 25 minutes apart, and the first had a change of leader at 100,000. The price is what the eight places had gained: bystanders' p99 during a lost rack, which was then about 125 ms against 205. On a crowded host it has since been [309 to 399 ms](results/one-machine/final.md).
 
 ## Wrong guesses
 

@@ -2,8 +2,6 @@ package io.signalbox.bench;
 
 import io.signalbox.bench.fleet.FleetCommand;
 import io.signalbox.bench.greedy.GreedyCommand;
-import io.signalbox.bench.plot.PlotCommand;
-import io.signalbox.bench.plot.ReportCommand;
 import io.signalbox.bench.quiet.IdleCommand;
 import io.signalbox.bench.quiet.LoneCommand;
 import io.signalbox.bench.store.StoreCommand;
@@ -37,8 +35,6 @@ import picocli.CommandLine.Command;
       StoreCommand.class,
       SummaryCommand.class,
       LedgerCommand.class,
-      ReportCommand.class,
-      PlotCommand.class,
     })
 public final class BenchCommand {
   /** Where the worker processes of a large run begin. */

@@ -25,8 +25,8 @@ import picocli.CommandLine.Option;
     name = "fleet",
     description = "The main job: a fleet's locks, discovery and small state updates.")
 public final class FleetCommand extends Workload {
-  public static final double TARGET_P99_MILLIS = 25;
-  public static final double TARGET_EVENT_P99_MILLIS = 100;
+  private static final double TARGET_P99_MILLIS = 25;
+  private static final double TARGET_EVENT_P99_MILLIS = 100;
 
   /** A service that acknowledges less than this part of what is offered is saturated. */
   private static final double SATURATED_BELOW = 0.9;

@@ -1,7 +1,7 @@
 # Runs on one machine
 
 These files hold the figures that were printed on 2027-01-05, for [`daf2739`](daf27398.txt), for [`c05ab9a`](c05ab9a.txt), which is version 0.1,
-and for [ZooKeeper](zookeeper.txt). [The page on performance](../../performance.md#on-one-machine) compares them. The runs' JSON was not kept,
+and for [ZooKeeper](zookeeper.txt). [The entry on version 0.2's results](../../results-of-version-0.2.md#on-one-machine) compares them. The runs' JSON was not kept,
 nor the summary's lines for each node's CPU seconds and commit attempts. [Earlier runs](earlier/README.md) are of `59df923`.
 [The last runs](final.md), of the main job, a lost rack and the herd, are of `5b918c4`.
 

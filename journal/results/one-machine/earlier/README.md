@@ -2,7 +2,7 @@
 
 These files hold the figures that `bin/measure` printed on 2027-01-05, for [`59df923`](59df923.txt), for
 [`c05ab9a`](c05ab9a.txt), which is version 0.1, and for [three ZooKeeper servers](zookeeper.txt). The runs' JSON was not kept.
-[The journal](../../../../journal/cpu-of-a-write.md#the-last-run) compares them.
+[The journal](../../../cpu-of-a-write.md#the-last-run) compares them.
 
 Three store nodes, four servers and the load generator shared one virtual machine with 32 AMD EPYC cores, on which nothing else ran.
 The two commits took turns, three times, and both had the newer commit's generator. No run is left out. Each says how long the
