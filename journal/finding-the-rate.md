@@ -39,7 +39,7 @@ Each step is its rate in thousands and its write p99 in ms. Reads were always qu
 **So its rate is 44,300, with four servers, and three times that is 133,000.** At 44,324 a write took the servers 254 to 277 µs and 42 to 44 kB, and the store 137 to 156 µs and 26 to 28 kB.
 Fewer than four servers cannot hold the sessions. We did not try five or eight, and had no time for a third run of six.
 
-A search resolves 5%, but the three runs span 22%. The p99 rises slowly, from about 20 ms at 40,000 to about 27 at 48,000, and two tries of one rate differ by 2 to 12 ms. So take turns, and trust no single search.
+A search resolves 5%, but the three runs span 22%. The p99 rises slowly, from about 20 ms at 40,000 to about 27 at 48,000, and two tries of one rate differ by 2 to 13 ms. So take turns, and trust no single search.
 The servers' CPU for a write at a fixed rate is far steadier: 289, 291 and 293 µs at 36,465. Judge a small change by that.
 
 ## The ledger
