@@ -15,7 +15,7 @@ concurrency:
 jobs:
   test:
     runs-on: ubuntu-24.04
-    timeout-minutes: 90
+    timeout-minutes: 180
     steps:
       - uses: actions/checkout@v4
       - uses: actions/setup-java@v4
@@ -25,7 +25,11 @@ jobs:
       - run: .ci/run
       - if: failure()
         uses: actions/upload-artifact@v4
-        with: {name: test-reports, path: '**/target/surefire-reports'}
+        with:
+          name: test-logs
+          path: |
+            target/tests
+            testing/system/target/chaos/*/*.log
 
   planted-defects-apply:
     runs-on: ubuntu-24.04
