@@ -9,8 +9,11 @@ public final class Launcher {
   /** Tests run in their module's directory. */
   private static final Path SCRIPT = Path.of("../../bin/signalbox").toAbsolutePath().normalize();
 
-  /** Many clusters run at once, and the collector would let each grow to its limit. */
-  private static final String JAVA_OPTIONS = "-Xmx1g";
+  /**
+   * Many clusters run at once, and the collector would let each grow to its limit. Few of their
+   * nodes live long enough to repay the second compiler: see journal/a-gate-in-minutes.md.
+   */
+  private static final String JAVA_OPTIONS = "-Xmx1g -XX:TieredStopAtLevel=1";
 
   private Launcher() {}
 
