@@ -95,7 +95,7 @@ class CleanupDeadlineTest {
     List<Client> rack = owners("/rack", 600, 1);
     rig.store.setSyncTime(ofMillis(600));
     IntStream.range(0, servers)
-        .forEach(i -> rig.server(i).handles().getLast().setExtraDelay(ofMillis(20 * i)));
+        .forEach(i -> rig.server(i).handles().getLast().setExtraDelay(ofMillis(20L * i)));
     rig.runFor(ofSeconds(3));
     double before = rig.count("commit.attempts");
 

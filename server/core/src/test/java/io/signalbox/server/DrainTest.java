@@ -101,7 +101,7 @@ class DrainTest {
     }
     rig.runFor(ofMillis(100));
 
-    drain(ofSeconds(30));
+    var _ = drain(ofSeconds(30));
 
     assertThat(holder.reply(last).error()).isEqualTo(ErrorCode.OK);
     assertThat(holder.connect(1)).isTrue();
@@ -153,7 +153,7 @@ class DrainTest {
     }
     assertThat(forwardedBy(rivals.getFirst(), parents)).isPositive();
 
-    drain(ofSeconds(3));
+    var _ = drain(ofSeconds(3));
     rig.runFor(ofMillis(300));
     assertThat(forwardedBy(rivals.getFirst(), parents)).isZero();
     assertThat(rig.<ServerStatus>ask(rig.server(1).admin()::status).servers()).isEqualTo(1);

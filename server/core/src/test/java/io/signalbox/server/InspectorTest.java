@@ -343,7 +343,7 @@ class InspectorTest {
 
   private <T> CompletableFuture<T> ask(Supplier<CompletableFuture<T>> question) {
     CompletableFuture<T> answer =
-        CompletableFuture.supplyAsync(question, loop).thenCompose(it -> it);
+        CompletableFuture.completedFuture(question).thenComposeAsync(it -> it.get(), loop);
     rig.await(answer::isDone);
     return answer;
   }

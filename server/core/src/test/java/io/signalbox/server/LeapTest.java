@@ -77,7 +77,7 @@ class LeapTest {
 
   @Test
   void aSecondLeapClearsWhatTheFastestStoreServedAfterTheFirst() {
-    long zxidsInAMinute = 60 * 1_000_000L << 13;
+    long zxidsInAMinute = (60 * 1_000_000L) << 13;
     Leap first = Leap.over(5, Duration.ofDays(1));
     Leap second = Leap.over(5, Duration.ofDays(1).plusMinutes(1));
 

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 @SuppressWarnings("try") // ZooKeeper's close can be interrupted.
 class FoundationDbNeighbourTest {
   /** Zxids rise by 2^13 for each of FoundationDB's versions, of which a second has a million. */
-  private static final long ZXIDS_IN_AN_HOUR = 3600 * 1_000_000L << 13;
+  private static final long ZXIDS_IN_AN_HOUR = (3600 * 1_000_000L) << 13;
 
   private static final long A_YEAR_OLD = 365 * 24 * ZXIDS_IN_AN_HOUR;
 

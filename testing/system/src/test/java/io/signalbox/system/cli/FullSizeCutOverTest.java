@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.CRC32C;
 import org.apache.zookeeper.server.DataNode;
@@ -123,7 +122,9 @@ class FullSizeCutOverTest {
             "--seconds=1200",
             "--keep");
     echoUntil(fleet, String.format(Locale.ROOT, "%,d/s", WRITES_A_SECOND));
-    CompletableFuture.runAsync(() -> fleet.inputReader().lines().forEach(System.out::println));
+    Thread.ofPlatform()
+        .daemon()
+        .start(() -> fleet.inputReader().lines().forEach(System.out::println));
     return fleet;
   }
 

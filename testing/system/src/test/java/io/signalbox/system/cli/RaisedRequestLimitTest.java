@@ -76,7 +76,7 @@ class RaisedRequestLimitTest {
         .contains("the same: true true true");
   }
 
-  private static final class Reader {
+  static final class Reader {
     static void main(String[] servers) throws Exception {
       try (ZooKeeper client = Clients.connect(servers[0])) {
         System.out.printf(
