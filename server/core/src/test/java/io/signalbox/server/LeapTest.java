@@ -52,10 +52,10 @@ class LeapTest {
   @CsvSource({
     "0, 1000, false",
     "2147479647, 2147480647, false",
-    "2147483247, 2147483347, true",
+    "2147483247, 2147483377, true",
     "2147483647, 2147483647, true",
     "2147483648, 2147484648, false",
-    "9999999599, 9999999699, true",
+    "9999999599, 9999999729, true",
     "10000000000, 10000000000, true"
   })
   void noCounterIsTakenAcrossAnIntOrTenDigits(long counter, long raised, boolean fallsShort) {
@@ -85,6 +85,19 @@ class LeapTest {
     assertThat(second.aboveZxid()).isGreaterThan(first.aboveZxid() + zxidsInAMinute);
     assertThat(second.counterMargin()).isEqualTo(first.counterMargin() + 60_000);
     assertThat(Leap.over(5, Duration.ofDays(365_000)).aboveZxid()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 7", "5, 30", "5, 365", "2000000000, 1"})
+  void aSecondLeapGivesHigherNamesThoughTheMarginHasNoRoom(long counter, int days) {
+    Item node = node("/queue", 0, Lifespan.UNLIMITED, counter);
+    Duration age = Duration.ofDays(days);
+
+    var first = (Item.Node) Leap.over(5, age).raise(node);
+    var second = (Item.Node) Leap.over(5, age.plusHours(1)).raise(node);
+
+    assertThat(second.childrenCreated())
+        .isBetween(first.childrenCreated() + 300, counter + (Integer.MAX_VALUE - counter) / 3);
   }
 
   @Test

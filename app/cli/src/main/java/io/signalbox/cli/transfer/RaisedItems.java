@@ -45,10 +45,14 @@ public final class RaisedItems implements Iterator<Item> {
     Report.warn(
         "a backup cannot prove sequential names unique: they repeat under a parent that got more"
             + " children than that after it, or was itself created after it");
+    Report.warn(
+        "it knows of no other restore. If another backup has been restored and served since this"
+            + " one was taken, zxids and names may go back, unless --above and --counter-margin"
+            + " clear what that cluster gave out");
     if (shortCount > 0) {
       Report.warn(
           ("%,d counters are raised by less, so their names may repeat sooner: %s%s. None gives up"
-                  + " over a quarter of its room below 2^31, and an unused container's stays zero")
+                  + " over a third of its room below 2^31, and an unused container's stays zero")
               .formatted(
                   shortCount,
                   String.join(", ", firstShort),

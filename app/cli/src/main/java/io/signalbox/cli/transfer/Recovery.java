@@ -78,7 +78,7 @@ public final class Recovery {
     if (counterMargin != null && counterMargin < 0) {
       throw new CommandFailure("--counter-margin must not be negative");
     }
-    Instant taken = backup.note().map(BackupNote::begun).orElseGet(() -> lastChange(backup));
+    Instant taken = backup.note().map(BackupNote::begun).orElseGet(() -> earliestDate(backup, now));
     boolean isFuture = taken.isAfter(now.plus(MAX_SKEW));
     Leap byAge = Leap.over(backup.zxid(), isFuture ? Duration.ZERO : Duration.between(taken, now));
     boolean fits = byAge.aboveZxid() <= Zxid.highestAbove(backup.zxid());
@@ -98,14 +98,18 @@ public final class Recovery {
         counterMargin == null ? byAge.counterMargin() : counterMargin);
   }
 
-  /** A backup is no older than its newest node. */
-  private static Instant lastChange(BackupReader backup) {
+  /**
+   * A backup is no older than its newest node, nor than Signalbox, which imported nodes may be. The
+   * second says nothing to a clock that is behind that date.
+   */
+  private static Instant earliestDate(BackupReader backup, Instant now) {
     long newestMillis = 0;
     while (backup.hasNext()) {
       if (backup.next() instanceof Item.Node node) {
         newestMillis = Math.max(newestMillis, node.mtime());
       }
     }
-    return newestMillis == 0 ? FIRST_RELEASE : Instant.ofEpochMilli(newestMillis);
+    Instant newest = Instant.ofEpochMilli(newestMillis);
+    return newest.isBefore(FIRST_RELEASE) && now.isAfter(FIRST_RELEASE) ? FIRST_RELEASE : newest;
   }
 }

@@ -35,6 +35,16 @@ class RecoveryTest {
   }
 
   @Test
+  void butNoOlderThanSignalboxThoughItsNodesWereImportedYearsOld() {
+    Duration sinceTheFirstRelease = Duration.between(Instant.parse("2027-01-01T00:00:00Z"), NOW);
+
+    for (String date : List.of("2020-01-01T00:00:00Z", "2012-01-01T00:00:00Z")) {
+      assertThat(leapFrom(Instant.parse(date), null))
+          .isEqualTo(Leap.over(ZXID, sinceTheFirstRelease));
+    }
+  }
+
+  @Test
   void theOperatorsZxidCountsOnlyIfItIsHigher() {
     long byAge = leap(null).aboveZxid();
 
@@ -62,9 +72,13 @@ class RecoveryTest {
   }
 
   private static Leap leap(@Nullable BackupNote note, String... options) {
+    return leapFrom(NOW.minus(QUIET_FOR), note, options);
+  }
+
+  private static Leap leapFrom(Instant lastChange, @Nullable BackupNote note, String... options) {
     var bytes = new ByteArrayOutputStream();
     var writer = note == null ? new BackupWriter(bytes, ZXID) : new BackupWriter(bytes, ZXID, note);
-    long mtime = NOW.minus(QUIET_FOR).toEpochMilli();
+    long mtime = lastChange.toEpochMilli();
     writer.add(Item.Node.builtIn("/"));
     writer.add(
         new Item.Node("/a", null, List.of(), 0, Lifespan.UNLIMITED, 1, 1, 1, 1, mtime, 0, 0, 0, 0));

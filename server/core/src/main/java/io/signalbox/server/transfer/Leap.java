@@ -31,8 +31,11 @@ public record Leap(long aboveZxid, long counterMargin) {
   /** The highest suffix that has room in ten digits. */
   private static final long LAST_NAME = 9_999_999_999L;
 
-  /** A leap takes at most a quarter of the names that a parent has left. */
-  private static final int SHARES_OF_ROOM = 4;
+  /** A margin counts in full up to this part of the names that a parent has left. */
+  private static final double FULL_PART = 1.0 / 4;
+
+  /** A larger one comes ever closer to this part. */
+  private static final double LAST_PART = 1.0 / 3;
 
   /** The leap from a copy of this zxid that was taken so long ago. */
   public static Leap over(long zxid, Duration age) {
@@ -55,10 +58,17 @@ public record Leap(long aboveZxid, long counterMargin) {
         && (mayBeRaised(node) ? step(node.childrenCreated()) : 0) < counterMargin;
   }
 
-  /** Recipes parse a suffix as an int, so no counter is taken across 2^31. */
+  /**
+   * Recipes parse a suffix as an int, so no counter is taken across 2^31. The step keeps rising
+   * with the margin, or two leaps from one old copy would give out the very same names.
+   */
   private long step(long counter) {
     long last = counter <= Integer.MAX_VALUE ? Integer.MAX_VALUE : LAST_NAME;
-    return Math.min(counterMargin, Math.max(0, last - counter) / SHARES_OF_ROOM);
+    double room = Math.max(0, last - counter);
+    double full = FULL_PART * room;
+    return counterMargin <= full
+        ? counterMargin
+        : (long) (full + (LAST_PART - FULL_PART) * room * (1 - full / counterMargin));
   }
 
   private static boolean mayBeParent(Item.Node node) {
