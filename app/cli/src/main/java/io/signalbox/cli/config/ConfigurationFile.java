@@ -49,7 +49,7 @@ final class ConfigurationFile {
                   + " each that is meant"),
           new Trap("\\\\", "a backslash begins an escape: write / or \\\\ in a path"),
           new Trap(
-              "[=:,\\s][~$]|\\$\\{",
+              "[=:,\\s][~$]|\\$[\\p{Alpha}_({]",
               "~ and $VARIABLES are not expanded: write the value out, or write a backslash before"
                   + " a character that is meant"),
           new Trap("^[^=:]*[=:]\\s*=", "it has a second = before its value"));

@@ -28,9 +28,24 @@ public final class IdleSettings {
           Settings.STORE_SHARD_LOOPS,
           Settings.SERVER_ZONE);
 
+  private static final List<Setting<?>> OF_SASL =
+      List.of(
+          Settings.AUTH_SUPER_USERS,
+          Settings.AUTH_KERBEROS_REMOVE_HOST,
+          Settings.AUTH_KERBEROS_REMOVE_REALM);
+
   private IdleSettings() {}
 
+  /** A store node cannot judge a server's settings, which --set may complete for each server. */
+  public static void refuseForAStoreNode(Configuration given) {
+    if (given.get(Settings.CLUSTER_TLS_DIR).isPresent()) {
+      refuse(given, List.of(Settings.CLUSTER_ALLOW_PLAINTEXT), "with cluster.tls-dir");
+    }
+  }
+
+  /** For whatever starts a server, and for a check of the whole file. */
   public static void refuse(Configuration given) {
+    refuseForAStoreNode(given);
     if (given.usesFoundationDb()) {
       refuse(given, OF_THE_BUILT_IN_STORE, "with FoundationDB");
     } else {
@@ -39,8 +54,8 @@ public final class IdleSettings {
     if (given.get(Settings.AUDIT_DIR).isEmpty()) {
       refuse(given, List.of(Settings.AUDIT_MAX_MEGABYTES), "without audit.dir");
     }
-    if (given.get(Settings.CLUSTER_TLS_DIR).isPresent()) {
-      refuse(given, List.of(Settings.CLUSTER_ALLOW_PLAINTEXT), "with cluster.tls-dir");
+    if (given.get(Settings.AUTH_JAAS_FILE).isEmpty()) {
+      refuse(given, OF_SASL, "without auth.jaas-file");
     }
     // It is the default, but whoever writes it believes that strangers are kept out.
     if (given.isGiven(Settings.SERVER_REQUIRE_CERTIFICATE)

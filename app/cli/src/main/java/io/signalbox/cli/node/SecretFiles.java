@@ -34,10 +34,6 @@ final class SecretFiles {
           jaasFile.get()
               + " has no user_NAME=\"PASSWORD\" and no Krb5LoginModule in a section named Server");
     }
-    if (jaasFile.isEmpty()) {
-      IdleSettings.refuse(
-          configuration, List.of(Settings.AUTH_SUPER_USERS), "without auth.jaas-file");
-    }
     if (secrets.kerberos().isEmpty()) {
       IdleSettings.refuse(
           configuration,

@@ -60,7 +60,7 @@ public final class StoreCommand implements Runnable {
             .with(Settings.STORE_DIR, directory)
             .with(Settings.STORE_NODES, seeds)
             .with(Settings.STORE_ADDRESS, address);
-    IdleSettings.refuse(configuration);
+    IdleSettings.refuseForAStoreNode(configuration);
     List<Address> nodes = configuration.get(Settings.STORE_NODES);
     Address self =
         id != null

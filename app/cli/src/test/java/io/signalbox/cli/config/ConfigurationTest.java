@@ -88,6 +88,8 @@ class ConfigurationTest {
           store.dir=/data\\                 | backslash at its end
           store.dir=~/data                  | not expanded
           store.dir=/data/${HOST}           | not expanded
+          store.dir=/home/$USER/data        | not expanded
+          cluster.name=sb-$(hostname)       | not expanded
           store.dir==/data                  | second =
           store.dir=/gr\u00fcn              | UTF-8
           store.dir=/data\u00c2\u00a0       | invisible
@@ -111,6 +113,8 @@ class ConfigurationTest {
     "store.copies, 5, foundationdb.cluster-file, f",
     "server.zone, a, foundationdb.cluster-file, f",
     "audit.max-megabytes, 50, log.level, info",
+    "auth.super-users, ann, log.level, info",
+    "auth.kerberos.remove-host, true, log.level, info",
     "cluster.allow-plaintext, true, cluster.tls-dir, d",
     "server.require-certificate, true, log.level, info"
   })

@@ -58,12 +58,10 @@ class SecretFilesTest {
 
   @Test
   void settingsForLoginsThatNobodyCanMakeAreRefused() throws IOException {
-    var noUsers = new Configuration(Map.of("auth.super-users", "ann"));
     Configuration noKerberos =
         withFile("Server { M required user_ann=\"a\"; };")
             .with(Settings.AUTH_KERBEROS_REMOVE_HOST, true);
 
-    assertThatThrownBy(() -> SecretFiles.load(noUsers)).hasMessageContaining("cannot take effect");
     assertThatThrownBy(() -> SecretFiles.load(noKerberos)).hasMessageContaining("Krb5LoginModule");
   }
 

@@ -36,6 +36,7 @@ class MistakesTest {
           dev --dir target/unused --set store.copies=5     | cannot take effect in a store of one node
           store --id 1 --address 127.0.0.1:1               | cannot take effect with --id 1
           config --set foundationdb.prefix=mine            | cannot take effect without foundationdb
+          store --id 2 --set audit.max-megabytes=50 --set server.require-certificate=true | --id must be
           store --id 2                                     | --id must be from 1 to 1
           store --dir target/unused --set store.nodes=0.0.0.0:1 | cluster.allow-plaintext=true
           store --join 127.0.0.1:1                         | say with --address
