@@ -74,6 +74,7 @@ import java.util.HexFormat;
  * y               a               published ages of versionstamps          ExpiryIndex
  *                 c slice         vs of the last claim on it
  *                 p server        its last tick: vs, load, wall clock, address
+ *                 r name          the id and address of that server        Roster
  *       slice     a               published ages of its long sessions
  *       time      a, b            vs, store time; that of some versions    StoreTime
  *                 c               vs, the wall clocks' time at its zero
@@ -137,6 +138,7 @@ final class Keyspace {
   static final char AGES = 'a';
   static final char CLAIM = 'c';
   static final char TICK = 'p';
+  static final char ROSTER = 'r';
 
   /** The item of a group that holds only one kind. */
   private static final char MEMBER = 'a';

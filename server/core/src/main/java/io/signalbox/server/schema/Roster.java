@@ -17,7 +17,7 @@ import java.util.List;
  * rests on the roster, and no backup holds it.
  */
 public record Roster(List<Entry> entries) {
-  private static final Key PREFIX = Keyspace.membership('r');
+  private static final Key PREFIX = Keyspace.membership(Keyspace.ROSTER);
 
   /**
    * One server, through all its restarts.
