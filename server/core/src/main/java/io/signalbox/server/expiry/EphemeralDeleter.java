@@ -10,6 +10,7 @@ import io.signalbox.server.schema.RangeRead;
 import io.signalbox.server.tree.AclRaces;
 import io.signalbox.server.tree.DeleteEphemeral;
 import io.signalbox.server.tree.TreeTransaction;
+import io.signalbox.server.tree.Wants;
 import io.signalbox.server.txn.CommitTime;
 import io.signalbox.server.txn.ReadBudget;
 import io.signalbox.server.txn.StoreContext;
@@ -193,8 +194,8 @@ final class EphemeralDeleter {
     }
 
     @Override
-    public void prefetch(TreeTransaction txn) {
-      txn.view().want(page);
+    public void prefetch(Wants wants) {
+      wants.view().want(page);
     }
 
     @Override
@@ -234,7 +235,7 @@ final class EphemeralDeleter {
     }
 
     @Override
-    public void prefetch(TreeTransaction txn) {
+    public void prefetch(Wants wants) {
       if (holdsUpListing) {
         holdsUpListing = false;
         listing = false;
@@ -243,7 +244,7 @@ final class EphemeralDeleter {
       if (++attempts > MAX_ATTEMPTS_WHOLE && paths.size() > 1) {
         shrink();
       }
-      paths.forEach(path -> new DeleteEphemeral(path).prefetch(txn));
+      paths.forEach(path -> new DeleteEphemeral(path).prefetch(wants));
     }
 
     @Override

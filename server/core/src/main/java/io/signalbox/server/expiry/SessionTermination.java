@@ -15,6 +15,7 @@ import io.signalbox.server.schema.WatchTables;
 import io.signalbox.server.tree.AclRaces;
 import io.signalbox.server.tree.DeleteEphemeral;
 import io.signalbox.server.tree.TreeTransaction;
+import io.signalbox.server.tree.Wants;
 import io.signalbox.server.txn.ReadBudget;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
@@ -230,13 +231,13 @@ public final class SessionTermination implements UnitOfWork {
   }
 
   @Override
-  public void prefetch(TreeTransaction txn) {
+  public void prefetch(Wants wants) {
     attempts++;
-    Tables tables = txn.tables();
-    txn.view().want(tables.sessions().state(session));
-    txn.view().want(tables.expiry().heartbeat(session));
-    txn.view().want(firstEphemerals(txn));
-    txn.view().want(tables.watchTables().subscriptions(session, maxWatches()));
+    Tables tables = wants.tables();
+    wants.view().want(tables.sessions().state(session));
+    wants.view().want(tables.expiry().heartbeat(session));
+    wants.view().want(firstEphemerals());
+    wants.view().want(tables.watchTables().subscriptions(session, maxWatches()));
   }
 
   @Override
@@ -259,7 +260,7 @@ public final class SessionTermination implements UnitOfWork {
       tables.feeds().fence(session, state, txn.builder());
       auditEvents.add(new AuditEvent.Ended(session, cause.isExpiry()));
     }
-    if (hasConflicted || (isWary && isCheapToLog(txn.view().get(firstEphemerals(txn))))) {
+    if (hasConflicted || (isWary && isCheapToLog(txn.view().get(firstEphemerals())))) {
       txn.logForAllWatches();
     }
     txn.raceAcls(aclRaces);
@@ -292,12 +293,12 @@ public final class SessionTermination implements UnitOfWork {
     }
   }
 
-  private RangeRead<List<String>> firstEphemerals(TreeTransaction txn) {
-    return txn.tables().nodes().ephemerals(session, "", lookItems);
+  private RangeRead<List<String>> firstEphemerals() {
+    return context.tables().nodes().ephemerals(session, "", lookItems);
   }
 
   private boolean couldTakeMore(TreeTransaction txn) {
-    List<String> paths = txn.view().get(firstEphemerals(txn));
+    List<String> paths = txn.view().get(firstEphemerals());
     return lookItems < stepItems && EphemeralDeleter.fitting(paths, context).size() == lookItems;
   }
 
@@ -314,7 +315,7 @@ public final class SessionTermination implements UnitOfWork {
   /** Removes as many as fit in one step, and tells whether that was all. */
   private boolean removeEphemerals(TreeTransaction txn) {
     ReadView view = txn.view();
-    List<String> paths = view.get(firstEphemerals(txn));
+    List<String> paths = view.get(firstEphemerals());
     if (attempts > EphemeralDeleter.MAX_ATTEMPTS_WHOLE) {
       // Somebody keeps deleting them first, or the store has no room for their events. An
       // EphemeralDeleter can separate those at fault from the rest.
@@ -323,7 +324,7 @@ public final class SessionTermination implements UnitOfWork {
     List<String> taken = EphemeralDeleter.fitting(paths, context);
     takenItems = taken.size();
     long misses = view.misses();
-    taken.forEach(path -> new DeleteEphemeral(path).prefetch(txn));
+    taken.forEach(path -> new DeleteEphemeral(path).prefetch(txn.wants()));
     if (view.misses() == misses) {
       auditEvents.add(EphemeralDeleter.delete(taken, session, txn));
     }

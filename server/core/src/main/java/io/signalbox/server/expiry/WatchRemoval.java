@@ -7,6 +7,7 @@ import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.schema.WatchTables;
 import io.signalbox.server.tree.TreeTransaction;
+import io.signalbox.server.tree.Wants;
 import io.signalbox.server.txn.ReadBudget;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
@@ -69,14 +70,14 @@ final class WatchRemoval implements UnitOfWork {
   }
 
   @Override
-  public void prefetch(TreeTransaction txn) {
-    txn.view().want(firstWatches(txn));
+  public void prefetch(Wants wants) {
+    wants.view().want(firstWatches());
   }
 
   @Override
   public void apply(TreeTransaction txn) {
     List<Watch> watches =
-        txn.view().get(firstWatches(txn)).stream().map(WatchTables.Subscription::watch).toList();
+        txn.view().get(firstWatches()).stream().map(WatchTables.Subscription::watch).toList();
     int count =
         EphemeralDeleter.fitting(watches.stream().map(Watch::path).toList(), context).size();
     finished = count == watches.size() && count < stepItems;
@@ -88,8 +89,8 @@ final class WatchRemoval implements UnitOfWork {
     }
   }
 
-  private RangeRead<List<WatchTables.Subscription>> firstWatches(TreeTransaction txn) {
-    return txn.tables().watchTables().subscriptions(session, stepItems);
+  private RangeRead<List<WatchTables.Subscription>> firstWatches() {
+    return context.tables().watchTables().subscriptions(session, stepItems);
   }
 
   @Override

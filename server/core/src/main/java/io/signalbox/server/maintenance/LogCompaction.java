@@ -13,6 +13,7 @@ import io.signalbox.server.schema.Watch;
 import io.signalbox.server.schema.WatchTables;
 import io.signalbox.server.schema.WatchTables.Subscription;
 import io.signalbox.server.tree.TreeTransaction;
+import io.signalbox.server.tree.Wants;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
 import io.signalbox.server.watch.Pieces;
@@ -254,9 +255,9 @@ final class LogCompaction {
     }
 
     @Override
-    public void prefetch(TreeTransaction txn) {
-      txn.view().want(tables.watchTables().isSubscribed(session, anchor));
-      txn.view().want(tables.watchTables().trimmedThrough(session));
+    public void prefetch(Wants wants) {
+      wants.view().want(tables.watchTables().isSubscribed(session, anchor));
+      wants.view().want(tables.watchTables().trimmedThrough(session));
     }
 
     @Override

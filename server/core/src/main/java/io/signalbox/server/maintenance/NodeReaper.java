@@ -13,6 +13,7 @@ import io.signalbox.server.schema.ReapCandidates.Candidate;
 import io.signalbox.server.tree.AclRaces;
 import io.signalbox.server.tree.Reap;
 import io.signalbox.server.tree.TreeTransaction;
+import io.signalbox.server.tree.Wants;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
 import java.time.Duration;
@@ -206,11 +207,11 @@ public final class NodeReaper {
     }
 
     @Override
-    public void prefetch(TreeTransaction txn) {
-      txn.view().want(candidates.inPlaceOf(candidate));
-      txn.view().want(txn.tables().importLock().state());
-      txn.view().want(txn.tables().importLock().opened());
-      reap.prefetch(txn);
+    public void prefetch(Wants wants) {
+      wants.view().want(candidates.inPlaceOf(candidate));
+      wants.view().want(wants.tables().importLock().state());
+      wants.view().want(wants.tables().importLock().opened());
+      reap.prefetch(wants);
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.signalbox.server.schema.Quotas;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Usage;
 import io.signalbox.server.tree.TreeTransaction;
+import io.signalbox.server.tree.Wants;
 import io.signalbox.server.txn.ReadRunner;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
@@ -95,8 +96,8 @@ final class QuotaRecount implements UnitOfWork {
   }
 
   @Override
-  public void prefetch(TreeTransaction txn) {
-    txn.view().want(table.baseline(path));
+  public void prefetch(Wants wants) {
+    wants.view().want(table.baseline(path));
   }
 
   /**

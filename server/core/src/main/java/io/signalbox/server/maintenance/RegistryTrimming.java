@@ -3,6 +3,7 @@ package io.signalbox.server.maintenance;
 import io.signalbox.server.schema.PersistentWatchRegistry.Registration;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.tree.TreeTransaction;
+import io.signalbox.server.tree.Wants;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
 import java.util.HashSet;
@@ -46,8 +47,8 @@ final class RegistryTrimming implements UnitOfWork {
   }
 
   @Override
-  public void prefetch(TreeTransaction txn) {
-    txn.view().want(txn.tables().registrations().page(last, PAGE_REGISTRATIONS));
+  public void prefetch(Wants wants) {
+    wants.view().want(wants.tables().registrations().page(last, PAGE_REGISTRATIONS));
   }
 
   @Override

@@ -49,8 +49,27 @@ public final class QuotaCache {
     return index;
   }
 
-  boolean isCurrent() {
-    return isCurrent;
+  /** Asks ahead of need for the quotas that a change to the path counts against. */
+  public void wantLimits(String path, ReadView view) {
+    if (!isCurrent) {
+      over(path, view);
+    }
+  }
+
+  /**
+   * Asks ahead of need for the usage that a write which grows the node may be checked against, and
+   * tells whether that needs a fresh version.
+   */
+  public boolean wantUsage(String path, ReadView view) {
+    // Who may set a limit depends on ACLs that are read without conflicts.
+    boolean needsFreshVersion = Quotas.limitedBy(path).isPresent();
+    for (Quota quota : index.over(path)) {
+      if (quota.isHard()) {
+        needsFreshVersion = true;
+        tables.quotas().wantUsage(quota.path(), view);
+      }
+    }
+    return needsFreshVersion;
   }
 
   /**

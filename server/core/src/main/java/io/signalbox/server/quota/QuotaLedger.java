@@ -48,37 +48,11 @@ public final class QuotaLedger {
   private String lastPath = "";
   private int newQuotas;
   private int countingSteps;
-  private boolean needsFreshVersion;
 
   public QuotaLedger(ReadView view, QuotaCache cache) {
     this.view = view;
     this.cache = cache;
     this.table = view.tables().quotas();
-  }
-
-  /** Asks ahead of need for the quotas that a change to the path counts against. */
-  public void prefetchLimits(String path) {
-    if (!cache.isCurrent()) {
-      cache.over(path, view);
-    }
-  }
-
-  /** The same, with the usage that a write which grows the node may be checked against. */
-  public void prefetch(String path) {
-    prefetchLimits(path);
-    // Who may set a limit depends on ACLs that are read without conflicts.
-    needsFreshVersion |= Quotas.limitedBy(path).isPresent();
-    for (Quota quota : cache.latest().over(path)) {
-      if (quota.isHard()) {
-        needsFreshVersion = true;
-        table.wantUsage(quota.path(), view);
-      }
-    }
-  }
-
-  /** Whether usage will be read, since no conflict would show that it was out of date. */
-  public boolean needsFreshVersion() {
-    return needsFreshVersion;
   }
 
   /** Whether a hard limit forbids the change from one state of a path to another. It may miss. */
@@ -178,7 +152,9 @@ public final class QuotaLedger {
   }
 
   private List<Quota> over(String path) {
-    topLevels.add(Paths.topLevel(path));
+    if (!view.isFresh()) {
+      topLevels.add(Paths.topLevel(path));
+    }
     return cache.over(path, view);
   }
 

@@ -14,6 +14,7 @@ import io.signalbox.server.schema.Passwords;
 import io.signalbox.server.schema.SessionState;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.tree.TreeTransaction;
+import io.signalbox.server.tree.Wants;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
 import java.security.MessageDigest;
@@ -144,10 +145,10 @@ final class SessionAttach implements UnitOfWork {
   }
 
   @Override
-  public void prefetch(TreeTransaction txn) {
-    txn.view().want(txn.tables().sessions().entry(claim.session));
-    txn.view().want(txn.tables().expiry().heartbeat(claim.session));
-    txn.view().want(txn.tables().importLock().state());
+  public void prefetch(Wants wants) {
+    wants.view().want(wants.tables().sessions().entry(claim.session));
+    wants.view().want(wants.tables().expiry().heartbeat(claim.session));
+    wants.view().want(wants.tables().importLock().state());
   }
 
   @Override

@@ -12,8 +12,8 @@ import io.signalbox.server.schema.Paths;
 /** Succeeds if a node exists, with the given version. */
 record Check(Request.Check request) implements Operation {
   @Override
-  public void prefetch(TreeTransaction txn) {
-    txn.want(request.path());
+  public void prefetch(Wants wants) {
+    wants.node(request.path());
   }
 
   @Override

@@ -21,15 +21,14 @@ record Create(Request.Create request) implements Operation {
   private static final int LAST_MODE = 6;
 
   @Override
-  public void prefetch(TreeTransaction txn) {
+  public void prefetch(Wants wants) {
     String parent = Paths.parent(request.path());
-    txn.quotas().prefetch(request.path());
-    QuotaRights.prefetch(txn, request.path(), request.data());
+    wants.room(request.path(), request.data());
     if (request.isSequential()) {
-      txn.wantNumbered(parent, request.path());
+      wants.numbered(parent, request.path());
     } else {
-      txn.want(parent, EventType.CHILDREN_CHANGED);
-      txn.want(request.path(), EventType.CREATED);
+      wants.change(parent, EventType.CHILDREN_CHANGED);
+      wants.change(request.path(), EventType.CREATED);
     }
   }
 

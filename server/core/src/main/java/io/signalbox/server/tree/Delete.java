@@ -14,10 +14,10 @@ import io.signalbox.server.schema.Paths;
 /** Deletes a node that has no children. */
 record Delete(Request.Delete request) implements Operation {
   @Override
-  public void prefetch(TreeTransaction txn) {
-    txn.quotas().prefetchLimits(request.path());
-    txn.want(request.path(), EventType.DELETED);
-    txn.want(Paths.parent(request.path()), EventType.CHILDREN_CHANGED);
+  public void prefetch(Wants wants) {
+    wants.limits(request.path());
+    wants.change(request.path(), EventType.DELETED);
+    wants.change(Paths.parent(request.path()), EventType.CHILDREN_CHANGED);
   }
 
   @Override

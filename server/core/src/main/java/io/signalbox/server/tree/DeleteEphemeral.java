@@ -11,9 +11,9 @@ import io.signalbox.server.schema.Paths;
  * to another.
  */
 public record DeleteEphemeral(String path) {
-  public void prefetch(TreeTransaction txn) {
-    new Delete(new Request.Delete(path, Request.ANY_VERSION)).prefetch(txn);
-    txn.view().want(ChildHolds.isHeld(Paths.parent(path)));
+  public void prefetch(Wants wants) {
+    new Delete(new Request.Delete(path, Request.ANY_VERSION)).prefetch(wants);
+    wants.view().want(ChildHolds.isHeld(Paths.parent(path)));
   }
 
   /** Whether a store that is far past full would refuse this delete alone. It may miss. */

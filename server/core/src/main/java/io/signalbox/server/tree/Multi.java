@@ -10,8 +10,8 @@ import java.util.List;
 /** Applies all its steps under one zxid, or none of them. Each step sees those before it. */
 record Multi(Request.Multi request) implements Operation {
   @Override
-  public void prefetch(TreeTransaction txn) {
-    request.steps().forEach(step -> Operation.of(step).prefetch(txn));
+  public void prefetch(Wants wants) {
+    request.steps().forEach(step -> Operation.of(step).prefetch(wants));
   }
 
   @Override

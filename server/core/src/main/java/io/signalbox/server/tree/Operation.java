@@ -7,7 +7,7 @@ import io.signalbox.server.auth.Caller;
 /** What one request does to the tree. It holds no state, so it can be run any number of times. */
 public interface Operation {
   /** Asks for what {@link #apply} is likely to read, so that it all comes in one batch. */
-  void prefetch(TreeTransaction txn);
+  void prefetch(Wants wants);
 
   /** Decides the reply, and makes the changes. An operation that refuses changes nothing. */
   Reply apply(TreeTransaction txn, Caller caller);

@@ -36,9 +36,9 @@ final class QuotaRights {
   private QuotaRights() {}
 
   /** Asks for what {@link #allow} may look at, so that it is weighed with the request's reads. */
-  static void prefetch(TreeTransaction txn, String path, byte @Nullable [] data) {
+  static void want(ReadView view, String path, byte @Nullable [] data) {
     QuotaLedger.hardLimitedBy(path, data)
-        .ifPresent(subtree -> lookThrough(txn.view(), subtree, txn.view().isAging(), _ -> false));
+        .ifPresent(subtree -> lookThrough(view, subtree, view.isAging(), _ -> false));
   }
 
   /** Whether the caller may put this node at a path, as far as quotas go. It may miss. */

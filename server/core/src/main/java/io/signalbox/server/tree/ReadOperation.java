@@ -22,8 +22,8 @@ public interface ReadOperation extends Operation {
   }
 
   @Override
-  default void prefetch(TreeTransaction txn) {
-    want(txn);
+  default void prefetch(Wants wants) {
+    want(Tree.of(wants.view()));
   }
 
   @Override

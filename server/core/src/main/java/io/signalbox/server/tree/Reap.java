@@ -11,10 +11,10 @@ import java.util.Optional;
 
 /** Deletes a container or a TTL node, for no client and whatever its ACL. */
 public record Reap(String path) {
-  public void prefetch(TreeTransaction txn) {
-    txn.want(path, EventType.DELETED);
-    txn.want(Paths.parent(path), EventType.CHILDREN_CHANGED);
-    txn.view().want(ChildHolds.isHeld(Paths.parent(path)));
+  public void prefetch(Wants wants) {
+    wants.change(path, EventType.DELETED);
+    wants.change(Paths.parent(path), EventType.CHILDREN_CHANGED);
+    wants.view().want(ChildHolds.isHeld(Paths.parent(path)));
   }
 
   /**

@@ -15,9 +15,9 @@ import org.apache.zookeeper.proto.SetACLResponse;
 /** Replaces a node's ACL, which fires no watch. */
 record SetAcl(Request.SetAcl request) implements Operation {
   @Override
-  public void prefetch(TreeTransaction txn) {
-    txn.want(request.path());
-    txn.view().want(txn.tables().aclHolds().isHeld(request.path()));
+  public void prefetch(Wants wants) {
+    wants.node(request.path());
+    wants.view().want(wants.tables().aclHolds().isHeld(request.path()));
   }
 
   @Override

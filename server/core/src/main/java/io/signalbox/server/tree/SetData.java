@@ -18,10 +18,9 @@ import org.apache.zookeeper.proto.SetDataResponse;
  */
 record SetData(Request.SetData request) implements Operation {
   @Override
-  public void prefetch(TreeTransaction txn) {
-    txn.quotas().prefetch(request.path());
-    QuotaRights.prefetch(txn, request.path(), request.data());
-    txn.want(request.path(), EventType.DATA_CHANGED);
+  public void prefetch(Wants wants) {
+    wants.room(request.path(), request.data());
+    wants.change(request.path(), EventType.DATA_CHANGED);
   }
 
   @Override

@@ -20,14 +20,12 @@ import io.signalbox.server.schema.Versionstamps;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.schema.WatchTables;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,13 +46,10 @@ public final class TreeTransaction extends Tree {
   private final List<Undo> undoLog = new ArrayList<>();
   private final EventFanOut fanOut;
   private final QuotaLedger quotas;
-  private final Supplier<TreeTransaction> blank;
+  private final QuotaCache quotaCache;
   private final Set<BatchId> batches = new HashSet<>();
   private final TransactionBuilder others = new TransactionBuilder();
-  private final Set<String> numbered = new LinkedHashSet<>();
-  private final Map<String, SequenceReservation> reservations = new HashMap<>();
-  private final Map<String, NumberedNames> numberedNames = new LinkedHashMap<>();
-  private final Set<String> namedLikeNumbered = new HashSet<>();
+  private @Nullable Numbering numbering;
   private int slots;
   private boolean isStoreFull;
   private boolean logsOnlyForSubscribers;
@@ -79,7 +74,7 @@ public final class TreeTransaction extends Tree {
     this.view = view;
     this.nowMillis = nowMillis;
     this.fanOut = new EventFanOut(view, fanOutLimit, registrations);
-    this.blank = () -> new TreeTransaction(view, nowMillis, fanOutLimit, registrations, quotas);
+    this.quotaCache = quotas;
   }
 
   /**
@@ -87,9 +82,15 @@ public final class TreeTransaction extends Tree {
    * one.
    */
   public TreeTransaction scratch() {
-    TreeTransaction scratch = blank.get();
+    var scratch =
+        new TreeTransaction(view, nowMillis, fanOut.limit(), fanOut.registrations(), quotaCache);
     fanOut.passSettingsTo(scratch.fanOut);
     return scratch;
+  }
+
+  /** For asking ahead of need, in the middle of a decision. */
+  public Wants wants() {
+    return new Wants(view, fanOut.limit(), fanOut.registrations(), quotaCache);
   }
 
   /** About what a create or a delete adds to a transaction: the path is in some ten keys. */
@@ -146,20 +147,16 @@ public final class TreeTransaction extends Tree {
 
   /** Builds on a transaction, if there is one, that must commit before this one can. */
   public void comeAfter(@Nullable TreeTransaction previous) {
-    if (previous == null) {
-      return;
-    }
-    for (String path : previous.numbered) {
-      Entry entry = previous.touched(path);
-      if (entry.stored.isSameNodeAs(entry.node)
-          && (entry.isReserved
-              || entry.node.children().common() > entry.stored.children().common())) {
-        reservations.put(path, SequenceReservation.leftAt(entry.node));
-        long next = entry.node.children().created();
-        wantParent(path);
-        numberedNames.put(path, new NumberedNames(view, path, next, previous.namedLikeNumbered));
-      }
-    }
+    numbering = previous == null ? null : previous.numberingOfNext(view);
+  }
+
+  @Nullable Numbering numberingOfNext(ReadView nextView) {
+    return numbering == null ? null : numbering.next(nextView, this::touched);
+  }
+
+  private Numbering numbering() {
+    numbering = numbering == null ? new Numbering(view) : numbering;
+    return numbering;
   }
 
   /**
@@ -167,7 +164,9 @@ public final class TreeTransaction extends Tree {
    * SequenceReservation}.
    */
   public boolean isReserved() {
-    return !numbered.isEmpty() && numbered.stream().map(entries::get).allMatch(Entry::onlyNumbers);
+    return numbering != null
+        && !numbering.parents().isEmpty()
+        && numbering.parents().stream().map(this::touched).allMatch(Entry::onlyNumbers);
   }
 
   /** Makes requests that would add to the store fail, so that a full one takes the transaction. */
@@ -282,7 +281,9 @@ public final class TreeTransaction extends Tree {
       }
     }
     quotas.finish(builder);
-    numberedNames.values().forEach(each -> each.addDependency(builder));
+    if (numbering != null) {
+      numbering.addDependencies(builder);
+    }
     if (aclRaces != null) {
       List<String> paths = fanOut.changedPaths().filter(it -> touched(it).stored.exists()).toList();
       for (String path : paths) {
@@ -327,37 +328,10 @@ public final class TreeTransaction extends Tree {
     return nowMillis;
   }
 
-  /** Asks ahead of need for a node, and for the subscribers of a change that may be made to it. */
-  void want(String path, EventType change) {
-    if (Paths.isValid(path)) {
-      view.wantNode(path);
-      fanOut.want(change, path);
-    }
-  }
-
-  /** Asks ahead of need for all that a sequential create with this prefix will read. */
-  void wantNumbered(String parent, String prefix) {
-    if (!numberedNames.containsKey(parent)) {
-      wantParent(parent);
-    }
-    namesUnder(parent).want(prefix);
-  }
-
-  private void wantParent(String path) {
-    if (Paths.isValid(path)) {
-      want(path, EventType.CHILDREN_CHANGED);
-      fanOut.wantPersistent(EventType.CREATED, path);
-    }
-  }
-
-  private NumberedNames namesUnder(String parent) {
-    return numberedNames.computeIfAbsent(parent, _ -> new NumberedNames(view, parent));
-  }
-
   /** Notes a create that chose its own name. */
   void noteNamed(String path) {
     if (Paths.looksNumbered(path)) {
-      namedLikeNumbered.add(path);
+      numbering().noteNamedLikeNumbered(path);
     }
   }
 
@@ -374,12 +348,12 @@ public final class TreeTransaction extends Tree {
 
   /** The prefix, and after it how many children its existing parent has ever had. */
   String nextNumbered(String parent, String prefix) {
-    numbered.add(parent);
+    numbering().parents().add(parent);
     Entry entry = entry(parent);
     entry.used.add(entry.isReserved ? Aspect.COMMON_SEQUENCE : Aspect.SEQUENCE);
     long number = entry.node.children().created();
     String path = Paths.numbered(prefix, number);
-    NumberedNames names = namesUnder(parent);
+    NumberedNames names = numbering().namesUnder(parent);
     if (names.ruleOut(prefix, number, path) && !entries.containsKey(path)) {
       Entry vacant = Entry.vacant(names.coverSubscribers());
       entries.put(path, vacant);
@@ -400,12 +374,12 @@ public final class TreeTransaction extends Tree {
 
   private Entry load(String path) {
     Node node = view.node(path);
-    SequenceReservation reservation = reservations.get(path);
-    if (reservation == null || !reservation.holds(node)) {
+    Node reserved = numbering == null ? null : numbering.reserved(path, node);
+    if (reserved == null) {
       return new Entry(node, false);
     }
-    Entry entry = new Entry(reservation.bringUpToDate(node), true);
-    numbered.add(path);
+    Entry entry = new Entry(reserved, true);
+    numbering().parents().add(path);
     entry.used.add(Aspect.COMMON_SEQUENCE);
     return entry;
   }

@@ -3,6 +3,7 @@ package io.signalbox.server.watch;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.tree.TreeTransaction;
+import io.signalbox.server.tree.Wants;
 import io.signalbox.server.txn.UnitOfWork;
 import java.util.function.Consumer;
 
@@ -41,8 +42,8 @@ final class PartingNote implements UnitOfWork {
   }
 
   @Override
-  public void prefetch(TreeTransaction txn) {
-    txn.view().want(txn.tables().watchTables().isSubscribed(session, anchor));
+  public void prefetch(Wants wants) {
+    wants.view().want(wants.tables().watchTables().isSubscribed(session, anchor));
   }
 
   @Override

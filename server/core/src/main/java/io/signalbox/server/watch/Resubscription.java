@@ -11,6 +11,7 @@ import io.signalbox.server.schema.Watch;
 import io.signalbox.server.schema.WatchTables;
 import io.signalbox.server.schema.WatchTables.Subscription;
 import io.signalbox.server.tree.TreeTransaction;
+import io.signalbox.server.tree.Wants;
 import io.signalbox.server.txn.Lane;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
@@ -239,9 +240,9 @@ public final class Resubscription {
     }
 
     @Override
-    public void prefetch(TreeTransaction txn) {
-      txn.view().want(txn.tables().sessions().state(session));
-      txn.view().want(txn.tables().watchTables().trimmedThrough(session));
+    public void prefetch(Wants wants) {
+      wants.view().want(wants.tables().sessions().state(session));
+      wants.view().want(wants.tables().watchTables().trimmedThrough(session));
     }
 
     @Override

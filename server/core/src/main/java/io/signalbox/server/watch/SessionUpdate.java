@@ -4,6 +4,7 @@ import io.signalbox.server.schema.ChangeFeeds.Fence;
 import io.signalbox.server.schema.SessionState;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.tree.TreeTransaction;
+import io.signalbox.server.tree.Wants;
 import io.signalbox.server.txn.UnitOfWork;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -24,8 +25,8 @@ public record SessionUpdate(
     LongConsumer then)
     implements UnitOfWork {
   @Override
-  public void prefetch(TreeTransaction txn) {
-    txn.view().want(txn.tables().sessions().state(connection.session()));
+  public void prefetch(Wants wants) {
+    wants.view().want(wants.tables().sessions().state(connection.session()));
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.signalbox.server.write;
 import io.signalbox.server.schema.ClusterView;
 import io.signalbox.server.schema.Node.ContentionMark;
 import io.signalbox.server.tree.TreeTransaction;
+import io.signalbox.server.tree.Wants;
 import io.signalbox.server.txn.TransactionRunner;
 import io.signalbox.server.txn.UnitOfWork;
 import java.util.List;
@@ -60,8 +61,8 @@ final class MarkWriter implements UnitOfWork {
   }
 
   @Override
-  public void prefetch(TreeTransaction txn) {
-    marks.forEach(mark -> txn.want(mark.getKey()));
+  public void prefetch(Wants wants) {
+    marks.forEach(mark -> wants.node(mark.getKey()));
   }
 
   @Override
