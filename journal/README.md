@@ -6,7 +6,7 @@ is now; an entry describes it as it was on the entry's date. The line under its 
 
 Four pages are the background to all the others:
 
-- [The goals](goals.md) of both rounds, and which numbers we were given. Any other figure is one that we measured.
+- [The goals](goals.md) of the first two rounds, and which numbers we were given. Any other figure is one that we measured.
 - [The prior art](prior-art.md): who has put ZooKeeper's protocol over a transactional store, and what we learned from them.
 - [The starting design](starting-design.md), and where it proved wrong.
 - [The words](words.md) that entries use.
@@ -33,6 +33,8 @@ is 25, because every commit waited for the slowest of several Raft logs and ever
 new store rides out a slow node, and grows and shrinks while it serves. Its commit was at first no quicker than the old one's, and became so only after
 [we traced one](order-log.md#tracing-a-commit). On separate machines a write now takes [about 60% of the time that it did](results-of-version-0.2.md#as-the-rate-rises), but the latency target is still missed.
 
+The third round only [fixed bugs](#the-bugs-of-version-02), and left 43 known issues. [The fourth](#the-fourth-round) began with those.
+
 ## The decisions that shaped the system
 
 1. [The store contract](store-contract.md). The layer may use only what FoundationDB can also do, and a zxid is the store's
@@ -55,7 +57,6 @@ new store rides out a slow node, and grows and shrinks while it serves. Its comm
 **Measuring**
 - [The main job, and how it is measured](main-job-and-target.md)
 - [The baseline](baseline.md): the first complete version, beside ZooKeeper
-- [Finding the rate that holds](finding-the-rate.md), [a cheaper load generator](a-cheaper-generator.md), and [counting what a request costs](counting-costs.md)
 - [Measuring overload, greed and memory](measuring-overload-and-memory.md) without flattering the result
 - Every run of the first round, [on one machine](first-round-on-one-machine.md) and [on separate machines](first-round-on-separate-machines.md)
 
@@ -384,5 +385,6 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 **The store**
 - [A store node never caught up](bug-a-store-node-never-caught-up.md) under heavy writes
 
-**Speed**
+**Measuring and speed**
+- [Finding the rate that holds](finding-the-rate.md), [a cheaper load generator](a-cheaper-generator.md), and [counting what a request costs](counting-costs.md)
 - [A mirror of the tree in each server](a-mirror-of-the-tree.md), a path not taken

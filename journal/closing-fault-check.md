@@ -20,18 +20,18 @@ So somebody who wrote none of the code listed the promises once more, and record
 | Any one zone may be lost, and five copies survive two nodes | The same | By all three schedules, and by seed 7232. |
 | A backup is a read at one zxid | [Migrating](../docs/migrating.md) | By `chaos --backups`. |
 | The same promises hold on FoundationDB | [Its guide](../docs/foundationdb.md) | By its tests, and by chaos. |
-| No client stops a server or expires another's session, and a small request should wait under 3 s | [Greedy clients](../docs/guarantees.md#greedy-clients) | By `bench greedy`, alone and beside chaos. |
+| No client stops a server or expires another's session, and a small request should wait under 3 s | [Greedy clients](../docs/more-guarantees.md#greedy-clients) | By `bench greedy`, alone and beside chaos. |
 
 A second reader, who wrote none of the code either, compared that list with the brief and the guides at `5b918c4`, and added these.
 
 | What is promised | Where | How it was checked |
 |---|---|---|
-| A persistent watch is told of every change, and loses none over a reconnect | [Guarantees](../docs/guarantees.md#persistent-and-recursive-watches) | By the record of every run. |
-| A container or a TTL node goes neither early nor late | [Guarantees](../docs/guarantees.md#containers-and-ttl-nodes) | The same. |
-| The store commits while each sync takes up to 500 ms | [Guarantees](../docs/guarantees.md#slow-disks) | In part. `--all-faults` and *network* slow the disks and judge the answers, but only `SlowServiceTest` and `SlowHardwareTest` demand progress meanwhile. |
+| A persistent watch is told of every change, and loses none over a reconnect | [Guarantees](../docs/more-guarantees.md#persistent-and-recursive-watches) | By the record of every run. |
+| A container or a TTL node goes neither early nor late | [Guarantees](../docs/more-guarantees.md#containers-and-ttl-nodes) | The same. |
+| The store commits while each sync takes up to 500 ms | [Guarantees](../docs/more-guarantees.md#slow-disks) | In part. `--all-faults` and *network* slow the disks and judge the answers, but only `SlowServiceTest` and `SlowHardwareTest` demand progress meanwhile. |
 | A node that is stopped with SIGTERM passes on its work, and a server sheds sessions without harming them | [Deploying](../docs/deploying.md#restarting) | In part. Chaos stops both kinds of node and judges the answers. The rest is left to `DrainTest` and `SheddingTest`. |
 | Commits resume in under half a second when the leader fails | [The store](../docs/store.md#when-something-fails) | Not here: the checker sets no such limit. |
-| A full store refuses only what would make it grow | [Guarantees](../docs/guarantees.md#a-full-store) | Not here. `FullStoreTest` checks it. |
+| A full store refuses only what would make it grow | [Guarantees](../docs/more-guarantees.md#a-full-store) | Not here. `FullStoreTest` checks it. |
 | A store grows from one node, and its founder does not serve from an old disk | [Deploying](../docs/deploying.md#growing-from-one-node) | Not here. `GrowingFromOneNodeTest` and `FounderTest` check it. |
 | Sessions, locks and watches outlive an upgrade and a rollback | [Upgrading](../docs/upgrading.md) | Not here. `UpgradeTest` runs the same checker through both. |
 | They outlive a cut-over from ZooKeeper, and an unfinished import or restore is never served | [Migrating](../docs/migrating.md) | Not here. `ImportTest`, `FollowingImportTest` and `BackupAndRestoreTest` cover those commands. |
@@ -165,7 +165,7 @@ And two planted defects are now caught by named tests, because the simulator's u
 ## Wrong guesses
 
 That run also reported late events from seven seconds *before* the power loss, which looked like a real defect. They concerned a multi that set one node twice and was never answered.
-The checker learns the zxid of such a multi from its last reads, which never came, and [the guide](../docs/guarantees.md#checking-them-yourself) names that limit.
+The checker learns the zxid of such a multi from its last reads, which never came, and [the guide](../docs/checking.md#on-real-processes) names that limit.
 
 We expected a quiet machine to be kinder to `bench greedy` than the overloaded one on which it had last passed. It was the other way round.
 
