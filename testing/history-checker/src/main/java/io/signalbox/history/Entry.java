@@ -15,6 +15,9 @@ public sealed interface Entry {
 
   record Received(long nanos, int connection, byte[] frame) implements Entry {}
 
+  /** The client's machine took this frame, but the client never saw it, as behind a proxy. */
+  record Lost(long nanos, int connection, byte[] frame) implements Entry {}
+
   /** It was <i>dropped</i> if the far end closed it while its client still wanted it. */
   record Closed(long nanos, int connection, boolean wasDropped) implements Entry {}
 

@@ -54,6 +54,7 @@ public final class HistoryFile implements Consumer<Entry>, AutoCloseable {
         }
         case Entry.Sent sent -> writeFrame('S', sent.connection(), sent.frame());
         case Entry.Received received -> writeFrame('R', received.connection(), received.frame());
+        case Entry.Lost lost -> writeFrame('L', lost.connection(), lost.frame());
         case Entry.Closed closed -> {
           out.writeByte(closed.wasDropped() ? 'D' : 'C');
           out.writeInt(closed.connection());
@@ -99,6 +100,7 @@ public final class HistoryFile implements Consumer<Entry>, AutoCloseable {
               nanos, in.readInt(), in.readInt(), ClientKind.valueOf(in.readUTF()), in.readUTF());
       case 'S' -> new Entry.Sent(nanos, in.readInt(), readFrame(in));
       case 'R' -> new Entry.Received(nanos, in.readInt(), readFrame(in));
+      case 'L' -> new Entry.Lost(nanos, in.readInt(), readFrame(in));
       case 'C' -> new Entry.Closed(nanos, in.readInt(), false);
       case 'D' -> new Entry.Closed(nanos, in.readInt(), true);
       case 'F' -> new Entry.FaultBegan(nanos, in.readUTF(), in.readLong(), readReach(in));

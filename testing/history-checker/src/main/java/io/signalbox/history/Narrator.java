@@ -39,6 +39,8 @@ public final class Narrator {
               say(connection, "> " + conversations.get(connection).sent(frame));
           case Entry.Received(long _, int connection, byte[] frame) ->
               say(connection, "< " + conversations.get(connection).received(frame));
+          case Entry.Lost(long _, int connection, byte[] frame) ->
+              say(connection, "never sees " + conversations.get(connection).received(frame));
           case Entry.Closed closed ->
               say(closed.connection(), closed.wasDropped() ? "is dropped" : "is closed");
           case Entry.Undisturbed _ -> "UNDISTURBED: every fault is on record";
@@ -63,6 +65,7 @@ public final class Narrator {
       case Entry.Opened opened -> opened.client() == client;
       case Entry.Sent sent -> conversations.containsKey(sent.connection());
       case Entry.Received received -> conversations.containsKey(received.connection());
+      case Entry.Lost lost -> conversations.containsKey(lost.connection());
       case Entry.Closed closed -> conversations.containsKey(closed.connection());
       case Entry.FaultBegan _, Entry.FaultEnded _, Entry.Calm _, Entry.Undisturbed _ -> true;
     };

@@ -34,6 +34,10 @@ public final class Recorder {
     sink.accept(new Entry.Received(now(), connection, frame));
   }
 
+  public void lost(int connection, byte[] frame) {
+    sink.accept(new Entry.Lost(now(), connection, frame));
+  }
+
   public void closed(int connection, boolean wasDropped) {
     sink.accept(new Entry.Closed(now(), connection, wasDropped));
   }

@@ -138,6 +138,12 @@ final class Script {
       handshake(id, lastZxid, TIMEOUT_MILLIS);
     }
 
+    void reconnectIn(Duration wait) {
+      sendHandshake(id, 0);
+      pass(wait);
+      welcome(TIMEOUT_MILLIS);
+    }
+
     /** Asks to resume its session, and gets no answer. */
     void knock() {
       sendHandshake(id, 0);
@@ -164,6 +170,12 @@ final class Script {
       List<Record> parts = new ArrayList<>(List.of(new ReplyHeader(xid, zxid, 0)));
       parts.addAll(List.of(body));
       receive(parts);
+    }
+
+    /** Its machine takes a reply, which it never sees. */
+    void missesAnswer(int xid) {
+      byte[] frame = Frames.write(List.of(new ReplyHeader(xid, 0, 0)));
+      entries.add(new Entry.Lost(++nanos, connection, frame));
     }
 
     void isRefused(Step step, long zxid, ErrorCode error) {
@@ -258,6 +270,10 @@ final class Script {
 
     private void handshake(long sessionId, long lastZxid, int grantedMillis) {
       sendHandshake(sessionId, lastZxid);
+      welcome(grantedMillis);
+    }
+
+    private void welcome(int grantedMillis) {
       receive(
           List.of(
               new ConnectResponse(

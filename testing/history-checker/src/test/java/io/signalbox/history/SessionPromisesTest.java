@@ -36,8 +36,21 @@ class SessionPromisesTest {
         (script, lie) -> {
           Peer owner = script.open();
           script.pass(Duration.ofSeconds(3));
+          owner.reconnectIn(Duration.ofMillis(50));
+          script.pass(Duration.ofMillis(lie ? 2_616 : 2_617));
+          owner.isToldExpired();
+        });
+  }
+
+  @Test
+  void aPromptAnswerToAHandshakePromisesAWholeTimeout() {
+    assertCaught(
+        NO_EARLY_EXPIRY,
+        (script, lie) -> {
+          Peer owner = script.open();
+          script.pass(Duration.ofSeconds(3));
           owner.reconnect(0);
-          script.pass(Duration.ofMillis(lie ? 2_666 : 2_667));
+          script.pass(Duration.ofMillis(lie ? 3_999 : 4_000));
           owner.isToldExpired();
         });
   }
@@ -111,16 +124,36 @@ class SessionPromisesTest {
   }
 
   @Test
-  void soMayRepliesThatItNeverSawButOnlyUntilItsLinkCloses() {
+  void soDoRepliesThatItNeverSawButOnlyIfItsMachineTookThem() {
     assertCaught(
         PROMPT_CLEANUP,
         (script, lie) -> {
           Peer owner = ownEphemeral(script);
-          owner.send(Step.create("/a", null, Step.PERSISTENT));
+          int first = owner.send(Step.create("/a", null, Step.PERSISTENT));
           owner.send(Step.create("/b", null, Step.PERSISTENT));
           script.work(4, 100);
+          if (!lie) {
+            owner.missesAnswer(first);
+          }
+          script.work(4, 200);
           owner.loseConnection(true);
-          script.work(lie ? 10 : 8, 300);
+          script.work(4, 300);
+          script.open().list("/d", 999, "e");
+        });
+  }
+
+  @Test
+  void theReplyToItsLastCallIsNoHeartbeat() {
+    assertCaught(
+        PROMPT_CLEANUP,
+        (script, lie) -> {
+          Peer owner = ownEphemeral(script);
+          int first = owner.send(Step.create("/a", null, Step.PERSISTENT));
+          int last = owner.send(Step.create("/b", null, Step.PERSISTENT));
+          owner.missesAnswer(first);
+          script.work(4, 100);
+          owner.missesAnswer(last);
+          script.work(lie ? 6 : 4, 300);
           script.open().list("/d", 999, "e");
         });
   }

@@ -10,7 +10,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The fixed set of seeds. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -23,8 +22,25 @@ class SeedsTest {
    * a seed does, so each bug has a scripted test of its own as well.
    */
   private static final long[] ONCE_FAILED = {
-    6, 61, 72, 372, 385, 839, 1565, 2521, 3750, 6932, 8034, 12652, 13400, 29620, 3011029, 3640640,
-    7100324
+    6,
+    61,
+    72,
+    372,
+    385,
+    839,
+    1565,
+    2521,
+    3750,
+    6932,
+    8034,
+    12652,
+    13400,
+    29620,
+    3011029,
+    3640640,
+    7100324,
+    20824001245L,
+    20824001493L
   };
 
   private static final List<String> RARE_PATHS =
@@ -126,18 +142,6 @@ class SeedsTest {
   @Test
   void everySeedThatEverFailedPasses() {
     passAll(LongStream.of(ONCE_FAILED), Run::of);
-  }
-
-  @Test
-  @ExpectedToFail("An ephemeral goes 0.1 s late, with syncs of 490 ms")
-  void aCleanupIsInTimeOnSlowDisks() {
-    pass(20824001245L);
-  }
-
-  @Test
-  @ExpectedToFail("An ephemeral goes 0.2 s late, with syncs of 417 ms and a paused server")
-  void andBesideAPausedServer() {
-    pass(20824001493L);
   }
 
   /** The operator ends the wait of the new nodes, by naming them to that voter. */

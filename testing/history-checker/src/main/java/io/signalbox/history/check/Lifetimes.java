@@ -151,8 +151,8 @@ final class Lifetimes {
   }
 
   /**
-   * Until a client has pinged behind a call, a reply is a heartbeat too if more calls wait. Gives
-   * the last such among the calls that were sent by then, or zero.
+   * Until a client has pinged behind a call, a reply that its machine takes is a heartbeat too if
+   * more calls wait. Gives the last such among the calls that were sent by then, or zero.
    */
   private static long servedUntilNanos(Connection connection, long lastSentNanos) {
     long servedNanos = 0;
@@ -162,11 +162,8 @@ final class Lifetimes {
         break;
       }
       if (call.request.op() != OpCode.PING) {
-        if (previous != null && previous.reply != null) {
-          servedNanos = previous.answeredNanos;
-        } else if (previous != null && connection.closedNanos != Session.NEVER) {
-          // The recorder's end of the link may have taken that reply, and dropped it.
-          servedNanos = connection.closedNanos;
+        if (previous != null && previous.takenNanos != Session.NEVER) {
+          servedNanos = Math.max(servedNanos, previous.takenNanos);
         }
         previous = call;
       } else if (previous != null && waitedBehind(call, previous)) {
@@ -178,8 +175,7 @@ final class Lifetimes {
 
   /** A reply that was under way when the ping was sent shows nothing, so there is a margin. */
   private static boolean waitedBehind(Call ping, Call call) {
-    return call.request.watches() == null
-        && (call.reply == null || call.answeredNanos - ping.sentNanos > CLEANUP_NANOS);
+    return call.request.watches() == null && call.takenNanos - ping.sentNanos > CLEANUP_NANOS;
   }
 
   private void checkNoEarlyExpiry(Session session) {

@@ -22,6 +22,9 @@ import org.apache.zookeeper.proto.ConnectResponse;
 
 /** Turns frames into sessions, calls and events. A reply out of turn breaks <i>ordered</i>. */
 final class Transcript {
+  /** A server waits 50 ms for a resumption's commit, by a clock that may be coarse or fast. */
+  private static final long PROMPT_WELCOME_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
   /** In the order of sending. */
   final List<Call> calls = new ArrayList<>();
 
@@ -54,6 +57,7 @@ final class Transcript {
       case Entry.Opened opened -> connections.put(opened.connection(), new Connection(opened));
       case Entry.Sent sent -> onSent(connections.get(sent.connection()), sent);
       case Entry.Received received -> onReceived(connections.get(received.connection()), received);
+      case Entry.Lost lost -> onLost(connections.get(lost.connection()), lost);
       case Entry.Closed closed -> onClosed(connections.get(closed.connection()), closed);
       case Entry.Undisturbed _ -> isUndisturbed = true;
       case Entry.FaultBegan began -> {
@@ -64,6 +68,14 @@ final class Transcript {
       case Entry.FaultEnded ended -> openFaults.remove(ended.what()).endNanos = ended.nanos();
       case Entry.Calm calm -> calmNanos = calm.nanos();
     }
+  }
+
+  private static void onLost(Connection connection, Entry.Lost lost) {
+    int xid = Frames.xid(lost.frame());
+    connection.awaitingReply.stream()
+        .filter(call -> call.xid == xid && call.takenNanos == Session.NEVER)
+        .findFirst()
+        .ifPresent(call -> call.takenNanos = lost.nanos());
   }
 
   private void onClosed(Connection connection, Entry.Closed closed) {
@@ -149,8 +161,9 @@ final class Transcript {
     session.timeoutNanos =
         Math.min(session.timeoutNanos, TimeUnit.MILLISECONDS.toNanos(welcome.getTimeOut()));
     session.welcomedNanos = Math.max(session.welcomedNanos, connection.handshakeNanos);
-    // By itself a resumption's answer promises what any frame does: two thirds of the timeout.
-    long unsureNanos = askedId == 0 ? 0 : session.timeoutNanos / 3;
+    // An answer that is ahead of its commit promises what any frame does: 2T/3.
+    boolean mayBeEarly = askedId != 0 && nanos - connection.handshakeNanos > PROMPT_WELCOME_NANOS;
+    long unsureNanos = mayBeEarly ? session.timeoutNanos / 3 : 0;
     session.honouredNanos.add(connection.handshakeNanos - unsureNanos);
     if (askedId == 0) {
       session.frames.add(new Session.Frame(nanos, connection));
@@ -177,6 +190,7 @@ final class Transcript {
     waiting.remove(call);
     call.reply = Frames.reply(call.request, frame);
     call.answeredNanos = nanos;
+    call.takenNanos = nanos;
     connection.arrivals.add(call);
     Session session = connection.session;
     if (call.reply.is(ErrorCode.SESSION_EXPIRED)) {

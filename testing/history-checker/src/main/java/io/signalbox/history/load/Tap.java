@@ -155,6 +155,7 @@ final class Tap implements Network {
         recorder.received(number, Frames.copy(frame));
         receiver.onFrame(frame);
       } else if (link != null) {
+        recorder.lost(number, Frames.copy(frame));
         link.resetAtClose();
       }
     }
