@@ -28,6 +28,7 @@ On real processes, a backup by 0.3 restored here above its lost zxids and names,
 
 No margin is a proof. At 150,000 creates a second one parent passes 2^31 in four hours, and recipes parse the suffix as an int. We take a million, and 1,000 for each second: a parent that keeps up more passes 2^31 in 25 days by itself.
 A fixed margin would give the same names after two restores of one file. No counter gives up over a quarter of its room, since one that was raised to just under 2^31 would cross it with the next create, and at half its cversion, which is twice the counter, would overflow.
+A hard cap gave the same names twice from a file over six days old, so the step now [bends there, and nears a third](testing-the-operators-commands.md).
 
 | Which nodes | Verdict |
 |---|---|

@@ -34,6 +34,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Moving back to a real ensemble, as docs/migrating.md says to. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -111,12 +113,17 @@ class ExportTest {
     }
   }
 
-  @Test
-  void afterADisasterZooKeeperGoesOnAboveTheLostZxidsAndWithoutTheirSessions() throws Exception {
-    long lost = 100 + (1L << 50);
+  @ParameterizedTest
+  @CsvSource({"0x4000000000064, ''", "0x80000000000005, --above=0x80000000000005"})
+  void afterADisasterZooKeeperGoesOnAboveTheLostZxidsAndWithoutTheirSessions(
+      long lost, String option) throws Exception {
     Path data = ensemble.dataDirectory(1);
 
-    Launcher.run("export", "--backup", backUpOneLock(1, true), data).orThrow();
+    Launcher.run(
+            Stream.of("export", option, "--backup", backUpOneLock(1, true), data)
+                .filter(word -> !word.equals(""))
+                .toArray())
+        .orThrow();
 
     try (var alone = RealZooKeeper.start(data);
         ZooKeeper client = Clients.connect("127.0.0.1:" + alone.address().getPort())) {
