@@ -302,8 +302,12 @@ class SheddingTest extends WithRoamingClients {
     assertThat(moves()).isZero();
   }
 
-  @Test
-  void aServerThatHasLostTheStoreSendsItsClientsOnUntilItIsBack() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aServerThatHasLostTheStoreSendsItsClientsOnUntilItIsBack(boolean isRebalancing) {
+    if (!isRebalancing) {
+      rig = new Rig(servers);
+    }
     connect(0, 10, true);
     rig.server(0).setCut(true);
     run(ofSeconds(5));
