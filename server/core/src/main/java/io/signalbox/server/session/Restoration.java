@@ -68,7 +68,15 @@ final class Restoration {
     catchUp.add(subscriptions, Math.max(0, handshake.lastZxidSeen()), version, trimmedZxid);
     if (watches.hasUnlisted()) {
       var client = new ListingClient(connection, this::knownZxid);
-      listEnd = new ListEnd(context, client, watches, tallies, handshake, lease.timeoutNanos());
+      listEnd =
+          new ListEnd(
+              context,
+              client,
+              watches,
+              tallies,
+              handshake,
+              lease.previousEpoch(),
+              lease.timeoutNanos());
     }
   }
 

@@ -8,6 +8,8 @@ import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -30,6 +32,10 @@ import org.jspecify.annotations.Nullable;
  * further piece only when the last has been answered, so such a piece is answered ahead of its
  * turn. Node.js would hang up at that, but it never cuts its list
  * (journal/where-a-list-of-watches-ends.md).
+ *
+ * <p>If Go's connection breaks between two pieces, it goes on with that list on its next one,
+ * beside a new list. The old one's last piece ends nothing
+ * (journal/bug-the-rest-of-an-old-list-ended-a-new-one.md).
  */
 public final class ListEnd {
   /** Java and C give their pieces this xid, and Go and Node.js an ordinary one. */
@@ -53,6 +59,9 @@ public final class ListEnd {
   /** Room for a client's logins, and for pieces whose watches had no subscriptions. */
   private static final int MAX_IDLE_TURNS = 8;
 
+  /** Each takes a connection that broke just as a piece was answered. */
+  private static final int MAX_OLD_LISTS = 8;
+
   /** What it needs of its connection. */
   public interface Client {
     /** When its last ping came. */
@@ -67,7 +76,7 @@ public final class ListEnd {
      */
     List<Call> waitingPieces(int skipped);
 
-    /** Answers the oldest waiting piece that has had no answer, and not again in its turn. */
+    /** Answers a waiting piece, after any older one that is, and not again in its turn. */
     void answerAhead(Call piece);
 
     /** Lets the session take its next step. */
@@ -82,6 +91,8 @@ public final class ListEnd {
     LIKELY,
     /** It is about as long as that, or longer. */
     POSSIBLE,
+    /** It is short, but may be the end of a list that was begun on an earlier connection. */
+    ANOTHER_LIST,
     NONE
   }
 
@@ -91,16 +102,21 @@ public final class ListEnd {
   private final TallyKeeper tallies;
   private final long timeoutNanos;
   private final int pieceBytes;
+  private final long lastZxidSeen;
+  private final long previousEpoch;
   private boolean mayListLate;
   private Rest rest = Rest.UNKNOWN;
 
-  /** How many of the waiting pieces have been seen, and how many of those answered. */
+  /** How many of the waiting pieces have been seen. */
   private int seenAhead;
 
-  private int answeredAhead;
+  /** Those of them to which Go needs an answer before it goes on. */
+  private final Deque<Call> awaitingAnswer = new ArrayDeque<>();
 
-  /** The last of those that were seen. */
-  private @Nullable Call newest;
+  /** Whether two pieces have named one watch, which those of one list never do. */
+  private boolean hasRepeats;
+
+  private int oldLists;
 
   /** Those since the last piece. Pings that came together count as one. */
   private int pings;
@@ -121,6 +137,7 @@ public final class ListEnd {
       SessionWatches watches,
       TallyKeeper tallies,
       Handshake handshake,
+      long previousEpoch,
       long timeoutNanos) {
     this.loop = context.loop();
     this.client = client;
@@ -128,6 +145,8 @@ public final class ListEnd {
     this.tallies = tallies;
     this.timeoutNanos = timeoutNanos;
     this.pieceBytes = context.settings().tuning().listPieceBytes();
+    this.lastZxidSeen = handshake.lastZxidSeen();
+    this.previousEpoch = previousEpoch;
     // A client that has never had a reply holds no watch.
     this.mayListLate = !handshake.hasReadOnlyByte() && handshake.lastZxidSeen() > 0;
     if (mayListLate) {
@@ -147,7 +166,7 @@ public final class ListEnd {
       note(piece);
     } else {
       seenAhead--;
-      answeredAhead = Math.max(0, answeredAhead - 1);
+      awaitingAnswer.removeIf(it -> it.xid() == piece.xid());
     }
   }
 
@@ -192,38 +211,63 @@ public final class ListEnd {
     List<Call> pieces = client.waitingPieces(seenAhead);
     for (Call piece : pieces) {
       seenAhead++;
-      newest = piece;
       note(piece);
+      // Only a client that does all that Go does is taken to match replies by their xids.
+      if (mayListLate && rest == Rest.LIKELY) {
+        awaitingAnswer.add(piece);
+      }
     }
     if (rest == Rest.NONE) {
       return end();
     }
-    if (seenAhead > answeredAhead) {
-      return isHeldUp && (answerAhead() || end());
+    if (seenAhead > 0 && !isHeldUp) {
+      return false;
     }
-    return isOverdue && endWithoutAPiece();
+    if (seenAhead > 0 && rest == Rest.POSSIBLE) {
+      return end();
+    }
+    return answerAhead() || !pieces.isEmpty() || (isOverdue && endWithoutAPiece());
   }
 
   private void note(Call piece) {
     mayListLate &= piece.xid() != XID_OF_A_LIST_SENT_FIRST;
-    if (piece.request() instanceof Request.SetWatches list) {
-      idleTurns = noteListed(Examination.watchesOf(list)) ? 0 : idleTurns + 1;
-    }
-    rest = restAfter(piece.sizeBytes());
-    if (rest == Rest.NONE && !mayListLate && couldFillAPiece()) {
-      rest = Rest.POSSIBLE;
+    var list = (Request.SetWatches) piece.request();
+    idleTurns = noteListed(Examination.watchesOf(list)) ? 0 : idleTurns + 1;
+    Rest bySize = restAfter(piece.sizeBytes());
+    if (!mayListLate) {
+      rest = bySize == Rest.NONE && couldFillAPiece() ? Rest.POSSIBLE : bySize;
+    } else if (!isShortEnoughForGo(piece.sizeBytes()) || !mayBeOfAnOldList(list)) {
+      rest = bySize;
+    } else if (rest != Rest.NONE) {
+      rest = bySize == Rest.LIKELY || ++oldLists > MAX_OLD_LISTS ? bySize : Rest.ANOTHER_LIST;
     }
     restartWaiting();
   }
 
+  /**
+   * A list has the zxid that its client had when it made it. If no reply has come since, an old one
+   * shows by the piece that went over the earlier link: its watches are still unnamed, unless the
+   * new list has begun and overlaps the old.
+   */
+  private boolean mayBeOfAnOldList(Request.SetWatches piece) {
+    return piece.relativeZxid() <= previousEpoch
+        && (piece.relativeZxid() < lastZxidSeen || hasRepeats || couldFillAPiece())
+        && unnamed().findAny().isPresent();
+  }
+
+  private boolean isShortEnoughForGo(int sizeBytes) {
+    return sizeBytes <= pieceBytes + UNCOUNTED_BYTES;
+  }
+
   /** Tells whether that is news of any watch of an earlier connection. */
   private boolean noteListed(List<Watch> listed) {
-    boolean isNews = false;
-    for (Watch watch : listed) {
-      if (watches.subscriptions().get(watch) instanceof LocalSubscription local) {
-        isNews |= local.isUnnamed();
-        local.isInWaitingList = true;
-      }
+    List<LocalSubscription> named =
+        listed.stream().flatMap(it -> Stream.ofNullable(watches.subscriptions().get(it))).toList();
+    boolean isNews = named.stream().anyMatch(LocalSubscription::isUnnamed);
+    hasRepeats |= named.stream().anyMatch(local -> local.wasListed);
+    for (LocalSubscription local : named) {
+      local.isInWaitingList = true;
+      local.wasListed = true;
     }
     return isNews;
   }
@@ -235,9 +279,13 @@ public final class ListEnd {
         .map(Map.Entry::getKey);
   }
 
-  /** Java sends its pieces in reverse, so the one that had room comes ahead of the full ones. */
+  /**
+   * Java sends its pieces in reverse, so the one that had room comes ahead of the full ones. It
+   * counts only the paths, and Go their lengths too.
+   */
   private boolean couldFillAPiece() {
-    return unnamed().mapToLong(watch -> Paths.sizeBytes(watch.path())).sum()
+    int lengthBytes = mayListLate ? Integer.BYTES : 0;
+    return unnamed().mapToLong(watch -> lengthBytes + Paths.sizeBytes(watch.path())).sum()
         >= pieceBytes - pieceBytes / 16;
   }
 
@@ -251,17 +299,16 @@ public final class ListEnd {
     if (longestBytes == 0 || roomBytes >= Math.max(longestBytes, pieceBytes / 16)) {
       return Rest.NONE;
     }
-    boolean isCutByGo = roomBytes < longestBytes && sizeBytes <= pieceBytes + UNCOUNTED_BYTES;
+    boolean isCutByGo = roomBytes < longestBytes && isShortEnoughForGo(sizeBytes);
     return isCutByGo ? Rest.LIKELY : Rest.POSSIBLE;
   }
 
-  /** Only a client that does all that Go does is taken to match replies by their xids. */
   private boolean answerAhead() {
-    if (newest == null || !mayListLate || rest != Rest.LIKELY || seenAhead > answeredAhead + 1) {
+    if (awaitingAnswer.isEmpty()) {
       return false;
     }
-    answeredAhead++;
-    client.answerAhead(newest);
+    awaitingAnswer.forEach(client::answerAhead);
+    awaitingAnswer.clear();
     restartWaiting();
     return true;
   }
@@ -286,7 +333,8 @@ public final class ListEnd {
       askedNanos = OptionalLong.of(client.processedNanos());
     }
     long askingNanos = client.processedNanos() - askedNanos.orElse(client.processedNanos());
-    return pings >= (rest == Rest.LIKELY ? PINGS_WITHOUT_A_FURTHER_PIECE : PINGS_WITHOUT_A_LIST)
+    boolean isListing = rest == Rest.LIKELY || rest == Rest.ANOTHER_LIST;
+    return pings >= (isListing ? PINGS_WITHOUT_A_FURTHER_PIECE : PINGS_WITHOUT_A_LIST)
         || askingNanos > timeoutNanos
         || (next != null && isHeldUp && isOldCWithoutAList(next));
   }

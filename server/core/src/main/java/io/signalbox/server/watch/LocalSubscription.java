@@ -37,6 +37,9 @@ final class LocalSubscription {
   /** A list that has not had its turn names it, and must find what has become of it since. */
   boolean isInWaitingList;
 
+  /** A piece on this connection has named it. */
+  boolean wasListed;
+
   boolean usedLately = true;
   boolean listening;
 
