@@ -1,0 +1,54 @@
+# A gate that answers in minutes
+
+2027-01-08 · current
+
+## Problem
+
+`bin/test` took 25 minutes on 32 cores, and two of the last four runs in CI had each failed in one test on real processes. Maven starts no module's tests before those of its
+dependencies have ended, so the servers' tests, the store's, 149 seeds in a row and the system tests each waited for the one before. Chaos runs with sessions of 4 s shared their cores with seven other clusters.
+
+All figures here are from a machine whose load was 120 to 300, so they are seconds of CPU. The wall times on a quiet machine are in [CONTRIBUTING.md](../CONTRIBUTING.md), once measured.
+
+## Who runs the tests
+
+| Option | Result |
+|---|---|
+| Maven with more forks | It cannot help: the order of modules is the problem. In Maven 3.8 a module's tests cannot be run alone without installing its siblings. |
+| One module that runs everybody's tests | Not tried. Tests read files relative to their module, and would share one class path. |
+| Maven builds, and JUnit's launcher runs **each class** in a JVM | Our first version. Sixteen of the servers' classes took 452 s. Even an empty class takes 3 s, and each JVM compiles the server again. |
+| The same with only the first compiler | Three of those classes took 54 s instead of 110. |
+| Maven builds, and JUnit runs **each module** concurrently in a JVM | **Chosen.** The same sixteen took 173 s. Methods run side by side too, so a long class is no longer a long tail. |
+
+Only one class minded company, since it weighs the heap. JUnit's `@Isolated` would have run it last and alone, for over a minute, so such a class gets a JVM. Left to themselves the three large JVMs grew to 10 GB each, so their young generation is fixed.
+
+The queue is a folder: a worker takes a job by making its directory. Each class that the sources have must appear in a report, so a JVM that halts with status 0 is a failure too.
+We tried that, a crash, a failing `@AfterAll` and a build that fails, as `nobody` on two cores without `taskset`.
+
+**The linters** took 374 s and made the build a chain of 78 s. Without them it takes about 43 s of CPU. So they are a job beside the tests, with an output folder of their own, which also means that `-Dlint.skip` cannot hide a file from them.
+They now check the tests too, and take 320 s with only the first compiler. Of 240 findings there we mended 38: arithmetic that could overflow, ignored futures, default character sets. None was a wrong test.
+The others were 95 of NullAway and 107 of style, and those checks are off for tests.
+
+## Real processes
+
+Nearly all of their CPU is the nodes', and a third of a node's was the second compiler, with more lost in code that was being profiled for it. A node in a test seldom lives for a minute. So the system tests start theirs with the first compiler alone:
+
+| Nodes of | Both compilers | The first alone |
+|---|---|---|
+NUMBERS
+
+The price is that `bin/test` no longer meets what only the second compiler reorders, but in `ReleaseTest`. `bin/nightly` still does.
+
+- **An archive of classes** took a command from 1.23 s to 0.95 s. It would need one for each set of options, so we left it.
+- **Sharing more clusters** was not done. The classes that can share one already do, and the rest stop, wipe or resize theirs.
+- **`ReleaseTest`** already used the common build, which is now made beside the tests' own. `UpgradeTest` must build its next release, in 33 s.
+
+**Cores of their own.** Four cores in ten are lanes of four, each of which runs one class with deadlines at a time. Other real processes share the rest, and virtual time takes what they leave.
+We first used `nice` for that. But Linux groups processes by session and weighs `nice` only within a group, and every node is a session. It also counts a core with a niced thread as busy. So it is `chrt --idle`.
+
+## Flaky tests
+
+- **Ports.** We suspected the reservation, and found no race in it. But the search always began at the lowest block, so a new cluster got the ports that the last one's clients might still be dialling. It now begins anywhere. We have not seen that fail.
+- **Chance events.** We guessed that short chaos runs sometimes lack a case of some promise. In the two shortest, the rarest had 23 cases, and 82 unanswered writes were found committed. So that is not a likely cause.
+- **Starvation is.** On cores that were several times overloaded, `status` gave up on a node after its 2 s, and `ResizingTest` failed.
+- **So are bugs.** On such cores `UpgradeTest` saw *ordered* broken: the server answered the first piece of a list of watches, with its events, before it had read the second.
+- A failed test used to delete its nodes' logs, which is why [an earlier failure](third-round-last-testers.md) was never explained. They are now kept.
