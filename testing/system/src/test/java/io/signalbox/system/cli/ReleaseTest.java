@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -116,7 +117,7 @@ class ReleaseTest {
         .doesNotContain("signalbox");
   }
 
-  /** Of two lines with one key, the later counts. */
+  /** Each change takes the place of the example's line with that key. */
   private Path exampleOnLoopback(int port) throws IOException {
     String changes =
         """
@@ -133,6 +134,9 @@ class ReleaseTest {
         """
             .formatted(directory, port, port + 1, port + 2, port + 3, port + 4);
     String example = Files.readString(home.resolve("conf/signalbox.properties"));
+    for (String change : changes.lines().toList()) {
+      example = example.replaceFirst("(?m)^" + Pattern.quote(change.split("=")[0]) + "=.*", "");
+    }
     return Files.writeString(directory.resolve("signalbox.properties"), example + changes);
   }
 
