@@ -7,7 +7,7 @@
 `bin/test` took 25 minutes on 32 cores, and two of the last four runs in CI had each failed in one test on real processes. Maven starts no module's tests before those of its
 dependencies have ended, so the servers' tests, the store's, 149 seeds in a row and the system tests each waited for the one before. Chaos runs with sessions of 4 s shared their cores with seven other clusters.
 
-All figures here are from a machine whose load was 120 to 300, so they are seconds of CPU. The wall times on a quiet machine are in [CONTRIBUTING.md](../CONTRIBUTING.md), once measured.
+All figures here are from a machine whose load was 120 to 300, so they are seconds of CPU.
 
 ## Who runs the tests
 
@@ -19,22 +19,28 @@ All figures here are from a machine whose load was 120 to 300, so they are secon
 | The same with only the first compiler | Three of those classes took 54 s instead of 110. |
 | Maven builds, and JUnit runs **each module** concurrently in a JVM | **Chosen.** The same sixteen took 173 s. Methods run side by side too, so a long class is no longer a long tail. |
 
-Only one class minded company, since it weighs the heap. JUnit's `@Isolated` would have run it last and alone, for over a minute, so such a class gets a JVM. Left to themselves the three large JVMs grew to 10 GB each, so their young generation is fixed.
+Two classes minded company: one weighs the heap, and one failed when another thread was still starting the logging. JUnit's `@Isolated` ran the first last and alone, for over a minute, so such a class gets a JVM.
+The servers' tests, the store's and the simulator's each take about 1,500 s. Left to themselves the three large JVMs grew to 10 GB each, so their young generation is fixed.
 
 The queue is a folder: a worker takes a job by making its directory. Each class that the sources have must appear in a report, so a JVM that halts with status 0 is a failure too.
 We tried that, a crash, a failing `@AfterAll` and a build that fails, as `nobody` on two cores without `taskset`.
 
 **The linters** took 374 s and made the build a chain of 78 s. Without them it takes about 43 s of CPU. So they are a job beside the tests, with an output folder of their own, which also means that `-Dlint.skip` cannot hide a file from them.
-They now check the tests too, and take 320 s with only the first compiler. Of 240 findings there we mended 38: arithmetic that could overflow, ignored futures, default character sets. None was a wrong test.
-The others were 95 of NullAway and 107 of style, and those checks are off for tests.
+They now check the tests too, and take 320 s with only the first compiler. Of 240 findings there we mended 36, or suppressed them with a reason: arithmetic that could overflow, ignored futures, default character sets. None was a wrong test.
+The others were 95 of NullAway and 109 of style, and those checks are off for tests.
 
 ## Real processes
 
 Nearly all of their CPU is the nodes', and a third of a node's was the second compiler, with more lost in code that was being profiled for it. A node in a test seldom lives for a minute. So the system tests start theirs with the first compiler alone:
 
-| Nodes of | Both compilers | The first alone |
+| Class, with all its processes | Both compilers | The first alone |
 |---|---|---|
-NUMBERS
+| `ShortChaosTest` | 746 s | 299 s |
+| `ResizingChaosTest` | 674 s, 821 s | 579 s |
+| `UpgradeTest` | 3,181 s | 2,246 s |
+
+These are single runs under different loads. A starved run lasts longer, and its nodes work all the while, so the table may overstate both the costs and the gain.
+`UpgradeTest` restarts a node 26 times in a row, and is the longest job whatever the schedule.
 
 The price is that `bin/test` no longer meets what only the second compiler reorders, but in `ReleaseTest`. `bin/nightly` still does.
 
@@ -49,6 +55,7 @@ We first used `nice` for that. But Linux groups processes by session and weighs 
 
 - **Ports.** We suspected the reservation, and found no race in it. But the search always began at the lowest block, so a new cluster got the ports that the last one's clients might still be dialling. It now begins anywhere. We have not seen that fail.
 - **Chance events.** We guessed that short chaos runs sometimes lack a case of some promise. In the two shortest, the rarest had 23 cases, and 82 unanswered writes were found committed. So that is not a likely cause.
-- **Starvation is.** On cores that were several times overloaded, `status` gave up on a node after its 2 s, and `ResizingTest` failed.
+- **Starvation is.** On cores that were several times overloaded, `status` gave up on a node after its 2 s, and `ResizingTest` failed. `ReleaseTest` ran out of its 120 s for one seed.
+  And `SlowHardwareTest` saw three ephemerals outlast their sessions' last word by 10 or 11 s, just after a server had restarted. We did not trace that. A later build passed, on four cores without our other tests.
 - **So are bugs.** On such cores `UpgradeTest` saw *ordered* broken: the server answered the first piece of a list of watches, with its events, before it had read the second.
 - A failed test used to delete its nodes' logs, which is why [an earlier failure](third-round-last-testers.md) was never explained. They are now kept.

@@ -6,9 +6,11 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 import picocli.CommandLine;
 
 /** What the simulator prints. That it can fail at all is shown by SeamDefectsTest. */
+@Isolated("The command sets up the logging, which another thread may still be starting")
 class ReportTest {
   @Test
   void aFailureShowsItsSeedItsPromiseAndWhatItsClientSaw() {
