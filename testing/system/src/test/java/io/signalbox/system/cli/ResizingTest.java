@@ -40,7 +40,7 @@ class ResizingTest {
 
       try (Writer writer = new Writer(cluster)) {
         atOnce(cluster, "add", "store", "store", "store");
-        assertThat(status(cluster).orThrow().lines().filter(line -> line.matches("\\d .*")))
+        assertThat(status(cluster).orThrow().lines().filter(line -> line.matches("\\d +127.*")))
             .hasSize(6)
             .allMatch(line -> line.matches(".* (48|49) .* serving"));
         assertThat(status(cluster).orThrow()).contains("can survive the loss of any one zone");
