@@ -20,7 +20,7 @@ All figures here are from a machine whose load was 120 to 300, so they are secon
 | Maven builds, and JUnit runs **each module** concurrently in a JVM | **Chosen.** The same sixteen took 173 s. Methods run side by side too, so a long class is no longer a long tail. |
 
 Two classes minded company: one weighs the heap, and one failed when another thread was still starting the logging. JUnit's `@Isolated` ran the first last and alone, for over a minute, so such a class gets a JVM.
-The servers' tests, the store's and the simulator's each take about 1,500 s. Left to themselves the three large JVMs grew to 10 GB each, so their young generation is fixed.
+The servers' tests and the simulator's each take about 1,500 s, and the store's over 2,200, most of it for five seeds of each fault. Three minutes of 32 cores are 5,760 s, so `--quick` gives each fault two. Left to themselves the three large JVMs grew to 10 GB each, so their young generation is fixed.
 
 The queue is a folder: a worker takes a job by making its directory. Each class that the sources have must appear in a report, so a JVM that halts with status 0 is a failure too.
 We tried that, a crash, a failing `@AfterAll` and a build that fails, as `nobody` on two cores without `taskset`.
