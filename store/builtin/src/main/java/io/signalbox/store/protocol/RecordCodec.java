@@ -5,33 +5,62 @@ import static java.util.Objects.requireNonNull;
 
 import io.signalbox.contract.Key;
 import io.signalbox.runtime.Invariant;
-import java.lang.reflect.Constructor;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a tree of records into bytes and back: a record is its components in order, and one of a
- * sealed interface's records begins with its {@link Tag}. Messages are few next to the transactions
- * inside them, so reflection is fast enough, and the records are the only definition of the format.
- * {@code FormatTest} pins the bytes. Bad input fails as in {@link Codec}.
+ * sealed interface's records begins with its {@link Tag}. The records are the only definition of
+ * the format, from which {@link RecordCompiler} makes code. {@code FormatTest} pins the bytes. Bad
+ * input fails as in {@link Codec}.
  */
 public final class RecordCodec<T> {
+  private static final ClassValue<Format> FORMATS =
+      new ClassValue<>() {
+        @Override
+        protected Format computeValue(Class<?> type) {
+          return formatOfClass(type);
+        }
+      };
+
+  private static final ClassValue<Integer> TAGS =
+      new ClassValue<>() {
+        @Override
+        protected Integer computeValue(Class<?> record) {
+          return record.getAnnotation(Tag.class).value();
+        }
+      };
+
   private final Class<T> type;
   private final Format format;
 
-  private record Format(BiConsumer<ByteWriter, Object> put, Function<ByteBuffer, Object> get) {}
+  /** A record, since the JIT compiler takes the fields of a constant one for constants too. */
+  private record Pair(BiConsumer<ByteWriter, Object> writer, Function<ByteBuffer, Object> reader)
+      implements Format {
+    @Override
+    public void put(ByteWriter out, Object value) {
+      writer.accept(out, value);
+    }
+
+    @Override
+    public Object get(ByteBuffer in) {
+      return reader.apply(in);
+    }
+  }
 
   public RecordCodec(Class<T> type) {
     this.type = type;
@@ -40,97 +69,97 @@ public final class RecordCodec<T> {
 
   public ByteBuffer encode(T value) {
     ByteWriter out = new ByteWriter(96);
-    format.put.accept(out, value);
+    format.put(out, value);
     return out.finish();
   }
 
   /** Leaves the input's position alone. Buffers in the result share its bytes. */
   public T decode(ByteBuffer bytes) {
     ByteBuffer in = bytes.duplicate();
-    T value = type.cast(format.get.apply(in));
+    T value;
+    try {
+      value = type.cast(format.get(in));
+    } catch (IllegalArgumentException | BufferUnderflowException malformed) {
+      throw malformed;
+    } catch (RuntimeException refusedByAConstructor) {
+      throw new IllegalArgumentException(
+          "malformed input: " + refusedByAConstructor, refusedByAConstructor);
+    }
     Codec.require(!in.hasRemaining(), "the end of the record");
     return value;
   }
 
   private static Format formatOf(Type type) {
-    if (type == long.class || type == Long.class) {
-      return new Format((out, value) -> putSigned(out, (Long) value), RecordCodec::signed);
-    } else if (type == int.class || type == Integer.class) {
-      return new Format((out, value) -> putSigned(out, (Integer) value), in -> (int) signed(in));
-    } else if (type == boolean.class) {
-      return new Format((out, value) -> out.putByte((Boolean) value ? 1 : 0), in -> in.get() != 0);
-    } else if (type == String.class) {
-      return new Format(
-          (out, value) -> Codec.putValue(out, ((String) value).getBytes(UTF_8)),
-          in -> new String(Codec.value(in), UTF_8));
-    } else if (type == Key.class) {
-      return new Format((out, value) -> Codec.putKey(out, (Key) value), Codec::key);
-    } else if (type == ByteBuffer.class) {
-      return new Format(
-          (out, value) -> out.putNumber(((ByteBuffer) value).remaining()).put((ByteBuffer) value),
-          Codec::slice);
-    } else if (type instanceof ParameterizedType generic) {
+    if (type instanceof ParameterizedType generic) {
       Format element = formatOf(generic.getActualTypeArguments()[0]);
       return generic.getRawType() == Optional.class ? optionalOf(element) : listOf(element);
     }
-    Class<?> plain = (Class<?>) type;
-    return plain.isEnum() ? enumOf(plain) : plain.isRecord() ? recordOf(plain) : unionOf(plain);
+    return FORMATS.get((Class<?>) type);
   }
 
-  /** Zigzag, so that a small negative number is short too. */
-  private static void putSigned(ByteWriter out, long value) {
-    out.putNumber((value << 1) ^ (value >> (Long.SIZE - 1)));
-  }
-
-  private static long signed(ByteBuffer in) {
-    long zigzag = Codec.number(in);
-    return zigzag >>> 1 ^ -(zigzag & 1);
+  private static Format formatOfClass(Class<?> type) {
+    if (type == long.class || type == Long.class) {
+      return new Pair((out, value) -> Format.putLong(out, (Long) value), Format::getLong);
+    } else if (type == int.class || type == Integer.class) {
+      return new Pair((out, value) -> Format.putInt(out, (Integer) value), Format::getInt);
+    } else if (type == boolean.class) {
+      return new Pair((out, value) -> Format.putBoolean(out, (Boolean) value), Format::getBoolean);
+    } else if (type == String.class) {
+      return new Pair(
+          (out, value) -> Codec.putValue(out, ((String) value).getBytes(UTF_8)),
+          in -> new String(Codec.value(in), UTF_8));
+    } else if (type == Key.class) {
+      return new Pair((out, value) -> Codec.putKey(out, (Key) value), Codec::key);
+    } else if (type == ByteBuffer.class) {
+      return new Pair(
+          (out, value) -> out.putNumber(((ByteBuffer) value).remaining()).put((ByteBuffer) value),
+          Codec::slice);
+    } else if (type.isRecord()) {
+      return RecordCompiler.compile(type, RecordCodec::formatOf);
+    }
+    return type.isEnum() ? enumOf(type) : unionOf(type);
   }
 
   private static Format listOf(Format element) {
-    return new Format(
+    Function<ByteBuffer, Object> reader = element::get;
+    return new Pair(
         (out, value) -> {
-          out.putNumber(((List<?>) value).size());
-          ((List<?>) value).forEach(each -> element.put.accept(out, each));
+          List<?> list = (List<?>) value;
+          out.putNumber(list.size());
+          for (Object each : list) {
+            element.put(out, each);
+          }
         },
-        in -> Codec.list(Codec.number(in), in, element.get));
+        in -> Codec.list(Codec.number(in), in, reader));
   }
 
   private static Format optionalOf(Format element) {
-    return new Format(
+    return new Pair(
         (out, value) -> {
-          out.putByte(((Optional<?>) value).isPresent() ? 1 : 0);
-          ((Optional<?>) value).ifPresent(each -> element.put.accept(out, each));
+          Format.putBoolean(out, ((Optional<?>) value).isPresent());
+          ((Optional<?>) value).ifPresent(each -> element.put(out, each));
         },
-        in -> in.get() == 0 ? Optional.empty() : Optional.of(element.get.apply(in)));
+        in -> Format.getBoolean(in) ? Optional.of(element.get(in)) : Optional.empty());
   }
 
   private static Format enumOf(Class<?> type) {
-    Map<Object, Integer> tags = new HashMap<>();
-    Map<Integer, Object> constants = new HashMap<>();
-    for (Object constant : type.getEnumConstants()) {
-      int tag = reflect(() -> type.getField(constant.toString())).getAnnotation(Tag.class).value();
-      tags.put(constant, tag);
-      Invariant.check(constants.put(tag, constant) == null, "a tag has one meaning");
-    }
-    return new Format(
-        (out, value) -> out.putByte(requireNonNull(tags.get(value))), in -> pick(constants, in));
+    List<Object> constants = List.of(type.getEnumConstants());
+    Map<String, Tag> byName = new HashMap<>();
+    Stream.of(type.getFields())
+        .forEach(it -> byName.put(it.getName(), it.getAnnotation(Tag.class)));
+    ToIntFunction<Object> tagOf = it -> requireNonNull(byName.get(((Enum<?>) it).name())).value();
+    int[] tags = constants.stream().mapToInt(tagOf).toArray();
+    Function<ByteBuffer, Object> pick = byTag(constants, tagOf);
+    return new Pair((out, value) -> out.putByte(tags[((Enum<?>) value).ordinal()]), pick);
   }
 
+  /** A record's code is made when it is first needed: a command uses few of them. */
   private static Format unionOf(Class<?> type) {
-    Map<Class<?>, Integer> tags = new HashMap<>();
-    Map<Integer, Format> formats = new HashMap<>();
-    for (Class<?> record : recordsOf(type).distinct().toList()) {
-      int tag = record.getAnnotation(Tag.class).value();
-      tags.put(record, tag);
-      Invariant.check(formats.put(tag, recordOf(record)) == null, "a tag has one meaning");
-    }
-    return new Format(
-        (out, value) -> {
-          int tag = requireNonNull(tags.get(value.getClass()));
-          requireNonNull(formats.get(tag)).put.accept(out.putByte(tag), value);
-        },
-        in -> pick(formats, in).get.apply(in));
+    Function<ByteBuffer, Class<?>> pick = byTag(recordsOf(type).distinct().toList(), TAGS::get);
+    return new Pair(
+        (out, value) ->
+            FORMATS.get(value.getClass()).put(out.putByte(TAGS.get(value.getClass())), value),
+        in -> FORMATS.get(pick.apply(in)).get(in));
   }
 
   private static Stream<Class<?>> recordsOf(Class<?> type) {
@@ -139,43 +168,12 @@ public final class RecordCodec<T> {
         : Arrays.stream(type.getPermittedSubclasses()).flatMap(RecordCodec::recordsOf);
   }
 
-  private static Format recordOf(Class<?> type) {
-    RecordComponent[] components = type.getRecordComponents();
-    List<Format> formats = Stream.of(components).map(c -> formatOf(c.getGenericType())).toList();
-    List<Method> accessors = Stream.of(components).map(RecordComponent::getAccessor).toList();
-    Class<?>[] types = Stream.of(components).map(RecordComponent::getType).toArray(Class[]::new);
-    Constructor<?> constructor = reflect(() -> type.getDeclaredConstructor(types));
-    accessors.forEach(accessor -> accessor.setAccessible(true));
-    constructor.setAccessible(true);
-    return new Format(
-        (out, value) -> {
-          for (int i = 0; i < components.length; i++) {
-            Method accessor = accessors.get(i);
-            formats.get(i).put.accept(out, reflect(() -> accessor.invoke(value)));
-          }
-        },
-        in -> {
-          Object[] values = new Object[components.length];
-          Arrays.setAll(values, i -> formats.get(i).get.apply(in));
-          return reflect(() -> constructor.newInstance(values));
-        });
-  }
-
-  private static <V> V pick(Map<Integer, V> byTag, ByteBuffer in) {
-    return Codec.requirePresent(byTag.get((int) in.get()), "a known tag");
-  }
-
-  private static <V> V reflect(Reflective<V> operation) {
-    try {
-      return operation.run();
-    } catch (InvocationTargetException refused) {
-      throw new IllegalArgumentException("malformed input: " + refused.getCause(), refused);
-    } catch (ReflectiveOperationException impossible) {
-      throw new IllegalStateException("only records of plain data are encoded", impossible);
+  /** What reads a tag, and gives the one of these that has it. */
+  private static <V> Function<ByteBuffer, V> byTag(List<V> choices, ToIntFunction<V> tagOf) {
+    List<@Nullable V> table = new ArrayList<>(Collections.nCopies(1 << Byte.SIZE, null));
+    for (V choice : choices) {
+      Invariant.check(table.set(tagOf.applyAsInt(choice), choice) == null, "a tag has one meaning");
     }
-  }
-
-  private interface Reflective<V> {
-    V run() throws ReflectiveOperationException;
+    return in -> Codec.requirePresent(table.get(Byte.toUnsignedInt(in.get())), "a known tag");
   }
 }
