@@ -1,6 +1,6 @@
 # The store's wake-ups, pages and files
 
-2027-01-04 · replaced in part by [the order log](order-log.md), which uses its log files again
+2027-01-04 · replaced in part by [the order log](order-log.md), which uses its log files again, and by [one thread for a round](one-thread-for-a-round.md)
 
 ## Problem
 

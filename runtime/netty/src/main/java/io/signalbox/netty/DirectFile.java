@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DirectFile implements Disk.File {
   static final int BLOCK_BYTES = 4096;
+  private static final byte[] PADDING = new byte[BLOCK_BYTES];
 
   /** The size of one system call, and so of the buffers that they need. */
   private static final int TRANSFER_BYTES = 512 << 10;
@@ -220,8 +221,9 @@ final class DirectFile implements Disk.File {
     }
     int end = buffer.position();
     int lastStart = (int) blockStart(end);
-    lastBlock = ByteBuffer.allocate(end - lastStart).put(0, buffer, lastStart, end - lastStart);
-    writeFully(buffer.put(new byte[Math.floorMod(-end, BLOCK_BYTES)]).flip(), offset);
+    lastBlock = lastBlock != null ? lastBlock.clear() : ByteBuffer.allocate(BLOCK_BYTES);
+    lastBlock.put(0, buffer, lastStart, end - lastStart).limit(end - lastStart);
+    writeFully(buffer.put(PADDING, 0, Math.floorMod(-end, BLOCK_BYTES)).flip(), offset);
     diskWrittenBytes.addAndGet(offset + end - writtenSize);
     writtenSize = offset + end;
   }

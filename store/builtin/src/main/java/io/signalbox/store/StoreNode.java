@@ -40,9 +40,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One node of the built-in store. It has two working parts, each on loops of its own: an {@link
- * OrderNode} for the order log and a {@link DataNode} for the partitions. {@link Frontend}s pass
- * them what comes in.
+ * One node of the built-in store. It has two working parts: an {@link OrderNode} for the order log
+ * and a {@link DataNode} for the partitions. {@link Frontend}s pass them what comes in. Both parts
+ * and the first frontend share the main loop, so one thread carries a round from socket to socket.
  *
  * <p>This class finds out which store the node belongs to, builds those parts, and keeps them told
  * of the other nodes. Its own state belongs to the control loop, which no commit or read waits for.
@@ -64,6 +64,7 @@ public final class StoreNode {
   private final Disk disk;
   private final SplittableRandom random;
   private final Loop loop;
+  private final Loop mainLoop;
   private final Loop backgroundLoop;
   private final Identity identity;
   private final Watchdog watchdog;
@@ -116,6 +117,7 @@ public final class StoreNode {
     this.disk = disk;
     this.random = new SplittableRandom(seeds.nextLong());
     this.loop = newLoop.apply("store-control");
+    this.mainLoop = newLoop.apply("store-main");
     this.watchdog = new Watchdog(loop);
     this.backgroundLoop = newDiskLoop("store-chores");
     // The port may be chosen only by listening, so what arrives meanwhile is held back.
@@ -123,9 +125,8 @@ public final class StoreNode {
     @SuppressWarnings("FutureReturnValueIgnored") // The task runs, and may fail, on the loop.
     Control control = new Control(task -> built.thenRun(() -> loop.execute(task)));
     for (int i = 0; i < given.frontLoops(); i++) {
-      frontends.add(
-          new Frontend(
-              newLoop.apply("store-front-" + i), control, given.cluster(), random.split()));
+      Loop front = i == 0 ? mainLoop : newLoop.apply("store-front-" + i);
+      frontends.add(new Frontend(front, control, given.cluster(), random.split()));
     }
     this.listener =
         network.listen(
@@ -361,22 +362,20 @@ public final class StoreNode {
     mailboxes.remove(unidentified);
     unidentified.update(Mailbox.Directory.EMPTY);
     gossipMailbox = newMailbox(loop);
-    Loop orderLoop = newLoop.apply("store-order");
-    Loop dataLoop = newLoop.apply("store-data");
     Loop readLoop = newDiskLoop("store-reads");
     LogListener logListener = new LogListener();
     OrderNode orderNode =
         new OrderNode(
-            context(hasher, orderLoop),
+            context(hasher),
             new WriteAheadLog.Loops(
-                orderLoop, newDiskLoop("store-sync-order"), readLoop, backgroundLoop),
+                mainLoop, newDiskLoop("store-sync-order"), readLoop, backgroundLoop),
             logListener);
     DataNode dataNode =
         new DataNode(
-            context(hasher, dataLoop),
+            context(hasher),
             new DataNode.Loops(
                 new WriteAheadLog.Loops(
-                    dataLoop, newDiskLoop("store-sync-sections"), readLoop, backgroundLoop),
+                    mainLoop, newDiskLoop("store-sync-sections"), readLoop, backgroundLoop),
                 newDiskLoop("store-checkpoints"),
                 IntStream.range(0, settings.shardLoops())
                     .mapToObj(i -> newLoop.apply("store-shard-" + i))
@@ -399,15 +398,16 @@ public final class StoreNode {
     return watchdog.excusing(newLoop.apply(name));
   }
 
-  private NodeContext context(KeyHasher hasher, Loop owner) {
+  /** Each part has links of its own, so that no copy of data is ever ahead of a heartbeat. */
+  private NodeContext context(KeyHasher hasher) {
     return new NodeContext(
         identity.node(),
         identity.firstLayout(),
         hasher,
         settings.tuning(),
         disk,
-        owner,
-        newMailbox(owner),
+        mainLoop,
+        newMailbox(mainLoop),
         random.split());
   }
 

@@ -16,7 +16,7 @@ import java.util.List;
  * @param holdsData false for a node that is to keep only the order log
  * @param copies how many copies of everything a store that it founds has, for good
  * @param growth what a store of this node alone may become
- * @param frontLoops how many loops talk to clients and peers
+ * @param frontLoops how many loops talk to clients and peers, of which the first is the main loop
  * @param shardLoops how many loops hold data
  */
 public record StoreSettings(
@@ -65,7 +65,7 @@ public record StoreSettings(
         true,
         3,
         Growth.CONFIRMED_BY_CALLER,
-        2,
+        1,
         4,
         StoreTuning.DEFAULT);
   }

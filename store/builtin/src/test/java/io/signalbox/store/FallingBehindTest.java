@@ -61,7 +61,7 @@ class FallingBehindTest {
     story.write(20);
     keepWriting(story, 40_000, Duration.ofMillis(20));
     story.cluster.loops(behind).get("store-reads").stall(Duration.ofSeconds(30));
-    story.cluster.delay(story.leader(), "store-order", behind, Duration.ofMillis(200));
+    story.cluster.delay(story.leader(), "store-main", behind, Duration.ofMillis(200));
 
     for (int second = 0; second < 30; second++) {
       story.letPass(1000);
@@ -77,7 +77,7 @@ class FallingBehindTest {
     Story story = new Story(3, SMALL_LOG);
     int behind = (story.leader() + 1) % 3;
     keepWriting(story, 1000, Duration.ofMillis(5));
-    story.cluster.delay(story.leader(), "store-order", behind, Duration.ofMillis(800));
+    story.cluster.delay(story.leader(), "store-main", behind, Duration.ofMillis(800));
 
     story.letPass(30_000);
 

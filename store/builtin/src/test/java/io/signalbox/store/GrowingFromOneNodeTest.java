@@ -80,10 +80,12 @@ class GrowingFromOneNodeTest {
     cluster.add();
     cluster.add();
     story.letPass(1000);
+    // Nodes that start together are admitted in any order.
+    int dead = story.status().nodeAt(address(2)).orElseThrow();
     cluster.losePower(2);
     cluster.add();
-    story.remove(2);
-    for (int polls = 0; story.view().layout().member(2).isPresent(); polls++) {
+    story.remove(dead);
+    for (int polls = 0; story.view().layout().member(dead).isPresent(); polls++) {
       assertThat(polls).isLessThan(1000);
       story.letPass(20);
     }

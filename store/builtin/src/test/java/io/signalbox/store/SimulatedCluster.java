@@ -47,6 +47,7 @@ public final class SimulatedCluster implements StoreUnderTest {
   private final Map<Route, Long> stuckThrough = new HashMap<>();
 
   private final Map<Route, Duration> delays = new HashMap<>();
+  private Consumer<ByteBuffer> onSent = _ -> {};
   private long linksMade;
   private StoreClient shared;
   private int clients;
@@ -136,6 +137,7 @@ public final class SimulatedCluster implements StoreUnderTest {
     UnrulySender sender = new UnrulySender(loop, link, simulation.random(), () -> unruly);
     long number = ++linksMade;
     return frame -> {
+      onSent.accept(frame);
       if (number > stuckThrough.getOrDefault(new Route(loop, link.peer()), 0L)) {
         Duration delay = delays.get(new Route(loop, link.peer()));
         if (delay == null) {
@@ -160,6 +162,11 @@ public final class SimulatedCluster implements StoreUnderTest {
   /** All that this loop of a node sends to another node comes so much later. */
   public void delay(int from, String loop, int to, Duration delay) {
     delays.put(new Route(loops(from).get(loop), address(to)), delay);
+  }
+
+  /** Shows each frame that a node sends on a link of its own making, which is to another node. */
+  void onSent(Consumer<ByteBuffer> listener) {
+    onSent = listener;
   }
 
   /** How many links the nodes have opened. */

@@ -19,7 +19,7 @@ class StuckLinkTest {
   @Test
   void followersWhoseLinkIsStuckStillReplaceTheirLeader() {
     story.write(5);
-    story.cluster.stick(one, "store-order", other);
+    story.cluster.stick(one, "store-main", other);
     story.cluster.losePower(leader);
     story.letPass(2000);
 
@@ -28,7 +28,7 @@ class StuckLinkTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"store-order", "store-control"})
+  @ValueSource(strings = {"store-main", "store-control"})
   void aStoreWithAStuckLinkBetweenEachTwoNodesIsSoonWhole(String loop) {
     story.write(5);
     for (int node = 0; node < 3; node++) {
@@ -41,7 +41,7 @@ class StuckLinkTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"store-order", "store-control"})
+  @ValueSource(strings = {"store-main", "store-control"})
   void statusClaimsNoSpareNodeWhileTheFollowersDoNotReachEachOther(String loop) {
     story.write(5);
     story.cluster.stickForGood(one, loop, other);

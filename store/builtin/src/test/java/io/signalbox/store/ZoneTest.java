@@ -48,12 +48,14 @@ class ZoneTest {
   /** The loss of a zone then delays no outcome. */
   @Test
   void itSubscribesOnceInItsOwnZoneAndOnceInAnother() {
-    // It may have chosen before it had heard from every node. This makes it choose again.
+    // It may have chosen before it had heard from every node. This makes it choose again, for
+    // one subscription at a time, since both may be in its own zone.
     for (Address address : List.copyOf(subscribed)) {
+      subscribed.remove(address);
       story.cluster.network.reset("zoned", address.host());
+      story.write(20);
+      story.letPass(5000);
     }
-    subscribed.clear();
-    story.write(20);
 
     assertThat(subscribed).map(this::zoneOf).hasSize(2).containsOnlyOnce("a");
 

@@ -196,12 +196,17 @@ public final class Settings {
           "With true, a new store of one node may admit more later, but until it has a second voter"
               + " it waits for force-rejoin at every start. It is fixed when the store is founded.");
 
+  /**
+   * A second gained 6 to 28% in a store that was saturated. There is one, since any other must be
+   * woken for its messages. Raise it if store-main is full. See journal/one-thread-for-a-round.md.
+   */
   public static final Setting<Integer> STORE_FRONT_LOOPS =
       new Setting<>(
           "store.front-loops",
           Values.between(1, 64),
-          "2",
-          "Threads of a store node that talk to servers.");
+          "1",
+          "Threads of a store node that talk to servers. The first is its main thread. A second"
+              + " raises the peak rate of a node whose main thread is full, and costs wake-ups.");
 
   public static final Setting<Integer> STORE_SHARD_LOOPS =
       new Setting<>(

@@ -7,6 +7,7 @@ import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.NodeContext;
 import io.signalbox.store.protocol.OrderMessage;
 import io.signalbox.store.protocol.PeerSender;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -166,7 +167,9 @@ final class Incarnations implements PeerSender {
   }
 
   private List<Incarnation> of(Collection<Integer> nodes) {
-    return nodes.stream().map(node -> new Incarnation(node, highestOf(node))).toList();
+    List<Incarnation> known = new ArrayList<>(nodes.size());
+    nodes.forEach(node -> known.add(new Incarnation(node, highestOf(node))));
+    return known;
   }
 
   private long highestOf(int node) {

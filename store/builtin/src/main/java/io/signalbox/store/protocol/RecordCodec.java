@@ -148,9 +148,8 @@ public final class RecordCodec<T> {
     Stream.of(type.getFields())
         .forEach(it -> byName.put(it.getName(), it.getAnnotation(Tag.class)));
     ToIntFunction<Object> tagOf = it -> requireNonNull(byName.get(((Enum<?>) it).name())).value();
-    int[] tags = constants.stream().mapToInt(tagOf).toArray();
     Function<ByteBuffer, Object> pick = byTag(constants, tagOf);
-    return new Pair((out, value) -> out.putByte(tags[((Enum<?>) value).ordinal()]), pick);
+    return new Pair((out, value) -> out.putByte(tagOf.applyAsInt(value)), pick);
   }
 
   /** A record's code is made when it is first needed: a command uses few of them. */
@@ -170,7 +169,8 @@ public final class RecordCodec<T> {
 
   /** What reads a tag, and gives the one of these that has it. */
   private static <V> Function<ByteBuffer, V> byTag(List<V> choices, ToIntFunction<V> tagOf) {
-    List<@Nullable V> table = new ArrayList<>(Collections.nCopies(1 << Byte.SIZE, null));
+    List<@Nullable V> table =
+        new ArrayList<@Nullable V>(Collections.<@Nullable V>nCopies(1 << Byte.SIZE, null));
     for (V choice : choices) {
       Invariant.check(table.set(tagOf.applyAsInt(choice), choice) == null, "a tag has one meaning");
     }

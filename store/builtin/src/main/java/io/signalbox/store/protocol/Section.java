@@ -26,6 +26,7 @@ public final class Section {
   private final Message.Hold message;
   private final SectionId id;
   private int count;
+  private boolean hasWideRun;
   private int[] starts = new int[16];
   private int[] partitions = new int[16];
   private long[] groupHashes = new long[16];
@@ -86,6 +87,10 @@ public final class Section {
     return frame.remaining();
   }
 
+  public boolean hasWideRun() {
+    return hasWideRun;
+  }
+
   public int runCount() {
     return count;
   }
@@ -117,6 +122,7 @@ public final class Section {
     ByteBuffer mutations = Codec.slice(in);
     Codec.require(mutations.hasRemaining(), "a mutation");
     if (isWide) {
+      hasWideRun = true;
       partitions[count] = EVERY_PARTITION;
       while (mutations.hasRemaining()) {
         Codec.wideClear(mutations);

@@ -509,6 +509,9 @@ final class Applier {
 
   /** A checkpoint that the node has just caught up with must be of this very log. */
   private void requireSameHistory(Position after, Position through) {
+    if (localPartitions.newestFileRound() <= after.round()) {
+      return;
+    }
     for (int partition = 0; partition < log.layout().partitions(); partition++) {
       Position file = localPartitions.file(partition);
       if (file.round() > Math.max(after.round(), log.base().round())

@@ -63,6 +63,15 @@ final class ApplyStep {
     return Rounds.versionstamp(round(), bundle.firstPosition());
   }
 
+  boolean hasWideClear() {
+    for (Part part : parts) {
+      if (part.section.orElseThrow().hasWideRun()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   long sizeBytes() {
     long bytes = 0;
     for (Part part : parts) {

@@ -8,6 +8,7 @@ import io.signalbox.store.protocol.OrderMessage;
 import io.signalbox.store.protocol.Report;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
@@ -35,7 +36,10 @@ final class Forfeits {
   List<Forfeit> commit(long round) {
     long before = commitRound;
     commitRound = round;
-    return log.forfeits(before, round).values().stream().filter(it -> !it.isNotice()).toList();
+    SortedMap<Long, Forfeit> found = log.forfeits(before, round);
+    return found.isEmpty()
+        ? List.of()
+        : found.values().stream().filter(it -> !it.isNotice()).toList();
   }
 
   /** Asks the leader for one, and tells whether it may come: version 0.2 makes none. */

@@ -27,6 +27,7 @@ final class LocalPartitions {
   private final long[] firstRounds;
   private final Position[] files;
   private final BitSet damagedFiles = new BitSet();
+  private long newestFileRound;
 
   enum State {
     /** The layout does not give it to this node. */
@@ -69,6 +70,11 @@ final class LocalPartitions {
     return files[partition];
   }
 
+  /** No file is from a later round. */
+  long newestFileRound() {
+    return newestFileRound;
+  }
+
   void set(int partition, State state) {
     Invariant.check(state != State.LOADED, "a loaded partition has a first round");
     states[partition] = state;
@@ -82,6 +88,7 @@ final class LocalPartitions {
 
   void setFile(int partition, Position position) {
     files[partition] = position;
+    newestFileRound = Math.max(newestFileRound, position.round());
     damagedFiles.clear(partition);
   }
 

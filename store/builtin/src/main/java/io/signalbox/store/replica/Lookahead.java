@@ -158,6 +158,10 @@ final class Lookahead {
     part.step().lacking--;
   }
 
+  boolean lacksAny() {
+    return !lacking.isEmpty();
+  }
+
   /** In the order of the log. While it holds enough, only what the first incomplete step lacks. */
   Stream<ApplyStep.Part> lacking() {
     return lacking.values().stream()

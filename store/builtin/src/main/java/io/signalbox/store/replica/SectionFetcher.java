@@ -121,7 +121,7 @@ final class SectionFetcher {
 
   /** Starts a search soon, if anything is lacking. */
   void advance() {
-    if (state == State.IDLE && lookahead.lacking().findFirst().isPresent()) {
+    if (state == State.IDLE && lookahead.lacksAny()) {
       state = State.PAUSING;
       context.loop().schedule(GRACE, this::search);
     }

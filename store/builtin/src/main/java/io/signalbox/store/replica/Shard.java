@@ -43,6 +43,14 @@ final class Shard {
   /** Small calls can have large answers. Past this, the rest of a frame's calls are sent back. */
   private static final int MAX_ANSWER_BYTES = 4 << 20;
 
+  /**
+   * To visit every partition costs more than a small round does. So old versions are dropped, and
+   * the heap is added up, only this often, or once so large a part of it may be new.
+   */
+  private static final long SWEEP_PAUSE_NANOS = Duration.ofMillis(10).toNanos();
+
+  private static final int HEAP_PER_UNSWEPT_BYTE = 256;
+
   private final Loop loop;
   private final KeyHasher hasher;
   private final boolean[] isOwn;
@@ -61,6 +69,13 @@ final class Shard {
 
   private List<Waiting> waiting = new ArrayList<>();
   private boolean timerIsSet;
+  private boolean isSweepDue;
+  private long sweptNanos;
+  private long unsweptBytes;
+
+  /** As it was last added up. */
+  private long heapBytes;
+
   private Position applied = Position.START;
 
   /** What the new tails found, of those logs that lie here. */
@@ -107,11 +122,14 @@ final class Shard {
         tails.put(cursor, cursor.read(current(cursor.partition), applied.round()));
       }
     }
-    return new Applied(tails, heapBytes());
+    isSweepDue |=
+        unsweptBytes > heapBytes / HEAP_PER_UNSWEPT_BYTE
+            || Math.abs(loop.nowNanos() - sweptNanos) >= SWEEP_PAUSE_NANOS;
+    return new Applied(tails, isSweepDue ? heapBytes() : heapBytes);
   }
 
   long heapBytes() {
-    long heapBytes = 0;
+    heapBytes = 0;
     for (Partition partition : partitions) {
       heapBytes += partition == null ? 0 : partition.heapBytes();
     }
@@ -122,6 +140,15 @@ final class Shard {
   void afterApply() {
     watches.fire(Rounds.version(applied.round()));
     serveWaiting();
+    if (isSweepDue) {
+      sweep();
+    }
+  }
+
+  private void sweep() {
+    isSweepDue = false;
+    unsweptBytes = 0;
+    sweptNanos = loop.nowNanos();
     for (Partition partition : partitions) {
       if (partition != null) {
         partition.forget(Rounds.oldestAlive(applied.round()));
@@ -135,6 +162,7 @@ final class Shard {
    * beyond repair.
    */
   Map<Integer, Position> load(Disk disk, Consumer<CorruptionException> onDamage) {
+    isSweepDue = true;
     Arrays.fill(partitions, null);
     awaitingCopy.clear();
     watches.returnAll();
@@ -169,6 +197,7 @@ final class Shard {
   }
 
   void drop(int number) {
+    isSweepDue = true;
     awaitingCopy.remove(number);
     if (partitions[number] != null) {
       partitions[number] = null;
@@ -182,6 +211,7 @@ final class Shard {
   }
 
   void install(int number, Partition partition) {
+    isSweepDue = true;
     partitions[number] = partition;
     if (awaitingCopy.remove(number) instanceof List<Run> missed) {
       missed.forEach(this::apply);
@@ -231,6 +261,7 @@ final class Shard {
   private void apply(Run run) {
     Partition partition = partitions[run.partition];
     ByteBuffer mutations = run.run.mutations();
+    unsweptBytes += mutations.remaining();
     if (partition == null) {
       if (awaitingCopy.get(run.partition) instanceof List<Run> missed) {
         // A slice would keep its whole section, with the writes of every other partition.

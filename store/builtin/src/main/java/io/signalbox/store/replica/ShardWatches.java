@@ -73,6 +73,9 @@ final class ShardWatches {
 
   /** Fires the watches on every key that has changed since the last call. */
   void fire(long version) {
+    if (due.isEmpty()) {
+      return;
+    }
     Map<ClientHandle, ByteWriter> frames = new LinkedHashMap<>();
     for (Watcher watcher : due) {
       requireNonNull(byCaller.get(watcher.caller)).remove(watcher.id);

@@ -1,0 +1,111 @@
+package io.signalbox.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Outcome;
+import io.signalbox.contract.Transaction;
+import io.signalbox.store.protocol.Message;
+import io.signalbox.store.protocol.StoreTuning;
+import io.signalbox.storechecker.Client;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What the nodes do for each entry of the order log, counted in virtual time. */
+class CostOfARoundTest {
+  private static final StoreTuning LARGE_FILES =
+      StoreTuning.small(1 << 10, 1 << 20, 0).withCheckpointBytes(1L << 40);
+  private static final Duration SYNC = Duration.ofNanos(200_000);
+
+  private final Map<String, Integer> counts = new TreeMap<>();
+  private int written;
+
+  @ParameterizedTest
+  @CsvSource({"3,4", "3,20", "6,20", "12,40"})
+  void syncsAndMessagesBetweenNodesDoNotGrowWithTheClients(int nodes, int clients) {
+    Story story = storyWithDisks(nodes);
+    for (int i = 0; i < clients; i++) {
+      keepWriting(story, story.cluster.connect());
+    }
+    story.letPass(300);
+    for (int node = 0; node < nodes; node++) {
+      story.cluster.disks[node].onSync(() -> count("sync"));
+    }
+    story.cluster.onSent(
+        frame -> {
+          Message message = Message.CODEC.decode(frame);
+          count(
+              (message instanceof Message.Stamped it ? it.message() : message)
+                  .getClass()
+                  .getSimpleName());
+        });
+    story.letPass(300);
+
+    double rounds = counts.get("Append") / (nodes - 1.0);
+    assertThat(counts.get("Synced") / rounds).isLessThan(3.1 * (nodes - 1));
+    assertThat(counts.get("Held") / rounds).isLessThan(1.3 * (nodes - 1));
+    assertThat(counts.get("sync") / rounds).isLessThan(3 + 1.3 * nodes);
+  }
+
+  @Test
+  void aClientThatIsAloneWaitsForTwoSyncsAndNoGap() {
+    Story story = storyWithDisks(3);
+    story.cluster.network.setDelay(Duration.ofNanos(10_000), Duration.ofNanos(11_000));
+    story.write(1);
+
+    assertThat(story.time(() -> story.write(100))).isLessThan(SYNC.multipliedBy(300));
+  }
+
+  @Test
+  void aVoterThatIsStillReadingItsSectionsVotesAlready() {
+    Story story = storyWithDisks(3);
+    int node = (story.leader() + 1) % 3;
+    story.write(5);
+    story.cluster.losePower(node);
+    story.cluster.start(node);
+    var loops = story.cluster.loops(node);
+    story.cluster.simulation.runUntil(
+        () -> loops.containsKey("store-sync-sections"), Duration.ofSeconds(2));
+    loops.get("store-sync-sections").stall(Duration.ofSeconds(5));
+    story.letPass(2000);
+
+    assertThat(story.view().order(node).isJoined()).isTrue();
+    assertThat(story.status().describe(node)).isEqualTo("catching up: loading its checkpoint");
+  }
+
+  private static Story storyWithDisks(int nodes) {
+    Story story = new Story(nodes, LARGE_FILES);
+    for (int node = 0; node < nodes; node++) {
+      story.cluster.disks[node].setSyncTime(story.cluster.simulation, SYNC);
+    }
+    return story;
+  }
+
+  private void count(String what) {
+    counts.merge(what, 1, Integer::sum);
+  }
+
+  private void keepWriting(Story story, Client client) {
+    client
+        .loop()
+        .schedule(
+            Duration.ofNanos(story.cluster.simulation.random().nextLong(500_000, 1_500_000)),
+            () -> {
+              List<Mutation> sets =
+                  List.of(
+                      new Mutation.Set(Story.key(written++), new byte[1]),
+                      new Mutation.Set(Story.key(written++), new byte[1]));
+              client
+                  .store()
+                  .commit(
+                      Transaction.blind(sets),
+                      outcome -> assertThat(outcome).isInstanceOf(Outcome.Committed.class));
+              keepWriting(story, client);
+            });
+  }
+}
