@@ -44,7 +44,7 @@ So those runs show no loss, and no gain. In virtual time, forty such clients wit
 - The last row. It holds for any client that has not yet pinged behind a call on its connection, so also for a Java client that is paused just after it has sent a long batch. Behind a proxy, a dead machine is like a paused process.
 - One call that takes over T/3 and a second or so costs a silent client its connection, as it always did for all but C. Nothing has been sent that could show a dead machine.
 - A C client behind a suspect handshake gets `CONNECTIONLOSS` for its first write, and gets through on its next connection.
-- The history checker must count such replies too. Its recorder takes and drops frames like a proxy, so a client with two unanswered calls and no ping behind them counts as alive until its link closes. A seed raised a false alarm without that.
+- The history checker must count such replies too. Its recorder takes and drops frames like a proxy, and [records each](seeds-without-marks.md). A seed raised a false alarm without that.
 
 ## Wrong guesses
 

@@ -1,6 +1,6 @@
 # Three new seeds fail
 
-2027-01-06 · current
+2027-01-06 · replaced by [Seeds without marks](seeds-without-marks.md)
 
 The simulator found these among 1,750 new seeds of the final code, too late for a fix. All are **open**, and each is expected to fail in `SeedsTest`. Any change of timing may make one pass without mending it.
 

@@ -7,6 +7,7 @@ import static io.signalbox.history.check.Promise.SERVICE;
 
 import io.signalbox.history.Script.Peer;
 import io.signalbox.protocol.ErrorCode;
+import io.signalbox.protocol.EventType;
 import io.signalbox.protocol.OpCode;
 import java.time.Duration;
 import java.util.List;
@@ -26,6 +27,33 @@ class ServiceTest {
           script.work(lie ? 11 : 9, 100);
           client.answer(xid, 999, new CreateResponse("/n"));
         });
+  }
+
+  @Test
+  void goWithoutAListWaitsForItsSecondPingAndNoLonger() {
+    assertCaught(SERVICE, (script, lie) -> waitWithoutAList(script, ClientKind.GO, lie ? 6 : 1));
+  }
+
+  @Test
+  void javaDoesNotWaitForThat() {
+    assertCaught(
+        SERVICE,
+        (script, lie) -> waitWithoutAList(script, lie ? ClientKind.JAVA : ClientKind.GO, 1));
+  }
+
+  private static void waitWithoutAList(Script script, ClientKind kind, int secondsAfterPings) {
+    Peer client = script.open(kind);
+    client.watchMissing("/spent", 1);
+    script.open().create("/spent", null, 2);
+    client.hears(EventType.CREATED, "/spent", 2);
+    client.reconnect(1);
+    int xid = client.send(CREATE);
+    for (int pings = 1; pings <= 2; pings++) {
+      script.work(6, 100L * pings);
+      client.ping();
+    }
+    script.work(secondsAfterPings, 300);
+    client.answer(xid, 999, new CreateResponse("/n"));
   }
 
   @Test

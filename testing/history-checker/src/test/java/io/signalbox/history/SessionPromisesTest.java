@@ -14,6 +14,8 @@ import java.time.Duration;
 import java.util.List;
 import org.apache.zookeeper.proto.CreateResponse;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SessionPromisesTest {
   @Test
@@ -101,6 +103,33 @@ class SessionPromisesTest {
         (script, lie) -> {
           ownEphemeral(script);
           script.work(lie ? 10 : 8, 100);
+          script.open().list("/d", 999, "e");
+        });
+  }
+
+  /** The disks take 500 ms for a sync, which explains no commit of much over 1.5 s. */
+  @ParameterizedTest
+  @CsvSource({"1100, 9000", "1400, 9700", "4000, 10150"})
+  void onSlowDisksItMayStayForTheSlackAndThreeCommits(int commitMillis, int allowedMillis) {
+    assertCaught(
+        PROMPT_CLEANUP,
+        (script, lie) -> {
+          ownEphemeral(script);
+          script.beginSlowDisks();
+          script.commitTakes(Duration.ofMillis(commitMillis));
+          script.work(Duration.ofMillis(allowedMillis + (lie ? 100 : -100)), 100);
+          script.open().list("/d", 999, "e");
+        });
+  }
+
+  @Test
+  void aSlowCommitOnQuickDisksExcusesNothing() {
+    assertCaught(
+        PROMPT_CLEANUP,
+        (script, lie) -> {
+          ownEphemeral(script);
+          script.commitTakes(Duration.ofSeconds(4));
+          script.work(Duration.ofMillis(lie ? 9100 : 8900), 100);
           script.open().list("/d", 999, "e");
         });
   }

@@ -46,6 +46,10 @@ final class Cluster {
     return servers.stream().map(ServerMachine::address).toList();
   }
 
+  List<ServerMachine> serverMachines() {
+    return servers;
+  }
+
   List<Fault> faults(Episodes episodes) {
     List<Fault> faults = new ArrayList<>(backend.faults(episodes));
     ProcessFaults processes = new ProcessFaults(world, episodes, this::machines);

@@ -235,6 +235,7 @@ public final class Run {
     checker.expectPongsInOrder();
     trace.entries().forEach(checker);
     episodes.outages().forEach(checker::noteOutage);
+    world.slowCommits().forEach(it -> checker.noteCommit(it.fromNanos(), it.toNanos()));
     Verdict verdict = checker.verdict();
     for (Verdict.Violation violation : verdict.violations()) {
       // A run that was cut short has had no chance to recover.

@@ -102,6 +102,7 @@ final class ServerMachine extends Machine {
             nextHold(commitHoldOdds, maxHoldMillis)
                 .plus(maxHoldMillis == MAX_CLEANER_HOLD_MILLIS ? cleanupTime : Duration.ZERO),
         () -> nextHold(readHoldOdds, maxHoldMillis),
+        world::timeCommit,
         world.counters());
   }
 

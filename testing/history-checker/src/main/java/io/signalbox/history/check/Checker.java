@@ -26,6 +26,11 @@ public final class Checker implements Consumer<Entry> {
     transcript.outages.add(fault);
   }
 
+  /** Declares how long a commit took. That matters to a cleanup only while disks are slow. */
+  public void noteCommit(long fromNanos, long toNanos) {
+    transcript.commits.add(new Spans.Span(fromNanos, toNanos));
+  }
+
   /** Declares that every server is of 0.4 or later, and so answers pings in their turn. */
   public void expectPongsInOrder() {
     arePongsInOrder = true;

@@ -1,5 +1,7 @@
 package io.signalbox.history.check;
 
+import io.signalbox.history.ClientKind;
+import io.signalbox.history.Watch;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.OpCode;
 import java.time.Duration;
@@ -61,7 +63,7 @@ final class Service {
       if (waitedNanos > SLOW_NANOS) {
         verdict.count("requests that took over 1 s while others were served");
       }
-      if (waitedNanos > STARVED_NANOS) {
+      if (waitedNanos > STARVED_NANOS && !waitedForASecondPing(call, untilNanos)) {
         verdict.violated(
             Promise.SERVICE,
             untilNanos,
@@ -75,6 +77,34 @@ final class Service {
       }
       turnNanos = call.answeredNanos;
     }
+  }
+
+  /**
+   * A Go client that once had a watch may send its list late, and shows that it has none only by
+   * two pings. That takes 2T/3, and it is then owed an answer within one transaction.
+   */
+  private boolean waitedForASecondPing(Call call, long untilNanos) {
+    Connection connection = call.connection;
+    boolean hadWatch =
+        connection.session.connections.stream()
+            .takeWhile(it -> it != connection)
+            .flatMap(it -> it.calls.stream())
+            .anyMatch(
+                it -> it.request.op() == OpCode.ADD_WATCH || Watch.askedBy(it.request).isPresent());
+    if (connection.opened.kind() != ClientKind.GO
+        || !hadWatch
+        || connection.calls.stream().anyMatch(it -> it.request.watches() != null)) {
+      return false;
+    }
+    long pingNanos =
+        connection.calls.stream()
+            .filter(it -> it.request.op() == OpCode.PING)
+            .skip(1)
+            .mapToLong(it -> it.sentNanos)
+            .findFirst()
+            .orElse(untilNanos);
+    return excuses.servingNanos(connection, Math.min(pingNanos, untilNanos), untilNanos)
+        <= STARVED_NANOS / 2;
   }
 
   /** An answer of CONNECTIONLOSS is a way to hang up, so nothing is served after it. */

@@ -31,6 +31,7 @@ final class Transcript {
   final List<Connection.Notice> notices = new ArrayList<>();
   final List<Fault> faults = new ArrayList<>();
   final Set<String> outages = new HashSet<>();
+  final List<Spans.Span> commits = new ArrayList<>();
   boolean isUndisturbed;
   long calmNanos = Session.NEVER;
 
