@@ -369,6 +369,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [Where a list of watches ends](where-a-list-of-watches-ends.md), by what the stock clients send and not by time
 - [What the socket shows of events that have arrived](events-that-have-arrived.md), so that a planned move repeats none
 - [A refused watch had an old zxid](bug-a-refused-watch-had-an-old-zxid.md)
+- [The rest of an old list ended a new one](bug-the-rest-of-an-old-list-ended-a-new-one.md), and what else the stock clients were put through
 
 **Sessions and time**
 - [An early answer to a resumption](an-early-answer-to-a-resumption.md), while its commit is under way

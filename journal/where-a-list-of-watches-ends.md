@@ -19,7 +19,7 @@ This is from their sources: samuel/go-zookeeper, go-zookeeper/zk, Shopify/zk, no
 | Go | short | Among its requests, after its logins. A further piece only when the last is answered | Before a frame would pass 128 kB | By xid | Every T/3 |
 | Node.js | short | Behind the requests that waited for the connection, and its logins | Never | **By order** | When idle |
 
-None sends a list if it holds no watch.
+None sends a list if it holds no watch. Go may also send [the rest of an old list](bug-the-rest-of-an-old-list-ended-a-new-one.md) beside a new one.
 
 ## The choice
 
