@@ -376,6 +376,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [A lease ends in versions too](a-lease-in-versions.md), which shows a store that was set back
 - [Long TTLs by monotonic time](long-ttls-by-monotonic-time.md)
 - [Deadlines hold within a capacity](deadlines-within-a-capacity.md)
+- [Seeds without marks](seeds-without-marks.md): what the failing seeds were, and a second reading of the checker
 
 **Defaults and commands that are safe without options**
 - [Moving sessions on command](moving-sessions-on-command.md), since some clients cannot take a reconnect
