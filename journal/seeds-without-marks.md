@@ -61,3 +61,11 @@ The aimed test first showed locks at T + 6 s with syncs of only 250 ms. The lock
 | ebbf61fe, with the exact rule for replies | `SeedsTest` | Passed |
 | The same | 940001 to 940100, with `--pile-ups --netty-clients` | All passed |
 | The same | 940101 to 940300, likewise | All passed |
+| 24a17549, with the whole checker | All 58 tests of the simulator | One failed. `ReportTest` raced with the start of the logging, which 86deb653 had just mended. |
+| 737d45de | All 58 again | Passed |
+| The same | 930039, and 950001 to 950060, with both options | All passed. The run of 930039 had changed by then, so only `ServiceTest` shows that allowance. |
+| The same | 960001 to 960100 with no option, and 970001 to 970120 with `--pile-ups` | All passed |
+
+That is 580 new seeds, too few to show a failure of one in a thousand.
+
+**Not traced.** 910245 and 910289 were under 0.1 s late on a working copy whose commit we do not know, so we could not repeat them. The commits of the two old slow-disk seeds were not timed: we infer their cause from the aimed test at the same syncs.
