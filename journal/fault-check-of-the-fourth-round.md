@@ -1,0 +1,79 @@
+# Checking the promises after the fourth round
+
+2027-01-08 · current
+
+**The problem.** This round changed pings, lists of watches, resumptions, how links read and send, the store's client, how a store node catches up, and its threads and codec.
+The project's checker was changed too, by the same authors. So a model that wrote none of it recorded clients of its own while real processes failed, and checked the record with a checker of its own.
+
+## What is promised, and what was checked
+
+| Promise | How the record shows it |
+|---|---|
+| *durable* | A version has one value and one zxid, is acknowledged to one writer, and has the checksum of something sent. No value is applied twice. The last read accounts for every acknowledged write. |
+| *atomic* | Two nodes that only multis set always agree. A refused multi's value is never seen. |
+| *ordered* | A session's zxids never fall. Writes, also unanswered ones that were seen, take effect in the order of sending. |
+| *event-first*, *resumable* | A watch fires once, with the zxid of the first change, before any reply at or after it, also across reconnects. |
+| Persistent watches | Every change comes, in order, and once on a connection. |
+| *no-early-expiry*, *final* | No lock goes, and nobody is told "expired", within T of an answered request. No reply has a zxid at which its session's lock was gone. |
+| *sequential* | Names rise with zxids, and each listing is exactly the names up to its zxid. |
+| *fresh* | No answer has a lower version than any client had before it was sent. |
+| One holder of a lock | Holding intervals do not overlap, and their names rise. |
+| No node stops by itself | Each is looked for before it is harmed, and at the end. |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Only `chaos`. | Its values are small, and the new buffers change paths at 32, 64 and 256 kB. Used as a second opinion. |
+| **A small client and checker in Python, outside the repository.** | Chosen. |
+
+It had 32 sessions on three store nodes and three servers, with heaps of 1 GB, on six crowded cores. Pipelines were up to 80 deep. Values had from 1 byte to 1 MB, many of them within 130 bytes of a power of two from 16 to 256 kB, and listings had up to 1 MB.
+Seven sessions read slowly, through socket buffers of 4 to 64 kB. Clients broke their own connections, and some holders of the lock fell silent.
+Servers were killed, paused, cut off and drained. So were store nodes, three times in four the leader. They also came back with old and empty disks, synced in 200 ms, and were all killed at once.
+
+## The runs
+
+Each was run once.
+
+| Commit | Run | Node faults | Answered | Events | Result |
+|---|---|---|---|---|---|
+| 4a68ae20 | Ours. Starved of cores, it never reached a slow disk or the kill of all store nodes. | 10 | 168,581 | 185,873 | Held, after one false alarm |
+| 24a17549 | Ours, TLS on every link | 13 | 105,045 | 104,898 | Held |
+| 34591d2e, before its rebase | Ours | 23 | 188,478 | 231,042 | Held |
+| 489d4404 | Ours, with a setting that no longer exists | | | | Did not start |
+| 489d4404 | Ours, TLS | 15 | 144,491 | 166,641 | Held |
+| 54daedc6 | Ours | 25 | 177,571 | 244,130 | Held |
+| 737d45de | `chaos --all-faults --seconds 180 --seed 42` | 15 | 152,959 | | All 14 checks held |
+| 0.3 to 4a68ae20 | 0.3's `chaos --upgrade-to --seconds 150 --seed 41 --rate 200` | 36 | 376,926 | | **Broken 4,497 times** |
+| 0.3 to 737d45de | The same with pieces of full size, two servers and `--seconds 40` | 24 | 185,642 | | ***resumable* broken 49 times** |
+
+Our five runs checked 9 GB of values. No node stopped by itself in any run. Both upgrades went forward, back and forward again, and were confirmed. Confirming too early and rolling back too late were refused.
+In our runs writes stopped for 6 to 20 s when all store nodes were killed, restarts included, and otherwise for at most a second until the load ended.
+One session expired unplanned. It was a slow reader, 30 s behind with T = 20 s, whose server was cut off from the store. It came back 30 s after sending its last answered ping.
+
+The checker caught each of three lies that we put into a record: a wrong checksum, a missing event and a stale read.
+
+## What the upgrades found
+
+**Short pieces.** The first had *resumable* 2,851 times, *ordered* 1,634, *event-first* 6, *durable* 4 and *fresh* 2. The imitation of Go in 0.3 cuts a third of its lists at 100 characters, and [a short piece now ends a list](where-a-list-of-watches-ends.md).
+
+- 2,302 complaints concern a watch that was missing from a first piece, and 1,562 a connection with several pieces.
+- The other 633 are on 19 connections. By their lists, these follow a connection that sent part of a list, or the complaint rests on one of three events whose zxid was a read's and not its change's. The checker built a wrong tree from those three, hence *durable* and *fresh*. We followed two of the connections frame by frame.
+
+So the harm is more than the late event that the guide named. It reaches the session's next connection, and overlapping persistent watches got events twice on one connection. The guide now says more.
+The second run is a control, and does not replace the first. With only the imitation's piece size changed in the code, none of these complaints came.
+
+**A drain behind a proxy loses events.** The control's 49 are events of persistent watches that never came, to one Java and one Go client. Each had been on a server of 0.4 as it drained, while the recorder took that client's frames, threw them away, and then closed in order.
+The server [took them to have arrived](events-that-have-arrived.md). That is a [stated loss](../docs/more-guarantees.md#persistent-and-recursive-watches), but it is new in 0.4, and a proxy that fails in this way during a drain would cause it.
+Today's recorder resets such a link, so today's `chaos` cannot show it.
+
+## What was not checked
+
+Our checker leaves out *prompt-cleanup*, ACLs, containers, TTLs, watches on children or on absent nodes, and long lists of watches. Only `chaos` covered those. Its clients behave like Java's alone.
+The load was about a thousand requests a second. No run lost power, and none was on separate machines or FoundationDB.
+
+## Wrong guesses
+
+- Our checker first demanded one zxid of the multi's two nodes even at version 0, though two creates had made them. That gave three false alarms. We excepted that version, and checked the same record again.
+- We expected 0.3's complaints to name only Go clients and their watches. One event with another zxid is enough for it to accuse Java's and kazoo's answers, and *durable*.
+- We expected the control to be clean.
