@@ -111,10 +111,11 @@ class CleanupDeadlineTest {
   }
 
   /** It is slow to answer other servers' greetings, but its own cleanups go on. */
-  @Test
-  void norDoTheyIfOneIsBusyWithARacksEvents() {
+  @ParameterizedTest
+  @CsvSource({"1", "13", "15"})
+  void norDoTheyIfOneIsBusyWithARacksEvents(long seed) {
     servers = 3;
-    rig = new Rig(servers);
+    rig = new Rig(seed, servers);
     List<Client> rack = owners("/rack", 600, 1);
     rig.store.setSyncTime(ofMillis(500));
     Duration died = die(rack);

@@ -75,6 +75,7 @@ public final class Timekeeper {
   private long learnedAgesVersionstamp;
   private long tickedVersion;
   private long tickedNanos;
+  private long crowdEndsNanos;
   private boolean resigned;
   private Runnable stopServing = () -> {};
 
@@ -99,6 +100,7 @@ public final class Timekeeper {
     this.expiry = context.tables().expiry();
     this.self = self;
     this.clusterViews = clusterViews;
+    this.crowdEndsNanos = context.loop().nowNanos();
     this.clock = new StoreClock(context.settings().tuning().markLifetime());
     this.wallClock = new AgreedWallClock(ownWallClock);
     this.longClock = new LongClock(context, clock);
@@ -152,11 +154,15 @@ public final class Timekeeper {
   }
 
   private void probePeers() {
-    boolean isSlow = context.transactionRunner().commitTime().nanos() > SLOW_COMMIT.toNanos();
+    long commitNanos = context.transactionRunner().commitTime().nanos();
+    boolean isSlow = commitNanos > SLOW_COMMIT.toNanos();
     probes.greet(alive.stream().filter(it -> isSlow && !resigned && !it.equals(self)).toList());
     List<Member> known = suspects;
     // A crowd's events keep the loops busy that answer greetings, and two would end it more slowly.
-    suspects = probes.suspects(expirer.hasCrowd());
+    // Another's share of it may have just missed the sync that ended this server's.
+    long nowNanos = context.loop().nowNanos();
+    crowdEndsNanos = expirer.hasCrowd() ? nowNanos + commitNanos * 3 / 4 : crowdEndsNanos;
+    suspects = probes.suspects(nowNanos - crowdEndsNanos < 0);
     if (lastMembership != null && !known.containsAll(suspects)) {
       expirer.inherit(lastMembership, tickedVersion, shares(lastMembership));
     }
