@@ -43,14 +43,19 @@ public final class RealEnsemble implements AutoCloseable {
     return "127.0.0.1:" + clientPort(member);
   }
 
-  /** Starts the members that are down, and returns once all serve. */
+  /**
+   * Starts the members that are down, and returns once all serve. A quorum elects before the rest
+   * start. Of three that elect at once, one may be left leading nobody for all of initLimit.
+   */
   public void start() throws Exception {
     for (int member : MEMBERS) {
       if (!running.containsKey(member)) {
         running.put(member, launch(member));
       }
+      if (running.size() > listed / 2) {
+        awaitLeader();
+      }
     }
-    awaitLeader();
   }
 
   /** Restarts all with a list of so many members, of which only the usual ones ever run. */
