@@ -77,3 +77,39 @@ The load was about a thousand requests a second. No run lost power, and none was
 - Our checker first demanded one zxid of the multi's two nodes even at version 0, though two creates had made them. That gave three false alarms. We excepted that version, and checked the same record again.
 - We expected 0.3's complaints to name only Go clients and their watches. One event with another zxid is enough for it to accuse Java's and kazoo's answers, and *durable*.
 - We expected the control to be clean.
+
+## A second reading
+
+Another model, which wrote none of this round, read the following. It ran only scripts over a record, and no test.
+
+**A third upgrade's record.** 0.3's `chaos --upgrade-to`, against a build from before ebbf61fe, made 4,094 complaints. Among them were *durable* 17 times, *atomic* twice, and six printed ones against imitations of Java. We found no lost write, and no wrong answer to a client that cuts its list as the stock ones do.
+
+- Ten of its events have a read's zxid. All are deletions sent to the imitation of Go, for a watch that a short piece had left out, on that connection or an earlier one. The server had dropped the subscription, so it could only report that the node was missing.
+- The checker takes such a zxid for the change's, and invents a second create and delete. Every printed *durable*, *atomic* and *fresh*, and all six against Java, concern one of those ten. So does the one wrong count of children, where the server's is right.
+- The six are on four connections. Two of those had the real deletion, with its own zxid. The other two had set their watches after it.
+- Both multis were applied. Other clients had events with their zxids.
+- By a script of our own, 47,538 acknowledged sets and 196,465 Stats show no version with two zxids, and no set missing from a later answer.
+- None of the 7,050 connections of Java, kazoo and the official client had an event out of order. 37 of Go's had. 29 of those sent several short pieces, and the other 8 came after a connection that had sent one to a server of 0.4.
+
+Only 38 complaints were printed, and we did not trace the others one by one. Today's servers would treat such pieces in the same way.
+
+**The changed tests.**
+
+| Change | Verdict |
+|---|---|
+| The checker's deadline on slow disks | Looser, as far as the stated capacity. It applies only in the simulator, and the cap of 3.1 syncs keeps a slow store from excusing itself. |
+| The checker's wait for Go's second ping | Looser. That a client with no list waits was accepted, but the wait has doubled. The excuse also does not ask whether a watch was in doubt, as the guide does. |
+| 2T/3 for a slow answer to a resumption | Looser, as the promise now is. |
+| `FailoverTest`, `DamagedDiskTest`, the store's `BacklogTest`, `SetBackStoreTest`, `InheritedTtlTest` | They now pin stated limits. |
+| The three seeds that lost their marks | They draw other runs now, so only `SlowCleanupTest` and `GrowingFromOneNodeTest` show anything of those cases. |
+| `EarlyWelcomeTest` | Stricter in time. It no longer covers a session that has only just been opened. |
+| `StuckLinkTest` | **Narrower.** Two links now stick together, so the data's probe alone would satisfy `status`. No test sticks only the order log's. Both use the same code. |
+| `ZoneTest` | **Narrower.** Both subscriptions are no longer reset at once, which failed for 3 seeds of 20. That can cost only time. |
+| System tests on the first compiler | **Weaker** against races between threads, in the round that changed the store's threads. `bin/nightly` still has the second. |
+| 77 planted defects that became rows | **Weaker.** Their tests must still exist and pass, but nothing shows again that they can fail. |
+| `RetainedMemoryTest`, `TrapsTest` | As strict. The first has the same bound and less noise. `Row` compares the bytes of its key and value. |
+| `SYSTEMERROR` for want of room, `StoredBytesTest`, `GrowingFromOneNodeTest`, `LeapTest`, `SecretFilesTest`, `DeterminismTest`, `ReleaseTest`, `ResizingTest`, `SharedFeedGrowthTest`, seeds in parallel | As strict. |
+
+**The new code.** We found no bug in `SendBuffer`, `BareReads`, `NettyLink`, `Flights`, `Reads`, `Read`, `EncodedQueries`, `Row` or 34591d2e.
+A section is reported only once the log's count of synced records has reached it, and a poll gives only the synced position. While a log is recovered on another thread, nothing that could go past the `Inbox` is under way.
+A shard's work is under that shard's lock on either thread, and a row lies in a frame that has an array of its own.
