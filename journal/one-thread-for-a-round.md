@@ -54,6 +54,9 @@ We had no quiet machine for each step's own gain in time. In one profile of the 
 On a second, far slower host `bench store` made 131, 171 and 207 thousand with the old code. The new made 110, 161 and 174, and with `store.front-loops=2` it made 142, 180 and 184. So one thread costs 6 to 16% of the peak.
 We kept one as the default, since the main job runs out of cores first. Dealing links to a second thread only while the first is full would give both.
 
+Later that day a quiet machine settled the latency, with 60,000 sessions at 44,324 writes a second. The store's CPU for a write was 159, 155 and 157 µs before the compiled codec, 143, 157 and 150 with it,
+and 135, 133 and 130 with the rest. The write median was 10.6 to 12.0 ms before the one thread and 12.3 to 14.3 after, and the p99 24 to 31 and 22 to 28. [Those runs](first-cuts-in-the-request-path.md#what-each-gained) have the servers' too.
+
 ## Not chosen
 
 | option | verdict |
