@@ -59,3 +59,11 @@ We first used `nice` for that. But Linux groups processes by session and weighs 
   And `SlowHardwareTest` saw three ephemerals outlast their sessions' last word by 10 or 11 s, just after a server had restarted. We did not trace that. A later build passed, on four cores without our other tests.
 - **So are bugs.** On such cores `UpgradeTest` saw *ordered* broken: the server answered the first piece of a list of watches, with its events, before it had read the second.
 - A failed test used to delete its nodes' logs, which is why [an earlier failure](third-round-last-testers.md) was never explained. They are now kept.
+
+## The first whole run
+
+On 32 nearly quiet cores, from a clean clone, `bin/test` took 9 min 58 s and 149 minutes of CPU. The store's module ended last. Two tests of 3,731 failed, and a quick run before it had shown a third.
+
+- `RetainedMemoryTest` counted new allocation buffers of 21 and 30 MB, which the larger young generation had brought. It now asks what the collection left.
+- One test [had passed by its seed](bug-a-busy-server-was-taken-over.md).
+- One member of a real ZooKeeper did not serve for 90 s, and logged nothing. We infer that it had won an election which the others then held again, and was waiting out its `initLimit` of 120 s. The tests now let two members elect before the third starts.

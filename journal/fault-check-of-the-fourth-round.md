@@ -113,3 +113,20 @@ Only 38 complaints were printed, and we did not trace the others one by one. Tod
 **The new code.** We found no bug in `SendBuffer`, `BareReads`, `NettyLink`, `Flights`, `Reads`, `Read`, `EncodedQueries`, `Row` or 34591d2e.
 A section is reported only once the log's count of synced records has reached it, and a poll gives only the synced position. While a log is recovered on another thread, nothing that could go past the `Inbox` is under way.
 A shard's work is under that shard's lock on either thread, and a row lies in a frame that has an array of its own.
+
+## The old reproductions
+
+The 56 scripts that reproduce the bugs of 0.2 ran on the last code of the day, nine at a time on 32 cores. Fifty passed.
+
+- Four could not run without nftables. With it three passed, and the fourth lost its store in its set-up, beside the three on ten cores. On sixteen cores it passed.
+- A rack of 60,000 ephemerals with syncs of 120 ms was last seen at T + 5.4 s. With the machine nearly to itself that was 3.5 and 3.4 s, and on `cb78f24f` 2.0 and 2.6.
+- **A session with megabytes of paths still goes late.** These are the seconds after the timeout at which its lock went, for 24 MB, with the versions taking turns:
+
+| Cores | The last code | `cb78f24f` | Before the store's one thread | With two front loops |
+|---|---|---|---|---|
+| 22, beside the rack | 5.7, 5.8 | 4.8, 4.2 | | |
+| 8 | 6.0, 5.0 | 6.2, 4.0 | 5.8, 5.3 | 4.2, 5.3 |
+| 32 | 5.9, 5.0 | 5.0, 3.7 | | |
+| 16, without the case of 6 MB first | 6.4, 5.8 | 7.0, 5.0 | 5.7, 6.5 | 6.2, 5.3 |
+
+So 0.3 misses the 5 s too on this machine, but the new code was the slower in six pairs of eight, and in both of the rack's. Neither the store's one thread nor its front loops explain that. We did not find the cause.
