@@ -67,3 +67,5 @@ On 32 nearly quiet cores, from a clean clone, `bin/test` took 9 min 58 s and 149
 - `RetainedMemoryTest` counted new allocation buffers of 21 and 30 MB, which the larger young generation had brought. It now asks what the collection left.
 - One test [had passed by its seed](bug-a-busy-server-was-taken-over.md).
 - One member of a real ZooKeeper did not serve for 90 s, and logged nothing. We infer that it had won an election which the others then held again, and was waiting out its `initLimit` of 120 s. The tests now let two members elect before the third starts.
+
+`bin/test --quick` took 4 min 11 s from a clean clone, which misses its three minutes. It is bound by CPU: the servers, the store and the simulator each take about 1,400 s.

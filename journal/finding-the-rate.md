@@ -56,3 +56,19 @@ The profile is cut by each stage's times. So the profiler starts before the load
 - After one run of each at fixed rates, on another host, six servers looked better than four: a p99 of 31 against 45 ms at 40,000. The host had crowded the run of four. That host was also slower, and neither held 30,000 on it.
 - We expected the rate to be where the cores run out. Eight or nine of the 32 are idle there.
 - We expected the preload to be the slow part. It takes 22 to 25 s, half of that for the 3 million nodes, and the audits and closing take 8 more.
+
+## After the first day's changes
+
+`cb78f24f` and `49fdef32` took turns, each with `bin/measure signalbox --from 44324`. The host spoiled the first three runs.
+
+| In the order run | Highest rate | Seconds that its cores waited for the host |
+|---|---|---|
+| `cb78f24f` | none, down to 5,180 | 2,589 |
+| `49fdef32` | 8,036 | 782 |
+| `cb78f24f` | cut off after 420 s, while it tried 46,540 to 48,867 | 268 |
+| `49fdef32` | 62,368 | 2 |
+| `cb78f24f` | 38,289 | 3 |
+| `49fdef32` | 65,487 | 3 |
+
+That is about 1.4 times the 44,324 above, by two runs. It is more than [the CPU that was saved](first-cuts-in-the-request-path.md#what-each-gained) explains, and on another host
+the two had the same p99 at 44,324. So it needs three clean runs of each before we believe the ratio. A search also warms the JVMs for longer the more steps it takes.
