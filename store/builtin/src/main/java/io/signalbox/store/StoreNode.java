@@ -7,6 +7,7 @@ import io.signalbox.runtime.Disk;
 import io.signalbox.runtime.DiskException;
 import io.signalbox.runtime.FormatMismatch;
 import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Memory;
 import io.signalbox.runtime.Network;
 import io.signalbox.runtime.Release;
 import io.signalbox.store.disk.WriteAheadLog;
@@ -62,6 +63,7 @@ public final class StoreNode {
   private final Function<String, Loop> newLoop;
   private final Network network;
   private final Disk disk;
+  private final Memory memory;
   private final SplittableRandom random;
   private final Loop loop;
   private final Loop mainLoop;
@@ -100,8 +102,9 @@ public final class StoreNode {
       Function<String, Loop> newLoop,
       Network network,
       Disk disk,
+      Memory memory,
       RandomGenerator random) {
-    StoreNode node = new StoreNode(settings, newLoop, network, disk, random);
+    StoreNode node = new StoreNode(settings, newLoop, network, disk, memory, random);
     node.loop.execute(node::tick);
     return node;
   }
@@ -111,10 +114,12 @@ public final class StoreNode {
       Function<String, Loop> newLoop,
       Network network,
       Disk disk,
+      Memory memory,
       RandomGenerator seeds) {
     this.newLoop = newLoop;
     this.network = network;
     this.disk = disk;
+    this.memory = memory;
     this.random = new SplittableRandom(seeds.nextLong());
     this.loop = newLoop.apply("store-control");
     this.mainLoop = newLoop.apply("store-main");
@@ -380,6 +385,7 @@ public final class StoreNode {
                 IntStream.range(0, settings.shardLoops())
                     .mapToObj(i -> newLoop.apply("store-shard-" + i))
                     .toList()),
+            memory,
             orderNode::sendToLeader,
             report -> loop.execute(() -> data = report),
             own -> loop.execute(() -> gossip.hear(own.node(), own)));

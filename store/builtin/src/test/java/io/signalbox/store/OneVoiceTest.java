@@ -13,6 +13,7 @@ import io.signalbox.runtime.Address;
 import io.signalbox.runtime.DiskException;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Memory;
 import io.signalbox.runtime.Network;
 import io.signalbox.runtime.Release;
 import io.signalbox.store.layout.Member;
@@ -311,6 +312,7 @@ class OneVoiceTest {
         _ -> process.newLoop(),
         networkOf(host),
         disks.get(host),
+        Memory.HEAP,
         cluster.simulation.random());
   }
 

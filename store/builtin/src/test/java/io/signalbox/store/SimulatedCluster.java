@@ -8,6 +8,7 @@ import io.signalbox.fakes.Simulation;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Memory;
 import io.signalbox.store.protocol.StoreTuning;
 import io.signalbox.storechecker.Client;
 import java.nio.ByteBuffer;
@@ -130,6 +131,7 @@ public final class SimulatedCluster implements StoreUnderTest {
                 network.host(host(node)),
                 (loop, link) -> bottleneck.before(loop, link, sender(loop, link))),
             disks[node],
+            Memory.HEAP,
             simulation.random()));
   }
 

@@ -3,6 +3,7 @@ package io.signalbox.simulator;
 import io.signalbox.fakes.InterceptedNetwork;
 import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.runtime.Address;
+import io.signalbox.runtime.Memory;
 import io.signalbox.store.StoreNode;
 import io.signalbox.store.StoreSettings;
 import io.signalbox.store.protocol.Message;
@@ -52,6 +53,7 @@ final class StoreMachine extends Machine {
             _ -> newLoop(),
             InterceptedNetwork.tapping(network(), (_, frame) -> count(frame)),
             disk,
+            Memory.HEAP,
             world.dice().random());
   }
 

@@ -75,7 +75,9 @@ public final class ByteWriter {
   }
 
   public ByteWriter put(ByteBuffer bytes, int offset, int length) {
-    return put(bytes.array(), bytes.arrayOffset() + offset, length);
+    int at = take(length);
+    bytes.get(offset, array, at, length);
+    return this;
   }
 
   /** Leaves room for a number that {@link #fillInt} supplies later, and tells where. */

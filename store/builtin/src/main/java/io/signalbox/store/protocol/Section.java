@@ -103,6 +103,16 @@ public final class Section {
     return groupHashes[run];
   }
 
+  /** The array in which the runs lie. */
+  public byte[] bytes() {
+    return message.runs().array();
+  }
+
+  /** Where a run begins in {@link #bytes}. */
+  public int start(int run) {
+    return message.runs().arrayOffset() + message.runs().position() + starts[run];
+  }
+
   public Run run(int run) {
     ByteBuffer in = message.runs().slice().position(starts[run]);
     int transaction = (int) Codec.number(in);

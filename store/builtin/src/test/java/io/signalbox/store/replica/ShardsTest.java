@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Memory;
 import io.signalbox.store.layout.Layout;
 import io.signalbox.store.layout.Member;
 import io.signalbox.store.layout.Planner;
@@ -69,7 +70,7 @@ class ShardsTest {
             new CountingLoop(),
             null,
             random);
-    Shards shards = new Shards(context, List.<Loop>copyOf(loops));
+    Shards shards = new Shards(context, List.<Loop>copyOf(loops), Memory.HEAP);
     List<Lookup> lookups =
         IntStream.range(0, SHARDS).<Lookup>mapToObj(it -> new Lookup.Cancel(it, it)).toList();
     for (int round = 1; round <= ROUNDS; round++) {

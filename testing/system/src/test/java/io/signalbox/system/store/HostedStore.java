@@ -6,6 +6,7 @@ import io.signalbox.netty.FileDisk;
 import io.signalbox.netty.NettyRuntime;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Memory;
 import io.signalbox.store.StoreClient;
 import io.signalbox.store.StoreNode;
 import io.signalbox.store.StoreSettings;
@@ -70,6 +71,7 @@ final class HostedStore extends InRealTime {
           nodeHost::newLoop,
           nodeHost.network(),
           disk,
+          Memory.HEAP,
           new SplittableRandom());
     }
   }
