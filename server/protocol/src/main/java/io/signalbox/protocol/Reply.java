@@ -13,7 +13,8 @@ import org.apache.jute.Record;
  */
 public record Reply(ErrorCode error, byte[] body, int[] statOffsets) {
   private static final int[] NO_STATS = {};
-  static final int STAT_BYTES = 68;
+  private static final int[] ONLY_A_STAT = {0};
+  public static final int STAT_BYTES = 68;
 
   /** Where czxid, mzxid and pzxid lie in a Stat. */
   private static final int[] ZXID_OFFSETS = {0, 8, 60};
@@ -30,13 +31,21 @@ public record Reply(ErrorCode error, byte[] body, int[] statOffsets) {
 
   /** A response that has no Stat. */
   public static Reply of(Record response) {
-    return new Reply(ErrorCode.OK, Jute.bytes(response), NO_STATS);
+    return of(Jute.bytes(response));
+  }
+
+  public static Reply of(byte[] body) {
+    return new Reply(ErrorCode.OK, body, NO_STATS);
   }
 
   /** A response that ends with a Stat, as all do that have one. */
   public static Reply withStat(Record response) {
-    byte[] body = Jute.bytes(response);
-    return new Reply(ErrorCode.OK, body, new int[] {body.length - STAT_BYTES});
+    return withStat(Jute.bytes(response));
+  }
+
+  public static Reply withStat(byte[] body) {
+    int offset = body.length - STAT_BYTES;
+    return new Reply(ErrorCode.OK, body, offset == 0 ? ONLY_A_STAT : new int[] {offset});
   }
 
   /** The answer to a multi whose steps all succeeded. */

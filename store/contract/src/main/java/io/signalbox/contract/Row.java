@@ -73,6 +73,19 @@ public final class Row {
     return ByteBuffer.wrap(bytes, valueStart, valueLength);
   }
 
+  /** The array in which its value lies, and perhaps much else. */
+  public byte[] array() {
+    return bytes;
+  }
+
+  public int valueOffset() {
+    return valueStart;
+  }
+
+  public int valueLength() {
+    return valueLength;
+  }
+
   public int sizeBytes() {
     return (key == null ? neighbour.groupLength() + restLength : key.length()) + valueLength;
   }

@@ -146,6 +146,11 @@ final class Keyspace {
   /** The value of a key that says all by being there. */
   static final byte[] PRESENT = {};
 
+  /** A session's group is its id in so many hexadecimal digits. */
+  private static final int SESSION_DIGITS = 16;
+
+  private static final int SESSION_KEY_BYTES = SESSION_DIGITS + 3;
+
   private Keyspace() {}
 
   static Key node(String path, char item) {
@@ -154,6 +159,15 @@ final class Keyspace {
 
   static Key children(String path) {
     return key('c', path, MEMBER);
+  }
+
+  /** The entry of a valid path among its parent's {@link #children}. */
+  static Key child(String path) {
+    int nameAt = path.lastIndexOf('/') + 1;
+    int nameBytes = Paths.sizeBytes(path, nameAt, path.length());
+    byte[] key = key('c', path, Math.max(1, nameAt - 1), MEMBER, nameBytes);
+    Paths.put(path, nameAt, path.length(), nameBytes, key, key.length - nameBytes);
+    return new Key(key);
   }
 
   static Key nodeCount(int stripe) {
@@ -237,16 +251,30 @@ final class Keyspace {
   }
 
   static Key session(long id, char item) {
-    return key('s', HexFormat.of().toHexDigits(id), item);
+    return new Key(ofSession('s', id, item, 0));
+  }
+
+  /** The first chunk of one of a session's two receipts. */
+  static Key receipt(long session, int parity) {
+    byte[] key = ofSession('s', session, RECEIPT, 1 + Short.BYTES);
+    key[SESSION_KEY_BYTES] = (byte) parity;
+    return new Key(key);
+  }
+
+  static Key ephemeral(long session, String path) {
+    int bytes = Paths.sizeBytes(path);
+    byte[] key = ofSession('o', session, EPHEMERAL, bytes);
+    Paths.put(path, 0, path.length(), bytes, key, SESSION_KEY_BYTES);
+    return new Key(key);
   }
 
   /** What a session owns and subscribes to. */
   static Key ownedBySession(long session, char item) {
-    return key('o', HexFormat.of().toHexDigits(session), item);
+    return new Key(ofSession('o', session, item, 0));
   }
 
   static Key log(long session) {
-    return key('l', HexFormat.of().toHexDigits(session), MEMBER);
+    return new Key(ofSession('l', session, MEMBER, 0));
   }
 
   /**
@@ -337,25 +365,29 @@ final class Keyspace {
   }
 
   private static Key key(char space, String group, char item) {
-    byte[] key = new byte[group.length() + 3];
-    for (int i = 0; i < group.length(); i++) {
-      if (group.charAt(i) > Byte.MAX_VALUE) {
-        return key(space, group.getBytes(UTF_8), item);
-      }
-      key[i + 1] = (byte) group.charAt(i);
+    return new Key(key(space, group, group.length(), item, 0));
+  }
+
+  /** Its group is the text's first characters, and it has room for a tail. */
+  private static byte[] key(char space, String text, int chars, char item, int tailBytes) {
+    int groupBytes = Paths.sizeBytes(text, 0, chars);
+    byte[] key = framed(space, groupBytes, item, tailBytes);
+    Paths.put(text, 0, chars, groupBytes, key, 1);
+    return key;
+  }
+
+  private static byte[] ofSession(char space, long id, char item, int tailBytes) {
+    byte[] key = framed(space, SESSION_DIGITS, item, tailBytes);
+    for (int at = SESSION_DIGITS; at > 0; at--, id >>>= 4) {
+      key[at] = (byte) HexFormat.of().toLowHexDigit((int) id);
     }
-    return framed(space, key, item);
+    return key;
   }
 
-  private static Key key(char space, byte[] group, char item) {
-    byte[] key = new byte[group.length + 3];
-    System.arraycopy(group, 0, key, 1, group.length);
-    return framed(space, key, item);
-  }
-
-  private static Key framed(char space, byte[] key, char item) {
+  private static byte[] framed(char space, int groupBytes, char item, int tailBytes) {
+    byte[] key = new byte[groupBytes + 3 + tailBytes];
     key[0] = (byte) space;
-    key[key.length - 1] = (byte) item;
-    return new Key(key);
+    key[groupBytes + 2] = (byte) item;
+    return key;
   }
 }

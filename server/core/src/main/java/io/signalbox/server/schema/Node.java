@@ -2,8 +2,10 @@ package io.signalbox.server.schema;
 
 import static java.util.Objects.requireNonNull;
 
+import io.signalbox.protocol.Bytes;
 import io.signalbox.server.auth.Caller;
 import io.signalbox.server.auth.Permission;
+import java.util.Arrays;
 import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 
@@ -38,14 +40,32 @@ public record Node(
    * What setData touches.
    *
    * @param length of the data, or -1 if it is null
-   * @param data null also if it is big, and lies in chunks that have not been read
+   * @param source has the data at the offset. It is null also if they are big, and lie in chunks
+   *     that have not been read.
    */
-  public record Content(long mzxid, long mtime, int version, int length, byte @Nullable [] data) {
+  public record Content(
+      long mzxid, long mtime, int version, int length, byte @Nullable [] source, int offset) {
     /** Far more sets of one node than can commit while a read version lasts. */
     private static final int MAX_UNSEEN_SETS = 1 << 23;
 
     public static Content of(long mzxid, long mtime, int version, byte @Nullable [] data) {
-      return new Content(mzxid, mtime, version, data == null ? -1 : data.length, data);
+      return new Content(mzxid, mtime, version, data == null ? -1 : data.length, data, 0);
+    }
+
+    /** Null unless they are {@linkplain #isAtHand at hand}. It may make a copy. */
+    public byte @Nullable [] data() {
+      return source == null || source.length == length
+          ? source
+          : Arrays.copyOfRange(source, offset, offset + length);
+    }
+
+    /** For data that are at hand. Returns where they end. */
+    public int copyData(byte[] to, int at) {
+      if (source == null) {
+        return at;
+      }
+      System.arraycopy(source, offset, to, at, length);
+      return at + length;
     }
 
     /** Whether the node has had that version, and so never will again. Versions may wrap. */
@@ -59,7 +79,7 @@ public record Node(
     }
 
     public boolean isAtHand() {
-      return data != null || length < 0;
+      return source != null || length < 0;
     }
   }
 
@@ -81,6 +101,11 @@ public record Node(
 
     public long count() {
       return builtIn + created() - deleted;
+    }
+
+    /** ZooKeeper's cversion. */
+    int version() {
+      return (int) (2 * created() - count());
     }
 
     public Children plusOne(long zxid, boolean isReserved) {
@@ -189,6 +214,23 @@ public record Node(
     return mark != null && mark.versionstamp > clusterView.lapsedThrough() ? mark : null;
   }
 
+  /** Writes its Stat as it goes on the wire, and returns where that ends. */
+  public int putStat(byte[] to, int at) {
+    Identity identity = identity();
+    Content content = content();
+    at = Bytes.putLong(to, at, identity.czxid);
+    at = Bytes.putLong(to, at, content.mzxid);
+    at = Bytes.putLong(to, at, identity.ctime);
+    at = Bytes.putLong(to, at, content.mtime);
+    at = Bytes.putInt(to, at, content.version);
+    at = Bytes.putInt(to, at, children.version());
+    at = Bytes.putInt(to, at, identity.aversion);
+    at = Bytes.putLong(to, at, identity.owner);
+    at = Bytes.putInt(to, at, Math.max(0, content.length));
+    at = Bytes.putInt(to, at, (int) children.count());
+    return Bytes.putLong(to, at, pzxid());
+  }
+
   public Stat stat() {
     Identity identity = identity();
     Content content = content();
@@ -198,7 +240,7 @@ public record Node(
         identity.ctime,
         content.mtime,
         content.version,
-        (int) (2 * children.created() - children.count()),
+        children.version(),
         identity.aversion,
         identity.owner,
         Math.max(0, content.length),

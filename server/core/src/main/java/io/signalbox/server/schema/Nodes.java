@@ -18,12 +18,13 @@ import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Range;
 import io.signalbox.contract.Row;
+import io.signalbox.protocol.Bytes;
 import io.signalbox.server.schema.Node.Children;
 import io.signalbox.server.schema.Node.Content;
 import io.signalbox.server.schema.Node.ContentionMark;
 import io.signalbox.server.schema.Node.Identity;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
@@ -34,6 +35,11 @@ public final class Nodes {
 
   /** Data up to this size comes with the Stat. More would slow every look at a big node. */
   public static final int MAX_INLINE_BYTES = 16 * 1024;
+
+  /** What follows the zxid and precedes the ACL, and likewise the data. */
+  private static final int IDENTITY_BYTES = 3 * Long.BYTES + Integer.BYTES;
+
+  private static final int CONTENT_BYTES = Long.BYTES + Integer.BYTES;
 
   private static final String CONFIG = "/zookeeper/config";
   private static final int READ_PERMISSION = 1;
@@ -75,7 +81,7 @@ public final class Nodes {
   }
 
   public static boolean isBuiltIn(String path) {
-    return BUILT_IN.containsKey(path);
+    return path.length() <= CONFIG.length() && BUILT_IN.containsKey(path);
   }
 
   public static List<String> builtInPaths() {
@@ -108,7 +114,11 @@ public final class Nodes {
   }
 
   public RangeRead<List<String>> childNames(String path) {
-    return childNames(path, "", RangeRead.ALL, BUILT_IN.getOrDefault(path, List.of()));
+    return childNames(path, "", RangeRead.ALL, builtInChildren(path));
+  }
+
+  static List<String> builtInChildren(String path) {
+    return isBuiltIn(path) ? requireNonNull(BUILT_IN.get(path)) : List.of();
   }
 
   /** The first children after the given name, which may be empty, less those that are built in. */
@@ -131,18 +141,22 @@ public final class Nodes {
 
   /** The names of the first nodes from one path through a sibling's. */
   public RangeRead<List<String>> namesBetween(String first, String last, int limit) {
-    int known = Keyspace.children(Paths.parent(first)).length();
+    Key begin = Keyspace.child(first);
+    int known = begin.groupLength() + 2;
     return new RangeRead<>(
-        new Range(listing(first), listing(last).successor()),
+        new Range(begin, Keyspace.child(last).successor()),
         limit,
-        rows -> rows.stream().map(row -> Keyspace.textAfter(known, row.key())).toList());
+        rows ->
+            rows.isEmpty()
+                ? List.of()
+                : rows.stream().map(row -> Keyspace.textAfter(known, row.key())).toList());
   }
 
   /** The paths of a session's first ephemerals after the given one, which may be empty. */
   public RangeRead<List<String>> ephemerals(long session, String after, int limit) {
     Key prefix = Keyspace.ownedBySession(session, EPHEMERAL);
     return new RangeRead<>(
-        Range.startingWith(prefix).after(ephemeral(session, after)),
+        Range.startingWith(prefix).after(Keyspace.ephemeral(session, after)),
         limit,
         rows -> rows.stream().map(row -> Keyspace.textAfter(prefix.length(), row.key())).toList());
   }
@@ -176,23 +190,33 @@ public final class Nodes {
     Content old = before.content();
     int version = before.isSameNodeAs(after) ? after.content().version() : old.version();
     into.add(new Mutation.Count(versionKey(path), version - old.version()));
-    Content counted = new Content(old.mzxid(), old.mtime(), version, old.length(), old.data());
-    write(path, before.with(counted), after, into);
+    write(path, before, after, version, into);
   }
 
   /** Adds to {@code into} the mutations that turn one state of a path into another. */
   public void write(String path, Node before, Node after, TransactionBuilder into) {
-    into.change(new ItemId.Path(path));
+    write(path, before, after, before.exists() ? before.content().version() : 0, into);
+  }
+
+  /** The stored node's counter of sets has been brought to {@code version} already. */
+  private void write(String path, Node before, Node after, int version, TransactionBuilder into) {
+    into.change(path);
     boolean sameNode = before.isSameNodeAs(after);
     if (before.exists() && !sameNode) {
       into.add(new Mutation.ClearRange(Keyspace.through(Keyspace.node(path, IDENTITY), CHUNK)));
-      listings(path, before).forEach(key -> into.add(new Mutation.Clear(key)));
+      into.add(new Mutation.Clear(Keyspace.child(path)));
+      if (before.identity().owner() != 0) {
+        into.add(new Mutation.Clear(Keyspace.ephemeral(before.identity().owner(), path)));
+      }
     }
     if (after.exists()) {
       if (!sameNode) {
-        listings(path, after).forEach(key -> into.add(new Mutation.Set(key, PRESENT)));
+        into.add(new Mutation.Set(Keyspace.child(path), PRESENT));
+        if (after.identity().owner() != 0) {
+          into.add(new Mutation.Set(Keyspace.ephemeral(after.identity().owner(), path), PRESENT));
+        }
       }
-      update(path, sameNode ? before : Node.NONE, after, into);
+      update(path, sameNode ? before : Node.NONE, after, sameNode ? version : 0, into);
       candidates.noteChange(path, sameNode ? before : Node.NONE, after, into);
     }
     if (after.outgrows(before)) {
@@ -217,27 +241,29 @@ public final class Nodes {
     }
     long copies = before.identity().owner() == 0 ? 1 : 2;
     return OVERHEAD_BYTES
-        + copies * path.getBytes(UTF_8).length
-        + Paths.name(path).getBytes(UTF_8).length
+        + copies * Paths.sizeBytes(path)
+        + Paths.sizeBytes(path, path.lastIndexOf('/') + 1, path.length())
         + before.identity().acl().length
         + dataBytes;
   }
 
-  private void update(String path, Node before, Node after, TransactionBuilder into) {
+  private void update(String path, Node before, Node after, int version, TransactionBuilder into) {
     if (!after.sharesIdentityWith(before)) {
       Identity identity = after.identity();
-      ByteBuffer value = ByteBuffer.allocate(28 + identity.acl().length);
-      value.putLong(identity.ctime()).putLong(identity.owner()).putLong(identity.lifespan().code());
-      value.putInt(identity.aversion()).put(identity.acl());
-      into.add(versionstamps.set(Keyspace.node(path, IDENTITY), identity.czxid(), value.array()));
+      byte[] value = new byte[IDENTITY_BYTES + identity.acl().length];
+      int at = Bytes.putLong(value, 0, identity.ctime());
+      at = Bytes.putLong(value, at, identity.owner());
+      at = Bytes.putLong(value, at, identity.lifespan().code());
+      at = Bytes.putInt(value, at, identity.aversion());
+      Bytes.put(value, at, identity.acl());
+      into.add(versionstamps.set(Keyspace.node(path, IDENTITY), identity.czxid(), value));
     }
     if (!after.sharesContentWith(before)) {
       if (before.exists()) {
         clearSpareChunks(path, before.content(), after.content(), into);
       }
       writeContent(path, after.content(), into);
-      int sets = after.content().version() - (before.exists() ? before.content().version() : 0);
-      add(path, VERSION, sets, into);
+      add(path, VERSION, after.content().version() - version, into);
     }
     if (after.children() != before.children()) {
       Children old = before.children();
@@ -277,10 +303,12 @@ public final class Nodes {
 
   private void writeContent(String path, Content content, TransactionBuilder into) {
     boolean big = isBig(content.length());
-    byte[] inline = big || content.data() == null ? PRESENT : content.data();
-    ByteBuffer value = ByteBuffer.allocate(12 + inline.length);
-    value.putLong(content.mtime()).putInt(content.length()).put(inline);
-    into.add(versionstamps.set(Keyspace.node(path, CONTENT), content.mzxid(), value.array()));
+    byte[] value = new byte[CONTENT_BYTES + (big ? 0 : Math.max(0, content.length()))];
+    Bytes.putInt(value, Bytes.putLong(value, 0, content.mtime()), content.length());
+    if (!big) {
+      content.copyData(value, CONTENT_BYTES);
+    }
+    into.add(versionstamps.set(Keyspace.node(path, CONTENT), content.mzxid(), value));
     if (big) {
       for (Row chunk : Chunks.split(Keyspace.node(path, CHUNK), requireNonNull(content.data()))) {
         into.add(new Mutation.Set(chunk.key(), chunk.value()));
@@ -288,26 +316,12 @@ public final class Nodes {
     }
   }
 
-  /** The keys that list a node: under its parent, and under its owner. */
-  private static List<Key> listings(String path, Node node) {
-    Key child = listing(path);
-    long owner = node.identity().owner();
-    return owner == 0 ? List.of(child) : List.of(child, ephemeral(owner, path));
-  }
-
-  private static Key listing(String path) {
-    return Keyspace.children(Paths.parent(path)).append(Paths.name(path).getBytes(UTF_8));
-  }
-
-  private static Key ephemeral(long session, String path) {
-    return Keyspace.ownedBySession(session, EPHEMERAL).append(path.getBytes(UTF_8));
-  }
-
   private static Range chunks(String path) {
     return Range.startingWith(Keyspace.node(path, CHUNK));
   }
 
-  private Node decode(String path, List<Row> rows) {
+  /** The node whose group begins with these rows. Its data stay in their row. */
+  public Node decode(String path, List<Row> rows) {
     Node blank = blank(path);
     Identity identity = blank.exists() ? blank.identity() : null;
     Row content = null;
@@ -317,52 +331,69 @@ public final class Nodes {
     long deleted = 0;
     long pzxid = 0;
     ContentionMark mark = null;
-    for (Row row : rows) {
+    for (int i = 0; i < rows.size(); i++) {
+      Row row = rows.get(i);
       switch (Keyspace.item(row)) {
-        case IDENTITY -> identity = decodeIdentity(row.valueBuffer());
+        case IDENTITY -> identity = decodeIdentity(row);
         case CONTENT -> content = row;
         case VERSION -> version = (int) count(row);
         case CHILDREN_CREATED -> created = count(row);
         case CHILDREN_RESERVED -> reserved = count(row);
         case CHILDREN_DELETED -> deleted = count(row);
-        case LAST_CHILD_CHANGE -> pzxid = versionstamps.get(row.valueBuffer());
-        default -> mark = decodeMark(row.valueBuffer());
+        case LAST_CHILD_CHANGE -> pzxid = versionstamps.first(row);
+        case MARK -> mark = decodeMark(row);
+        default -> {}
       }
     }
-    return identity == null
-        ? Node.NONE
-        : new Node(
-            identity,
-            content == null ? blank.content() : decodeContent(content.valueBuffer(), version),
-            new Children(blank.children().builtIn(), created, reserved, deleted, pzxid),
-            mark);
+    if (identity == null) {
+      return Node.NONE;
+    }
+    return new Node(
+        identity,
+        content == null ? blank.content() : decodeContent(content, version),
+        (created | reserved | deleted | pzxid) == 0
+            ? blank.children()
+            : new Children(blank.children().builtIn(), created, reserved, deleted, pzxid),
+        mark);
   }
 
-  private Identity decodeIdentity(ByteBuffer value) {
+  private Identity decodeIdentity(Row row) {
+    byte[] bytes = row.array();
+    int at = versionstamps.endOfFirst(row);
+    int aclAt = at + IDENTITY_BYTES;
+    int end = row.valueOffset() + row.valueLength();
     return new Identity(
-        versionstamps.get(value),
-        value.getLong(),
-        value.getLong(),
-        Lifespan.ofCode(value.getLong()),
-        value.getInt(),
-        rest(value));
+        versionstamps.first(row),
+        Bytes.getLong(bytes, at),
+        Bytes.getLong(bytes, at + Long.BYTES),
+        Lifespan.ofCode(Bytes.getLong(bytes, at + 2 * Long.BYTES)),
+        Bytes.getInt(bytes, at + 3 * Long.BYTES),
+        aclAt == end ? Acls.OPEN : Arrays.copyOfRange(bytes, aclAt, end));
   }
 
-  private ContentionMark decodeMark(ByteBuffer value) {
-    return new ContentionMark(versionstamps.get(value), value.get() == 1, value.get() == 1);
+  private ContentionMark decodeMark(Row row) {
+    int at = versionstamps.endOfFirst(row);
+    return new ContentionMark(
+        versionstamps.first(row), row.array()[at] == 1, row.array()[at + 1] == 1);
   }
 
   private static long count(Row row) {
-    return Long.reverseBytes(row.valueBuffer().getLong());
+    return Long.reverseBytes(Bytes.getLong(row.array(), row.valueOffset()));
   }
 
-  private Content decodeContent(ByteBuffer value, int version) {
-    long mzxid = versionstamps.get(value);
-    long mtime = value.getLong();
-
-    int length = value.getInt();
+  private Content decodeContent(Row row, int version) {
+    byte[] bytes = row.array();
+    int at = versionstamps.endOfFirst(row);
+    int end = row.valueOffset() + row.valueLength();
+    int length = Bytes.getInt(bytes, at + Long.BYTES);
+    int dataAt = at + CONTENT_BYTES;
     return new Content(
-        mzxid, mtime, version, length, length == value.remaining() ? rest(value) : null);
+        versionstamps.first(row),
+        Bytes.getLong(bytes, at),
+        version,
+        length,
+        length == end - dataAt ? bytes : null,
+        dataAt);
   }
 
   private static Node builtIn(String path) {
@@ -381,11 +412,5 @@ public final class Nodes {
         Content.of(0, 0, 0, PRESENT),
         new Children(requireNonNull(BUILT_IN.get(path)).size(), 0, 0, 0, 0),
         null);
-  }
-
-  private static byte[] rest(ByteBuffer value) {
-    byte[] rest = new byte[value.remaining()];
-    value.get(rest);
-    return rest;
   }
 }

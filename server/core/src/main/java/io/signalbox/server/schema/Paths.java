@@ -2,6 +2,10 @@ package io.signalbox.server.schema;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.signalbox.protocol.Bytes;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /** ZooKeeper's rules for paths. */
 public final class Paths {
   public static final String ROOT = "/";
@@ -11,6 +15,9 @@ public final class Paths {
 
   /** Clients rely on the width of a suffix, so a parent that has used up ten digits is full. */
   public static final int SUFFIX_DIGITS = 10;
+
+  private static final List<String> ZEROS =
+      IntStream.range(0, SUFFIX_DIGITS).mapToObj("0"::repeat).toList();
 
   private Paths() {}
 
@@ -44,7 +51,26 @@ public final class Paths {
 
   /** Its length on the wire and in the store. */
   public static int sizeBytes(String path) {
-    return path.getBytes(UTF_8).length;
+    return sizeBytes(path, 0, path.length());
+  }
+
+  static int sizeBytes(String path, int from, int to) {
+    for (int i = from; i < to; i++) {
+      if (path.charAt(i) > Byte.MAX_VALUE) {
+        return path.substring(from, to).getBytes(UTF_8).length;
+      }
+    }
+    return to - from;
+  }
+
+  /** Writes a part of a path, given its {@link #sizeBytes}, and returns where that ends. */
+  @SuppressWarnings("deprecation") // It is right for ASCII, and alone in making no copy.
+  public static int put(String path, int from, int to, int sizeBytes, byte[] into, int at) {
+    if (sizeBytes != to - from) {
+      return Bytes.put(into, at, path.substring(from, to).getBytes(UTF_8));
+    }
+    path.getBytes(from, to, into, at);
+    return at + sizeBytes;
   }
 
   /** What comes before the last slash. The root is its own parent. */
@@ -73,8 +99,11 @@ public final class Paths {
 
   /** The path that a sequential create makes of its prefix. */
   public static String numbered(String prefix, long number) {
-    String digits = Long.toString(number);
-    return prefix + "0".repeat(Math.max(0, SUFFIX_DIGITS - digits.length())) + digits;
+    int digits = 1;
+    for (long rest = number / 10; rest != 0 && digits < SUFFIX_DIGITS; rest /= 10) {
+      digits++;
+    }
+    return prefix + ZEROS.get(SUFFIX_DIGITS - digits) + number;
   }
 
   /** Whether a sequential create could have made this path. */

@@ -113,6 +113,10 @@ public final class TransactionBuilder {
     changed.add(itemId);
   }
 
+  void change(String path) {
+    change(new ItemId.Path(path));
+  }
+
   List<ItemId> changed() {
     return changed;
   }

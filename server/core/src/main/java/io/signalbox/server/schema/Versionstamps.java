@@ -2,6 +2,7 @@ package io.signalbox.server.schema;
 
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Row;
 import io.signalbox.contract.VersionstampFormat;
 import java.nio.ByteBuffer;
 
@@ -44,6 +45,16 @@ public final class Versionstamps {
     long versionstamp = format.decode(bytes.array(), bytes.arrayOffset() + bytes.position());
     bytes.position(bytes.position() + format.length());
     return versionstamp;
+  }
+
+  /** The versionstamp with which a row's value begins. */
+  long first(Row row) {
+    return format.decode(row.array(), row.valueOffset());
+  }
+
+  /** Where that ends, in the row's array. */
+  int endOfFirst(Row row) {
+    return row.valueOffset() + format.length();
   }
 
   Key at(Key prefix, long versionstamp) {
