@@ -26,8 +26,12 @@ public final class Frames {
   }
 
   public static ByteBuffer event(long zxid, EventType type, String path) {
-    byte[] body = Jute.bytes(new WatcherEvent(type.code(), STATE_CONNECTED, path));
-    return frame(EVENT_XID, zxid, ErrorCode.OK, body);
+    return frame(EVENT_XID, zxid, ErrorCode.OK, eventBody(type, path));
+  }
+
+  /** The part of an event that is the same for every client. */
+  public static byte[] eventBody(EventType type, String path) {
+    return Jute.bytes(new WatcherEvent(type.code(), STATE_CONNECTED, path));
   }
 
   private static ByteBuffer frame(int xid, long zxid, ErrorCode error, byte[] body) {

@@ -1,6 +1,7 @@
 package io.signalbox.server.schema;
 
 import io.signalbox.protocol.EventType;
+import io.signalbox.protocol.Frames;
 import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.auth.Permission;
 import java.util.List;
@@ -26,6 +27,11 @@ public record Change(long zxid, int ordinal, EventType type, String path, byte[]
 
   public Change withAcl(byte[] other) {
     return new Change(zxid, ordinal, type, path, other);
+  }
+
+  /** Its event's frame, less the header. The caller must not change it. */
+  public byte[] eventBody() {
+    return Frames.eventBody(type, path);
   }
 
   /** About what it takes in the heap. */

@@ -99,6 +99,16 @@ public record Watch(Kind kind, String path) implements Comparable<Watch> {
     return watch != null && watch.canFire() ? Optional.of(watch) : Optional.empty();
   }
 
+  /** Whether the request sets, checks or removes a watch. */
+  public static boolean isNamedBy(Request request) {
+    return switch (request) {
+      case Request.Exists exists -> exists.watch();
+      case Request.GetData get -> get.watch();
+      case Request.GetChildren get -> get.watch();
+      default -> request instanceof Request.AboutWatches;
+    };
+  }
+
   /** The watches that a request to check or remove some is about. */
   public static List<Watch> namedBy(Request.CheckWatches request) {
     List<Kind> kinds =

@@ -14,7 +14,7 @@ import io.signalbox.server.session.StepQueue.Step;
 import io.signalbox.server.txn.Predecessor;
 import io.signalbox.server.txn.ReadRunner;
 import io.signalbox.server.txn.StoreContext;
-import io.signalbox.server.watch.SessionWatches;
+import io.signalbox.server.watch.Watcher;
 import io.signalbox.server.write.BatchResult;
 import io.signalbox.server.write.Batching;
 import io.signalbox.server.write.LivenessHint;
@@ -52,7 +52,7 @@ final class RequestPipeline {
   private final Router router;
   private final Connection connection;
   private final Lease lease;
-  private final SessionWatches watches;
+  private final Watcher watcher;
   private final StepQueue steps;
   private final Batching batching;
   private final ClientWork work;
@@ -70,14 +70,14 @@ final class RequestPipeline {
       Router router,
       Connection connection,
       Lease lease,
-      SessionWatches watches,
+      Watcher watcher,
       StepQueue steps,
       boolean isResumed) {
     this.context = context;
     this.router = router;
     this.connection = connection;
     this.lease = lease;
-    this.watches = watches;
+    this.watcher = watcher;
     this.steps = steps;
     this.work = connection.registry().work();
     this.hasBigReceipt = new boolean[] {isResumed, isResumed};
@@ -104,7 +104,7 @@ final class RequestPipeline {
   /** Serves the session's oldest calls. There must be room for the watches that they ask for. */
   void serve(List<Call> calls, List<Watch> asked) {
     Step step = steps.begin(calls);
-    var upkeep = subscribing(watches.subscribe(asked, Integer.MAX_VALUE));
+    var upkeep = subscribing(watcher.subscribe(asked));
     if (isWrite(calls)) {
       work.write(
           connection.account(),
@@ -137,8 +137,8 @@ final class RequestPipeline {
       }
     } else if (calls.getFirst().request() instanceof Request.Lookup && !isWrite(ahead.calls())) {
       List<Watch> asked = watchesAskedFor(calls);
-      if (watches.isSubscribedToAll(asked)) {
-        watches.subscribe(asked, Integer.MAX_VALUE);
+      if (watcher.isSubscribedToAll(asked)) {
+        watcher.subscribe(asked);
         readAhead(steps.begin(calls), !asked.isEmpty());
       }
     }
@@ -222,7 +222,13 @@ final class RequestPipeline {
   }
 
   /** Commits a change to the session's own records, and gives a version that includes it. */
-  void commitUpkeep(WriteBatch.Upkeep upkeep, LongConsumer done) {
+  void commitUpkeep(
+      List<Watch> subscribe, List<Watch> unsubscribe, long trimThrough, LongConsumer done) {
+    int feed = context.tail().feed();
+    commitUpkeep(new WriteBatch.Upkeep(feed, subscribe, unsubscribe, trimThrough, 0, false), done);
+  }
+
+  private void commitUpkeep(WriteBatch.Upkeep upkeep, LongConsumer done) {
     router.submit(
         newBatch(List.of(), upkeep),
         new Predecessor(),

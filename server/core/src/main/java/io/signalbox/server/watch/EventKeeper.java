@@ -79,6 +79,25 @@ public final class EventKeeper {
     }
   }
 
+  /** A zero drops none, inside this call. */
+  void dropCopies(long throughZxid, long version, LongConsumer done) {
+    if (throughZxid == 0) {
+      done.accept(version);
+      return;
+    }
+    UnconfirmedEvents table = context.tables().unconfirmed();
+    context
+        .transactionRunner()
+        .submit(
+            new SessionUpdate(
+                connection,
+                version,
+                0,
+                wanted,
+                (_, into) -> table.dropCopies(connection.session(), throughZxid, into),
+                done));
+  }
+
   private void saveCopies(List<Copy> left, long version, LongConsumer done) {
     if (left.isEmpty()) {
       done.accept(version);

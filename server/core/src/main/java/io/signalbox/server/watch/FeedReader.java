@@ -7,6 +7,7 @@ import io.signalbox.server.schema.Watch;
 import io.signalbox.server.schema.WatchTables;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.TailReader;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -30,6 +31,8 @@ public final class FeedReader {
   /** Until its link has packed it, in a later task, an event takes far more than it counts for. */
   private static final int MAX_EVENTS_AT_ONCE = 16_384;
 
+  private static final Duration SWEEP_PERIOD = Duration.ofMillis(500);
+
   public interface Listener {
     /** Takes a change to a watch, and tells whether it wants to hear of the next one too. */
     boolean offer(Watch watch, Change change, boolean isShared);
@@ -42,6 +45,9 @@ public final class FeedReader {
 
     /** Its session has ended or moved, or may have: news was trimmed before it had been read. */
     void dismissed();
+
+    /** Looks whether any of its upkeep is due. */
+    void sweep();
   }
 
   private final StoreContext context;
@@ -60,6 +66,12 @@ public final class FeedReader {
   public FeedReader(StoreContext context) {
     this.context = context;
     context.tail().onUpdate(this::handOut);
+    context.loop().execute(this::sweep);
+  }
+
+  private void sweep() {
+    List.copyOf(sessions.values()).forEach(Listener::sweep);
+    context.loop().schedule(SWEEP_PERIOD, this::sweep);
   }
 
   /** From the watermark on, the listener will be dismissed if this fence comes. */

@@ -1,6 +1,5 @@
 package io.signalbox.server.watch;
 
-import io.signalbox.protocol.Reply;
 import io.signalbox.server.limits.EventBudget;
 import io.signalbox.server.schema.Acls;
 import io.signalbox.server.schema.Change;
@@ -61,21 +60,12 @@ final class Fired {
     if (isSent) {
       lastSentZxid = Math.max(lastSentZxid, change.zxid());
       persistentBytes += frameBytes(change);
-      lastEvents.noteFrame(frameBytes(change));
       // The client has been let see it, so a long ACL is not worth its room.
       Change event =
           change.acl().length > LongAcls.MAX_INLINE_BYTES ? change.withAcl(Acls.OPEN) : change;
       lastEvents.add(event);
       copies.add(event);
     }
-  }
-
-  void noteReply(Reply reply) {
-    lastEvents.noteFrame(EVENT_BYTES + reply.body().length);
-  }
-
-  void noteOneShot(Change change) {
-    lastEvents.noteFrame(frameBytes(change));
   }
 
   private static int frameBytes(Change event) {

@@ -42,7 +42,7 @@ final class LastEvents {
   private int bytes;
   private long droppedThrough;
 
-  /** Of all frames since the last round. */
+  /** Of all frames until the last round. Any frame can hold up a later event. */
   private long frameBytes;
 
   /** When the slowest link would have carried those before it. */
@@ -58,11 +58,6 @@ final class LastEvents {
     List<Change> taken = inherited;
     inherited = List.of();
     return taken;
-  }
-
-  /** Any frame can hold up a later event. */
-  void noteFrame(int sizeBytes) {
-    frameBytes += sizeBytes;
   }
 
   void add(Change event) {
@@ -91,9 +86,10 @@ final class LastEvents {
   }
 
   /** Called in each round. Tells whether there were any. */
-  boolean dropArrived(long nowNanos) {
-    long aheadNanos = Math.max(0, drainedNanos - nowNanos) + frameBytes * MAX_NANOS_A_BYTE;
-    frameBytes = 0;
+  boolean dropArrived(long nowNanos, long sentBytes) {
+    long aheadNanos =
+        Math.max(0, drainedNanos - nowNanos) + (sentBytes - frameBytes) * MAX_NANOS_A_BYTE;
+    frameBytes = sentBytes;
     drainedNanos = nowNanos + Math.min(aheadNanos, MAX_BYTES_IN_FLIGHT * MAX_NANOS_A_BYTE);
     long byNanos = drainedNanos + LONGEST_LAG.toNanos();
     events.replaceAll(it -> it.arrivedByNanos > byNanos ? new Sent(it.event, byNanos) : it);

@@ -6,7 +6,6 @@ import io.signalbox.protocol.Request;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.Watch;
-import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -62,27 +61,6 @@ public final class ListEnd {
   /** Each takes a connection that broke just as a piece was answered. */
   private static final int MAX_OLD_LISTS = 8;
 
-  /** What it needs of its connection. */
-  public interface Client {
-    /** When its last ping came. */
-    OptionalLong pingedNanos();
-
-    /** For how long it has been heard from. */
-    long processedNanos();
-
-    /**
-     * The next pieces that have not had their turn, but for the first few. The logins that it sent
-     * ahead of them take effect.
-     */
-    List<Call> waitingPieces(int skipped);
-
-    /** Answers a waiting piece, after any older one that is, and not again in its turn. */
-    void answerAhead(Call piece);
-
-    /** Lets the session take its next step. */
-    void wake();
-  }
-
   /** What the pieces so far say of the rest. */
   private enum Rest {
     /** There has been no piece. */
@@ -97,7 +75,7 @@ public final class ListEnd {
   }
 
   private final Loop loop;
-  private final Client client;
+  private final WatchClient client;
   private final SessionWatches watches;
   private final TallyKeeper tallies;
   private final long timeoutNanos;
@@ -131,22 +109,16 @@ public final class ListEnd {
   private boolean hasRunOutOfPatience;
 
   /** The session's subscriptions have been restored. */
-  public ListEnd(
-      StoreContext context,
-      Client client,
-      SessionWatches watches,
-      TallyKeeper tallies,
-      Handshake handshake,
-      long previousEpoch,
-      long timeoutNanos) {
-    this.loop = context.loop();
-    this.client = client;
-    this.watches = watches;
+  ListEnd(Watcher watcher, TallyKeeper tallies) {
+    Handshake handshake = watcher.identity.handshake();
+    this.loop = watcher.context.loop();
+    this.client = watcher.client;
+    this.watches = watcher.watches;
     this.tallies = tallies;
-    this.timeoutNanos = timeoutNanos;
-    this.pieceBytes = context.settings().tuning().listPieceBytes();
+    this.timeoutNanos = watcher.identity.timeoutNanos();
+    this.pieceBytes = watcher.context.settings().tuning().listPieceBytes();
     this.lastZxidSeen = handshake.lastZxidSeen();
-    this.previousEpoch = previousEpoch;
+    this.previousEpoch = watcher.identity.previousEpoch();
     // A client that has never had a reply holds no watch.
     this.mayListLate = !handshake.hasReadOnlyByte() && handshake.lastZxidSeen() > 0;
     if (mayListLate) {
@@ -307,7 +279,7 @@ public final class ListEnd {
     if (awaitingAnswer.isEmpty()) {
       return false;
     }
-    awaitingAnswer.forEach(client::answerAhead);
+    awaitingAnswer.forEach(piece -> client.answerAhead(piece, watches.knownZxid()));
     awaitingAnswer.clear();
     restartWaiting();
     return true;

@@ -19,7 +19,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,14 +54,18 @@ public final class SessionWatches implements HeldWatches {
   private int unlistedCount;
   private int heldCount;
   private long undeliveredBytes;
-  private long answeredZxid;
+  private final WatchClient client;
   private long lastZxidSeen;
   private long progress;
   private final Fired fired;
 
   /** The listener is to pass on what it is offered to {@link #offer}. */
   public SessionWatches(
-      FeedReader feedReader, FeedReader.Listener listener, WatchBudget.Share share) {
+      FeedReader feedReader,
+      FeedReader.Listener listener,
+      WatchClient client,
+      WatchBudget.Share share) {
+    this.client = client;
     this.share = share;
     this.fired = new Fired(share.copies());
     this.feedReader = feedReader;
@@ -260,11 +263,9 @@ public final class SessionWatches implements HeldWatches {
   public Reply answer(Request request, long zxid, Reply reply) {
     // An earlier reply may have had the same zxid.
     long provenAt = Math.max(zxid, knownZxid() + 1);
-    answeredZxid = zxid;
-    fired.noteReply(reply);
     progress++;
     if (reply.isOk() && request instanceof Request.CheckWatches check) {
-      return check(check, provenAt) ? reply : Reply.refusal(ErrorCode.NO_WATCHER);
+      return check(check, zxid, provenAt) ? reply : Reply.refusal(ErrorCode.NO_WATCHER);
     }
     if (reply.isOk() || (reply.error() == ErrorCode.NO_NODE && request instanceof Request.Exists)) {
       Watch.askedFor(request).ifPresent(watch -> arm(watch, zxid, reply.isOk()));
@@ -273,14 +274,14 @@ public final class SessionWatches implements HeldWatches {
   }
 
   /** A removed watch's subscription stays until it is found unused, like a spent one's. */
-  private boolean check(Request.CheckWatches request, long provenAt) {
+  private boolean check(Request.CheckWatches request, long zxid, long provenAt) {
     boolean found = false;
     for (Watch watch : Watch.namedBy(request)) {
       if (byWatch.get(watch) instanceof LocalSubscription local && local.state != State.IDLE) {
         found = true;
         if (request.remove()) {
           setState(local, State.IDLE);
-          local.noteGone(answeredZxid, provenAt);
+          local.noteGone(zxid, provenAt);
           local.withheld = false;
         }
       }
@@ -367,18 +368,18 @@ public final class SessionWatches implements HeldWatches {
     fired.noteLeftOver(watch);
   }
 
-  /** Counts the replies and the spent watches. */
+  /** Rises with each watch that is set or spent, and each reply with a new zxid. */
   long progress() {
-    return progress;
+    return progress + answeredZxid();
   }
 
   /** The zxid that the client has once it has had all replies. */
   long knownZxid() {
-    return Math.max(lastZxidSeen, answeredZxid);
+    return Math.max(lastZxidSeen, answeredZxid());
   }
 
   long answeredZxid() {
-    return answeredZxid;
+    return client.answeredZxid();
   }
 
   Fired fired() {
@@ -422,10 +423,8 @@ public final class SessionWatches implements HeldWatches {
   /**
    * Gives out the events up to and including a zxid, in commit order. Every change up to there must
    * have been added, or be held back. It stops early at a change that the client may yet ask for.
-   *
-   * @param events tells whether the client was let see the change
    */
-  public void deliver(long throughZxid, Predicate<Change> events) {
+  public void deliver(long throughZxid) {
     while (!changes.isEmpty()
         && changes.peek().zxid() <= throughZxid
         && (knownThrough == null || hasUndeliveredThrough(knownThrough))) {
@@ -439,7 +438,7 @@ public final class SessionWatches implements HeldWatches {
         mayYetFire |= local != null && local.state == State.UNLISTED;
       }
       if (fires) {
-        boolean isSent = events.test(change);
+        boolean isSent = client.tell(change);
         concerned.forEach(watch -> spend(watch, byWatch.get(watch), change, isSent));
       } else if (mayYetFire) {
         return;
@@ -479,7 +478,6 @@ public final class SessionWatches implements HeldWatches {
     } else {
       if (local.state != State.IDLE && isSent) {
         local.noteSent(change);
-        fired.noteOneShot(change);
       }
       local.withheld = !isSent && (local.withheld || local.state != State.IDLE);
       setState(local, State.IDLE);

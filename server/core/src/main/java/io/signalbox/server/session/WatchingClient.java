@@ -1,0 +1,156 @@
+package io.signalbox.server.session;
+
+import io.signalbox.protocol.Call;
+import io.signalbox.protocol.Reply;
+import io.signalbox.protocol.Request;
+import io.signalbox.server.schema.Change;
+import io.signalbox.server.schema.Watch;
+import io.signalbox.server.watch.WatchClient;
+import io.signalbox.server.watch.Watcher;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Shows a session and its connection to their {@link Watcher}. */
+record WatchingClient(Session session, Connection connection, Lease lease, WriteGate writeGate)
+    implements WatchClient {
+  @Override
+  public void noteBusy() {
+    session.noteWatcherBusy();
+  }
+
+  @Override
+  public void wake() {
+    connection.flush();
+  }
+
+  @Override
+  public boolean isOpen() {
+    return connection.isOpen();
+  }
+
+  @Override
+  public boolean isIdle() {
+    return session.steps().isIdle();
+  }
+
+  @Override
+  public boolean isReady() {
+    return session.isReady();
+  }
+
+  @Override
+  public long cursor() {
+    return session.steps().cursor();
+  }
+
+  @Override
+  public void advanceTo(long version) {
+    session.steps().advanceTo(version);
+  }
+
+  @Override
+  public boolean tell(Change change) {
+    return connection.tell(change);
+  }
+
+  @Override
+  public void commitUpkeep(
+      List<Watch> subscribe, List<Watch> unsubscribe, long trimThrough, LongConsumer done) {
+    session.requests().commitUpkeep(subscribe, unsubscribe, trimThrough, done);
+  }
+
+  @Override
+  public void dismiss() {
+    connection.liveness().hangUpSafely();
+  }
+
+  @Override
+  public void close() {
+    connection.close();
+  }
+
+  @Override
+  public long answeredZxid() {
+    return connection.outbox().answeredZxid();
+  }
+
+  @Override
+  public long processedNanos() {
+    return connection.processedNanos();
+  }
+
+  @Override
+  public long sentBytes() {
+    return connection.outbox().sentBytes();
+  }
+
+  @Override
+  public long takenBytes() {
+    return connection.outbox().takenBytes();
+  }
+
+  @Override
+  public long received() {
+    return lease.received();
+  }
+
+  @Override
+  public void noteReceived(long zxid) {
+    lease.noteReceived(zxid);
+  }
+
+  @Override
+  public boolean isSurelyNewest() {
+    return writeGate.isSurelyNewest();
+  }
+
+  @Override
+  public OptionalLong pingedNanos() {
+    return connection.pingedNanos();
+  }
+
+  @Override
+  public boolean hasCalls() {
+    return connection.hasCalls();
+  }
+
+  @Override
+  public @Nullable Call nextCall() {
+    return connection.nextCall();
+  }
+
+  @Override
+  public void answer(long zxid, Reply reply) {
+    connection.answer(zxid, reply);
+  }
+
+  @Override
+  public void answerAhead(Call piece, long zxid) {
+    connection.outbox().addReplyAhead(piece.xid(), zxid, connection.heardNanos());
+  }
+
+  @Override
+  public List<Call> waitingPieces(int skipped) {
+    List<Call> waiting = new ArrayList<>();
+    connection.callsAfter(0).forEachRemaining(waiting::add);
+    int decoded = (int) waiting.stream().filter(WatchingClient::isPiece).count();
+    waiting.addAll(connection.backlog().loginsAndWatchList(Math.max(0, skipped - decoded)));
+    List<Call> pieces =
+        waiting.stream().filter(WatchingClient::isPiece).skip(Math.min(skipped, decoded)).toList();
+    if (!pieces.isEmpty()) {
+      for (Call call : waiting.subList(0, waiting.indexOf(pieces.getFirst()))) {
+        if (call.request() instanceof Request.Auth auth) {
+          connection.login().foresee(auth);
+        }
+      }
+    }
+    return pieces;
+  }
+
+  private static boolean isPiece(Call call) {
+    return call.request() instanceof Request.SetWatches;
+  }
+}
