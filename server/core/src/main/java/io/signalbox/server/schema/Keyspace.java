@@ -56,6 +56,7 @@ import java.util.HexFormat;
  *                 n               how many of those have lapsed
  *                 p               (a backup is running)                    BackupChangeLog
  *                 q               vs of the last quota's change            Quotas
+ *                 s               (changes are streamed), or dropped       ChangeStream
  *                 u               vs of the mark below
  *                 v               the format that the servers use          StoredFormat
  * W     hash, or none             (never there: a conflict key)
@@ -85,6 +86,9 @@ import java.util.HexFormat;
  * b               a               the backup that is running               BackupChangeLog
  *       lease     a               vs of its last sign of life
  * B     stripe    a vs number     nodes and sessions that changed
+ * S               a               how far its reader has come              ChangeStream
+ *       stripe    b               bytes ever appended
+ *                 l vs number     a chunk of a transaction's changes
  * </pre>
  *
  * <p>Values that change for different reasons have different keys, so that a transaction conflicts
@@ -124,6 +128,7 @@ final class Keyspace {
 
   static final char BACKING_UP = 'p';
   static final char QUOTAS_CHANGED = 'q';
+  static final char STREAMING = 's';
   static final char MARKED = 'u';
   static final char FORMAT = 'v';
 
@@ -323,6 +328,14 @@ final class Keyspace {
 
   static Key changeLog(int stripe) {
     return key('B', Integer.toString(stripe), MEMBER);
+  }
+
+  static Key streamCursor() {
+    return key('S', "", MEMBER);
+  }
+
+  static Key stream(int stripe, char item) {
+    return key('S', Integer.toString(stripe), item);
   }
 
   /** Every space before the membership table and the feeds, which running servers hold on to. */

@@ -113,6 +113,11 @@ public record Node(
           builtIn, common + (isReserved ? 0 : 1), reserved + (isReserved ? 1 : 0), deleted, zxid);
     }
 
+    /** As if so many more had come and gone. */
+    public Children skipping(long names, long zxid) {
+      return new Children(builtIn, common + names, reserved, deleted + names, zxid);
+    }
+
     public Children minusOne(long zxid) {
       return new Children(builtIn, common, reserved, deleted + 1, zxid);
     }

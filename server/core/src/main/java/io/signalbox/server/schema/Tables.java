@@ -17,7 +17,8 @@ public record Tables(
     ReapCandidates candidates,
     Quotas quotas,
     ImportLock importLock,
-    BackupChangeLog changeLog) {
+    BackupChangeLog changeLog,
+    ChangeStream stream) {
   public static Tables of(VersionstampFormat format) {
     Versionstamps versionstamps = new Versionstamps(format);
     ReapCandidates candidates = new ReapCandidates(versionstamps);
@@ -36,6 +37,7 @@ public record Tables(
         candidates,
         quotas,
         new ImportLock(versionstamps),
-        new BackupChangeLog(versionstamps));
+        new BackupChangeLog(versionstamps),
+        new ChangeStream(versionstamps));
   }
 }

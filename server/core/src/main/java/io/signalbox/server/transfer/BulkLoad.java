@@ -7,6 +7,7 @@ import io.signalbox.contract.Store;
 import io.signalbox.runtime.Invariant;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Release;
+import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.ImportLock;
 import io.signalbox.server.schema.ItemId;
@@ -147,6 +148,7 @@ public final class BulkLoad {
       StoredFormat.mark(Release.CURRENT.newestFormat(), builder);
     }
     tables.importLock().dependOn(builder);
+    ChangeStream.turnOff(builder);
     tables.importLock().emptyAndLock(id, expected.zxid(), builder);
     return builder;
   }

@@ -78,6 +78,25 @@ final class TransferAccess {
     new Attempts().transact(look, decide, done);
   }
 
+  /** Decides at the version, and makes one attempt to commit. */
+  void attempt(
+      long readVersion, Function<ReadView, TransactionBuilder> decide, Consumer<Outcome> done) {
+    Attempts attempts = new Attempts();
+    attempts.read(
+        attempts.at(readVersion),
+        decide,
+        builder -> {
+          if (!builder.fits()) {
+            done.accept(Outcome.Aborted.TOO_LARGE);
+          } else if (builder.changeNothing()) {
+            throw new TransferFailure("the store does not hold what it was known to hold");
+          } else {
+            store.commit(builder.toTransaction(readVersion, 1), guarded(done));
+          }
+        },
+        () -> done.accept(Outcome.Aborted.REFUSED));
+  }
+
   private void guard(Runnable task) {
     try {
       if (!outcome.isDone()) {

@@ -56,7 +56,7 @@ record SetAcl(Request.SetAcl request) implements Operation {
     // Only for the Stat, so a refusal does not wait for a busy node.
     txn.node(request.path(), Aspect.EVERYTHING);
     txn.tables().aclHolds().dependOn(request.path(), txn.builder());
-    txn.put(request.path(), changed);
+    txn.putAcl(request.path(), changed);
     return Reply.withStat(new SetACLResponse(changed.stat()));
   }
 }

@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.EventType;
+import io.signalbox.server.auth.Caller;
 import io.signalbox.server.quota.QuotaCache;
 import io.signalbox.server.quota.QuotaLedger;
 import io.signalbox.server.schema.Acls;
+import io.signalbox.server.schema.Author;
 import io.signalbox.server.schema.BatchId;
 import io.signalbox.server.schema.Change;
+import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Nodes.Aspect;
@@ -50,6 +53,7 @@ public final class TreeTransaction extends Tree {
   private final Set<BatchId> batches = new HashSet<>();
   private final TransactionBuilder others = new TransactionBuilder();
   private @Nullable Numbering numbering;
+  private @Nullable ChangeRecorder recorder;
   private int slots;
   private boolean isStoreFull;
   private boolean logsOnlyForSubscribers;
@@ -230,9 +234,27 @@ public final class TreeTransaction extends Tree {
     return quotas;
   }
 
-  /** Begins the next request. */
+  /** Makes it append its changes to the {@link ChangeStream}. */
+  public void recordChanges() {
+    recorder = new ChangeRecorder(nowMillis);
+  }
+
+  void recordChangesOf(Author restorer) {
+    recordChanges();
+    requireNonNull(recorder).actFor(restorer);
+  }
+
+  /** Begins the next piece of a server's own work. */
   public void nextSlot() {
+    nextSlot(null);
+  }
+
+  /** Begins the next request. */
+  public void nextSlot(@Nullable Caller caller) {
     slots++;
+    if (recorder != null) {
+      recorder.begin(zxid(), caller);
+    }
     undoLog.clear();
     fanOut.keep();
   }
@@ -303,6 +325,9 @@ public final class TreeTransaction extends Tree {
     // Last, so that the removal of a session also removes what was just appended to its log.
     builder.addAll(others);
     tables().changeLog().note(isBackingUp, builder);
+    if (recorder != null) {
+      recorder.appendTo(builder);
+    }
     return builder;
   }
 
@@ -425,6 +450,11 @@ public final class TreeTransaction extends Tree {
                 ? children.plusOne(zxid(), parent.isReserved)
                 : children.minusOne(zxid())));
     parent.touch(path);
+    if (recorder != null && node.exists()) {
+      recorder.created(path, node);
+    } else if (recorder != null) {
+      recorder.deleted(path, child);
+    }
 
     emit(node.exists() ? EventType.CREATED : EventType.DELETED, path, child);
     emit(EventType.CHILDREN_CHANGED, parentPath, parent.node);
@@ -432,9 +462,30 @@ public final class TreeTransaction extends Tree {
 
   /** Replaces a node that has been looked at by one with new data. */
   void putData(String path, Node node) {
+    if (recorder != null) {
+      recorder.dataSet(path, touched(path).node, node);
+    }
     put(path, node);
     touched(path).wasSet = true;
     emit(EventType.DATA_CHANGED, path, node);
+  }
+
+  /** The same for a new ACL. */
+  void putAcl(String path, Node node) {
+    put(path, node);
+    if (recorder != null) {
+      recorder.aclSet(path, node);
+    }
+  }
+
+  /** Skips so many of the sequential names under a node that has been looked at. */
+  void raiseCounter(String path, long by) {
+    Node node = touched(path).node;
+    put(path, node.with(node.children().skipping(by, zxid())));
+    emit(EventType.CHILDREN_CHANGED, path, node);
+    if (recorder != null) {
+      recorder.counterRaised(path, by);
+    }
   }
 
   /** Only those who may read the node, as it is given, will hear of it. */
@@ -458,6 +509,9 @@ public final class TreeTransaction extends Tree {
     }
     undoLog.clear();
     fanOut.rollBack();
+    if (recorder != null) {
+      recorder.rollBack();
+    }
   }
 
   private record Undo(String path, Entry entry, Node node, boolean wasSet) {}

@@ -7,6 +7,7 @@ import io.signalbox.runtime.Invariant;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.schema.ChangeFeeds;
 import io.signalbox.server.schema.ChangeFeeds.Fence;
+import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.PersistentWatchRegistry;
 import io.signalbox.server.schema.StoredFormat;
 import io.signalbox.server.schema.Tables;
@@ -63,6 +64,7 @@ public final class TailReader implements Tail.Listener {
       List<Fence> revoked,
       PersistentWatchRegistry.Latest registrations,
       boolean isBackingUp,
+      ChangeStream.Mode streamMode,
       long quotasChangedAt,
       int format,
       boolean missedFeeds,
@@ -78,6 +80,7 @@ public final class TailReader implements Tail.Listener {
           revoked,
           registrations,
           isBackingUp,
+          streamMode,
           quotasChangedAt,
           format,
           missedFeeds || shared.isEmpty(),
@@ -222,6 +225,7 @@ public final class TailReader implements Tail.Listener {
                 .registrations()
                 .latest(registrations.takeThrough(version), registrations.markers),
             tables.changeLog().isRunning(registrations.markers),
+            ChangeStream.mode(registrations.markers),
             tables.quotas().changedAt(registrations.markers),
             format,
             hasGap(own) || hasGap(shared),

@@ -71,6 +71,7 @@ class StoredBytesTest {
     showWatches();
     showServers();
     showTransfers();
+    showStream();
 
     if (System.getProperty("golden.rewrite") != null) {
       Files.writeString(GOLDEN, text);
@@ -358,6 +359,26 @@ class StoredBytesTest {
     show("A hold on a node's children", into -> ChildHolds.place("/a", into));
     show("A claim", into -> expiry.claim(7, into));
     show("What a heartbeat reads of its server", into -> expiry.dependOnMembership(SESSION, into));
+  }
+
+  private void showStream() {
+    var cursor = new ChangeStream.Cursor(1, 2, OLD_ZXID, 4, 5, 6);
+    show("A stream", into -> ChangeStream.start(cursor, into));
+    show("A dropped stream", into -> ChangeStream.drop(cursor, into));
+    NodeChange.Data data = NodeChange.Data.of(new byte[] {'x'});
+    Author client = new Author(Author.Kind.CLIENT, SESSION, "sasl:ann", "::1");
+    Author restore = new Author(Author.Kind.RESTORE, 0, "root", "host");
+    showChange(client, new NodeChange.Created(data, ACL, SESSION, Lifespan.CONTAINER, 1, 2, 3));
+    showChange(client, new NodeChange.DataSet(new NodeChange.Data(5_000_000, null), 1));
+    showChange(client, new NodeChange.AclSet(ACL, 2));
+    showChange(Author.endOf(SESSION), new NodeChange.Deleted(true));
+    showChange(Author.REAPER, new NodeChange.Deleted(false));
+    showChange(restore, new NodeChange.CounterRaised(9));
+  }
+
+  private void showChange(Author author, NodeChange.Effect effect) {
+    var change = new NodeChange(Versionstamps.pending(1), 1000, author, "/a", effect);
+    show("A change in the stream", into -> ChangeStream.append(List.of(change), into));
   }
 
   private void showTransfers() {

@@ -1,0 +1,153 @@
+package io.signalbox.server.archive;
+
+import io.signalbox.contract.Page;
+import io.signalbox.contract.Query;
+import io.signalbox.contract.Range;
+import io.signalbox.contract.ReadResult;
+import io.signalbox.contract.Row;
+import io.signalbox.server.schema.ChangeStream;
+import io.signalbox.server.schema.Node;
+import io.signalbox.server.schema.NodeChange;
+import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.transfer.BlockingStore;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Merges the stripes of the store's {@link ChangeStream} into the one order of commits. */
+public final class StreamReader {
+  /** A stripe is read no further than this, once it has given a whole transaction. */
+  private static final int STRIPE_BYTES = 1 << 20;
+
+  private static final int STRETCH_BYTES = 2 * ChangeStream.STRIPES * STRIPE_BYTES;
+  private static final int PAGE_ROWS = 10_000;
+
+  /**
+   * All the changes from one zxid through another, which is never inside a transaction.
+   *
+   * @param bytes what they weigh in the store
+   */
+  public record Stretch(List<NodeChange> changes, long throughZxid, long bytes) {}
+
+  private final BlockingStore store;
+  private final ChangeStream stream;
+
+  public StreamReader(BlockingStore store) {
+    this.store = store;
+    this.stream = store.tables().stream();
+  }
+
+  /**
+   * The changes after the zxid, through the version unless those are too many. The result is empty
+   * if the store did not answer.
+   *
+   * @param version at which the store still has them all
+   */
+  public Optional<Stretch> read(long afterZxid, long version) {
+    List<Stripe> stripes =
+        IntStream.range(0, ChangeStream.STRIPES)
+            .mapToObj(number -> new Stripe(stream.entriesAfter(number, afterZxid)))
+            .toList();
+    List<Stripe> open = stripes;
+    while (!open.isEmpty()) {
+      List<Query> queries = open.stream().map(Stripe::nextPage).toList();
+      if (!(store.tryToRead(version, queries) instanceof ReadResult.Found found)) {
+        return Optional.empty();
+      }
+      for (int i = 0; i < open.size(); i++) {
+        open.get(i).add(found.pages().get(i));
+      }
+      open = open.stream().filter(Stripe::needsMore).toList();
+    }
+    return Optional.of(merge(stripes, version));
+  }
+
+  private Stretch merge(List<Stripe> stripes, long version) {
+    List<Commit> commits = new ArrayList<>();
+    long through = version;
+    for (Stripe stripe : stripes) {
+      commits.addAll(stripe.commits);
+      if (stripe.hasMore) {
+        through = Math.min(through, stripe.commits.getLast().versionstamp - 1);
+      }
+    }
+    commits.sort(Comparator.comparingLong(Commit::versionstamp));
+    List<NodeChange> changes = new ArrayList<>();
+    long bytes = 0;
+    long fetchedBytes = 0;
+    for (Commit commit : commits) {
+      if (commit.versionstamp > through || bytes + fetchedBytes > STRETCH_BYTES) {
+        return new Stretch(changes, Math.min(through, commit.versionstamp - 1), bytes);
+      }
+      int first = changes.size();
+      stream.decode(commit.entries, changes);
+      fetchedBytes += fetchWhatWasLeftOut(changes.subList(first, changes.size()));
+      for (Row entry : commit.entries) {
+        bytes += ChangeStream.weightBytes(entry);
+      }
+    }
+    return new Stretch(changes, through, bytes);
+  }
+
+  /** Takes one transaction's biggest data from their nodes, if those still have them. */
+  private long fetchWhatWasLeftOut(List<NodeChange> changes) {
+    long bytes = 0;
+    for (int i = 0; i < changes.size(); i++) {
+      NodeChange change = changes.get(i);
+      if (change.data().filter(NodeChange.Data::isLeftOut).isPresent()
+          && changes.subList(i + 1, changes.size()).stream()
+              .noneMatch(later -> later.path().equals(change.path()) && later.data().isPresent())) {
+        changes.set(i, store.look(view -> withDataOfItsNode(change, view)));
+        bytes += change.data().orElseThrow().length();
+      }
+    }
+    return bytes;
+  }
+
+  private static NodeChange withDataOfItsNode(NodeChange change, ReadView view) {
+    Node node = view.node(change.path());
+    if (!node.exists() || node.content().mzxid() != change.zxid()) {
+      return change;
+    }
+    byte[] data = view.get(view.tables().nodes().bigData(change.path(), node.content()));
+    return change.with(NodeChange.Data.of(data));
+  }
+
+  private record Commit(long versionstamp, List<Row> entries) {}
+
+  private final class Stripe {
+    /** While it has more, the last may lack entries. */
+    private final List<Commit> commits = new ArrayList<>();
+
+    private Range rest;
+    private boolean hasMore = true;
+    private long bytes;
+
+    Stripe(Range range) {
+      rest = range;
+    }
+
+    Query nextPage() {
+      return new Query.Scan(rest, PAGE_ROWS, STRIPE_BYTES);
+    }
+
+    boolean needsMore() {
+      return hasMore && (bytes < STRIPE_BYTES || commits.size() < 2);
+    }
+
+    void add(Page page) {
+      for (Row row : page.rows()) {
+        long versionstamp = stream.versionstampOf(row);
+        if (commits.isEmpty() || commits.getLast().versionstamp != versionstamp) {
+          commits.add(new Commit(versionstamp, new ArrayList<>(1)));
+        }
+        commits.getLast().entries.add(row);
+        bytes += ChangeStream.weightBytes(row);
+      }
+      hasMore = page.more();
+      rest = page.rows().isEmpty() ? rest : rest.after(page.rows().getLast().key());
+    }
+  }
+}

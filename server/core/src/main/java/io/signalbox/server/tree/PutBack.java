@@ -1,0 +1,113 @@
+package io.signalbox.server.tree;
+
+import io.signalbox.contract.Row;
+import io.signalbox.server.config.ServerSettings;
+import io.signalbox.server.quota.QuotaCache;
+import io.signalbox.server.schema.Author;
+import io.signalbox.server.schema.ChangeStream;
+import io.signalbox.server.schema.Lifespan;
+import io.signalbox.server.schema.Node;
+import io.signalbox.server.schema.Nodes.Aspect;
+import io.signalbox.server.schema.Paths;
+import io.signalbox.server.schema.PersistentWatchRegistry;
+import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.TransactionBuilder;
+import io.signalbox.server.schema.WatchFilter;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a path the data and the ACL that a node once had, for no client and whatever the ACLs and
+ * quotas. Watchers hear of it as of any create or set.
+ *
+ * @param version what the node's version is to be, if it is created or its data are set
+ * @param aversion the same for its ACL
+ * @param counter the least that its next sequential name is to have
+ * @param overwrites whether a node that is there gets more than the counter
+ */
+public record PutBack(
+    String path,
+    byte @Nullable [] data,
+    byte[] acl,
+    Lifespan lifespan,
+    int version,
+    int aversion,
+    long counter,
+    boolean overwrites) {
+
+  /**
+   * One transaction, for a process that has no tail, and so looks for every watch and quota that
+   * could concern it. A node whose parent is missing is passed over. It may miss.
+   */
+  public static TransactionBuilder transaction(
+      List<PutBack> nodes, Author author, long nowMillis, ReadView view, QuotaCache quotas) {
+    long misses = view.misses();
+    List<Row> markers = view.get(ChangeStream.markers());
+    if (view.misses() == misses) {
+      quotas.noteChangedAt(view.tables().quotas().changedAt(markers));
+    }
+    var anyWatch = new PersistentWatchRegistry.Copy(WatchFilter.saturated(), true);
+    int fanOutLimit = ServerSettings.DEFAULTS.tuning().fanOutLimit();
+    var txn = new TreeTransaction(view, nowMillis, fanOutLimit, anyWatch, quotas);
+    txn.useNewForms();
+    if (ChangeStream.mode(markers) == ChangeStream.Mode.ON) {
+      txn.recordChangesOf(author);
+    }
+    txn.nextSlot();
+    nodes.forEach(node -> node.apply(txn));
+    return txn.finish(false, view.tables().changeLog().isRunning(markers));
+  }
+
+  /** About what it adds to a transaction. */
+  public int weightBytes() {
+    return TreeTransaction.weightBytes(path)
+        + 4 * acl.length
+        + (data == null ? 0 : 2 * data.length);
+  }
+
+  private void apply(TreeTransaction txn) {
+    if (!txn.node(path, Aspect.IDENTITY).exists()) {
+      create(txn);
+      return;
+    }
+    if (overwrites) {
+      overwrite(txn);
+    }
+    // Others' creates can only add to the counter, so this need not conflict with them.
+    long lacking = counter - txn.node(path, Aspect.IDENTITY).children().created();
+    if (lacking > 0) {
+      txn.raiseCounter(path, lacking);
+    }
+  }
+
+  private void create(TreeTransaction txn) {
+    if (txn.node(Paths.parent(path), Aspect.IDENTITY).exists()) {
+      txn.putChild(
+          path,
+          new Node(
+              new Node.Identity(txn.zxid(), txn.nowMillis(), 0, lifespan, aversion, acl),
+              Node.Content.of(txn.zxid(), txn.nowMillis(), version, data),
+              counter == 0
+                  ? Node.Children.NEVER_ANY
+                  : Node.Children.NEVER_ANY.skipping(counter, txn.zxid()),
+              null));
+    }
+  }
+
+  private void overwrite(TreeTransaction txn) {
+    Node node = txn.node(path, Aspect.CONTENT);
+    // The ACL goes first, so that only those who could read the old data hear of them.
+    if (!Arrays.equals(node.identity().acl(), acl)) {
+      Node.Identity old = node.identity();
+      node =
+          node.with(
+              new Node.Identity(
+                  old.czxid(), old.ctime(), old.owner(), old.lifespan(), aversion, acl));
+      txn.putAcl(path, node);
+    }
+    if (!Arrays.equals(txn.data(path, node), data)) {
+      txn.putData(path, node.with(Node.Content.of(txn.zxid(), txn.nowMillis(), version, data)));
+    }
+  }
+}
