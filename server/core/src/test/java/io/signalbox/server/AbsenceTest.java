@@ -123,27 +123,6 @@ class AbsenceTest {
     assertLockGoesInTime();
   }
 
-  /** Such a heartbeat has no date, so it would count from its commit. */
-  @Test
-  void norBeforeAnUpgradeIsConfirmed() {
-    Rig old = Rig.ofOldFormat(3);
-    Client holder = new Client(old, (int) TIMEOUT.toMillis());
-    holder.connect(0);
-    holder.must(create("/lock", EPHEMERAL));
-    old.runFor(ofSeconds(2));
-    ModelStore.Hold heartbeat = old.store.holdNext(Rig.heartbeatOf(holder));
-    holder.pinging = false;
-    holder.ping();
-    old.await(heartbeat::hasCaught);
-    old.server(0).setCut(true);
-    old.runFor(ofMillis(4500));
-    heartbeat.release();
-
-    old.runFor(TIMEOUT.plusMillis(500));
-
-    assertThat(old.connect(1).call(exists("/lock", false)).error()).isEqualTo(ErrorCode.NO_NODE);
-  }
-
   @Test
   void aHeartbeatThatIsHeldUpWhileItsServerGoesOnCountsFromWhenItWasSent() {
     ModelStore.Hold heartbeat = rig.store.holdNext(Rig.heartbeatOf(owner));

@@ -10,16 +10,11 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.contract.Key;
-import io.signalbox.contract.Store;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.report.ServerStatus;
-import io.signalbox.server.schema.ExpiryIndex;
-import io.signalbox.server.schema.Tables;
-import io.signalbox.server.schema.TransactionBuilder;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -31,7 +26,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.params.IntRangeSource;
 
 /** Sessions age while the store is slow, and do not while any part that they need is out. */
@@ -302,25 +296,6 @@ class ExpiryClockTest {
 
       assertThat(rig.keys(key -> key.startsWith("n/lock"))).as("seed %d", seed).isEmpty();
     }
-  }
-
-  /** The test stands in for a server of 0.2, whose reads starve on slow disks. */
-  @Test
-  @ExpectedToFail("It renews its claim while it waits, and no other server looks at the slice")
-  void aLockGoesInTimeThoughAnOldServerHoldsItsSliceAndEndsNothing() {
-    Rig rig = Rig.ofOldFormat(2);
-    Store old = rig.store.connect(rig.clientLoop);
-    ExpiryIndex expiry = Tables.of(old.versionstamps()).expiry();
-    Runnable renewing =
-        () -> {
-          TransactionBuilder claims = new TransactionBuilder();
-          IntStream.range(0, ExpiryIndex.SLICES).forEach(slice -> expiry.claim(slice, claims));
-          long version = rig.<OptionalLong>ask(old::freshVersion).orElseThrow();
-          old.commit(claims.toTransaction(version, 1), _ -> {});
-          rig.runFor(ofMillis(500));
-        };
-
-    assertThat(latenessWhile(rig, ofSeconds(10), renewing)).isLessThan(ofSeconds(5));
   }
 
   @Test

@@ -15,16 +15,13 @@ import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Transaction;
 import io.signalbox.protocol.ErrorCode;
-import io.signalbox.runtime.Release;
 import io.signalbox.server.config.ServerSettings;
-import io.signalbox.server.schema.StoredFormat;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.transfer.Inventory;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -184,10 +181,11 @@ class InheritedTtlTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 86_400})
   void soDoesOneThatWasLoadedInTheOldFormat(int secondsAhead) {
-    rig = Rig.ofOldFormat(0);
     ahead = ofMinutes(12);
     startServer();
     load();
+    var noNote = Transaction.blind(List.of(new Mutation.Clear(new Key("g\0b".getBytes(UTF_8)))));
+    rig.<Outcome>ask(done -> rig.store.connect(rig.clientLoop).commit(noNote, done));
     ahead = ahead.plusSeconds(secondsAhead);
 
     checkGoesAt(rig.now().plus(TTL));
@@ -258,24 +256,6 @@ class InheritedTtlTest {
     checkAfterAnErrorAtTheLoad(ofMinutes(-10));
   }
 
-  @Test
-  void oneThatWasSetLongBeforeTheConfirmationIsNotLate() {
-    rig = Rig.ofOldFormat(0);
-    startServer();
-    rig.runFor(ofMinutes(1));
-    // How rough an age is depends on the moment, so several are tried.
-    Map<String, Duration> ends = new TreeMap<>();
-    for (int i = 0; i < 5; i++) {
-      rig.connect(server).must(withTtl("/t" + i, ofMinutes(40)));
-      ends.put("/t" + i, rig.now().plusMinutes(40));
-      rig.runFor(ofSeconds(11));
-    }
-    rig.runFor(ofMinutes(38));
-    confirm();
-
-    ends.forEach(this::checkGoesAt);
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {5, 200})
   void anOutageOfTheStoreDoesNotMakeALongTimeLate(int secondsUntilThen) {
@@ -308,7 +288,6 @@ class InheritedTtlTest {
     Rig old = new Rig(1);
     old.connect(0).must(withTtl("/t", ttl), create("/t/child", Client.PERSISTENT));
     assertThat(new Copy(old).finish().load(rig)).isCompleted();
-    confirm();
     startServer();
     rig.runFor(ofMinutes(3));
     rig.connect(server).must(delete("/t/child"));
@@ -355,10 +334,6 @@ class InheritedTtlTest {
     oldAhead.set(aheadAtTheSet.plus(ageAtTheLastWrite));
     owner.must(create("/last", Client.PERSISTENT));
     assertThat(new Copy(old).finish().load(rig)).isCompleted();
-  }
-
-  private void confirm() {
-    rig.commit(into -> StoredFormat.mark(Release.FORMAT_0_3, into));
   }
 
   private void checkGoesAt(Duration end) {

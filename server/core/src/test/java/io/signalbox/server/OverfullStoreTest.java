@@ -1,8 +1,6 @@
 package io.signalbox.server;
 
 import static io.signalbox.protocol.ErrorCode.NO_NODE;
-import static io.signalbox.protocol.ErrorCode.OK;
-import static io.signalbox.protocol.ErrorCode.SYSTEM_ERROR;
 import static io.signalbox.server.Client.EPHEMERAL;
 import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.addWatch;
@@ -226,62 +224,6 @@ class OverfullStoreTest {
     assertThat(stranger.events()).containsExactly("CHILDREN_CHANGED " + PARENT);
   }
 
-  /**
-   * In the old format each event has its own copy of an ACL. The holder's other nodes come before
-   * its lock, and are more than a step takes.
-   */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void nodesThatMustWaitHoldUpNoOthers(boolean areTheHolders) {
-    takeTheLockIn(Rig.ofOldFormat(1));
-    Client owner = areTheHolders ? holder : rig.connect(0);
-    owner.must(create("/costly", PERSISTENT));
-    owner.must(times(2500, i -> create("/costly/" + i, EPHEMERAL)));
-    makeCostly();
-    overfill();
-    owner.cut();
-    rig.runFor(areTheHolders ? Duration.ZERO : ofSeconds(5));
-    holder.cut();
-
-    assertThatTheLockGoes();
-    assertThatWaitingCostsLittle();
-    assertThatTheyGoOnceThereIsRoom();
-  }
-
-  @Test
-  void aContainerThatMustWaitIsNotTriedWithoutPause() {
-    takeTheLockIn(Rig.ofOldFormat(1));
-    holder.must(create("/costly", PERSISTENT), Client.withTtl("/costly/brief", ofSeconds(1)));
-    makeCostly();
-    overfill();
-    rig.runFor(ofSeconds(5));
-
-    assertThatWaitingCostsLittle();
-    assertThatTheyGoOnceThereIsRoom();
-  }
-
-  @Test
-  void inTheOldFormatWhatLeavesMoreThanItFreesIsRefusedOrWaits() {
-    takeTheLockIn(Rig.ofOldFormat(1));
-    stranger.must(create("/costly", PERSISTENT), create("/costly/plain", PERSISTENT));
-    holder.must(create("/costly/owned", EPHEMERAL), create("/b", PERSISTENT));
-    makeCostly();
-    overfill();
-
-    assertThat(
-            stranger.outcomes(
-                delete("/costly/plain"), delete("/b"), exists("/costly/plain", false)))
-        .containsExactly(SYSTEM_ERROR, OK, OK);
-    holder.cut();
-    rig.runFor(PROMISED);
-    assertThat(stranger.events()).isEmpty();
-
-    rig.store.setOverfull(false);
-    rig.runFor(ofSeconds(1));
-    assertThat(stranger.outcomes(delete("/costly/plain"), exists("/costly/owned", false)))
-        .containsExactly(OK, NO_NODE);
-  }
-
   /** A store keeps such a path once for the node, and once for each of the delete's two events. */
   @ParameterizedTest
   @ValueSource(ints = {1000, 8000})
@@ -320,11 +262,6 @@ class OverfullStoreTest {
     holder.cut();
   }
 
-  private void makeCostly() {
-    stranger.must(setAcl("/costly", LargeAclTest.LARGE), list("/costly", true));
-    stranger.must(addWatch("/costly", false));
-  }
-
   private void overfill() {
     rig.store.setFull(true);
     rig.store.setOverfull(true);
@@ -333,19 +270,6 @@ class OverfullStoreTest {
   private void assertThatTheLockGoes() {
     rig.runFor(holder.lastSent.plus(PROMISED).minus(rig.now()));
     assertThat(stranger.outcomes(exists(LOCK, false))).containsExactly(NO_NODE);
-  }
-
-  private void assertThatWaitingCostsLittle() {
-    double before = rig.count("commit.attempts");
-    rig.runFor(ofSeconds(2));
-    assertThat(rig.count("commit.attempts") - before).isLessThan(200);
-  }
-
-  private void assertThatTheyGoOnceThereIsRoom() {
-    assertThat(stranger.call(list("/costly", false)).children()).isNotEmpty();
-    rig.store.setOverfull(false);
-    rig.runFor(ofSeconds(5));
-    assertThat(rig.connect(0).call(list("/costly", false)).children()).isEmpty();
   }
 
   /** As the built-in store counts, which keeps a group's name once for all its rows. */

@@ -109,7 +109,7 @@ final class Rig {
     runFor(Duration.ofSeconds(1));
   }
 
-  /** Servers that have been upgraded from 0.2, before the operator has confirmed that. */
+  /** A tree of 0.2. Its first server raises it to 0.3, and nobody confirms the upgrade. */
   static Rig ofOldFormat(int serverCount) {
     return ofOldFormat(serverCount, ServerSettings.DEFAULTS);
   }

@@ -9,19 +9,9 @@ import static io.signalbox.server.Client.exists;
 import static io.signalbox.server.Client.get;
 import static io.signalbox.server.Client.removeWatches;
 import static io.signalbox.server.Client.set;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.signalbox.contract.Key;
-import io.signalbox.contract.Mutation;
-import io.signalbox.contract.Outcome;
-import io.signalbox.contract.Transaction;
-import io.signalbox.runtime.Release;
-import io.signalbox.server.schema.ChangeFeeds;
-import io.signalbox.server.schema.Tables;
-import io.signalbox.server.schema.TransactionBuilder;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -146,31 +136,6 @@ class ShortConnectionsTest extends MovingWatcher {
     moveWith(watcher.setPersistentWatches(List.of("/a"), NONE));
 
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /b", "DATA_CHANGED /a");
-  }
-
-  /** Such a server compacts no log before it trims the shared feed. */
-  @Test
-  void nobodyIsGivenUpForWhatAServerOfTheLastReleaseHasTrimmed() {
-    Rig mixed = new Rig(0);
-    var mark = new Key("~w\0v".getBytes(ISO_8859_1));
-    byte[] format = ByteBuffer.allocate(Integer.BYTES).putInt(Release.FORMAT_0_3 - 1).array();
-    commit(mixed, Transaction.blind(List.of(new Mutation.Set(mark, format))));
-    Client listener = mixed.connect(mixed.startServer());
-    listener.must(addWatch("/a", false));
-    var trimming = new TransactionBuilder();
-    Tables.of(mixed.store.connect(mixed.clientLoop).versionstamps())
-        .feeds()
-        .markTrimmed(ChangeFeeds.SHARED, listener.lastZxid + 1, trimming);
-    commit(mixed, trimming.toTransaction(listener.lastZxid, 1));
-
-    listener.cut();
-    listener.connect(0);
-    listener.must(listener.setPersistentWatches(List.of("/a"), NONE));
-  }
-
-  private static void commit(Rig rig, Transaction transaction) {
-    Outcome outcome = rig.ask(done -> rig.store.connect(rig.clientLoop).commit(transaction, done));
-    assertThat(outcome).isInstanceOf(Outcome.Committed.class);
   }
 
   /** For longer than a log is kept, it gets its events and no reply that moves its zxid. */

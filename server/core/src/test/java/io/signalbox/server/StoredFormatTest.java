@@ -55,6 +55,16 @@ class StoredFormatTest {
   }
 
   @Test
+  void anOlderTreeIsRaisedOnlyAsFarAsTheLastReleaseCanFollow() {
+    Rig rig = Rig.ofOldFormat(3);
+
+    rig.connect(2).must(Client.create("/a", Client.PERSISTENT));
+
+    assertThat(ByteBuffer.wrap(rig.store.contents().get(MARK)).getInt())
+        .isEqualTo(Release.FORMAT_0_3);
+  }
+
+  @Test
   void aStoreThatWasLoadedBeforeAnyServerRanIsServed() {
     Rig source = new Rig(1);
     source.connect(0).must(Client.create("/a", Client.PERSISTENT));

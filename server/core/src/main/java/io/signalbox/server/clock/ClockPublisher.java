@@ -1,6 +1,5 @@
 package io.signalbox.server.clock;
 
-import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.ExpiryIndex.Age;
 import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
@@ -137,9 +136,8 @@ public final class ClockPublisher {
   }
 
   private void publish(int slice, List<Age> ages, Publication last, long version) {
-    if (context.tail().format() >= Release.FORMAT_0_3
-        && (last.versionstamp() == 0
-            || clock.nanosSince(last.versionstamp()) >= SLICE_INTERVAL.toNanos())) {
+    if (last.versionstamp() == 0
+        || clock.nanosSince(last.versionstamp()) >= SLICE_INTERVAL.toNanos()) {
       TransactionBuilder publication = new TransactionBuilder();
       expiry.publish(slice, ages, publication);
       context.store().commit(publication.toTransaction(version, 1), _ -> {});

@@ -1,6 +1,5 @@
 package io.signalbox.server.expiry;
 
-import io.signalbox.runtime.Release;
 import io.signalbox.server.clock.AgreedWallClock;
 import io.signalbox.server.clock.LongClock;
 import io.signalbox.server.clock.StoreClock;
@@ -176,9 +175,7 @@ public final class Timekeeper {
     if (resigned) {
       expiry.forget(self, tick);
     } else {
-      boolean mayTell = context.tail().format() >= Release.FORMAT_0_3;
-      var wallMillis = mayTell ? OptionalLong.of(wallClock.ownMillis()) : OptionalLong.empty();
-      expiry.tick(self, loadExchange.load(), wallMillis, tick);
+      expiry.tick(self, loadExchange.load(), OptionalLong.of(wallClock.ownMillis()), tick);
     }
     // One that was only slow puts itself back with its next tick.
     departed.forEach(member -> expiry.evict(member, tick));

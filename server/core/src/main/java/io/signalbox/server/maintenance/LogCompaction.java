@@ -1,6 +1,5 @@
 package io.signalbox.server.maintenance;
 
-import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.ChangeFeeds;
 import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
@@ -270,11 +269,9 @@ final class LogCompaction {
       }
       tables.watchTables().dependOnSubscription(session, anchor, txn.builder());
       boolean isLast = piece.size() == left.size();
-      if (context.tail().format() >= Release.FORMAT_0_3) {
-        piece.forEach(change -> tables.unconfirmed().keep(session, change, txn.builder()));
-        if (isLast && lostZxid > 0) {
-          tables.unconfirmed().noteLost(session, lostZxid, txn.builder());
-        }
+      piece.forEach(change -> tables.unconfirmed().keep(session, change, txn.builder()));
+      if (isLast && lostZxid > 0) {
+        tables.unconfirmed().noteLost(session, lostZxid, txn.builder());
       }
       if (isLast) {
         tables.watchTables().trim(session, throughZxid, txn.builder());

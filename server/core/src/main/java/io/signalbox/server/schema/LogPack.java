@@ -9,8 +9,7 @@ import java.util.List;
 
 /**
  * A run of entries of a session's log as one compressed value, under the key of the last. A row
- * takes over a hundred bytes of a store's heap, and an entry in a pack a few. Packs are written
- * only from {@link io.signalbox.runtime.Release#FORMAT_0_3} on.
+ * takes over a hundred bytes of a store's heap, and an entry in a pack a few.
  */
 final class LogPack {
   /** Before compression. A pack of this much fits in a value even if it does not shrink. */

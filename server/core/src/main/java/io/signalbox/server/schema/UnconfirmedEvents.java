@@ -19,8 +19,7 @@ import java.util.Optional;
  * {@link Tally} of its last connection.
  *
  * <p>These keys lie behind every entry of the session's log, under its prefix. So trimming spares
- * them, and a server of any release removes them with the session. They are written only from
- * {@link io.signalbox.runtime.Release#FORMAT_0_3} on.
+ * them, and a server of any release removes them with the session.
  */
 public final class UnconfirmedEvents {
   private static final byte LAST_EVENTS = (byte) 0xfc;

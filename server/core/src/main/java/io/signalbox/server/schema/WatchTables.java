@@ -284,15 +284,9 @@ public final class WatchTables {
 
   /** The change must go to the shared feed too. Only that keeps its ACL, and a long path. */
   public void appendToHistory(Watch watch, Change change, TransactionBuilder into) {
-    appendToHistory(watch, change, false, into);
-  }
-
-  /** The same, and a frugal entry leaves any path to the feed, which costs its reader a read. */
-  public void appendToHistory(
-      Watch watch, Change change, boolean isFrugal, TransactionBuilder into) {
     byte[] below = change.path().substring(watch.path().length()).getBytes(UTF_8);
     byte[] value =
-        below.length > (isFrugal ? 0 : MAX_HISTORY_PATH_BYTES)
+        below.length > MAX_HISTORY_PATH_BYTES
             ? value(change, PRESENT, ACL_IS_IN_FEED)
             : value(change, below, change.acl().length == 0 ? Acls.OPEN : ACL_IS_IN_FEED);
     into.add(entry(Keyspace.history(watch), change, ordinal(change), value));

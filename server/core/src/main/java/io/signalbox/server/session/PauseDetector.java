@@ -1,6 +1,5 @@
 package io.signalbox.server.session;
 
-import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.ClusterView;
 import io.signalbox.server.schema.HeartbeatDate;
 import io.signalbox.server.schema.TransactionBuilder;
@@ -159,9 +158,6 @@ final class PauseDetector {
 
   /** That time as the store can keep it, if it can. */
   Optional<HeartbeatDate> date(long nanos, long epoch, long leastVersionstamp) {
-    if (context.tail().format() < Release.FORMAT_0_3) {
-      return Optional.empty();
-    }
     return recentTicks
         .lastSentBy(nanos)
         .map(

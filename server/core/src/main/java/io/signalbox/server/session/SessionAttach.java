@@ -188,10 +188,7 @@ final class SessionAttach implements UnitOfWork {
       pauseDetector.guard(txn.builder());
       tables.importLock().dependOn(txn.builder());
       tables.sessions().dependOnEntry(claim.session, txn.builder());
-      boolean hasOrigin = context.tail().format() >= Release.FORMAT_0_3;
-      tables
-          .sessions()
-          .write(claim.session, hasOrigin ? attached.from(claim.host) : attached, txn.builder());
+      tables.sessions().write(claim.session, attached.from(claim.host), txn.builder());
       if (resumes) {
         tables.feeds().fence(claim.session, state, txn.builder());
       }
@@ -206,7 +203,7 @@ final class SessionAttach implements UnitOfWork {
    */
   private FirstBeat beat(SessionState before, long epoch, TreeTransaction txn) {
     ExpiryIndex expiry = txn.tables().expiry();
-    boolean hasOwnRow = before.live() && context.tail().format() >= Release.FORMAT_0_3;
+    boolean hasOwnRow = before.live();
     long received = claim.isNew ? freshVersion : claim.lastZxidSeen;
     long replacedVersionstamp = HeartbeatDate.REPLACED_NONE;
     for (Heartbeat last : txn.view().get(expiry.heartbeat(claim.session))) {
@@ -332,9 +329,7 @@ final class SessionAttach implements UnitOfWork {
 
   /** A session that can go back to ZooKeeper must keep the one password that is accepted there. */
   private byte[] password(byte[] secret, long epoch) {
-    boolean isFixed =
-        context.tail().format() < Release.FORMAT_0_3
-            || Arrays.equals(secret, ZooKeeperPasswords.of(claim.session));
+    boolean isFixed = Arrays.equals(secret, ZooKeeperPasswords.of(claim.session));
     return isFixed ? secret : Passwords.ofConnection(secret, epoch);
   }
 

@@ -1,49 +1,40 @@
 package io.signalbox.server.tree;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Notices when new ACLs abort a cleanup or a reaping, which depends on those by which its events
  * go. Whoever may set one could keep a dead client's locks for ever, by setting it again and again.
- * So after one lost race the work places {@code AclHolds}. Servers of 0.2 ignore those, and beside
- * them it can only stop depending on the ACLs.
+ * So after one lost race the work places {@code AclHolds}.
  *
  * <p>Each unit of work has one, which compares the ACLs that its attempts have read.
  */
 public final class AclRaces {
-  /** Each costs a commit's time, of which a cleanup has only a few. */
-  private static final int MAX_LOST = 2;
-
-  private record NewAcl(String path, int aversion) {}
-
-  /** The steps of one cleanup count together, so that a long one is not delayed at every step. */
-  private final Set<NewAcl> lostTo;
+  /** The steps of one cleanup lose together, so that a long one is not delayed at every step. */
+  private final AclRaces firstStep;
 
   private final Map<String, Integer> aversions = new HashMap<>();
-  private long lostAtVersion;
+  private boolean hasLost;
   private boolean isUrgent;
 
   public AclRaces() {
-    this(new HashSet<>(0));
+    this.firstStep = this;
   }
 
-  private AclRaces(Set<NewAcl> lostTo) {
-    this.lostTo = lostTo;
+  private AclRaces(AclRaces firstStep) {
+    this.firstStep = firstStep;
   }
 
   public AclRaces forNextStep() {
-    return new AclRaces(lostTo);
+    return new AclRaces(firstStep);
   }
 
-  /** The attempt at this read version changes a node that has had so many ACLs. */
-  void note(String path, int aversion, long version) {
+  /** An attempt changes a node that has had so many ACLs. */
+  void note(String path, int aversion) {
     Integer before = aversions.put(path, aversion);
-    if (before != null && before != aversion && lostAtVersion != version) {
-      lostAtVersion = version;
-      lostTo.add(new NewAcl(path, aversion));
+    if (before != null && before != aversion) {
+      firstStep.hasLost = true;
     }
   }
 
@@ -53,11 +44,6 @@ public final class AclRaces {
   }
 
   boolean needsHolds() {
-    return isUrgent || !lostTo.isEmpty();
-  }
-
-  /** Without holds. */
-  boolean mayRiskAnother() {
-    return lostTo.size() < MAX_LOST;
+    return isUrgent || firstStep.hasLost;
   }
 }

@@ -50,7 +50,6 @@ public record PutBack(
     var anyWatch = new PersistentWatchRegistry.Copy(WatchFilter.saturated(), true);
     int fanOutLimit = ServerSettings.DEFAULTS.tuning().fanOutLimit();
     var txn = new TreeTransaction(view, nowMillis, fanOutLimit, anyWatch, quotas);
-    txn.useNewForms();
     if (ChangeStream.mode(markers) == ChangeStream.Mode.ON) {
       txn.recordChangesOf(author);
     }

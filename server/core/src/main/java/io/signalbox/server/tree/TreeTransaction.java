@@ -58,7 +58,6 @@ public final class TreeTransaction extends Tree {
   private boolean isStoreFull;
   private boolean logsOnlyForSubscribers;
   private boolean logsForAllWatches;
-  private boolean mayHoldAcls;
   private @Nullable AclRaces aclRaces;
   private List<String> aclsToHold = List.of();
 
@@ -196,12 +195,6 @@ public final class TreeTransaction extends Tree {
     fanOut.beFrugal();
   }
 
-  /** Lets it hold ACLs and log its changes in the forms that need the format of 0.3. */
-  public void useNewForms() {
-    mayHoldAcls = true;
-    fanOut.useNewForms();
-  }
-
   /** How many changes it has made that could fire a watch. */
   public int changeCount() {
     return fanOut.size();
@@ -309,10 +302,10 @@ public final class TreeTransaction extends Tree {
     if (aclRaces != null) {
       List<String> paths = fanOut.changedPaths().filter(it -> touched(it).stored.exists()).toList();
       for (String path : paths) {
-        aclRaces.note(path, touched(path).stored.identity().aversion(), view.version());
+        aclRaces.note(path, touched(path).stored.identity().aversion());
       }
-      aclsToHold = mayHoldAcls && aclRaces.needsHolds() ? paths : List.of();
-      if ((shareAll || logsForAllWatches) && (mayHoldAcls || aclRaces.mayRiskAnother())) {
+      aclsToHold = aclRaces.needsHolds() ? paths : List.of();
+      if (shareAll || logsForAllWatches) {
         paths.forEach(path -> dependOnAcl(path, builder));
       }
     }

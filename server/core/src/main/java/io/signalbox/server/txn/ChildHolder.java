@@ -1,6 +1,5 @@
 package io.signalbox.server.txn;
 
-import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.ChildHolds;
 import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.ReadView;
@@ -90,9 +89,6 @@ public final class ChildHolder {
   }
 
   private void noteLoss(List<String> paths, boolean isOfSetAcl, long version) {
-    if (context.tail().format() < Release.FORMAT_0_3) {
-      return;
-    }
     long nowNanos = context.loop().nowNanos();
     Map<String, Losses> begun = new HashMap<>();
     Map<String, Losses> held = new HashMap<>();

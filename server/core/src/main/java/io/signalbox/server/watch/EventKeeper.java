@@ -1,6 +1,5 @@
 package io.signalbox.server.watch;
 
-import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.ChangeFeeds.Fence;
 import io.signalbox.server.schema.LogPosition;
@@ -63,16 +62,9 @@ public final class EventKeeper {
     this.wanted = wanted;
   }
 
-  /** Whether the format in use has a place for what it keeps. */
-  public boolean canSave() {
-    return context.tail().format() >= Release.FORMAT_0_3;
-  }
-
   /** Takes as many transactions as it needs. If that is none, it ends inside this call. */
   public void save(Update update, long version, LongConsumer done) {
-    if (!canSave()) {
-      done.accept(version);
-    } else if (update.hasOnlyCopies()) {
+    if (update.hasOnlyCopies()) {
       saveCopies(update.copies, version, done);
     } else {
       saveCopies(update.copies, version, next -> save(update, 0, next, done));
@@ -157,7 +149,7 @@ public final class EventKeeper {
   public void noteArrived(
       LogPosition last, SessionWatches watches, long version, Supplier<Runnable> pending) {
     Optional<Watch> anchor = watches.held().filter(Watch::isPersistent).findFirst();
-    if (canSave() && anchor.isPresent() && watches.hasToldAllThrough(last)) {
+    if (anchor.isPresent() && watches.hasToldAllThrough(last)) {
       long session = connection.session();
       Consumer<TransactionBuilder> note =
           into -> context.tables().unconfirmed().noteArrived(session, last, into);

@@ -2,7 +2,6 @@ package io.signalbox.server.watch;
 
 import io.signalbox.protocol.EventType;
 import io.signalbox.protocol.Request.SetWatches;
-import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.Acls;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.ChangeFeeds;
@@ -164,8 +163,7 @@ public final class Examination {
     long had = Math.max(sinceZxid, receivedZxid);
     boolean trustsLogs = isLong && trimmed <= sinceZxid && sharedTrimmed <= had;
     // A zero is no position. A client that has set a watch has had a reply.
-    // Beside servers of 0.2 the shared feed may be trimmed past a session that is owed nothing.
-    boolean canTell = sinceZxid > 0 && context.tail().format() >= Release.FORMAT_0_3;
+    boolean canTell = sinceZxid > 0;
     var marks = tables.unconfirmed().marks(session);
     boolean isTooFarBehind =
         canTell

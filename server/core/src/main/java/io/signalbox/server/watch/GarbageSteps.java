@@ -82,7 +82,7 @@ final class GarbageSteps {
     isRoundDue = false;
     // An idle session's cursor stands still, though the feeds have had nothing for it.
     long quietThrough = watches.hasUndelivered() ? 0 : context.tail().watermark();
-    var garbage = gc.begin(Math.max(client.cursor(), quietThrough), eventKeeper.canSave());
+    var garbage = gc.begin(Math.max(client.cursor(), quietThrough));
     logPacker.packThrough(garbage.packThrough());
     if (garbage.isEmpty() && !gc.hasUnused()) {
       client.noteReceived(garbage.received());

@@ -1,6 +1,5 @@
 package io.signalbox.server.watch;
 
-import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.ChangeFeeds.Fence;
 import io.signalbox.server.schema.LogPosition;
@@ -91,9 +90,7 @@ public final class LogPacker {
   private void take(Run run) {
     packed = run.last();
     maxRows = 2 * Math.max(MIN_ROWS, run.entries().size());
-    if (run.entries().size() < 2
-        || run.storedBytes() < MIN_PACKED_BYTES
-        || context.tail().format() < Release.FORMAT_0_3) {
+    if (run.entries().size() < 2 || run.storedBytes() < MIN_PACKED_BYTES) {
       kept.add(packed.zxid(), run.storedBytes());
       readOn();
     } else {

@@ -2,7 +2,6 @@ package io.signalbox.server.watch;
 
 import io.signalbox.protocol.Handshake;
 import io.signalbox.runtime.Loop;
-import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.ChangeFeeds.Fence;
 import io.signalbox.server.schema.Tally;
 import io.signalbox.server.schema.TransactionBuilder;
@@ -154,7 +153,7 @@ public final class TallyKeeper {
   }
 
   private void write(boolean isFinal) {
-    if (!isOfUse() || context.tail().format() < Release.FORMAT_0_3) {
+    if (!isOfUse()) {
       return;
     }
     long answered = watches.knownZxid();

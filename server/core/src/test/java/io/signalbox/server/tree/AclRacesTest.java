@@ -2,20 +2,18 @@ package io.signalbox.server.tree;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class AclRacesTest {
   @Test
-  void oneNewAclCountsOnceHoweverManyStepsItAborts() {
+  void aRaceThatOneStepLosesMakesTheOthersHoldToo() {
     AclRaces cleanup = new AclRaces();
-    List<AclRaces> steps = List.of(cleanup.forNextStep(), cleanup.forNextStep());
-    steps.forEach(step -> step.note("/locks", 0, 10));
+    AclRaces step = cleanup.forNextStep();
+    step.note("/locks", 0);
+    step.note("/locks", 0);
+    assertThat(step.needsHolds()).isFalse();
 
-    steps.forEach(step -> step.note("/locks", 1, 20));
-    assertThat(cleanup.mayRiskAnother()).isTrue();
-
-    steps.getFirst().note("/locks", 2, 30);
-    assertThat(cleanup.mayRiskAnother()).isFalse();
+    step.note("/locks", 1);
+    assertThat(cleanup.forNextStep().needsHolds()).isTrue();
   }
 }
