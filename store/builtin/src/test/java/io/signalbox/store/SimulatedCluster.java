@@ -27,6 +27,12 @@ public final class SimulatedCluster implements StoreUnderTest {
   /** So small that a few writes roll segments, take checkpoints, trim logs and split copies. */
   public static final StoreTuning TINY = StoreTuning.small(1 << 10, 4 << 10, 1 << 20);
 
+  /**
+   * Small files too, but so large a cache that the order log carries 128 kB of sections a second.
+   */
+  public static final StoreTuning CARRYING =
+      new StoreTuning(12, 1 << 12, 64 << 10, 512 << 10, 1 << 20, 8 << 20, 4 << 10, 1L << 40, 0);
+
   /** Room for the nodes that a test adds. */
   private static final int MAX_ADDED = 16;
 

@@ -2,15 +2,17 @@ package io.signalbox.store.protocol;
 
 import io.signalbox.store.layout.Layout;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * One entry of the order log. It orders some bundles, or changes the layout, or merely marks time.
- * It never holds a key or a value.
+ * It holds keys and values only if it <i>carries</i> its bundles' sections.
  *
  * @param body its bundles, still encoded, since a log keeps many entries and seldom looks into
- *     them. An entry with a layout has no bundles, and may have a {@link Forfeit} in their place.
+ *     them, and then the frames of any sections. An entry with a layout has no bundles, and may
+ *     have a {@link Forfeit} in their place.
  * @param hasCounts whether anyone may ask it for the sum of a count, even one that is zero
  * @param layout in force for the entries after this one
  */
@@ -25,9 +27,21 @@ public record Entry(
 
   private record Body(List<OrderedBundle> bundles) {}
 
+  /** The bundles, and the frames of those of their sections that the entry carries. */
+  public record Contents(List<OrderedBundle> bundles, List<ByteBuffer> carried) {
+    private static final Contents NONE = new Contents(List.of(), List.of());
+  }
+
   public static Entry of(Position position, List<OrderedBundle> bundles, boolean hasCounts) {
-    ByteBuffer body = ByteWriter.copyOf(BODIES.encode(new Body(bundles)));
-    return new Entry(position, body, hasCounts, Optional.empty());
+    return of(position, new Contents(bundles, List.of()), hasCounts);
+  }
+
+  /** To carry a section is a form of format 0.4. */
+  public static Entry of(Position position, Contents contents, boolean hasCounts) {
+    ByteBuffer bundles = BODIES.encode(new Body(contents.bundles));
+    ByteWriter body = new ByteWriter(bundles.remaining()).put(bundles);
+    contents.carried.forEach(frame -> body.putNumber(frame.remaining()).put(frame));
+    return new Entry(position, body.copy(), hasCounts, Optional.empty());
   }
 
   public static Entry empty(Position position) {
@@ -54,7 +68,19 @@ public record Entry(
   }
 
   public List<OrderedBundle> bundles() {
-    return layout.isPresent() ? List.of() : BODIES.decode(body).bundles;
+    return contents().bundles;
+  }
+
+  public Contents contents() {
+    if (layout.isPresent()) {
+      return Contents.NONE;
+    }
+    ByteBuffer in = body.duplicate();
+    Contents contents = new Contents(BODIES.decodeNext(in).bundles, new ArrayList<>(0));
+    while (in.hasRemaining()) {
+      contents.carried.add(Codec.slice(in));
+    }
+    return contents;
   }
 
   public Optional<Forfeit> forfeit() {

@@ -76,17 +76,21 @@ public final class RecordCodec<T> {
   /** Leaves the input's position alone. Buffers in the result share its bytes. */
   public T decode(ByteBuffer bytes) {
     ByteBuffer in = bytes.duplicate();
-    T value;
+    T value = decodeNext(in);
+    Codec.require(!in.hasRemaining(), "the end of the record");
+    return value;
+  }
+
+  /** Moves the input's position past the record. */
+  T decodeNext(ByteBuffer in) {
     try {
-      value = type.cast(format.get(in));
+      return type.cast(format.get(in));
     } catch (IllegalArgumentException | BufferUnderflowException malformed) {
       throw malformed;
     } catch (RuntimeException refusedByAConstructor) {
       throw new IllegalArgumentException(
           "malformed input: " + refusedByAConstructor, refusedByAConstructor);
     }
-    Codec.require(!in.hasRemaining(), "the end of the record");
-    return value;
   }
 
   private static Format formatOf(Type type) {

@@ -22,14 +22,18 @@ public final class Section {
   /** The partition of a wide run. */
   public static final int EVERY_PARTITION = -1;
 
+  /** Most sections have fewer runs than this suggests, so their index need not grow. */
+  private static final int SHORT_RUN_BYTES = 64;
+
   private final ByteBuffer frame;
   private final Message.Hold message;
   private final SectionId id;
   private int count;
   private boolean hasWideRun;
-  private int[] starts = new int[16];
-  private int[] partitions = new int[16];
-  private long[] groupHashes = new long[16];
+  private int transactions;
+  private int[] starts;
+  private int[] partitions;
+  private long[] groupHashes;
 
   /** One run, whose mutations are as {@link Codec#putMutation} wrote them. */
   public record Run(int transaction, int firstSlot, GroupName group, ByteBuffer mutations) {}
@@ -41,6 +45,9 @@ public final class Section {
     this.frame = frame;
     this.message = message;
     this.id = idOf(message);
+    this.starts = new int[Math.min(1 << 12, 4 + frame.remaining() / SHORT_RUN_BYTES)];
+    this.partitions = new int[starts.length];
+    this.groupHashes = new long[starts.length];
     for (ByteBuffer in = message.runs().slice(); in.hasRemaining(); count++) {
       if (count == starts.length) {
         starts = Arrays.copyOf(starts, 2 * count);
@@ -91,6 +98,11 @@ public final class Section {
     return hasWideRun;
   }
 
+  /** How many of its bundle's transactions there are, up to the last that it has a run of. */
+  public int transactions() {
+    return transactions;
+  }
+
   public int runCount() {
     return count;
   }
@@ -123,30 +135,36 @@ public final class Section {
   }
 
   private void indexRun(ByteBuffer in, KeyHasher hasher) {
+    long transaction = Codec.number(in);
     Codec.require(
-        Codec.isBelow(Codec.number(in), TransactionHeaders.MAX_SLOTS), "a transaction of a bundle");
+        Codec.isBelow(transaction, TransactionHeaders.MAX_SLOTS), "a transaction of a bundle");
     Codec.require(
         Codec.isBelow(Codec.number(in), TransactionHeaders.MAX_SLOTS), "a slot of a bundle");
+    transactions = (int) transaction + 1;
     boolean isWide = in.get() != 0;
-    ByteBuffer group = Codec.slice(in);
-    ByteBuffer mutations = Codec.slice(in);
-    Codec.require(mutations.hasRemaining(), "a mutation");
+    int groupBytes = Codec.skip(in, Integer.MAX_VALUE);
+    int groupStart = in.arrayOffset() + in.position() - groupBytes;
+    int mutationBytes = Codec.skip(in, Integer.MAX_VALUE);
+    in.limit(in.position()).position(in.position() - mutationBytes);
+    do {
+      if (isWide) {
+        Codec.wideClear(in);
+      } else {
+        Codec.checkMutation(in, groupBytes);
+      }
+    } while (in.hasRemaining());
+    in.limit(in.capacity());
     if (isWide) {
       hasWideRun = true;
       partitions[count] = EVERY_PARTITION;
-      while (mutations.hasRemaining()) {
-        Codec.wideClear(mutations);
-      }
       return;
     }
-    for (int i = 0; i < group.limit(); i++) {
-      Codec.require(group.get(i) != 0, "the name of a group");
+    byte[] bytes = in.array();
+    for (int i = 0; i < groupBytes; i++) {
+      Codec.require(bytes[groupStart + i] != 0, "the name of a group");
     }
-    while (mutations.hasRemaining()) {
-      Codec.checkMutation(mutations, group.limit());
-    }
-    groupHashes[count] = hasher.hashOfGroup(group.array(), group.arrayOffset(), group.limit());
-    boolean isBroadcast = group.hasRemaining() && group.get(0) == Key.BROADCAST;
+    groupHashes[count] = hasher.hashOfGroup(bytes, groupStart, groupBytes);
+    boolean isBroadcast = groupBytes > 0 && bytes[groupStart] == Key.BROADCAST;
     partitions[count] = hasher.partitionOf(groupHashes[count], isBroadcast);
   }
 }

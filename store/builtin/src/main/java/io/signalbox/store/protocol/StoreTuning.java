@@ -114,6 +114,11 @@ public record StoreTuning(
     return Math.max(1 << 20, Math.max(2 * keptOrderBytes(true), 4 * checkpointOrderBytes()));
   }
 
+  /** While the store takes in less than this in a second, the order log carries the sections. */
+  public long carriedBytesPerSecond() {
+    return Math.min(cacheBytes / 64, maxOrderBytes() / 16);
+  }
+
   /** With this much new in the order log a checkpoint is due, however little data came with it. */
   public long checkpointOrderBytes() {
     return Math.max(orderSegmentBytes(), checkpointBytes / 8);

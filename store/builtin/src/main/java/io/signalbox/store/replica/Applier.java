@@ -103,7 +103,7 @@ final class Applier {
     this.subscriptions = subscriptions;
     this.forfeits = forfeits;
     this.room = room;
-    this.lookahead = new Lookahead(log, sections, localPartitions, forfeits, context.tuning());
+    this.lookahead = new Lookahead(log, sections, localPartitions, forfeits, context);
     this.fetcher =
         new SectionFetcher(context, sections, lookahead, this::commitRound, this::advance);
   }

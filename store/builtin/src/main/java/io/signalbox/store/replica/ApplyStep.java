@@ -6,6 +6,7 @@ import io.signalbox.store.protocol.OrderedBundle;
 import io.signalbox.store.protocol.Rounds;
 import io.signalbox.store.protocol.Section;
 import io.signalbox.store.protocol.SectionId;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +18,7 @@ import java.util.Optional;
 final class ApplyStep {
   final Entry entry;
   final List<OrderedBundle> bundles;
+  final List<ByteBuffer> carried;
 
   /** Those of the layout that the entry's bundles were cut for. */
   final ReplicaSets sets;
@@ -51,7 +53,9 @@ final class ApplyStep {
 
   ApplyStep(Entry entry, ReplicaSets sets) {
     this.entry = entry;
-    this.bundles = entry.bundles();
+    Entry.Contents contents = entry.contents();
+    this.bundles = contents.bundles();
+    this.carried = contents.carried();
     this.sets = sets;
   }
 

@@ -5,11 +5,12 @@ import io.signalbox.store.layout.ReplicaSets;
 import io.signalbox.store.protocol.Entry;
 import io.signalbox.store.protocol.EntryList;
 import io.signalbox.store.protocol.GroupName;
+import io.signalbox.store.protocol.KeyHasher;
+import io.signalbox.store.protocol.NodeContext;
 import io.signalbox.store.protocol.OrderedBundle;
 import io.signalbox.store.protocol.Position;
 import io.signalbox.store.protocol.Section;
 import io.signalbox.store.protocol.SectionId;
-import io.signalbox.store.protocol.StoreTuning;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,6 +42,7 @@ final class Lookahead {
   /** Few enough to stay in a cache. A read whose group shares a slot may wait for a round. */
   private static final int MAX_GROUP_SLOTS = 1 << 16;
 
+  private final KeyHasher hasher;
   private final EntryList log;
   private final SectionLog sections;
   private final LocalPartitions localPartitions;
@@ -72,12 +74,14 @@ final class Lookahead {
       SectionLog sections,
       LocalPartitions localPartitions,
       Forfeits forfeits,
-      StoreTuning tuning) {
+      NodeContext context) {
+    this.hasher = context.hasher();
     this.forfeits = forfeits;
     this.log = log;
     this.sections = sections;
     this.localPartitions = localPartitions;
-    this.changedRounds = new long[Math.min(MAX_GROUP_SLOTS, 4 * tuning.conflictBuckets())];
+    this.changedRounds =
+        new long[Math.min(MAX_GROUP_SLOTS, 4 * context.tuning().conflictBuckets())];
     this.sets = new ReplicaSets(log.layout());
     this.neededAfter = localPartitions.neededAfter(sets);
   }
@@ -126,6 +130,12 @@ final class Lookahead {
                 .ifPresentOrElse(section -> fill(part, section), () -> lacking.put(part.id, part));
           }
         }
+      }
+      if (!step.parts.isEmpty()) {
+        sections.setCarried(!step.carried.isEmpty());
+      }
+      for (int i = 0; i < step.carried.size() && step.lacking > 0; i++) {
+        offer(Section.of(step.carried.get(i), hasher));
       }
       incomplete.add(step);
       plannedRound = entry.round();

@@ -72,13 +72,24 @@ abstract class FaultSuite {
           new Case(Fault.STORM, 1, Shape.of(24)));
 
   /** The seed also picks the size of files, and the cluster's shape unless that is given. */
-  record Case(Fault fault, long seed, Shape shape) {
+  record Case(Fault fault, long seed, Shape shape, boolean carries) {
+    Case(Fault fault, long seed, Shape shape) {
+      this(fault, seed, shape, false);
+    }
+
+    /** Where every node holds everything, it is run again with sections in the order log. */
+    Stream<Case> bothWays() {
+      return shape.nodes() <= shape.copies()
+          ? Stream.of(this, new Case(fault, seed, shape, true))
+          : Stream.of(this);
+    }
+
     Case(Fault fault, long seed) {
       this(fault, seed, SHAPES.get((int) (seed % SHAPES.size())));
     }
 
     Verdict run() {
-      Trial trial = new Trial(31 * seed + fault.name().hashCode(), shape);
+      Trial trial = new Trial(31 * seed + fault.name().hashCode(), shape, carries);
       try {
         if (fault == Fault.STORM_AT_BIRTH) {
           trial.startLoad();
@@ -106,7 +117,9 @@ abstract class FaultSuite {
         LongStream.rangeClosed(Long.parseLong(range[0]), Long.parseLong(range[range.length - 1]))
             .boxed()
             .flatMap(seed -> Stream.of(Fault.values()).map(fault -> new Case(fault, seed)));
-    return Stream.concat(Stream.concat(REGRESSIONS.stream(), OTHER_SIZES.stream()), cases)
+    return Stream.concat(
+            REGRESSIONS.stream(),
+            Stream.concat(OTHER_SIZES.stream(), cases).flatMap(Case::bothWays))
         .filter(it -> it.fault.family() == family())
         .filter(it -> it.fault.name().matches(System.getProperty("faults", ".*")))
         .distinct();

@@ -68,9 +68,10 @@ final class Trial {
   private final Set<Integer> leaving = new TreeSet<>();
   private RecordedRun run;
 
-  Trial(long seed, Shape shape) {
+  Trial(long seed, Shape shape, boolean carries) {
     IntStream.range(0, shape.nodes()).forEach(nodes::add);
-    cluster = new SimulatedCluster(seed, shape, seed % 2 == 0 ? SimulatedCluster.TINY : SMALL);
+    StoreTuning usual = seed % 2 == 0 ? SimulatedCluster.TINY : SMALL;
+    cluster = new SimulatedCluster(seed, shape, carries ? SimulatedCluster.CARRYING : usual);
     simulation = cluster.simulation;
     network = cluster.network;
     random = simulation.random();

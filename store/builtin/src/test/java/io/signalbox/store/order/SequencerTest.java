@@ -1,5 +1,6 @@
 package io.signalbox.store.order;
 
+import io.signalbox.store.protocol.Section;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.contract.Key;
@@ -34,6 +35,7 @@ class SequencerTest {
 
   private final RecordingCaller caller = new RecordingCaller();
   private long round = 100;
+  private int checksum = CHECKSUM;
   private final Sequencer sequencer =
       new Sequencer(TERM, round, LAYOUT, new Resolver(SimulatedCluster.TINY.conflictBuckets(), 0));
 
@@ -66,6 +68,21 @@ class SequencerTest {
     sequencer.onHeld(1, new OrderMessage.Held(1, List.of(new SectionId(CLIENT, 1, 0, ~CHECKSUM))));
 
     assertThat(orderedSequences()).isEmpty();
+  }
+
+  @Test
+  void aCarriedSectionNeedsNoHolderIfItHasTheBytesThatTheHeadersName() {
+    BundleWriter bundle = new BundleWriter(new ReplicaSets(LAYOUT));
+    KeyHasher hasher = new KeyHasher(1, LAYOUT);
+    bundle.add(new EncodedTransaction(Transaction.blind(WRITE), hasher), Optional.empty());
+    for (long sequence = 1; sequence <= 2; sequence++) {
+      var hold = new Message.Hold(CLIENT, sequence, 0, 0, LAST_PERIOD, bundle.sections().get(0));
+      offer(sequence);
+      sequencer.carry(Section.of(hold.encode(), hasher));
+      checksum = Section.idOf(hold).checksum();
+    }
+
+    assertThat(orderedSequences()).containsExactly(2L);
   }
 
   @Test
@@ -167,7 +184,7 @@ class SequencerTest {
             LAST_PERIOD,
             1,
             predecessor.stream().map(TransactionHeaders.Predecessor::sequence).toList(),
-            List.of(new OrderedBundle.SectionName(0, CHECKSUM)),
+            List.of(new OrderedBundle.SectionName(0, checksum)),
             bundle.headers());
     sequencer.offer(caller, order, transaction.slots());
   }
@@ -180,7 +197,7 @@ class SequencerTest {
   }
 
   private List<OrderedBundle> order() {
-    return sequencer.take(++round).bundles();
+    return sequencer.take(++round).contents().bundles();
   }
 
   private List<Long> orderedSequences() {

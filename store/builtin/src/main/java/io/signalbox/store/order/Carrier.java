@@ -1,0 +1,51 @@
+package io.signalbox.store.order;
+
+import io.signalbox.runtime.Release;
+import io.signalbox.store.layout.Layout;
+import io.signalbox.store.protocol.GossipView;
+import java.time.Duration;
+
+/**
+ * Decides whether the leader's entries <i>carry</i> their sections. Such an entry is durable by
+ * itself, so its bundles wait for no replica's sync, and a commit takes one sync in place of two.
+ * But its bytes stay in every node's heap until the next checkpoint. So it is for a store that has
+ * little to do, and whose order log can be trimmed as usual. See journal/one-sync-for-a-commit.md.
+ */
+final class Carrier {
+  private static final long TICKS_PER_SECOND = Duration.ofSeconds(1).dividedBy(OrderNode.TICK);
+
+  private final int self;
+  private final long bytesPerSecond;
+  private boolean isAllowed;
+  private long bytesThisSecond;
+  private long bytesLastSecond;
+  private long ticks;
+
+  Carrier(int self, long bytesPerSecond) {
+    this.self = self;
+    this.bytesPerSecond = bytesPerSecond;
+  }
+
+  /** Counts a section that has come, and tells whether it is to be carried. */
+  boolean takes(int bytes) {
+    bytesThisSecond += bytes;
+    return isAllowed && Math.max(bytesThisSecond, bytesLastSecond) <= bytesPerSecond;
+  }
+
+  /** A leader that is not sent every section would have to wait for the others in any case. */
+  void onView(GossipView view) {
+    Layout layout = view.layout();
+    isAllowed =
+        layout.format() >= Release.FORMAT_0_4
+            && view.hearsAll()
+            && view.reports().values().stream().noneMatch(it -> it.data().diskIsFull())
+            && layout.placements().stream().allMatch(it -> it.includes(self));
+  }
+
+  void tick() {
+    if (++ticks % TICKS_PER_SECOND == 0) {
+      bytesLastSecond = bytesThisSecond;
+      bytesThisSecond = 0;
+    }
+  }
+}
