@@ -47,6 +47,11 @@ final class RecentCounts {
     return round >= forgottenRound;
   }
 
+  /** Loads the entry that a call about this hash will look at first. */
+  long touch(long low) {
+    return get(buckets[bucketOf(low)], ROUND);
+  }
+
   long sumAfter(long round, long low, long high) {
     Invariant.check(reachesBackTo(round), "a sum leaves nothing out");
     long sum = 0;

@@ -1,0 +1,127 @@
+package io.signalbox.store.order;
+
+import io.signalbox.store.protocol.Rounds;
+import io.signalbox.store.protocol.TransactionHeaders;
+import java.util.Arrays;
+
+/**
+ * The hashes that have lately been written, and when. It may take one hash for another, but never
+ * misses a write.
+ *
+ * <p>It is a ring of hash tables, called generations. Writes go to the newest, and when that is
+ * half full the oldest takes its place. Nearly every transaction has read within the last
+ * generation or two, so all its work is in a table that fits a processor's cache.
+ */
+final class RecentWrites {
+  private static final int MAX_GENERATION_SLOTS = 1 << 18;
+  private static final int MIN_GENERATIONS = 8;
+
+  /** A slot has a hash, its fine byte, and how many rounds after its generation's base it was. */
+  private static final int AGE_BITS = Long.SIZE - TransactionHeaders.HASH_BITS - Byte.SIZE;
+
+  private static final long MAX_AGE = (1L << AGE_BITS) - 1;
+
+  private final long[] slots;
+  private final int generationSlots;
+
+  /** By generation: its writes are after the one round, and through the other. */
+  private final long[] baseRounds;
+
+  private final long[] lastRounds;
+
+  /** By some bits of a hash, the last round of any generation that had it and is gone too soon. */
+  private final long[] forgottenRounds;
+
+  private int newest;
+  private int usedSlots;
+
+  /**
+   * @param capacity how many writes it has room for: a power of two, and at least eight
+   */
+  RecentWrites(int capacity) {
+    this.slots = new long[2 * capacity];
+    this.generationSlots = Math.min(MAX_GENERATION_SLOTS, slots.length / MIN_GENERATIONS);
+    this.baseRounds = new long[slots.length / generationSlots];
+    this.lastRounds = new long[baseRounds.length];
+    this.forgottenRounds = new long[Math.min(capacity, MAX_GENERATION_SLOTS)];
+  }
+
+  void clear() {
+    Arrays.fill(slots, 0);
+    Arrays.fill(baseRounds, 0);
+    Arrays.fill(lastRounds, 0);
+    Arrays.fill(forgottenRounds, 0);
+    usedSlots = 0;
+  }
+
+  /** Loads the slot that a call about this hash will look at first. */
+  long touch(long hash) {
+    return slots[newest * generationSlots + homeOf(hash)];
+  }
+
+  /** A fine byte of zero is equal to any. */
+  boolean mayHaveAfter(long hash, byte fine, long round) {
+    for (int back = 0; back < baseRounds.length; back++) {
+      int generation = (newest - back) & (baseRounds.length - 1);
+      if (lastRounds[generation] <= round) {
+        return false;
+      }
+      int first = generation * generationSlots;
+      for (int at = homeOf(hash); slots[first + at] != 0; at = after(at)) {
+        long slot = slots[first + at];
+        byte itsFine = (byte) (slot >>> AGE_BITS);
+        if (slot >>> (AGE_BITS + Byte.SIZE) == hash
+            && (itsFine == fine || itsFine == 0 || fine == 0)
+            && baseRounds[generation] + (slot & MAX_AGE) > round) {
+          return true;
+        }
+      }
+    }
+    return forgottenRounds[forgottenIndexOf(hash)] > round;
+  }
+
+  /** Rounds never fall. */
+  void add(long hash, byte fine, long round) {
+    if (2 * usedSlots == generationSlots || round - baseRounds[newest] > MAX_AGE) {
+      beginGeneration(round);
+    }
+    long name = (hash << Byte.SIZE) | (fine & 0xff);
+    int first = newest * generationSlots;
+    int at = homeOf(hash);
+    while (slots[first + at] != 0 && slots[first + at] >>> AGE_BITS != name) {
+      at = after(at);
+    }
+    usedSlots += slots[first + at] == 0 ? 1 : 0;
+    slots[first + at] = (name << AGE_BITS) | (round - baseRounds[newest]);
+    lastRounds[newest] = round;
+  }
+
+  private void beginGeneration(long round) {
+    newest = (newest + 1) & (baseRounds.length - 1);
+    int first = newest * generationSlots;
+    if (lastRounds[newest] > Rounds.oldestAlive(round)) {
+      for (int at = first; at < first + generationSlots; at++) {
+        if (slots[at] != 0) {
+          forgottenRounds[forgottenIndexOf(slots[at] >>> (AGE_BITS + Byte.SIZE))] =
+              lastRounds[newest];
+        }
+      }
+    }
+    Arrays.fill(slots, first, first + generationSlots, 0);
+    baseRounds[newest] = round - 1;
+    usedSlots = 0;
+  }
+
+  /** It leaves out the last bit, so that a group's sweeps lie beside its writes. */
+  private int homeOf(long hash) {
+    return (int) (hash >>> 1) & (generationSlots - 1);
+  }
+
+  private int after(int at) {
+    return (at + 1) & (generationSlots - 1);
+  }
+
+  private int forgottenIndexOf(long hash) {
+    return (int) hash & (forgottenRounds.length - 1);
+  }
+}
