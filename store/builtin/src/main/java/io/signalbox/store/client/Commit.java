@@ -1,5 +1,7 @@
 package io.signalbox.store.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Store;
 import io.signalbox.contract.Transaction;
@@ -7,6 +9,7 @@ import io.signalbox.store.protocol.EncodedTransaction;
 import io.signalbox.store.protocol.KeyHasher;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One call to commit. Any loop may make it, and then it belongs to the dispatcher's. */
 public final class Commit implements Store.Pending {
@@ -21,29 +24,28 @@ public final class Commit implements Store.Pending {
 
   long deadlineNanos;
 
-  /** Where it is, while it has been sent and its outcome is not known. */
-  Optional<Commits.Place> place = Optional.empty();
+  /** Its bundle, while it has been sent and its outcome is not known, and its place in that. */
+  Commits.@Nullable Bundle bundle;
+
+  int index;
 
   private final Object handle;
   private final boolean essential;
 
-  /** Emptied at its end, since a caller may keep the commit for a later one to follow. */
-  private Optional<Request> request;
+  // These are let go as soon as can be, since a caller may keep the commit for another to follow.
+  private @Nullable Transaction given;
+  private @Nullable EncodedTransaction encoded;
+  private @Nullable Commit earlier;
+  private @Nullable Consumer<Outcome> done;
 
-  private boolean committed;
-
-  /** The transaction is as it was given until it has been encoded, and is then let go. */
-  private record Request(
-      Optional<Transaction> given,
-      Optional<EncodedTransaction> encoded,
-      Optional<Commit> earlier,
-      Consumer<Outcome> done) {}
+  private @Nullable Outcome outcome;
 
   public Commit(
       Object handle, Transaction transaction, Optional<Commit> earlier, Consumer<Outcome> done) {
     this.handle = handle;
-    this.request =
-        Optional.of(new Request(Optional.of(transaction), Optional.empty(), earlier, done));
+    this.given = transaction;
+    this.earlier = earlier.orElse(null);
+    this.done = done;
     this.essential = transaction.essential();
     this.slots = transaction.slots();
     long bytes =
@@ -63,30 +65,34 @@ public final class Commit implements Store.Pending {
 
   /** Its maker should call this first, unless no node has spoken yet and there is no hasher. */
   public EncodedTransaction encoded(KeyHasher hasher) {
-    Request now = request.orElseThrow();
-    if (now.encoded.isEmpty()) {
-      var encoded = Optional.of(new EncodedTransaction(now.given.orElseThrow(), hasher));
-      now = new Request(Optional.empty(), encoded, now.earlier, now.done);
-      request = Optional.of(now);
+    if (encoded == null) {
+      encoded = new EncodedTransaction(requireNonNull(given), hasher);
+      given = null;
     }
-    return now.encoded.orElseThrow();
+    return encoded;
   }
 
   /** The commit that it follows, unless that is known to have committed. */
-  Optional<Commit> earlier() {
-    return request.orElseThrow().earlier.filter(it -> !it.committed);
+  @Nullable Commit earlier() {
+    return earlier == null || earlier.outcome instanceof Outcome.Committed ? null : earlier;
   }
 
   boolean hasEnded() {
-    return request.isEmpty();
+    return outcome != null;
   }
 
-  /** Gives what tells the caller. */
-  Runnable end(Outcome outcome) {
-    Consumer<Outcome> done = request.orElseThrow().done;
-    request = Optional.empty();
-    place = Optional.empty();
-    committed = outcome instanceof Outcome.Committed;
-    return () -> done.accept(outcome);
+  /** The caller does not hear of it before {@link #tell}. */
+  void end(Outcome itsOutcome) {
+    outcome = itsOutcome;
+    bundle = null;
+    given = null;
+    encoded = null;
+    earlier = null;
+  }
+
+  void tell() {
+    Consumer<Outcome> caller = requireNonNull(done);
+    done = null;
+    caller.accept(requireNonNull(outcome));
   }
 }

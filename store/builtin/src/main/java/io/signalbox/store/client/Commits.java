@@ -1,7 +1,7 @@
 package io.signalbox.store.client;
 
 import io.signalbox.contract.Outcome;
-import io.signalbox.store.layout.Planner;
+import io.signalbox.store.layout.Layout;
 import io.signalbox.store.layout.ReplicaSets;
 import io.signalbox.store.protocol.BundleWriter;
 import io.signalbox.store.protocol.EncodedTransaction;
@@ -15,10 +15,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +23,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a client's transactions, and matches outcomes to them. Those of one send make a
@@ -76,8 +74,8 @@ final class Commits {
    */
   private long coveredRound;
 
-  /** A transaction's place among those that have been sent. */
-  record Place(Bundle bundle, int index) {}
+  /** It is used again, unless a bundle has made it large. */
+  private @Nullable BundleWriter spareWriter;
 
   /** The transactions of one send. */
   static final class Bundle {
@@ -101,6 +99,20 @@ final class Commits {
       this.term = leader.news.orElseThrow().leaderTerm();
       this.lastPeriod = lastPeriod;
       this.layoutEpoch = layoutEpoch;
+    }
+
+    /** Tells where the commit that it follows is, if that is under way. */
+    Optional<TransactionHeaders.Predecessor> add(Commit commit) {
+      commit.bundle = this;
+      commit.index = commits.size();
+      commits.add(commit);
+      if (!(commit.earlier() instanceof Commit earlier && earlier.bundle instanceof Bundle its)) {
+        return Optional.empty();
+      }
+      if (its != this) {
+        predecessors.add(its.sequence);
+      }
+      return Optional.of(new TransactionHeaders.Predecessor(its.sequence, earlier.index));
     }
 
     /** Whether the two go to the same leader, which can then order one after the other. */
@@ -156,8 +168,11 @@ final class Commits {
   }
 
   void send() {
+    if (queue.isEmpty() || paused) {
+      return;
+    }
     Optional<Connection> leader = nodes.leader().filter(it -> !it.isSaturated());
-    if (queue.isEmpty() || paused || leader.isEmpty()) {
+    if (leader.isEmpty()) {
       return;
     }
     coveredRound();
@@ -240,40 +255,39 @@ final class Commits {
     Nodes.Known store = nodes.known();
     BitSet unreachable = setsWhereMost(Connection::isSaturated);
     BitSet busy = setsWhereMost(Connection::isBusy);
-    BundleWriter writer = new BundleWriter(store.sets());
+    BundleWriter writer =
+        spareWriter != null && spareWriter.sets() == store.sets()
+            ? spareWriter
+            : new BundleWriter(store.sets());
     long lastPeriod = Rounds.period(nodes.committed().round()) + PERIODS_TO_LIVE;
     Bundle bundle = new Bundle(lastSequence + 1, leader, lastPeriod, store.sets().layout().epoch());
     int next = first;
-    for (int bytes = 0; next < commits.size() && bytes < FULL_BUNDLE_BYTES; next++) {
+    int bytes = 0;
+    for (; next < commits.size() && bytes < FULL_BUNDLE_BYTES; next++) {
       Commit commit = commits.get(next);
       EncodedTransaction transaction = commit.encoded(store.hasher());
       if (!writer.hasRoomFor(transaction) || (bytes > 0 && commit.costBytes > FULL_BUNDLE_BYTES)) {
         break;
       }
-      Optional<Commit> earlier = commit.earlier();
-      Optional<Place> after = earlier.flatMap(it -> it.place);
+      Commit earlier = commit.earlier();
       BitSet barred = commit.isEssential() ? unreachable : busy;
-      if (earlier.filter(Commit::hasEnded).isPresent()) {
-        dispatcher.loop().execute(end(commit, Outcome.Aborted.PREDECESSOR_FAILED));
-      } else if ((earlier.isPresent() && after.filter(it -> it.bundle.isAlike(bundle)).isEmpty())
+      if (earlier != null && earlier.hasEnded()) {
+        end(commit, Outcome.Aborted.PREDECESSOR_FAILED);
+        dispatcher.loop().execute(commit::tell);
+      } else if ((earlier != null && (earlier.bundle == null || !earlier.bundle.isAlike(bundle)))
           || (leader.isBusy() && !commit.isEssential())
           || transaction.touches(barred, store.sets())) {
         queue.add(commit);
       } else {
-        after
-            .filter(it -> it.bundle != bundle)
-            .ifPresent(it -> bundle.predecessors.add(it.bundle.sequence));
-        writer.add(
-            transaction,
-            after.map(it -> new TransactionHeaders.Predecessor(it.bundle.sequence, it.index)));
-        commit.place = Optional.of(new Place(bundle, bundle.commits.size()));
-        bundle.commits.add(commit);
+        writer.add(transaction, bundle.add(commit));
         bytes += commit.costBytes;
       }
     }
     if (!bundle.commits.isEmpty()) {
       send(bundle, writer);
     }
+    writer.clear();
+    spareWriter = bytes <= 2 * FULL_BUNDLE_BYTES ? writer : null;
     return next;
   }
 
@@ -342,61 +356,55 @@ final class Commits {
     ReplicaSets sets = nodes.known().sets();
     BitSet failing = new BitSet();
     for (int set = 0; set < sets.count(); set++) {
-      failing.set(
-          set,
-          Planner.losesMajority(
-              sets.replicas(set), node -> nodes.alive(node).filter(trouble.negate()).isEmpty()));
+      int well = 0;
+      for (int node : sets.replicas(set)) {
+        well +=
+            nodes.alive(node).orElse(null) instanceof Connection it && !trouble.test(it) ? 1 : 0;
+      }
+      failing.set(set, well < Layout.majority(sets.replicas(set)));
     }
     return failing;
   }
 
   private void deliver(Bundle bundle, long round, OrderedBundle ordered) {
-    Iterator<OrderedBundle.Abort> aborts = ordered.aborts().iterator();
-    Optional<OrderedBundle.Abort> abort = next(aborts);
-    Map<Integer, Map<Long, Long>> sums = new HashMap<>();
-    ordered
-        .counts()
-        .forEach(
-            it ->
-                sums.computeIfAbsent(it.firstSlot(), _ -> new HashMap<>())
-                    .put(it.keyHash(), it.sum()));
-    List<Runnable> tellings = new ArrayList<>(bundle.commits.size());
+    List<OrderedBundle.Abort> aborts = ordered.aborts();
+    List<OrderedBundle.Count> sums = ordered.counts();
+    int nextAbort = 0;
+    int nextSum = 0;
     int firstSlot = 0;
-    for (int index = 0; index < bundle.commits.size(); index++) {
-      Commit commit = bundle.commits.get(index);
-      if (abort.isPresent() && abort.get().transaction() == index) {
-        if (abort.get().verdict() == OrderedBundle.Verdict.FULL) {
-          refuse(commit, Outcome.Aborted.FULL);
+    List<Commit> ended = new ArrayList<>(bundle.commits.size());
+    for (Commit commit : bundle.commits) {
+      if (nextAbort < aborts.size() && aborts.get(nextAbort).transaction() == commit.index) {
+        Outcome.Aborted outcome = outcomeOf(aborts.get(nextAbort++).verdict());
+        if (outcome == Outcome.Aborted.FULL) {
+          refuse(commit, outcome);
         } else {
-          tellings.add(end(commit, outcomeOf(abort.get().verdict())));
+          ended.add(end(commit, outcome));
         }
-        abort = next(aborts);
       } else {
+        // The sums are in the order of the counts, without those that are zero.
+        EncodedTransaction transaction = commit.encoded(nodes.known().hasher());
+        Long[] counted = new Long[transaction.countCount()];
+        for (int i = 0; i < counted.length; i++) {
+          boolean hasSum =
+              nextSum < sums.size()
+                  && sums.get(nextSum).firstSlot() == firstSlot
+                  && sums.get(nextSum).keyHash() == transaction.countHash(i);
+          counted[i] = hasSum ? sums.get(nextSum++).sum() : 0;
+        }
         long versionstamp = Rounds.versionstamp(round, ordered.firstPosition() + firstSlot);
-        List<Long> counted = counted(commit, sums.getOrDefault(firstSlot, Map.of()));
-        tellings.add(
-            end(commit, new Outcome.Committed(versionstamp, Rounds.version(round), counted)));
+        var outcome = new Outcome.Committed(versionstamp, Rounds.version(round), List.of(counted));
+        ended.add(end(commit, outcome));
       }
       firstSlot += commit.slots;
     }
-    tellings.forEach(Runnable::run);
+    ended.forEach(Commit::tell);
     if (!queue.isEmpty()) {
       dispatcher.sendSoon();
     }
   }
 
-  private List<Long> counted(Commit commit, Map<Long, Long> sums) {
-    List<Long> hashes = commit.encoded(nodes.known().hasher()).countHashes();
-    return sums.isEmpty()
-        ? Collections.nCopies(hashes.size(), 0L)
-        : hashes.stream().map(hash -> sums.getOrDefault(hash, 0L)).toList();
-  }
-
-  private static Optional<OrderedBundle.Abort> next(Iterator<OrderedBundle.Abort> aborts) {
-    return aborts.hasNext() ? Optional.of(aborts.next()) : Optional.empty();
-  }
-
-  private static Outcome outcomeOf(OrderedBundle.Verdict verdict) {
+  private static Outcome.Aborted outcomeOf(OrderedBundle.Verdict verdict) {
     return switch (verdict) {
       case CONFLICT -> Outcome.Aborted.CONFLICT;
       case TOO_OLD -> Outcome.Aborted.TOO_OLD;
@@ -411,25 +419,25 @@ final class Commits {
   }
 
   private void sendAgain(Bundle bundle) {
-    bundle.commits.forEach(commit -> commit.place = Optional.empty());
+    bundle.commits.forEach(commit -> commit.bundle = null);
     queue.addAll(bundle.commits);
     queue.sort(Comparator.comparingLong(commit -> commit.number));
     dispatcher.sendSoon();
   }
 
   private void giveUp(Bundle bundle) {
-    List<Runnable> tellings =
-        bundle.commits.stream().map(it -> end(it, new Outcome.Unknown())).toList();
-    tellings.forEach(Runnable::run);
+    bundle.commits.forEach(it -> end(it, new Outcome.Unknown()));
+    bundle.commits.forEach(Commit::tell);
   }
 
   private void refuse(Commit commit, Outcome.Aborted outcome) {
-    dispatcher.refuseSoon(end(commit, outcome));
+    dispatcher.refuseSoon(end(commit, outcome)::tell);
   }
 
-  private Runnable end(Commit commit, Outcome outcome) {
+  private Commit end(Commit commit, Outcome outcome) {
     costBytes -= commit.costBytes;
     underWay--;
-    return commit.end(outcome);
+    commit.end(outcome);
+    return commit;
   }
 }

@@ -52,11 +52,17 @@ public final class ByteWriter {
 
   /** Seven bits to a byte, so a small number is short and a negative one is long. */
   public ByteWriter putNumber(long value) {
-    long rest = value;
-    for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
-      putByte((int) rest | 0x80);
-    }
-    return putByte((int) rest);
+    int at = take(bytesOfNumber(value));
+    fillNumber(at, value);
+    return this;
+  }
+
+  /** Puts the length of all that follows this offset in front of that, as a number. */
+  public void insertLength(int offset) {
+    int length = size - offset;
+    take(bytesOfNumber(length));
+    System.arraycopy(array, offset, array, size - length, length);
+    fillNumber(offset, length);
   }
 
   public ByteWriter put(byte[] bytes, int offset, int length) {
@@ -78,6 +84,11 @@ public final class ByteWriter {
     int at = take(length);
     bytes.get(offset, array, at, length);
     return this;
+  }
+
+  /** Copies what the other has between two offsets. */
+  ByteWriter put(ByteWriter other, int start, int end) {
+    return put(other.array, start, end - start);
   }
 
   /** Leaves room for a number that {@link #fillInt} supplies later, and tells where. */
@@ -107,6 +118,19 @@ public final class ByteWriter {
   /** The remaining bytes, in an array with nothing else in it. */
   public static ByteBuffer copyOf(ByteBuffer bytes) {
     return ByteBuffer.allocate(bytes.remaining()).put(bytes.duplicate()).flip();
+  }
+
+  private static int bytesOfNumber(long value) {
+    return (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7;
+  }
+
+  private void fillNumber(int offset, long value) {
+    int at = offset;
+    long rest = value;
+    for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
+      array[at++] = (byte) (rest | 0x80);
+    }
+    array[at] = (byte) rest;
   }
 
   /** Tells where the next so many bytes go. It may replace the array. */

@@ -1,107 +1,216 @@
 package io.signalbox.store.protocol;
 
+import static io.signalbox.store.protocol.TransactionHeaders.DEPENDS_ON_SWEEPS;
+import static io.signalbox.store.protocol.TransactionHeaders.HASH_BITS;
+import static io.signalbox.store.protocol.TransactionHeaders.READ;
+import static io.signalbox.store.protocol.TransactionHeaders.SWEEP;
+import static io.signalbox.store.protocol.TransactionHeaders.USE_BITS;
+import static io.signalbox.store.protocol.TransactionHeaders.WRITE;
+
+import com.dynatrace.hash4j.hashing.HashValue128;
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Range;
 import io.signalbox.contract.Transaction;
 import io.signalbox.store.layout.ReplicaSets;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
 /**
  * A transaction as the bytes that a {@link BundleWriter} needs. It depends on no layout, so the
- * loop that built the transaction can make it, while the keys are in that processor's cache. The
- * loop that sends for all of a server's loops then only copies one array. Immutable.
+ * loop that built the transaction can make it, in one pass, while the keys are in that processor's
+ * cache. To send it is then only to copy. Nobody changes it once it is made.
  */
 public final class EncodedTransaction {
-  /** In place of a partition, for a range that is wider than a group. */
-  static final int EVERY_PARTITION = -1;
-
   /** Enough for a key's footprints and lengths. With fewer, most buffers would have to double. */
-  private static final int BYTES_PER_KEY = 16;
+  private static final int BYTES_PER_KEY = 12;
 
-  /**
-   * Consecutive mutations of one group. In the bytes, the group's name comes first, right after the
-   * previous run.
-   */
-  record Run(int partition, int groupEnd, int end) {}
+  private static final int LONGS_PER_COUNT = 3;
+  private static final long[] NONE = {};
 
-  final int flags;
   final long readRound;
+  int flags;
+  int runCount;
 
-  /** The header's footprints and counts, and then the runs. */
-  final ByteBuffer bytes;
+  /** The runs as a {@link Section} has them but for their places, and then the header's end. */
+  private final ByteWriter bytes;
 
-  final int headerEnd;
-  final List<Run> runs = new ArrayList<>();
+  /** For each run, its partition and its end. */
+  private final int[] runs;
 
   private final int slots;
-  private final List<Long> countHashes;
+
+  /** Both halves of each count's hash, and its delta. */
+  private long[] counts = NONE;
+
+  private int countLongs;
+
+  /** Each is a hash, its fine byte and its use. They are let go once they have been written. */
+  private long[] footprints;
+
+  private int footprintCount;
 
   public EncodedTransaction(Transaction transaction, KeyHasher hasher) {
-    this.slots = transaction.slots();
-    this.flags = TransactionHeaders.flags(transaction, hasher);
-    this.readRound = transaction.isBlind() ? 0 : Rounds.ofVersion(transaction.readVersion());
-    ByteWriter out = new ByteWriter(expectedBytes(transaction));
-    TransactionHeaders.putFootprints(out, transaction, hasher);
-    this.countHashes = TransactionHeaders.putCounts(out, transaction, hasher);
-    this.headerEnd = out.size();
     List<Mutation> mutations = transaction.mutations();
-    for (int next = 0; next < mutations.size(); ) {
-      next = putRun(out, mutations, next, hasher);
+    int keys = transaction.readKeys().size() + transaction.readRanges().size() + mutations.size();
+    int expectedBytes = BYTES_PER_KEY * keys;
+    for (int i = 0; i < mutations.size(); i++) {
+      expectedBytes += mutations.get(i).sizeBytes();
     }
-    this.bytes = out.finish();
+    this.slots = transaction.slots();
+    this.bytes = new ByteWriter(expectedBytes);
+    this.runs = new int[2 * mutations.size()];
+    this.footprints = new long[2 * keys];
+    flags |= transaction.essential() ? TransactionHeaders.ESSENTIAL : 0;
+    flags |= transaction.deferrable() ? TransactionHeaders.DEFERRABLE : 0;
+    flags |= hasher.hasFineFootprints() ? TransactionHeaders.FINE : 0;
+    addReads(transaction.readKeys(), transaction.readRanges(), hasher);
+    for (int next = 0; next < mutations.size(); ) {
+      next = addRun(mutations, next, hasher);
+    }
+    boolean isBlind = keys == mutations.size() && counts.length == 0;
+    flags |= isBlind ? TransactionHeaders.BLIND : 0;
+    this.readRound = isBlind ? 0 : Rounds.ofVersion(transaction.readVersion());
+    writeFootprints();
+    bytes.putNumber(countCount());
+    for (int i = 0; i < countLongs; i++) {
+      bytes.putLong(counts[i]);
+    }
   }
 
   public int slots() {
     return slots;
   }
 
-  /** For each of its counts, in order, the hash by which an outcome names it. */
-  public List<Long> countHashes() {
-    return countHashes;
+  public int countCount() {
+    return countLongs / LONGS_PER_COUNT;
+  }
+
+  /** The hash by which an outcome names one of its counts. */
+  public long countHash(int count) {
+    return counts[LONGS_PER_COUNT * count];
   }
 
   /** Whether it writes to any of the given replica sets. */
   public boolean touches(BitSet some, ReplicaSets sets) {
-    return !some.isEmpty()
-        && runs.stream()
-            .anyMatch(
-                run -> run.partition == EVERY_PARTITION || some.get(sets.setOf(run.partition)));
-  }
-
-  private static int expectedBytes(Transaction transaction) {
-    int reads = transaction.readKeys().size() + transaction.readRanges().size();
-    int bytes = BYTES_PER_KEY * (reads + transaction.mutations().size());
-    for (Mutation mutation : transaction.mutations()) {
-      bytes += mutation.sizeBytes();
+    for (int run = 0; !some.isEmpty() && run < runCount; run++) {
+      if (partition(run) == Section.EVERY_PARTITION || some.get(sets.setOf(partition(run)))) {
+        return true;
+      }
     }
-    return bytes;
+    return false;
   }
 
-  /** Writes the run that begins with the given mutation, and tells where the next one begins. */
-  private int putRun(ByteWriter out, List<Mutation> mutations, int first, KeyHasher hasher) {
-    boolean isWide = TransactionHeaders.isWide(mutations.get(first));
+  int partition(int run) {
+    return runs[2 * run];
+  }
+
+  void putRun(ByteWriter out, int run) {
+    out.put(bytes, startOf(run), startOf(run + 1));
+  }
+
+  void putFootprintsAndCounts(ByteWriter out) {
+    out.put(bytes, startOf(runCount), bytes.size());
+  }
+
+  private int startOf(int run) {
+    return run == 0 ? 0 : runs[2 * run - 1];
+  }
+
+  private void addReads(List<Key> keys, List<Range> ranges, KeyHasher hasher) {
+    for (int i = 0; i < keys.size(); i++) {
+      addFootprint(hasher.hashOfKey(keys.get(i)), READ);
+      addFootprint(hasher.hashOfGroup(keys.get(i)), DEPENDS_ON_SWEEPS);
+    }
+    for (int i = 0; i < ranges.size(); i++) {
+      flags |= ranges.get(i).isWithinGroup() ? 0 : TransactionHeaders.READS_WIDE;
+      addFootprint(hasher.hashOfGroup(ranges.get(i).begin()), READ);
+    }
+  }
+
+  /** Adds the run that begins with the given mutation, and tells where the next one begins. */
+  private int addRun(List<Mutation> mutations, int first, KeyHasher hasher) {
+    boolean isWide = isWide(mutations.get(first));
     Key key = mutations.get(first).leastKey();
+    long groupHash = hasher.hashOfGroup(key);
     int groupLength = isWide ? 0 : key.groupLength();
-    int groupEnd = out.put(key.bytes(), 0, groupLength).size();
+    flags |= isWide ? TransactionHeaders.CLEARS_WIDE : 0;
+    bytes.putByte(isWide ? 1 : 0).putNumber(groupLength).put(key.bytes(), 0, groupLength);
+    int start = bytes.size();
     int next = first;
     do {
-      Codec.putMutation(out, mutations.get(next++), groupLength);
-    } while (next < mutations.size() && shareRun(mutations.get(first), mutations.get(next)));
-    runs.add(new Run(isWide ? EVERY_PARTITION : hasher.partitionOf(key), groupEnd, out.size()));
+      Mutation mutation = mutations.get(next++);
+      Codec.putMutation(bytes, mutation, groupLength);
+      addWrite(mutation, groupHash, hasher);
+    } while (next < mutations.size() && isOfRun(mutations.get(next), key, isWide));
+    bytes.insertLength(start);
+    runs[2 * runCount] =
+        isWide ? Section.EVERY_PARTITION : hasher.partitionOf(groupHash, key.isBroadcast());
+    runs[2 * runCount++ + 1] = bytes.size();
     return next;
   }
 
-  private static boolean shareRun(Mutation one, Mutation other) {
-    if (TransactionHeaders.isWide(one) || TransactionHeaders.isWide(other)) {
-      return TransactionHeaders.isWide(one) && TransactionHeaders.isWide(other);
+  private void addWrite(Mutation mutation, long groupHash, KeyHasher hasher) {
+    if (mutation instanceof Mutation.ClearRange
+        || mutation instanceof Mutation.SetVersionstampedKey) {
+      addFootprint(groupHash, WRITE | SWEEP);
+      return;
     }
-    Key key = one.leastKey();
-    Key otherKey = other.leastKey();
-    return Arrays.equals(
-        key.bytes(), 0, key.groupLength(), otherKey.bytes(), 0, otherKey.groupLength());
+    addFootprint(groupHash, WRITE);
+    addFootprint(hasher.hashOfKey(mutation.leastKey()), WRITE);
+    if (mutation instanceof Mutation.Count count) {
+      HashValue128 hash = hasher.longHashOfKey(count.key());
+      if (countLongs == counts.length) {
+        counts = Arrays.copyOf(counts, Math.max(LONGS_PER_COUNT, 2 * countLongs));
+      }
+      counts[countLongs++] = hash.getLeastSignificantBits();
+      counts[countLongs++] = hash.getMostSignificantBits();
+      counts[countLongs++] = count.delta();
+    }
+  }
+
+  private void addFootprint(long hash, int use) {
+    long kept = hash >>> (Long.SIZE - HASH_BITS - Byte.SIZE);
+    footprints[footprintCount++] = ((isFine() ? kept : kept & ~0xffL) << USE_BITS) | use;
+  }
+
+  /** Those of one hash become one. */
+  private void writeFootprints() {
+    Arrays.sort(footprints, 0, footprintCount);
+    int distinct = 0;
+    for (int i = 0; i < footprintCount; i++) {
+      if (distinct > 0 && footprints[distinct - 1] >> USE_BITS == footprints[i] >> USE_BITS) {
+        footprints[distinct - 1] |= footprints[i];
+      } else {
+        footprints[distinct++] = footprints[i];
+      }
+    }
+    bytes.putNumber(distinct);
+    for (int i = 0; i < distinct; i++) {
+      long hash = footprints[i] >>> USE_BITS;
+      long coarse = (hash >>> Byte.SIZE << USE_BITS) | (footprints[i] & ((1 << USE_BITS) - 1));
+      bytes.putInt((int) (coarse >> Byte.SIZE)).putByte((int) coarse);
+      if (isFine()) {
+        bytes.putByte(Math.max(1, (int) hash & 0xff));
+      }
+    }
+    footprints = NONE;
+  }
+
+  private boolean isFine() {
+    return (flags & TransactionHeaders.FINE) != 0;
+  }
+
+  private static boolean isWide(Mutation mutation) {
+    return mutation instanceof Mutation.ClearRange clear && !clear.range().isWithinGroup();
+  }
+
+  private static boolean isOfRun(Mutation mutation, Key first, boolean isWideRun) {
+    if (isWideRun || isWide(mutation)) {
+      return isWideRun && isWide(mutation);
+    }
+    Key key = mutation.leastKey();
+    return Arrays.equals(first.bytes(), 0, first.groupLength(), key.bytes(), 0, key.groupLength());
   }
 }

@@ -1,14 +1,6 @@
 package io.signalbox.store.protocol;
 
-import com.dynatrace.hash4j.hashing.HashValue128;
-import io.signalbox.contract.Key;
-import io.signalbox.contract.Mutation;
-import io.signalbox.contract.Range;
-import io.signalbox.contract.Transaction;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
 
 /**
@@ -43,17 +35,13 @@ public final class TransactionHeaders {
   private static final int FOOTPRINT_BYTES = (HASH_BITS + USE_BITS) / Byte.SIZE;
   private static final int COUNT_BYTES = 3 * Long.BYTES;
 
-  private static final int BLIND = 1;
-  private static final int READS_WIDE = 2;
-  private static final int CLEARS_WIDE = 4;
-  private static final int ESSENTIAL = 8;
+  static final int BLIND = 1;
+  static final int READS_WIDE = 2;
+  static final int CLEARS_WIDE = 4;
+  static final int ESSENTIAL = 8;
   private static final int DEPENDENT = 16;
-
-  /** It needs no format: a leader of 0.2 ignores it, and takes the transaction as it always did. */
-  private static final int DEFERRABLE = 32;
-
-  /** New in the format 0.3. */
-  private static final int FINE = 64;
+  static final int DEFERRABLE = 32;
+  static final int FINE = 64;
 
   private final ByteBuffer in;
   private int index = -1;
@@ -80,26 +68,7 @@ public final class TransactionHeaders {
         .putByte(transaction.flags | (predecessor.isEmpty() ? 0 : DEPENDENT))
         .putNumber(transaction.readRound);
     predecessor.ifPresent(it -> out.putNumber(it.sequence).putNumber(it.transaction));
-    out.put(transaction.bytes, 0, transaction.headerEnd);
-  }
-
-  /** Returns the low half of each count's hash. */
-  static List<Long> putCounts(ByteWriter out, Transaction transaction, KeyHasher hasher) {
-    List<Mutation.Count> counts = new ArrayList<>(0);
-    for (Mutation mutation : transaction.mutations()) {
-      if (mutation instanceof Mutation.Count count) {
-        counts.add(count);
-      }
-    }
-    List<Long> hashes = new ArrayList<>(counts.size());
-    out.putNumber(counts.size());
-    for (Mutation.Count count : counts) {
-      HashValue128 hash = hasher.longHashOfKey(count.key());
-      out.putLong(hash.getLeastSignificantBits()).putLong(hash.getMostSignificantBits());
-      out.putLong(count.delta());
-      hashes.add(hash.getLeastSignificantBits());
-    }
-    return hashes;
+    transaction.putFootprintsAndCounts(out);
   }
 
   /** Moves to the next transaction, if there is one. Bad input fails as in {@link Codec}. */
@@ -199,77 +168,10 @@ public final class TransactionHeaders {
     return in.getLong(countsStart + i * COUNT_BYTES + 2 * Long.BYTES);
   }
 
-  static boolean isWide(Mutation mutation) {
-    return mutation instanceof Mutation.ClearRange clear && !clear.range().isWithinGroup();
-  }
-
   private int skip(int count, int bytesEach) {
     Codec.require(count >= 0 && count <= in.remaining() / bytesEach, "a count that fits");
     int start = in.position();
     in.position(start + count * bytesEach);
     return start;
-  }
-
-  static int flags(Transaction transaction, KeyHasher hasher) {
-    int flags = (transaction.essential() ? ESSENTIAL : 0) | (transaction.isBlind() ? BLIND : 0);
-    flags |= transaction.deferrable() ? DEFERRABLE : 0;
-    flags |= hasher.hasFineFootprints() ? FINE : 0;
-    for (Range range : transaction.readRanges()) {
-      flags |= range.isWithinGroup() ? 0 : READS_WIDE;
-    }
-    for (Mutation mutation : transaction.mutations()) {
-      flags |= isWide(mutation) ? CLEARS_WIDE : 0;
-    }
-    return flags;
-  }
-
-  static void putFootprints(ByteWriter out, Transaction transaction, KeyHasher hasher) {
-    int most = 2 * (transaction.readKeys().size() + transaction.mutations().size());
-    long[] footprints = new long[most + transaction.readRanges().size()];
-    int count = 0;
-    for (Key key : transaction.readKeys()) {
-      footprints[count++] = footprint(hasher.hashOfKey(key), READ);
-      footprints[count++] = footprint(hasher.hashOfGroup(key), DEPENDS_ON_SWEEPS);
-    }
-    for (Range range : transaction.readRanges()) {
-      footprints[count++] = footprint(hasher.hashOfGroup(range.begin()), READ);
-    }
-    for (Mutation mutation : transaction.mutations()) {
-      Key key = mutation.leastKey();
-      if (mutation instanceof Mutation.ClearRange
-          || mutation instanceof Mutation.SetVersionstampedKey) {
-        footprints[count++] = footprint(hasher.hashOfGroup(key), WRITE | SWEEP);
-      } else {
-        footprints[count++] = footprint(hasher.hashOfGroup(key), WRITE);
-        footprints[count++] = footprint(hasher.hashOfKey(key), WRITE);
-      }
-    }
-    boolean isFine = hasher.hasFineFootprints();
-    for (int i = 0; !isFine && i < count; i++) {
-      footprints[i] &= ~(0xffL << USE_BITS);
-    }
-    Arrays.sort(footprints, 0, count);
-    int distinct = 0;
-    for (int i = 0; i < count; i++) {
-      if (distinct > 0 && footprints[distinct - 1] >> USE_BITS == footprints[i] >> USE_BITS) {
-        footprints[distinct - 1] |= footprints[i];
-      } else {
-        footprints[distinct++] = footprints[i];
-      }
-    }
-    out.putNumber(distinct);
-    for (int i = 0; i < distinct; i++) {
-      long hash = footprints[i] >>> USE_BITS;
-      long coarse = (hash >>> Byte.SIZE << USE_BITS) | (footprints[i] & ((1 << USE_BITS) - 1));
-      out.putInt((int) (coarse >> Byte.SIZE)).putByte((int) coarse);
-      if (isFine) {
-        out.putByte(Math.max(1, (int) hash & 0xff));
-      }
-    }
-  }
-
-  /** With the fine byte between the hash and the use. */
-  private static long footprint(long hash, int use) {
-    return (hash >>> (Long.SIZE - HASH_BITS - Byte.SIZE) << USE_BITS) | use;
   }
 }

@@ -34,24 +34,24 @@ class ResendTest {
   void itIsSentAgainOnlyOnceUnbrokenPushesHaveReachedALaterTerm() {
     push(1, new Position(1, 5));
     commits.send();
-    assertThat(commit.place.orElseThrow().bundle().sequence).isEqualTo(1);
+    assertThat(commit.bundle.sequence).isEqualTo(1);
 
     push(5, new Position(2, 6));
     commits.send();
-    assertThat(commit.place.orElseThrow().bundle().sequence).isEqualTo(2);
+    assertThat(commit.bundle.sequence).isEqualTo(2);
     assertThat(outcomes).isEmpty();
   }
 
   @Test
   void itIsSentAgainOnlyOnceUnbrokenPushesHavePassedItsDeadline() {
-    long firstLateRound = Rounds.firstOfPeriod(commit.place.orElseThrow().bundle().lastPeriod + 1);
+    long firstLateRound = Rounds.firstOfPeriod(commit.bundle.lastPeriod + 1);
     push(1, new Position(1, firstLateRound - 1));
     commits.send();
-    assertThat(commit.place.orElseThrow().bundle().sequence).isEqualTo(1);
+    assertThat(commit.bundle.sequence).isEqualTo(1);
 
     push(firstLateRound - 1, new Position(1, firstLateRound));
     commits.send();
-    assertThat(commit.place.orElseThrow().bundle().sequence).isEqualTo(2);
+    assertThat(commit.bundle.sequence).isEqualTo(2);
     assertThat(outcomes).isEmpty();
   }
 
