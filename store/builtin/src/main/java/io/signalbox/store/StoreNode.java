@@ -441,6 +441,7 @@ public final class StoreNode {
 
     @Override
     public void onReport(Report.Order report, Layout committedLayout) {
+      watchdog.onMainHeard();
       loop.execute(
           () -> {
             boolean changed =

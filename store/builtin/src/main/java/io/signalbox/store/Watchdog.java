@@ -20,6 +20,7 @@ final class Watchdog {
 
   private final Loop loop;
   private final List<Loop> diskLoops = new ArrayList<>();
+  private volatile boolean hasHeardMain;
   private long appliedRound;
   private long stalledTicks;
   private int unansweredLoops;
@@ -34,20 +35,33 @@ final class Watchdog {
     return diskLoop;
   }
 
+  /** The main loop calls this many times a second. A node whose main loop hangs seems cut off. */
+  void onMainHeard() {
+    hasHeardMain = true;
+  }
+
   /** Throws {@link Stalled} once its patience is over. */
   void tick(GossipView view, int self) {
     Report own = view.report(self).orElseThrow();
     long before = appliedRound;
     appliedRound = own.data().appliedRound();
-    if (appliedRound != before || !shouldAdvance(own, view)) {
+    boolean isMainSilent = !hasHeardMain;
+    hasHeardMain = false;
+    if (appliedRound != before || !(isMainSilent || shouldAdvance(own, view))) {
       stalledTicks = 0;
     } else if (unansweredLoops == 0) {
       unansweredLoops = diskLoops.size();
       diskLoops.forEach(it -> it.execute(() -> loop.execute(() -> unansweredLoops--)));
       if (++stalledTicks > PATIENCE_TICKS) {
         throw new Stalled(
-            "this node has applied nothing for %d s, though the leader has committed round %d: %s"
-                .formatted(PATIENCE.toSeconds(), view.leadersLog().committed().round(), own));
+            "this node has applied nothing for %d s, %s: %s"
+                .formatted(
+                    PATIENCE.toSeconds(),
+                    isMainSilent
+                        ? "and its main thread hangs"
+                        : "though the leader has committed round "
+                            + view.leadersLog().committed().round(),
+                    own));
       }
     }
   }

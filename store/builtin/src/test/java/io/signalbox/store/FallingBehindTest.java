@@ -107,6 +107,17 @@ class FallingBehindTest {
         .hasMessageContaining("has applied nothing for 60 s");
   }
 
+  @Test
+  void soDoesOneWhoseMainThreadHangs() {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    story.cluster.loops(story.leader()).get("store-main").stall(Duration.ofDays(1));
+    story.letPass(55_000);
+
+    assertThatThrownBy(() -> story.letPass(10_000))
+        .isInstanceOf(Stalled.class)
+        .hasMessageContaining("its main thread hangs");
+  }
+
   @ParameterizedTest
   @EnumSource
   void oneThatHasAReasonGoesOn(Reason reason) {
