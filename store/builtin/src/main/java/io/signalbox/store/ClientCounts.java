@@ -2,7 +2,6 @@ package io.signalbox.store;
 
 import static java.util.Objects.requireNonNull;
 
-import io.signalbox.runtime.Release;
 import io.signalbox.store.protocol.GossipView;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.NodeContext;
@@ -36,7 +35,7 @@ final class ClientCounts {
   /** Tells the other voters this one's count. One that lacks a third of the highest is behind. */
   void tick(GossipView view, int self, int clients, PeerSender sender) {
     List<Integer> voters = view.layout().voters();
-    if (voters.contains(self) && view.layout().format() >= Release.FORMAT_0_3) {
+    if (voters.contains(self)) {
       voters.forEach(node -> sender.send(node, new Message.Clients(clients)));
     }
     hear(self, clients);

@@ -117,7 +117,7 @@ final class Election {
     if (patienceTicks > 0 && log.isTermSynced() && --patienceTicks == 0) {
       disappointments = Math.min(disappointments + 1, MAX_DOUBLINGS);
     }
-    if (silentTicks > timeoutTicks() || isOnlyVoter()) {
+    if ((silentTicks > TIMEOUT_TICKS && silentTicks > timeoutTicks()) || isOnlyVoter()) {
       begin(false);
     }
     campaign.ifPresent(it -> it.ticks++);

@@ -121,8 +121,9 @@ final class LeadershipTransfer {
     } else if (!layout.voters().contains(node) || Rebalancer.isToStopVoting(layout, view, node)) {
       return Optional.of("this one is to stop voting");
     }
-    return layout.placements().stream()
-            .anyMatch(it -> Planner.losesMajority(it.replicas(), hears.negate()))
+    return !layout.ids().stream().allMatch(hears::test)
+            && layout.placements().stream()
+                .anyMatch(it -> Planner.losesMajority(it.replicas(), hears.negate()))
         ? Optional.of("this one does not hear most replicas of some partition")
         : Optional.empty();
   }

@@ -55,7 +55,7 @@ public record GossipView(
   }
 
   public Report.Data data(int node) {
-    return report(node).map(Report::data).orElse(Report.Data.NONE);
+    return reports.get(node) instanceof Report report ? report.data() : Report.Data.NONE;
   }
 
   public Report.Order order(int node) {
@@ -179,8 +179,15 @@ public record GossipView(
    * would.
    */
   public boolean isFull() {
-    return reports.values().stream().anyMatch(report -> report.data().heapIsFull())
-        || layout.placements().stream()
+    boolean hasFullDisk = false;
+    for (Report report : reports.values()) {
+      if (report.data().heapIsFull()) {
+        return true;
+      }
+      hasFullDisk |= report.data().diskIsFull();
+    }
+    return hasFullDisk
+        && layout.placements().stream()
             .map(Placement::replicas)
             .filter(nodes -> nodes.stream().anyMatch(node -> data(node).diskIsFull()))
             .anyMatch(

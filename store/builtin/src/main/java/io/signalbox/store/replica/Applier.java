@@ -480,19 +480,10 @@ final class Applier {
       replaceable.forEach(this::giveUp);
       replan();
     } else if (isNowhere && maySkip) {
-      skip(part, waiting, view);
+      forfeits.ask(waiting, fetcher.nowhereFrom(part), view);
     } else if (isNowhere && isAlone()) {
       throw damage.orElseGet(
           () -> new CorruptionException("sections.log.*", "it lacks round " + round));
-    }
-  }
-
-  private void skip(ApplyStep.Part part, List<Integer> waiting, GossipView view) {
-    if (!forfeits.ask(waiting, fetcher.nowhereFrom(part), view)) {
-      LOG.warn("Forced to do without the writes of {}", part.id);
-      lookahead.skip(part);
-      stuckTicks = DENIED_TICKS;
-      askedTicks = DENIED_TICKS;
     }
   }
 

@@ -6,7 +6,6 @@ import io.signalbox.store.protocol.Position;
 import io.signalbox.store.protocol.Rounds;
 import io.signalbox.store.protocol.Section;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -14,27 +13,30 @@ import java.util.Map;
 
 /** What some consecutive committed entries mean to subscribers: outcomes, and changes to logs. */
 final class CommittedBatch {
+  /** Few enough to stay in a cache. */
+  private static final int TAILED_BITS = 14;
+
   final Position before;
   final Position through;
 
   private final Map<Long, List<Message.BundleOutcome>> outcomesByClient = new HashMap<>();
-  private final long[] tailedHashes;
+  private final BitSet tailed;
   private final Map<Long, List<LogFollower.Change>> changesByHash = new HashMap<>();
   private boolean hasAllChanges;
 
   /**
    * @param followsLast whether it begins where the batch before it ended
-   * @param tailedHashes of the groups whose changes are wanted, in ascending order
+   * @param tailed has the {@linkplain #bitOf bit} of each group whose changes are wanted
    */
   CommittedBatch(
       Position before,
       Position through,
       List<ApplyStep> steps,
       boolean followsLast,
-      long[] tailedHashes) {
+      BitSet tailed) {
     this.before = before;
     this.through = through;
-    this.tailedHashes = tailedHashes;
+    this.tailed = tailed;
     this.hasAllChanges = followsLast;
     for (ApplyStep step : steps) {
       for (OrderedBundle bundle : step.bundles) {
@@ -44,6 +46,10 @@ final class CommittedBatch {
       }
       step.parts.forEach(part -> collect(step, part));
     }
+  }
+
+  static int bitOf(long groupHash) {
+    return (int) (groupHash >>> (Long.SIZE - TAILED_BITS));
   }
 
   List<Message.BundleOutcome> outcomesOf(long client) {
@@ -73,7 +79,7 @@ final class CommittedBatch {
       int partition = section.partition(i);
       if (partition == Section.EVERY_PARTITION) {
         hasAllChanges = false;
-      } else if (Arrays.binarySearch(tailedHashes, section.groupHash(i)) >= 0
+      } else if (tailed.get(bitOf(section.groupHash(i)))
           && step.sets.setOf(partition) == part.id.set()
           && !part.without.contains(partition)) {
         Section.Run run = section.run(i);

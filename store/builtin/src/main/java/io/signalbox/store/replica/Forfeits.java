@@ -1,11 +1,9 @@
 package io.signalbox.store.replica;
 
-import io.signalbox.runtime.Release;
 import io.signalbox.store.protocol.EntryList;
 import io.signalbox.store.protocol.Forfeit;
 import io.signalbox.store.protocol.GossipView;
 import io.signalbox.store.protocol.OrderMessage;
-import io.signalbox.store.protocol.Report;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -14,6 +12,7 @@ import java.util.function.Predicate;
 
 /** What the committed {@link Forfeit}s mean for a replica. It belongs to the data loop. */
 final class Forfeits {
+
   private final int self;
   private final EntryList log;
   private final LocalPartitions localPartitions;
@@ -26,6 +25,7 @@ final class Forfeits {
       EntryList log,
       LocalPartitions localPartitions,
       BiConsumer<Integer, OrderMessage> toLeader) {
+
     this.self = self;
     this.log = log;
     this.localPartitions = localPartitions;
@@ -42,21 +42,17 @@ final class Forfeits {
         : found.values().stream().filter(it -> !it.isNotice()).toList();
   }
 
-  /** Asks the leader for one, and tells whether it may come: version 0.2 makes none. */
-  boolean ask(List<Integer> partitions, List<ApplyStep.Part> parts, GossipView view) {
-    if (view.leader().filter(it -> knowsNone(it, view)).isPresent()) {
-      return false;
-    }
+  /** Asks the leader for one. */
+  void ask(List<Integer> partitions, List<ApplyStep.Part> parts, GossipView view) {
     // What it has only in memory may not last until the forfeit commits.
     if (partitions.stream().anyMatch(it -> localPartitions.file(it).round() < log.base().round())) {
       leastFileRound = log.base().round();
-      return true;
+      return;
     }
     List<Integer> silent = view.layout().ids().stream().filter(view::isSilent).toList();
     List<Long> bundles = parts.stream().map(it -> it.step().versionstampOf(it.bundle)).toList();
     var ask = new OrderMessage.AskForfeit(new Forfeit(silent, partitions, bundles), commitRound);
     view.leader().ifPresent(it -> toLeader.accept(it, ask));
-    return true;
   }
 
   /** Whether no checkpoint may be replaced, since a forfeit could yet make the new one void. */
@@ -84,17 +80,9 @@ final class Forfeits {
     return lastRound(partition, _ -> true);
   }
 
-  /**
-   * Whether the peer has the partition at this round or a later one. What a node of version 0.2 had
-   * while it was silent does not count, since it would not drop that.
-   */
+  /** Whether the peer has the partition at this round or a later one. */
   boolean hasCopy(int node, int partition, long round, GossipView view) {
-    Report.Data data = view.data(node);
-    return node != self
-        && data.roundOf(partition) >= round
-        && (!knowsNone(node, view)
-            || data.loadedRounds().get(partition)
-                >= lastRound(partition, it -> it.silent().contains(node)));
+    return node != self && view.data(node).roundOf(partition) >= round;
   }
 
   /** The round of the partition's last such forfeit, or zero. */
@@ -108,11 +96,5 @@ final class Forfeits {
       }
     }
     return 0;
-  }
-
-  private static boolean knowsNone(int node, GossipView view) {
-    return view.report(node)
-        .filter(it -> it.release().newestFormat() < Release.FORMAT_0_3)
-        .isPresent();
   }
 }

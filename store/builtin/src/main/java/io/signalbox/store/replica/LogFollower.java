@@ -8,6 +8,7 @@ import io.signalbox.store.protocol.GroupName;
 import io.signalbox.store.protocol.LookupFormat;
 import io.signalbox.store.protocol.Message;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -20,13 +21,15 @@ import java.util.TreeMap;
  * pushes it keeps only the log's markers. It belongs to the data loop.
  */
 final class LogFollower {
+  private static final byte[] NOTHING = {};
+
   final GroupName group;
 
   private final Range entries;
   private final Range markers;
 
   /** Like the two ranges, it leaves the group out of its keys. */
-  private final TreeMap<Key, NewRow> rows = new TreeMap<>();
+  private final TreeMap<Key, byte[]> rows = new TreeMap<>();
 
   /** Mutations of the log's group, from one transaction that committed. */
   record Change(GroupName group, ByteBuffer mutations, long firstVersionstamp) {}
@@ -38,18 +41,20 @@ final class LogFollower {
     this.markers = strip(cursor.markers);
     LookupFormat.rows(found.markers().duplicate(), new byte[0])
         .rows()
-        .forEach(row -> put(new NewRow(row.key().bytes(), row.value())));
+        .forEach(row -> put(row.key(), row.value()));
   }
 
   /** Gives the entries that the changes have added, and the markers as they then are. */
   TailCursor.Found follow(List<Change> changes) {
+    int bytes = Long.BYTES;
     for (Change change : changes) {
+      bytes += change.mutations.remaining() + Long.BYTES;
       if (Arrays.equals(change.group.bytes(), group.bytes())) {
         apply(change.mutations.duplicate(), change.firstVersionstamp);
       }
     }
-    SortedMap<Key, NewRow> added = rows.headMap(entries.end());
-    ByteWriter entryRows = new ByteWriter(256);
+    SortedMap<Key, byte[]> added = rows.headMap(entries.end());
+    ByteWriter entryRows = new ByteWriter(bytes);
     boolean hasMore = write(added, Partition.MAX_SCAN_ROWS, entryRows);
     added.clear();
     ByteWriter markerRows = new ByteWriter(64);
@@ -74,38 +79,47 @@ final class LogFollower {
           }
         }
         case Codec.ADD -> {
-          byte[] value = rows.get(key) instanceof NewRow row ? row.value() : null;
-          put(new NewRow(key.bytes(), Partition.sum(value, Codec.number(in))));
+          byte[] sum = Arrays.copyOf(rows.getOrDefault(key, NOTHING), Long.BYTES);
+          ByteBuffer number = ByteBuffer.wrap(sum).order(ByteOrder.LITTLE_ENDIAN);
+          number.putLong(0, number.getLong(0) + Codec.number(in));
+          put(key, sum);
         }
-        default -> put(Partition.newRow(kind, key.bytes(), in, firstVersionstamp));
+        case Codec.SET_VERSIONSTAMPED_KEY ->
+            put(new Key(versionstamped(key.bytes(), firstVersionstamp, in)), Codec.value(in));
+        case Codec.SET_VERSIONSTAMPED_VALUE ->
+            put(key, versionstamped(NOTHING, firstVersionstamp, in));
+        default -> put(key, Codec.value(in));
       }
     }
   }
 
-  private void put(NewRow row) {
-    Key key = new Key(row.key());
-    if (entries.contains(key)) {
-      rows.put(key, row);
-    } else if (markers.contains(key)) {
-      // It stays, and must not keep its whole section.
-      rows.put(key, new NewRow(row.key(), row.value()));
+  /** The input has a slot, and then a suffix. */
+  private static byte[] versionstamped(byte[] prefix, long firstVersionstamp, ByteBuffer in) {
+    long versionstamp = firstVersionstamp + Codec.number(in);
+    ByteBuffer suffix = Codec.slice(in);
+    ByteBuffer all = ByteBuffer.allocate(prefix.length + Long.BYTES + suffix.remaining());
+    return all.put(prefix).putLong(versionstamp).put(suffix).array();
+  }
+
+  private void put(Key key, byte[] value) {
+    if (entries.contains(key) || markers.contains(key)) {
+      rows.put(key, value);
     }
   }
 
   /** Writes the first rows as a scan would, and tells whether there are more. */
-  private static boolean write(Map<Key, NewRow> rows, int limit, ByteWriter out) {
+  private static boolean write(Map<Key, byte[]> rows, int limit, ByteWriter out) {
     int start = out.reserveInt();
     int count = 0;
     boolean hasMore = false;
-    for (NewRow row : rows.values()) {
+    for (Map.Entry<Key, byte[]> row : rows.entrySet()) {
       hasMore = count == limit || out.size() >= Partition.MAX_SCAN_BYTES;
       if (hasMore) {
         break;
       }
       count++;
-      Codec.putValue(out, row.key());
-      out.putNumber(row.valueBytes()).put(row.head());
-      out.put(row.section(), row.tailStart(), row.tailBytes());
+      Codec.putKey(out, row.getKey());
+      Codec.putValue(out, row.getValue());
     }
     out.fillInt(start, count);
     out.putByte(hasMore ? LookupFormat.MORE : LookupFormat.LAST);

@@ -4,7 +4,6 @@ import io.signalbox.store.layout.Layout;
 import io.signalbox.store.layout.ReplicaSets;
 import io.signalbox.store.protocol.Entry;
 import io.signalbox.store.protocol.EntryList;
-import io.signalbox.store.protocol.GroupName;
 import io.signalbox.store.protocol.KeyHasher;
 import io.signalbox.store.protocol.NodeContext;
 import io.signalbox.store.protocol.OrderedBundle;
@@ -60,6 +59,7 @@ final class Lookahead {
   private ReplicaSets sets;
   private long[] neededAfter;
   private Position taken = Position.START;
+  private Position lastComplete = Position.START;
   private long plannedRound;
   private long everyGroupChangedRound;
   private long bytes;
@@ -98,6 +98,7 @@ final class Lookahead {
     lacking.clear();
     Arrays.fill(changedRounds, 0);
     taken = after;
+    lastComplete = after;
     plannedRound = after.round();
     everyGroupChangedRound = after.round();
     bytes = 0;
@@ -161,13 +162,6 @@ final class Lookahead {
     return part != null;
   }
 
-  /** Goes on without a section that no node has. */
-  void skip(ApplyStep.Part part) {
-    lacking.remove(part.id);
-    part.step().parts.remove(part);
-    part.step().lacking--;
-  }
-
   boolean lacksAny() {
     return !lacking.isEmpty();
   }
@@ -200,14 +194,13 @@ final class Lookahead {
     return steps;
   }
 
-  /** For a range that spans groups, give no group. */
-  Unchanged unchanged(Optional<GroupName> group) {
-    Position last = complete.isEmpty() ? taken : complete.getLast().entry.position();
+  /** A range that spans groups is wide, and has no hash. */
+  Unchanged unchanged(boolean isWide, long groupHash) {
     long changed =
-        group
-            .map(it -> Math.max(everyGroupChangedRound, changedRounds[slotOf(it.hash())]))
-            .orElse(last.round());
-    return new Unchanged(last.term(), changed, last.round());
+        isWide
+            ? lastComplete.round()
+            : Math.max(everyGroupChangedRound, changedRounds[slotOf(groupHash)]);
+    return new Unchanged(lastComplete.term(), changed, lastComplete.round());
   }
 
   private void fill(ApplyStep.Part part, Section section) {
@@ -233,6 +226,7 @@ final class Lookahead {
         everyGroupChangedRound = step.round();
       }
       complete.add(step);
+      lastComplete = step.entry.position();
     }
   }
 

@@ -10,10 +10,10 @@ import io.signalbox.store.protocol.OrderedBundle;
 import io.signalbox.store.protocol.Position;
 import io.signalbox.store.protocol.Rounds;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
@@ -33,8 +33,10 @@ final class Subscriptions {
   private final LocalPartitions localPartitions;
   private final Map<ClientHandle, Subscriber> subscribers = new LinkedHashMap<>();
 
-  /** Those of the groups that are tailed, in order, as long as the subscribers stay the same. */
-  private Optional<long[]> tailedHashes = Optional.empty();
+  /** The groups that are tailed, as {@link CommittedBatch} needs them. */
+  private final BitSet tailed = new BitSet();
+
+  private boolean tailedIsStale;
 
   private Position last = Position.START;
   private boolean hasNew;
@@ -145,13 +147,13 @@ final class Subscriptions {
 
   void subscribe(ClientHandle caller, Message.Subscribe request, List<List<TailCursor>> tails) {
     subscribers.put(caller, new Subscriber(caller, request, tails));
-    tailedHashes = Optional.empty();
+    tailedIsStale = true;
     hasNew = true;
   }
 
   void unsubscribe(ClientHandle caller) {
     subscribers.remove(caller);
-    tailedHashes = Optional.empty();
+    tailedIsStale = true;
   }
 
   /** Whether some subscriber has not had its first push, which should not wait for an entry. */
@@ -161,8 +163,14 @@ final class Subscriptions {
 
   /** Pushes the steps that the shards are about to be given, to all who need not wait for them. */
   Newcomers push(Position before, Position through, List<ApplyStep> steps) {
-    CommittedBatch batch =
-        new CommittedBatch(before, through, steps, before.equals(last), tailedHashes());
+    if (tailedIsStale) {
+      tailedIsStale = false;
+      tailed.clear();
+      for (Subscriber subscriber : subscribers.values()) {
+        subscriber.cursors().forEach(it -> tailed.set(CommittedBatch.bitOf(it.group.hash())));
+      }
+    }
+    CommittedBatch batch = new CommittedBatch(before, through, steps, before.equals(last), tailed);
     last = through;
     hasNew = false;
     Newcomers newcomers = new Newcomers();
@@ -227,20 +235,6 @@ final class Subscriptions {
     subscriber.hasHadPush = true;
     subscriber.caller.send(
         new Message.Push(subscriber.request.id(), afterRound, through, outcomes, tails));
-  }
-
-  private long[] tailedHashes() {
-    if (tailedHashes.isEmpty()) {
-      tailedHashes =
-          Optional.of(
-              subscribers.values().stream()
-                  .flatMap(subscriber -> subscriber.cursors().stream())
-                  .mapToLong(cursor -> cursor.group.hash())
-                  .distinct()
-                  .sorted()
-                  .toArray());
-    }
-    return tailedHashes.get();
   }
 
   private List<Message.BundleOutcome> outcomesOf(long client, long afterRound, long throughRound) {

@@ -1,6 +1,5 @@
 package io.signalbox.store.order;
 
-import io.signalbox.store.protocol.Section;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.contract.Key;
@@ -16,6 +15,7 @@ import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.OrderMessage;
 import io.signalbox.store.protocol.OrderedBundle;
 import io.signalbox.store.protocol.Rounds;
+import io.signalbox.store.protocol.Section;
 import io.signalbox.store.protocol.SectionId;
 import io.signalbox.store.protocol.TransactionHeaders;
 import java.util.List;
