@@ -218,7 +218,7 @@ final class Rebalancer {
   private static Electorate addVoter(
       Layout layout, List<Integer> wanted, int node, IntPredicate isOut) {
     List<Integer> voters = layout.voters();
-    if (voters.size() != layout.copies()) {
+    if (layout.format() < Release.FORMAT_0_3 || voters.size() != layout.copies()) {
       return new Electorate(Stream.concat(voters.stream(), Stream.of(node)).sorted().toList());
     }
     String zone = layout.member(node).orElseThrow().failureDomain();
