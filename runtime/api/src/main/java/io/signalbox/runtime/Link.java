@@ -1,6 +1,7 @@
 package io.signalbox.runtime;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Optional;
 
 /**
@@ -28,6 +29,19 @@ public interface Link {
   default void send(ByteBuffer head, ByteBuffer body) {
     ByteBuffer frame = ByteBuffer.allocate(head.remaining() + body.remaining());
     send(frame.put(head.duplicate()).put(body.duplicate()).flip());
+  }
+
+  /**
+   * The same, but the head is only lent: its first so many bytes are copied inside this call. A
+   * real link makes no object for a short frame.
+   */
+  default void sendLent(byte[] head, int headBytes, byte[] body) {
+    ByteBuffer copy = ByteBuffer.wrap(Arrays.copyOf(head, headBytes));
+    if (body.length == 0) {
+      send(copy);
+    } else {
+      send(copy, ByteBuffer.wrap(body));
+    }
   }
 
   /** Whether the peer is keeping up. {@link #send} never refuses: bounding it is up to senders. */
@@ -130,6 +144,11 @@ public interface Link {
   interface Receiver {
     /** The frame is backed by an array, and is the receiver's to keep. */
     void onFrame(ByteBuffer frame);
+
+    /** A short frame may come this way instead. Its bytes are good only until this returns. */
+    default void onLentFrame(byte[] bytes, int offset, int length) {
+      onFrame(ByteBuffer.wrap(Arrays.copyOfRange(bytes, offset, offset + length)));
+    }
 
     /** The link was not writable, and now is. */
     default void onWritable() {}

@@ -34,6 +34,14 @@ public interface Loop extends Executor {
   /** Monotonic time from an arbitrary origin, which all the loops of one process share. */
   long nowNanos();
 
+  /**
+   * For how long this loop now lets work gather between its turns, because its clients are many and
+   * none is in a hurry. Whoever works for it may gather for about as long.
+   */
+  default long patienceNanos() {
+    return 0;
+  }
+
   /** A scheduled task. */
   interface Timer {
     /** Makes sure that the task will not run. Harmless if it already has. */

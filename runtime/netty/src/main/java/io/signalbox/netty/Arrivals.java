@@ -34,24 +34,17 @@ final class Arrivals {
   private static final int UNACKNOWLEDGED_SEGMENTS_AT = 24;
   private static final int UNSENT_BYTES_AT = 144;
 
-  private long readNanos;
-
   /** The kernel is asked for this at most once for each read, however many frames that brings. */
   private long lastDataNanos;
 
-  private boolean knowsLastData;
+  private long askedForReadNanos;
   private boolean hasPeerEnded;
   private boolean wasClosedInOrder;
 
-  void noteRead() {
-    readNanos = System.nanoTime();
-    knowsLastData = false;
-  }
-
   /** How long ago, at least, all that has been read had come. */
-  long silentNanos(SocketChannel socket) {
-    if (!knowsLastData) {
-      knowsLastData = true;
+  long silentNanos(SocketChannel socket, long readNanos) {
+    if (askedForReadNanos != readNanos) {
+      askedForReadNanos = readNanos;
       long millis = info(socket).map(EpollTcpInfo::lastDataRecv).orElse(0L) - KERNEL_TICK_MILLIS;
       lastDataNanos = System.nanoTime() - MILLISECONDS.toNanos(Math.max(0, millis));
     }
@@ -59,7 +52,7 @@ final class Arrivals {
   }
 
   /** Whether data are known to have come since the last read. */
-  boolean hasUnread(SocketChannel socket) {
+  static boolean hasUnread(SocketChannel socket, long readNanos) {
     long unreadNanos = System.nanoTime() - readNanos;
     return info(socket)
         .filter(it -> MILLISECONDS.toNanos(it.lastDataRecv() + KERNEL_TICK_MILLIS) < unreadNanos)

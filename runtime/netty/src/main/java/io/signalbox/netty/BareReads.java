@@ -1,5 +1,7 @@
 package io.signalbox.netty;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
@@ -10,6 +12,8 @@ import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.FileDescriptor;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +21,14 @@ import org.jspecify.annotations.Nullable;
  * happened to it. A quiet socket's channel, pipeline and allocator have long left the processor's
  * cache, and cost more to reach than the request does to serve. Netty gets all that the link
  * leaves.
+ *
+ * <p>It finds all such links before it reads any, so that the processor fetches them side by side.
  */
 final class BareReads implements IoHandler {
+  private static final EpollIoEvent INPUT = () -> EpollIoOps.EPOLLIN;
+
   private final IoHandler netty;
+  private final List<Handle> ready = new ArrayList<>();
   private @Nullable NettyLink registering;
 
   BareReads(IoHandler netty) {
@@ -33,10 +42,12 @@ final class BareReads implements IoHandler {
 
   @Override
   public IoRegistration register(IoHandle handle) throws Exception {
-    return netty.register(
-        registering != null && handle instanceof EpollIoHandle channel
-            ? new Handle(channel, registering)
-            : handle);
+    if (registering != null && handle instanceof EpollIoHandle channel) {
+      Handle own = new Handle(channel, registering);
+      own.registration = netty.register(own);
+      return own.registration;
+    }
+    return netty.register(handle);
   }
 
   @Override
@@ -46,7 +57,14 @@ final class BareReads implements IoHandler {
 
   @Override
   public int run(IoHandlerContext context) {
-    return netty.run(context);
+    int sockets = netty.run(context);
+    for (Handle handle : ready) {
+      if (!handle.link.readBare() && requireNonNull(handle.registration).isValid()) {
+        handle.channel.handle(handle.registration, INPUT);
+      }
+    }
+    ready.clear();
+    return sockets;
   }
 
   @Override
@@ -69,10 +87,21 @@ final class BareReads implements IoHandler {
     return netty.isCompatible(type);
   }
 
-  private record Handle(EpollIoHandle channel, NettyLink link) implements EpollIoHandle {
+  private final class Handle implements EpollIoHandle {
+    private final EpollIoHandle channel;
+    private final NettyLink link;
+    private @Nullable IoRegistration registration;
+
+    Handle(EpollIoHandle channel, NettyLink link) {
+      this.channel = channel;
+      this.link = link;
+    }
+
     @Override
     public void handle(IoRegistration registration, IoEvent event) {
-      if (!((EpollIoEvent) event).ops().equals(EpollIoOps.EPOLLIN) || !link.readBare()) {
+      if (((EpollIoEvent) event).ops().equals(EpollIoOps.EPOLLIN) && link.mayReadBare()) {
+        ready.add(this);
+      } else {
         channel.handle(registration, event);
       }
     }

@@ -31,6 +31,17 @@ final class FrameReader {
     this.maxFrameBytes = maxFrameBytes;
   }
 
+  /** The length of the frame with which the input begins. If it is not all there, the most. */
+  static int lengthIfWhole(ByteBuf input) {
+    int room = input.readableBytes() - Integer.BYTES;
+    int length = room < 0 ? -1 : input.getInt(input.readerIndex());
+    return length >= 0 && length <= room ? length : Integer.MAX_VALUE;
+  }
+
+  int maxFrameBytes() {
+    return maxFrameBytes;
+  }
+
   /** Consumes input up to the end of a frame. Null if it runs out first, or the length is bad. */
   @Nullable ByteBuffer next(ByteBuf input) {
     while (lengthBytesRead < Integer.BYTES && input.isReadable()) {

@@ -14,8 +14,6 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import io.signalbox.runtime.Address;
-import io.signalbox.runtime.Invariant;
-import io.signalbox.runtime.Link;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
@@ -30,15 +28,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A link on one socket, confined to its loop. An idle one holds no buffer. A busy one copies all
- * the frames of a turn into a few large buffers, and pays one system call for them.
+ * A link on one socket, confined to its loop. This half opens, reads and closes it.
  *
  * <p>A paused link reads on for a little, and holds what it reads, because a peer's close is seen
  * only by reading up to it. Behind more than that, the native transports still report it, and
  * keep-alive probes find a peer that vanished.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A socket that fails says so through Events.
-final class NettyLink implements Link {
+final class NettyLink extends LinkOutput {
   private static final Logger LOG = LoggerFactory.getLogger(NettyLink.class);
 
   /** A frame that lacks more than this needs more than one read. */
@@ -47,57 +44,36 @@ final class NettyLink implements Link {
   /** How far a paused link reads on. */
   private static final int MAX_READ_AHEAD_BYTES = 16 * 1024;
 
-  private final NettyLoop loop;
+  private static final int NONE_LENT = -1;
+
   private final Address peer;
   private final FrameReader reader;
   private final Arrivals arrivals = new Arrivals();
   private final ArrayDeque<ByteBuffer> held = new ArrayDeque<>(0);
   private Map<String, Supplier<CompletionStage<String>>> words;
-  private @Nullable Receiver receiver;
   private @Nullable Runnable firstFrameListener;
 
-  /** Null until it has been adopted, which an outgoing link may have to wait for. */
-  private @Nullable SocketChannel socket;
+  /** A frame is lent if it has at most this many bytes. None is, unless the reader has nothing. */
+  private int maxLentBytes = NONE_LENT;
 
-  /** What lies under the socket, if it is native and has no TLS. Otherwise null. */
-  private @Nullable Socket bare;
+  private int unfinishedBytes;
 
-  /** Its run of the loop's {@link SendBuffer}. */
-  private int runStart;
-
-  private int runBytes;
-
-  /** The frames after those, which found no room there. Null while there are none. */
-  private @Nullable FrameWriter queued;
-
-  /** Its run, what is queued, and what Netty has been given and has yet to send. */
-  private long unsentBytes;
-
+  /** What has been read since the link was paused. It holds frames back until this is zero. */
   private long readAheadBytes;
 
-  /** Whether what is queued waits until Netty has sent all that it has. */
-  private boolean isHoldingBack;
-
-  private boolean isConnected;
-  private boolean writable = true;
+  private long readNanos;
   private boolean reading = true;
   private boolean answering;
-  private boolean hasEndedOutput;
-  private boolean closed;
 
   NettyLink(
       NettyLoop loop,
       Address peer,
       int maxFrameBytes,
       Map<String, Supplier<CompletionStage<String>>> words) {
-    this.loop = loop;
+    super(loop);
     this.peer = peer;
     this.reader = new FrameReader(maxFrameBytes);
     this.words = words;
-  }
-
-  void setReceiver(Receiver receiver) {
-    this.receiver = receiver;
   }
 
   void setFirstFrameListener(Runnable listener) {
@@ -153,70 +129,12 @@ final class NettyLink implements Link {
             });
   }
 
-  private void onConnected() {
-    isConnected = true;
-    if (hasEndedOutput) {
-      drain();
-    } else {
-      flush();
-    }
-  }
-
-  @Override
-  public void send(ByteBuffer frame) {
-    send(frame, FrameWriter.NO_BODY);
-  }
-
-  @Override
-  public void send(ByteBuffer head, ByteBuffer body) {
-    Invariant.check(loop.isCurrent(), "a link is used only by its loop");
-    if (hasEndedOutput) {
-      return;
-    }
-    int bytes = Integer.BYTES + head.remaining() + body.remaining();
-    int start =
-        isConnected && queued == null
-            ? loop.sendBuffer().add(this, runStart, runBytes, head, body)
-            : SendBuffer.NO_ROOM;
-    if (start != SendBuffer.NO_ROOM) {
-      runStart = start;
-      runBytes += bytes;
-    } else {
-      if (queued == null) {
-        queued = new FrameWriter();
-        loop.execute(this::flush);
-      }
-      queued.add(head, body);
-    }
-    unsentBytes += bytes;
-    writable &= unsentBytes < MAX_UNSENT_BYTES;
-  }
-
-  @Override
-  public boolean isWritable() {
-    return writable;
-  }
-
-  @Override
-  public void limitKernelBuffer() {
-    SocketOptions.limitUnsent(socket());
-  }
-
   @Override
   public void setReading(boolean reading) {
     if (reading && !this.reading && (readAheadBytes > 0 || !held.isEmpty())) {
       loop.execute(this::deliverHeld);
     }
     this.reading = reading;
-  }
-
-  @Override
-  public void endOutput() {
-    if (!hasEndedOutput) {
-      hasEndedOutput = true;
-      writable = false;
-      loop.execute(this::drain);
-    }
   }
 
   @Override
@@ -228,6 +146,7 @@ final class NettyLink implements Link {
     hasEndedOutput = true;
     held.clear();
     reader.discard();
+    unfinishedBytes = 0;
     loop.execute(
         () -> {
           drain();
@@ -237,8 +156,7 @@ final class NettyLink implements Link {
 
   @Override
   public void abort() {
-    runBytes = 0;
-    queued = null;
+    dropUnsent();
     close();
     if (socket != null) {
       // In a later task, since Netty fails the pending writes inside the call.
@@ -247,34 +165,18 @@ final class NettyLink implements Link {
   }
 
   @Override
-  public long unsentBytes() {
-    return unsentBytes - unsentBytes % GRAIN_BYTES;
-  }
-
-  @Override
   public long unfinishedBytes() {
-    long bytes = reader.heldBytes();
-    return bytes - bytes % GRAIN_BYTES;
+    return unfinishedBytes - unfinishedBytes % GRAIN_BYTES;
   }
 
   @Override
   public long silentNanos() {
-    return arrivals.silentNanos(socket());
+    return arrivals.silentNanos(socket(), readNanos);
   }
 
   @Override
   public boolean hasUnreadInput() {
-    return arrivals.hasUnread(socket());
-  }
-
-  @Override
-  public long untakenNanos() {
-    return Arrivals.untakenNanos(socket()).orElseGet(Link.super::untakenNanos);
-  }
-
-  @Override
-  public long untakenBytes() {
-    return unsentBytes + Arrivals.untakenBytes(socket());
+    return Arrivals.hasUnread(socket(), readNanos);
   }
 
   @Override
@@ -297,133 +199,34 @@ final class NettyLink implements Link {
     return Tls.certifiedName(socket());
   }
 
-  private SocketChannel socket() {
-    return requireNonNull(socket);
+  /** Whether it can be read past Netty: it is between frames, and nothing holds it back. */
+  boolean mayReadBare() {
+    return bare != null && bare.isOpen() && maxLentBytes != NONE_LENT && !isHolding() && !closed;
   }
 
-  private Receiver receiver() {
-    return requireNonNull(receiver);
-  }
-
-  private void flush() {
-    sendRun();
-    if (queued == null || socket == null || !socket.isActive()) {
-      return;
-    }
-    FrameWriter frames = queued;
-    queued = null;
-    while (frames.bytes() > 0 && queued == null) {
-      if (!hasEndedOutput
-          && frames.isInLongBody()
-          && unsentBytes - frames.bytes() >= MAX_UNSENT_BYTES) {
-        // To copy megabytes would hold up the loop, perhaps for a peer that never reads them.
-        queued = frames;
-        isHoldingBack = true;
-      } else {
-        loop.events().noteWritten(write(frames.takeBatch(socket().alloc())));
-      }
-    }
-    socket().flush();
-  }
-
-  /**
-   * Goes past Netty if it can, whose dozen objects for this socket have long left the processor's
-   * cache. It gets only what the kernel has no room for.
-   */
-  void sendRun() {
-    int bytes = runBytes;
-    runBytes = 0;
-    if (bytes == 0 || !(bare == null ? socket().isActive() : bare.isOpen())) {
-      return;
-    }
-    ByteBuffer run = loop.sendBuffer().bytes();
-    boolean isFirst = unsentBytes == bytes + (queued == null ? 0 : queued.bytes());
-    try {
-      int sent = bare != null && isFirst ? bare.send(run, runStart, runStart + bytes) : 0;
-      if (sent < bytes) {
-        ByteBuffer rest = run.slice(runStart + sent, bytes - sent);
-        loop.events()
-            .noteWritten(write(socket().alloc().directBuffer(bytes - sent).writeBytes(rest)));
-        socket().flush();
-      }
-      onSent(sent);
-    } catch (IOException failure) {
-      abort(failure);
-    }
-  }
-
-  /**
-   * Reads past Netty, if the link is between frames and nothing holds it back. It tells whether
-   * that was all there was to do.
-   */
+  /** Reads so if it may, and tells whether that was all there was to do. */
   boolean readBare() {
-    if (bare == null
-        || !bare.isOpen()
-        || !reading
-        || closed
-        || answering
-        || readAheadBytes > 0
-        || reader.missingBytes() > 0
-        || !loop.events().hasRoomForLongFrames()) {
+    if (!mayReadBare() || !loop.events().hasRoomForLongFrames()) {
       return false;
     }
     try {
-      ByteBuf input = loop.events().receive(bare);
+      ByteBuf input = loop.events().receive(requireNonNull(bare));
       boolean isAll = input.isReadable() && input.isWritable();
       loop.events().noteRead(input.readableBytes());
       loop.runGuarded(() -> read(input));
-      return isAll || !bare.isOpen();
+      return isAll;
     } catch (IOException failure) {
       abort(failure);
       return true;
     }
   }
 
-  /** Returns its size. */
-  private int write(ByteBuf batch) {
-    int batchBytes = batch.readableBytes();
-    socket()
-        .write(batch)
-        .addListener(
-            written -> {
-              if (written.isSuccess()) {
-                loop.runGuarded(() -> onSent(batchBytes));
-              } else {
-                // Later batches must not follow a lost one.
-                abort(written.cause());
-              }
-            });
-    return batchBytes;
+  private boolean isHolding() {
+    return !reading || readAheadBytes > 0;
   }
 
-  private void onSent(int bytes) {
-    long before = unsentBytes();
-    unsentBytes -= bytes;
-    if (isHoldingBack && queued != null && queued.bytes() == unsentBytes) {
-      isHoldingBack = false;
-      loop.events().writeOn(() -> loop.runGuarded(this::flush));
-    }
-    if (!closed && unsentBytes() != before) {
-      receiver().onBuffersChanged();
-    }
-    if (!writable && !hasEndedOutput && unsentBytes <= MAX_UNSENT_BYTES / 2) {
-      writable = true;
-      receiver().onWritable();
-    }
-  }
-
-  /** Sends what is left, and then the end. A closed link waits a little, discarding its input. */
-  private void drain() {
-    if (socket != null && socket.isActive()) {
-      flush();
-      Farewell.endOutput(socket);
-      if (closed) {
-        Farewell.linger(socket, loop);
-      }
-    }
-  }
-
-  private void abort(Throwable cause) {
+  @Override
+  void abort(Throwable cause) {
     LOG.debug("The link to {} failed: {}", peer, cause.toString());
     arrivals.noteFailure();
     socket().close();
@@ -431,27 +234,17 @@ final class NettyLink implements Link {
   }
 
   private void read(ByteBuf input) {
-    arrivals.noteRead();
+    long nowNanos = System.nanoTime();
+    loop.events().beat().noteInput(nowNanos - readNanos);
+    readNanos = nowNanos;
     while (!closed && !answering && input.isReadable()) {
-      int before = input.readableBytes();
-      ByteBuffer frame = reader.next(input);
-      boolean holding = !reading || !held.isEmpty();
-      if (holding) {
-        readAheadBytes += before - input.readableBytes();
-      }
-      if (frame == null) {
-        reader.badLength().ifPresent(this::refuse);
-        break;
-      }
-      words = Map.of();
-      if (firstFrameListener != null) {
-        firstFrameListener.run();
-        firstFrameListener = null;
-      }
-      if (holding) {
-        held.add(frame);
+      int length = FrameReader.lengthIfWhole(input);
+      if (length <= maxLentBytes && !isHolding()) {
+        byte[] lent = loop.events().lentBytes();
+        input.skipBytes(Integer.BYTES).readBytes(lent, 0, length);
+        receiver().onLentFrame(lent, 0, length);
       } else {
-        receiver().onFrame(frame);
+        assemble(input);
       }
     }
     if (!closed && unfinishedBytes() > 0) {
@@ -459,6 +252,31 @@ final class NettyLink implements Link {
     }
     if (!closed && readAheadBytes >= MAX_READ_AHEAD_BYTES) {
       socket().config().setAutoRead(false);
+    }
+  }
+
+  /** Takes the input up to the end of a frame, which is then the receiver's to keep. */
+  private void assemble(ByteBuf input) {
+    int before = input.readableBytes();
+    ByteBuffer frame = reader.next(input);
+    unfinishedBytes = reader.heldBytes();
+    maxLentBytes = frame == null ? NONE_LENT : Math.min(GRAIN_BYTES, reader.maxFrameBytes());
+    if (isHolding()) {
+      readAheadBytes += before - input.readableBytes();
+    }
+    if (frame == null) {
+      reader.badLength().ifPresent(this::refuse);
+      return;
+    }
+    words = Map.of();
+    if (firstFrameListener != null) {
+      firstFrameListener.run();
+      firstFrameListener = null;
+    }
+    if (isHolding()) {
+      held.add(frame);
+    } else {
+      receiver().onFrame(frame);
     }
   }
 

@@ -44,12 +44,9 @@ public final class NettyRuntime implements AutoCloseable {
     return start(name, Duration.ZERO);
   }
 
-  /**
-   * Makes a loop for thousands of quiet links. While it is busy it takes a turn once in each poll
-   * interval.
-   */
-  public Loop newLoop(String name, Duration pollInterval) {
-    return start(name, pollInterval);
+  /** Makes a loop for thousands of quiet links, which keeps a {@link Beat} while it is busy. */
+  public Loop newLoop(String name, Duration longestBeat) {
+    return start(name, longestBeat);
   }
 
   /** TCP, for this runtime's loops. */
@@ -63,8 +60,8 @@ public final class NettyRuntime implements AutoCloseable {
     loops.stream().map(NettyLoop::stop).toList().forEach(end -> end.awaitUninterruptibly());
   }
 
-  private NettyLoop start(String name, Duration pollInterval) {
-    NettyLoop loop = new NettyLoop(name, transport, pollInterval, onBroken);
+  private NettyLoop start(String name, Duration longestBeat) {
+    NettyLoop loop = new NettyLoop(name, transport, longestBeat, onBroken);
     loops.add(loop);
     return loop;
   }

@@ -1,5 +1,6 @@
 package io.signalbox.netty;
 
+import io.signalbox.runtime.Link;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,13 +15,16 @@ final class SendBuffer {
   /** In place of where a run begins. */
   static final int NO_ROOM = -1;
 
-  private static final int CAPACITY_BYTES = 256 * 1024;
+  private static final int CAPACITY_BYTES = 1 << 20;
 
   /** A run that others have followed is moved when it grows, so it must be short. */
-  private static final int MAX_RUN_BYTES = 32 * 1024;
+  private static final int MAX_MOVED_BYTES = 32 * 1024;
+
+  /** So must one with bodies, which can be left where they are until the peer reads. */
+  private static final int MAX_BYTES_WITH_BODIES = 32 * 1024;
 
   private final ByteBuffer bytes = ByteBuffer.allocateDirect(CAPACITY_BYTES);
-  private final List<NettyLink> senders = new ArrayList<>();
+  private final List<LinkOutput> senders = new ArrayList<>();
   private final Executor loop;
   private final Runnable sendAll = this::sendAll;
   private int end;
@@ -29,12 +33,17 @@ final class SendBuffer {
     this.loop = loop;
   }
 
-  /** Adds a frame to the link's run, which may be empty, and tells where the run now begins. */
-  int add(NettyLink link, int start, int runBytes, ByteBuffer head, ByteBuffer body) {
-    int frameBytes = head.remaining() + body.remaining();
+  /**
+   * Begins a frame in the link's run, which may be empty, and tells where the run now starts. Its
+   * head and body must be appended next.
+   */
+  int begin(LinkOutput link, int start, int runBytes, int headBytes, int bodyBytes) {
+    int frameBytes = headBytes + bodyBytes;
     int newStart = start + runBytes == end ? start : end;
     long newRunBytes = (long) runBytes + Integer.BYTES + frameBytes;
-    if (newRunBytes > MAX_RUN_BYTES || newStart + newRunBytes > CAPACITY_BYTES) {
+    if (newRunBytes > (bodyBytes > 0 ? MAX_BYTES_WITH_BODIES : Link.MAX_UNSENT_BYTES)
+        || (newStart != start && runBytes > MAX_MOVED_BYTES)
+        || newStart + newRunBytes > CAPACITY_BYTES) {
       return NO_ROOM;
     }
     if (runBytes == 0) {
@@ -47,8 +56,6 @@ final class SendBuffer {
     }
     bytes.putInt(newStart + runBytes, frameBytes);
     end = newStart + runBytes + Integer.BYTES;
-    append(head);
-    append(body);
     return newStart;
   }
 
@@ -57,9 +64,16 @@ final class SendBuffer {
     return bytes;
   }
 
-  private void append(ByteBuffer part) {
+  SendBuffer append(ByteBuffer part) {
     bytes.put(end, part, part.position(), part.remaining());
     end += part.remaining();
+    return this;
+  }
+
+  SendBuffer append(byte[] part, int length) {
+    bytes.put(end, part, 0, length);
+    end += length;
+    return this;
   }
 
   private void sendAll() {

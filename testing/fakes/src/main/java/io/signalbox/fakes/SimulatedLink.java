@@ -6,6 +6,7 @@ import io.signalbox.runtime.Link;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Optional;
 
 /**
@@ -291,7 +292,7 @@ final class SimulatedLink implements Link {
         receiver.onFrameRefused(bytes.length);
         close();
       } else {
-        receiver.onFrame(ByteBuffer.wrap(bytes));
+        deliver(receiver, bytes);
       }
     }
     if (peerClosed) {
@@ -332,4 +333,14 @@ final class SimulatedLink implements Link {
   }
 
   private record Packet(Kind kind, byte[] bytes, long dueNanos) {}
+
+  /** A short frame is only lent, as by a real link, so whoever keeps its bytes finds them gone. */
+  private static void deliver(Receiver receiver, byte[] frame) {
+    if (frame.length > GRAIN_BYTES) {
+      receiver.onFrame(ByteBuffer.wrap(frame));
+    } else {
+      receiver.onLentFrame(frame, 0, frame.length);
+      Arrays.fill(frame, (byte) -1);
+    }
+  }
 }

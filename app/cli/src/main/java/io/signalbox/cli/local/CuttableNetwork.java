@@ -91,14 +91,32 @@ final class CuttableNetwork implements Network {
 
     @Override
     public void send(ByteBuffer frame) {
-      if (closed) {
-        return;
-      }
       long delayNanos = sendDelayNanos.getAsLong();
-      if (delayNanos == 0 && outgoing.isEmpty() && !cut.get().stopsOutgoing()) {
+      if (passes(delayNanos)) {
         link().send(frame);
       } else {
-        outgoing.add(new Held(frame.duplicate(), loop.nowNanos() + delayNanos));
+        hold(frame.duplicate(), delayNanos);
+      }
+    }
+
+    @Override
+    public void sendLent(byte[] head, int headBytes, byte[] body) {
+      long delayNanos = sendDelayNanos.getAsLong();
+      if (passes(delayNanos)) {
+        link().sendLent(head, headBytes, body);
+      } else {
+        ByteBuffer frame = ByteBuffer.allocate(headBytes + body.length);
+        hold(frame.put(head, 0, headBytes).put(body).flip(), delayNanos);
+      }
+    }
+
+    private boolean passes(long delayNanos) {
+      return !closed && delayNanos == 0 && outgoing.isEmpty() && !cut.get().stopsOutgoing();
+    }
+
+    private void hold(ByteBuffer frame, long delayNanos) {
+      if (!closed) {
+        outgoing.add(new Held(frame, loop.nowNanos() + delayNanos));
         outgoingBytes += Integer.BYTES + frame.remaining();
         pollLater();
       }

@@ -9,7 +9,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * Decides when a client sends. A packet costs both its ends far more than the calls in it, so a
  * busy client leaves a gap between sends, in which calls gather. The gap grows with what is under
  * way, so a caller that is alone never waits, and with the time that answers take, so it is never
- * more than half of that.
+ * more than half of that. But callers whose loops are {@linkplain Loop#patienceNanos patient}
+ * always get half of their beat.
  */
 final class Pacer {
   private static final long GAP_PER_REQUEST_NANOS = Duration.ofNanos(50_000).toNanos();
@@ -31,6 +32,8 @@ final class Pacer {
   /** While it is set, other loops need not wake this one. */
   private volatile boolean scheduled;
 
+  private volatile long patienceNanos;
+
   private long sentNanos;
   private long meanAnswerNanos;
 
@@ -41,7 +44,8 @@ final class Pacer {
   }
 
   /** Runs the task on this loop before the next send. Any loop may call it. */
-  void post(Runnable task) {
+  void post(Runnable task, long callersPatienceNanos) {
+    patienceNanos = callersPatienceNanos;
     inbox.add(task);
     if (!scheduled) {
       loop.execute(this::emptyInbox);
@@ -62,7 +66,8 @@ final class Pacer {
     scheduled = true;
     long widestNanos = Math.min(MAX_GAP_NANOS, meanAnswerNanos / GAPS_PER_ANSWER);
     long gapNanos = Math.min(widestNanos, (requestsUnderWay - 1) * GAP_PER_REQUEST_NANOS);
-    long waitNanos = sentNanos + gapNanos - loop.nowNanos();
+    long waitNanos =
+        sentNanos + Math.max(gapNanos, patienceNanos / GAPS_PER_ANSWER) - loop.nowNanos();
     if (waitNanos > 0) {
       loop.schedule(Duration.ofNanos(waitNanos), this::sendNow);
     } else {

@@ -1,0 +1,70 @@
+package io.signalbox.netty;
+
+import java.time.Duration;
+
+/**
+ * How often a busy loop takes a turn. A turn runs all the code from cold caches, and being woken
+ * for it costs more than a request does. So after a turn that found several sockets ready, the loop
+ * rests until the beat, and lets more gather. A client that is alone never waits.
+ *
+ * <p>A client that asks again as soon as it is answered loses speed by every wait. So only those
+ * that had been quiet make the beat longer, in proportion to their rate.
+ */
+final class Beat {
+  private static final long SHORTEST_NANOS = Duration.ofNanos(500_000).toNanos();
+  private static final int MIN_SOCKETS_OF_A_BUSY_TURN = 2;
+
+  /** A client that had sent nothing for this long was quiet. They are counted over as long. */
+  private static final long QUIET_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** With so many of those in that time, the beat is at its longest. */
+  private static final int QUIET_CLIENTS_OF_A_CROWD = 200;
+
+  private final long longestNanos;
+  private long turnBeganNanos;
+  private int socketsOfTurn;
+  private long countBeganNanos;
+  private long quietClients;
+  private long patienceNanos;
+
+  /** If the longest is zero, it never rests. */
+  Beat(Duration longest, long nowNanos) {
+    this.longestNanos = longest.toNanos();
+    this.turnBeganNanos = nowNanos;
+    this.countBeganNanos = nowNanos;
+  }
+
+  void noteReady(int sockets) {
+    socketsOfTurn += sockets;
+  }
+
+  /** A socket has brought something, this long after it last did. */
+  void noteInput(long gapNanos) {
+    quietClients += gapNanos >= QUIET_NANOS ? 1 : 0;
+  }
+
+  /** How long to rest before the next turn. */
+  long restNanos(long nowNanos) {
+    long beatNanos = Math.clamp(SHORTEST_NANOS, patienceNanos, longestNanos);
+    return socketsOfTurn < MIN_SOCKETS_OF_A_BUSY_TURN
+        ? 0
+        : Math.max(0, turnBeganNanos + beatNanos - nowNanos);
+  }
+
+  void beginTurn(long nowNanos) {
+    turnBeganNanos = nowNanos;
+    socketsOfTurn = 0;
+    long countedNanos = nowNanos - countBeganNanos;
+    if (countedNanos >= QUIET_NANOS) {
+      long clients = Math.min(QUIET_CLIENTS_OF_A_CROWD, quietClients * QUIET_NANOS / countedNanos);
+      patienceNanos = longestNanos * clients / QUIET_CLIENTS_OF_A_CROWD;
+      countBeganNanos = nowNanos;
+      quietClients = 0;
+    }
+  }
+
+  /** The beat that the quiet clients alone would make. */
+  long patienceNanos() {
+    return patienceNanos;
+  }
+}

@@ -1,0 +1,264 @@
+package io.signalbox.netty;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.unix.Socket;
+import io.signalbox.runtime.Invariant;
+import io.signalbox.runtime.Link;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The half of a {@link NettyLink} that sends. An idle link holds no buffer. A busy one copies all
+ * the frames of a turn into a few large buffers, and pays one system call for them. The halves are
+ * one object, since a quiet link's every object is a miss in the processor's cache.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A socket that fails says so to the other half.
+abstract sealed class LinkOutput implements Link permits NettyLink {
+  final NettyLoop loop;
+
+  /** Null until it has been adopted, which an outgoing link may have to wait for. */
+  @Nullable SocketChannel socket;
+
+  /** What lies under the socket, if it is native and has no TLS. Otherwise null. */
+  @Nullable Socket bare;
+
+  boolean isConnected;
+  boolean hasEndedOutput;
+  boolean closed;
+
+  private @Nullable Receiver receiver;
+
+  /** Its run of the loop's {@link SendBuffer}. */
+  private int runStart;
+
+  private int runBytes;
+
+  /** The frames after those, which found no room there. Null while there are none. */
+  private @Nullable FrameWriter queued;
+
+  /** Its run, what is queued, and what Netty has been given and has yet to send. */
+  private long unsentBytes;
+
+  /** Whether what is queued waits until Netty has sent all that it has. */
+  private boolean isHoldingBack;
+
+  private boolean writable = true;
+
+  LinkOutput(NettyLoop loop) {
+    this.loop = loop;
+  }
+
+  abstract void abort(Throwable cause);
+
+  @Override
+  public void send(ByteBuffer frame) {
+    send(frame, FrameWriter.NO_BODY);
+  }
+
+  @Override
+  public void send(ByteBuffer head, ByteBuffer body) {
+    if (beginInRun(head.remaining(), body.remaining())) {
+      loop.sendBuffer().append(head).append(body);
+    } else {
+      queue(head, body);
+    }
+  }
+
+  @Override
+  public void sendLent(byte[] head, int headBytes, byte[] body) {
+    if (beginInRun(headBytes, body.length)) {
+      loop.sendBuffer().append(head, headBytes).append(body, body.length);
+    } else {
+      queue(ByteBuffer.wrap(Arrays.copyOf(head, headBytes)), ByteBuffer.wrap(body));
+    }
+  }
+
+  /** Tells whether the frame has been given room, which the caller must then fill. */
+  private boolean beginInRun(int headBytes, int bodyBytes) {
+    Invariant.check(loop.isCurrent(), "a link is used only by its loop");
+    if (hasEndedOutput || !isConnected || queued != null) {
+      return false;
+    }
+    int start = loop.sendBuffer().begin(this, runStart, runBytes, headBytes, bodyBytes);
+    if (start == SendBuffer.NO_ROOM) {
+      return false;
+    }
+    runStart = start;
+    runBytes += Integer.BYTES + headBytes + bodyBytes;
+    count(headBytes + bodyBytes);
+    return true;
+  }
+
+  private void queue(ByteBuffer head, ByteBuffer body) {
+    if (hasEndedOutput) {
+      return;
+    }
+    if (queued == null) {
+      queued = new FrameWriter();
+      loop.execute(this::flush);
+    }
+    queued.add(head, body);
+    count(head.remaining() + body.remaining());
+  }
+
+  private void count(int frameBytes) {
+    unsentBytes += Integer.BYTES + frameBytes;
+    writable &= unsentBytes < MAX_UNSENT_BYTES;
+  }
+
+  final void dropUnsent() {
+    runBytes = 0;
+    queued = null;
+  }
+
+  @Override
+  public boolean isWritable() {
+    return writable;
+  }
+
+  @Override
+  public void limitKernelBuffer() {
+    SocketOptions.limitUnsent(socket());
+  }
+
+  @Override
+  public void endOutput() {
+    if (!hasEndedOutput) {
+      hasEndedOutput = true;
+      writable = false;
+      loop.execute(this::drain);
+    }
+  }
+
+  @Override
+  public long unsentBytes() {
+    return unsentBytes - unsentBytes % GRAIN_BYTES;
+  }
+
+  @Override
+  public long untakenNanos() {
+    return Arrivals.untakenNanos(socket()).orElseGet(Link.super::untakenNanos);
+  }
+
+  @Override
+  public long untakenBytes() {
+    return unsentBytes + Arrivals.untakenBytes(socket());
+  }
+
+  final void onConnected() {
+    isConnected = true;
+    if (hasEndedOutput) {
+      drain();
+    } else {
+      flush();
+    }
+  }
+
+  final SocketChannel socket() {
+    return requireNonNull(socket);
+  }
+
+  final Receiver receiver() {
+    return requireNonNull(receiver);
+  }
+
+  void setReceiver(Receiver receiver) {
+    this.receiver = receiver;
+  }
+
+  private void flush() {
+    sendRun();
+    if (queued == null || socket == null || !socket.isActive()) {
+      return;
+    }
+    FrameWriter frames = queued;
+    queued = null;
+    while (frames.bytes() > 0 && queued == null) {
+      if (!hasEndedOutput
+          && frames.isInLongBody()
+          && unsentBytes - frames.bytes() >= MAX_UNSENT_BYTES) {
+        // To copy megabytes would hold up the loop, perhaps for a peer that never reads them.
+        queued = frames;
+        isHoldingBack = true;
+      } else {
+        loop.events().noteWritten(write(frames.takeBatch(socket().alloc())));
+      }
+    }
+    socket().flush();
+  }
+
+  /**
+   * Goes past Netty if it can, whose dozen objects for this socket have long left the processor's
+   * cache. It gets only what the kernel has no room for.
+   */
+  void sendRun() {
+    int bytes = runBytes;
+    runBytes = 0;
+    if (bytes == 0 || !(bare == null ? socket().isActive() : bare.isOpen())) {
+      return;
+    }
+    ByteBuffer run = loop.sendBuffer().bytes();
+    boolean isFirst = unsentBytes == bytes + (queued == null ? 0 : queued.bytes());
+    try {
+      int sent = bare != null && isFirst ? bare.send(run, runStart, runStart + bytes) : 0;
+      if (sent < bytes) {
+        ByteBuffer rest = run.slice(runStart + sent, bytes - sent);
+        loop.events()
+            .noteWritten(write(socket().alloc().directBuffer(bytes - sent).writeBytes(rest)));
+        socket().flush();
+      }
+      onSent(sent);
+    } catch (IOException failure) {
+      abort(failure);
+    }
+  }
+
+  /** Returns its size. */
+  private int write(ByteBuf batch) {
+    int batchBytes = batch.readableBytes();
+    socket()
+        .write(batch)
+        .addListener(
+            written -> {
+              if (written.isSuccess()) {
+                loop.runGuarded(() -> onSent(batchBytes));
+              } else {
+                // Later batches must not follow a lost one.
+                abort(written.cause());
+              }
+            });
+    return batchBytes;
+  }
+
+  private void onSent(int bytes) {
+    long before = unsentBytes();
+    unsentBytes -= bytes;
+    if (isHoldingBack && queued != null && queued.bytes() == unsentBytes) {
+      isHoldingBack = false;
+      loop.events().writeOn(() -> loop.runGuarded(this::flush));
+    }
+    if (!closed && unsentBytes() != before) {
+      receiver().onBuffersChanged();
+    }
+    if (!writable && !hasEndedOutput && unsentBytes <= MAX_UNSENT_BYTES / 2) {
+      writable = true;
+      receiver().onWritable();
+    }
+  }
+
+  /** Sends what is left, and then the end. A closed link waits a little, discarding its input. */
+  final void drain() {
+    if (socket != null && socket.isActive()) {
+      flush();
+      Farewell.endOutput(socket);
+      if (closed) {
+        Farewell.linger(socket, loop);
+      }
+    }
+  }
+}
