@@ -60,19 +60,20 @@ final class KeyWatches {
     }
   }
 
-  /** Reads one answer, and gives what acts on it. */
-  Runnable onAnswer(Connection from, long id, ByteBuffer in) {
+  /** Reads one answer. A watch that it fires is told in a later task. */
+  void onAnswer(Connection from, long id, ByteBuffer in) {
     byte kind = in.get();
     long version = kind == LookupFormat.VERSION ? in.getLong() : 0;
     KeyWatch watch = from.watches.remove(id);
     if (watch == null) {
-      return () -> {};
+      return;
     }
     watch.connection = Optional.empty();
     if (kind == LookupFormat.VERSION) {
-      return () -> watch.fired.accept(Math.max(watch.version, version));
+      dispatcher.loop().execute(() -> watch.fired.accept(Math.max(watch.version, version)));
+    } else {
+      blocked.add(watch);
     }
-    return () -> blocked.add(watch);
   }
 
   /** Places the connection's watches again. */

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Read {
   private static final int NOT_SPLIT = -1;
+  private static final int ANY_TERM = -1;
+  private static final int NO_TERM = -2;
 
   final List<Query> queries;
   final Consumer<ReadResult> done;
@@ -41,32 +43,22 @@ public final class Read {
 
   int pass;
   int unanswered = NOT_SPLIT;
+  boolean isTooOld;
   boolean ended;
+
+  /**
+   * Whether some scan has been answered by several partitions, so that only its whole can be cut.
+   */
+  private boolean isMerged;
 
   private final Page[] pages;
   private @Nullable EncodedQueries encoded;
 
-  /** The rounds at which all the answers so far are right. */
-  private Optional<Span> span = Optional.empty();
+  /** All the answers so far are right from this round through the last, in this term's log. */
+  private long firstRound;
 
-  /** Rounds in the log of one term's leader. */
-  record Span(int term, long firstRound, long lastRound) {
-    static final Span NONE = new Span(0, Long.MAX_VALUE, 0);
-
-    boolean isWithin(Span other) {
-      return term == other.term && firstRound >= other.firstRound && lastRound <= other.lastRound;
-    }
-
-    Span intersect(Span other) {
-      return term != other.term
-          ? NONE
-          : new Span(
-              term, Math.max(firstRound, other.firstRound), Math.min(lastRound, other.lastRound));
-    }
-  }
-
-  /** One of {@link LookupFormat}'s answers. It has rows only if its kind says so. */
-  record Answer(byte kind, Page page, Span span) {}
+  private long lastRound = Long.MAX_VALUE;
+  private int term = ANY_TERM;
 
   public Read(OptionalLong version, List<Query> queries, Consumer<ReadResult> done) {
     this.version = version;
@@ -87,53 +79,59 @@ public final class Read {
     return requireNonNull(encoded);
   }
 
-  /** A scan across groups has been answered by every partition, and only its whole can be cut. */
-  public static ReadResult withinLimits(List<Query> queries, ReadResult result) {
-    for (int i = 0; result instanceof ReadResult.Found found && i < queries.size(); i++) {
-      if (queries.get(i) instanceof Query.Scan scan && scan.maxBytes() != Query.Scan.ANY_BYTES) {
-        found.pages().set(i, found.pages().get(i).within(scan.maxBytes()));
+  /**
+   * Reads one of {@link LookupFormat}'s answers, and tells its kind. If it is wanted, and says
+   * anything of the data, the query is then answered.
+   */
+  byte take(Reads.Lookup lookup, ByteBuffer in) {
+    byte kind = in.get();
+    boolean hasRounds = kind == LookupFormat.UNCHANGED;
+    int saidTerm = hasRounds ? (int) Codec.number(in) : NO_TERM;
+    long saidFirst = hasRounds ? Codec.number(in) : 0;
+    long saidLast = hasRounds ? Codec.number(in) : 0;
+    kind = hasRounds ? in.get() : kind;
+    int index = lookup.index;
+    Page page = parse(index, kind, in);
+    // A first pass does not ask another replica: it is followed by a second.
+    boolean settles = version.isEmpty() ? kind != LookupFormat.BUSY : page != null;
+    if (settles && lookup.isOutstanding()) {
+      lookup.answered = true;
+      unanswered--;
+      if (page != null) {
+        pages[index] = pages[index] == null ? page : merge(index, pages[index], page);
       }
+      term = page != null && (term == ANY_TERM || term == saidTerm) ? saidTerm : NO_TERM;
+      firstRound = Math.max(firstRound, saidFirst);
+      lastRound = Math.min(lastRound, saidLast);
     }
-    return result;
+    return kind;
   }
 
-  Answer parse(int index, ByteBuffer in) {
-    byte kind = in.get();
-    Span said = Span.NONE;
-    if (kind == LookupFormat.UNCHANGED) {
-      said = new Span((int) Codec.number(in), Codec.number(in), Codec.number(in));
-      kind = in.get();
-    }
-    Page page = Page.EMPTY;
+  /** Null if the answer is a refusal. */
+  private @Nullable Page parse(int index, byte kind, ByteBuffer in) {
     if (kind == LookupFormat.ROWS && encoded().groupScanned(index) instanceof Key ofGroup) {
-      page = LookupFormat.rowsInPlace(in, ofGroup);
+      return LookupFormat.rowsInPlace(in, ofGroup);
     } else if (kind == LookupFormat.VALUE && queries.get(index) instanceof Query.Get get) {
       byte[] value = Codec.valueOrNull(in);
-      page = value == null ? page : new Page(List.of(new Row(get.key(), value)), false);
+      return value == null ? Page.EMPTY : new Page(List.of(new Row(get.key(), value)), false);
     } else if (kind == LookupFormat.ROWS && queries.get(index) instanceof Query.Scan) {
-      page = LookupFormat.rows(in, new byte[0]);
-    } else {
-      Codec.require(
-          kind == LookupFormat.TOO_OLD
-              || kind == LookupFormat.ELSEWHERE
-              || kind == LookupFormat.BUSY,
-          "a page");
+      return LookupFormat.rows(in, new byte[0]);
     }
-    return new Answer(kind, page, said);
-  }
-
-  void add(int index, Answer answer) {
-    unanswered--;
-    pages[index] = pages[index] == null ? answer.page : merge(index, pages[index], answer.page);
-    if (version.isEmpty() && (span.isEmpty() || !span.get().isWithin(answer.span))) {
-      span = Optional.of(span.map(answer.span::intersect).orElse(answer.span));
-    }
+    Codec.require(
+        kind == LookupFormat.TOO_OLD || kind == LookupFormat.ELSEWHERE || kind == LookupFormat.BUSY,
+        "a page");
+    return null;
   }
 
   /** Present once it has all its pages, at one version that will do. */
   Optional<ReadResult> result() {
     if (unanswered != 0 || (version.isEmpty() && (fresh.isEmpty() || mustReadAgain()))) {
       return Optional.empty();
+    }
+    for (int i = 0; isMerged && i < pages.length; i++) {
+      if (queries.get(i) instanceof Query.Scan scan && scan.maxBytes() != Query.Scan.ANY_BYTES) {
+        pages[i] = pages[i].within(scan.maxBytes());
+      }
     }
     long at = version.orElseGet(() -> Rounds.version(freshRound()));
     return Optional.of(new ReadResult.Found(at, Arrays.asList(pages)));
@@ -143,8 +141,8 @@ public final class Read {
   boolean mustReadAgain() {
     return version.isEmpty()
         && fresh.isPresent()
-        && span.filter(it -> it.term != fresh.get().term() || freshRound() > it.lastRound)
-            .isPresent();
+        && term != ANY_TERM
+        && (term != fresh.get().term() || freshRound() > lastRound);
   }
 
   void startAgain() {
@@ -156,11 +154,12 @@ public final class Read {
 
   /** An answer's first round has been applied by the node that gave it, and so is committed. */
   private long freshRound() {
-    return Math.max(fresh.orElseThrow().round(), span.map(Span::firstRound).orElse(0L));
+    return Math.max(fresh.orElseThrow().round(), firstRound);
   }
 
   /** Rows after the end of a page that has more may have others before them, so they must go. */
   private Page merge(int index, Page first, Page second) {
+    isMerged = true;
     List<Row> rows = new ArrayList<>(first.rows());
     rows.addAll(second.rows());
     rows.sort(Comparator.comparing(Row::key));

@@ -57,7 +57,7 @@ public final class LookupFormat {
   public static final byte DID_NOT_FIT = 2;
 
   /** Rows keep the message in which they lie, so those of a longer one are copied out of it. */
-  private static final int MAX_KEPT_MESSAGE_BYTES = 32 << 10;
+  private static final int MAX_KEPT_MESSAGE_BYTES = 128 << 10;
 
   private LookupFormat() {}
 
@@ -87,6 +87,9 @@ public final class LookupFormat {
 
   private static Page pageOf(List<Row> rows, ByteBuffer in) {
     byte end = in.get();
+    if (rows.isEmpty() && end == LAST) {
+      return Page.EMPTY;
+    }
     return new Page(rows, end != LAST, end == DID_NOT_FIT ? in.getInt() : 0);
   }
 }
