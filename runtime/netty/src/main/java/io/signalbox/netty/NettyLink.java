@@ -56,7 +56,7 @@ final class NettyLink extends LinkOutput {
   /** A frame is lent if it has at most this many bytes. None is, unless the reader has nothing. */
   private int maxLentBytes = NONE_LENT;
 
-  private int unfinishedBytes;
+  private long unfinishedBytes;
 
   /** What has been read since the link was paused. It holds frames back until this is zero. */
   private long readAheadBytes;
