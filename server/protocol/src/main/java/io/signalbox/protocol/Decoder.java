@@ -1,9 +1,12 @@
 package io.signalbox.protocol;
 
+import static java.nio.ByteOrder.BIG_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 import org.apache.jute.Index;
 import org.apache.jute.InputArchive;
 import org.apache.jute.Record;
@@ -16,24 +19,44 @@ import org.jspecify.annotations.Nullable;
 final class Decoder implements InputArchive {
   private static final int NULL_LENGTH = -1;
 
-  private final ByteBuffer in;
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, BIG_ENDIAN);
 
-  /** It does not consume the buffer. */
-  Decoder(ByteBuffer bytes) {
-    this.in = bytes.duplicate();
+  private final byte[] bytes;
+  private final int end;
+  private int position;
+
+  Decoder(byte[] bytes, int offset, int length) {
+    this.bytes = bytes;
+    this.position = offset;
+    this.end = offset + length;
   }
 
-  private ByteBuffer need(int bytes) throws IOException {
-    if (bytes < 0 || bytes > in.remaining()) {
+  static int intAt(byte[] bytes, int offset) {
+    return (int) INTS.get(bytes, offset);
+  }
+
+  /** Passes so many bytes, and tells where they begin. */
+  private int take(int length) throws IOException {
+    if (length < 0 || length > end - position) {
       throw new IOException(
-          "a field claims " + bytes + " bytes, and " + in.remaining() + " are left");
+          "a field claims " + length + " bytes, and " + (end - position) + " are left");
     }
-    return in;
+    position += length;
+    return position - length;
+  }
+
+  /** Passes these bytes if they come next, and tells whether they do. */
+  boolean skipIfNext(byte[] expected) {
+    int to = Math.min(end, position + expected.length);
+    boolean isNext = Arrays.equals(bytes, position, to, expected, 0, expected.length);
+    position = isNext ? to : position;
+    return isNext;
   }
 
   @Override
   public byte readByte(String tag) throws IOException {
-    return need(Byte.BYTES).get();
+    return bytes[take(Byte.BYTES)];
   }
 
   @Override
@@ -43,33 +66,28 @@ final class Decoder implements InputArchive {
 
   @Override
   public int readInt(String tag) throws IOException {
-    return need(Integer.BYTES).getInt();
+    return intAt(bytes, take(Integer.BYTES));
   }
 
   @Override
   public long readLong(String tag) throws IOException {
-    return need(Long.BYTES).getLong();
+    return ((long) readInt(tag) << Integer.SIZE) | Integer.toUnsignedLong(readInt(tag));
   }
 
   @Override
   public float readFloat(String tag) throws IOException {
-    return need(Float.BYTES).getFloat();
+    return Float.intBitsToFloat(readInt(tag));
   }
 
   @Override
   public double readDouble(String tag) throws IOException {
-    return need(Double.BYTES).getDouble();
+    return Double.longBitsToDouble(readLong(tag));
   }
 
   @Override
   public @Nullable String readString(String tag) throws IOException {
     int length = readInt(tag);
-    if (length == NULL_LENGTH) {
-      return null;
-    }
-    int start = need(length).position();
-    in.position(start + length);
-    return new String(in.array(), in.arrayOffset() + start, length, UTF_8);
+    return length == NULL_LENGTH ? null : new String(bytes, take(length), length, UTF_8);
   }
 
   @Override
@@ -78,10 +96,8 @@ final class Decoder implements InputArchive {
     if (length == NULL_LENGTH) {
       return null;
     }
-    need(length);
-    byte[] value = new byte[length];
-    in.get(value);
-    return value;
+    int start = take(length);
+    return Arrays.copyOfRange(bytes, start, start + length);
   }
 
   @Override

@@ -12,7 +12,7 @@ public final class Jute {
 
   /** Reads the buffer without consuming it. No length inside may claim more than it holds. */
   public static InputArchive reader(ByteBuffer bytes) {
-    return new Decoder(bytes);
+    return new Decoder(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
   }
 
   /** Fills the record from the archive, and returns it. */

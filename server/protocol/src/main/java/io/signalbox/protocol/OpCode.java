@@ -36,4 +36,8 @@ public final class OpCode {
   public static final int ERROR = -1;
 
   private OpCode() {}
+
+  public static boolean isWatchList(int opCode) {
+    return opCode == SET_WATCHES || opCode == SET_WATCHES2;
+  }
 }

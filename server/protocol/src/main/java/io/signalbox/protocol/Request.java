@@ -2,6 +2,7 @@ package io.signalbox.protocol;
 
 import java.util.List;
 import org.apache.zookeeper.data.ACL;
+import org.apache.zookeeper.data.Id;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Request {
   /** The version that matches every version. */
   int ANY_VERSION = -1;
+
+  /** All rights for anyone. Every request that names this ACL has this very list. */
+  List<ACL> OPEN_ACL = List.of(new ACL(31, new Id("world", "anyone")));
 
   /** A request that may change the tree. */
   sealed interface Write extends Request {}
@@ -130,7 +134,11 @@ public sealed interface Request {
       DATA,
       ANY,
       PERSISTENT,
-      RECURSIVE
+      RECURSIVE;
+
+      int code() {
+        return ordinal() + 1;
+      }
     }
   }
 
