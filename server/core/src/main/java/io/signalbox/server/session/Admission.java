@@ -98,7 +98,7 @@ public final class Admission {
   }
 
   public Link.Receiver accept(Link link) {
-    return new Connection(registry, link, context.settings(), this::greet);
+    return new Connection(registry, link, this::greet);
   }
 
   private void greet(Connection connection, Handshake handshake) {
@@ -179,14 +179,13 @@ public final class Admission {
           @Override
           public void attached(SessionAttach.Grant grant, long version) {
             Lease lease = new Lease(heartbeats, connection, id, timeoutMillis, grant);
-            var gate = new WriteGate(context.loop(), connection.liveness(), grant.isSuspect());
             Session session =
-                new Session(context, router, feedReader, connection, lease, handshake, gate);
+                new Session(
+                    context, router, feedReader, connection, lease, handshake, grant.isSuspect());
             if (!early.wasSent()) {
               connection.audit().admitted(id, isNew);
             }
-            connection.admit(
-                lease, handshake.accept(timeoutMillis, id, grant.password()), session::advance);
+            connection.admit(session, handshake.accept(timeoutMillis, id, grant.password()));
             session.start(version);
           }
 
@@ -218,7 +217,7 @@ public final class Admission {
               early.turnAway();
             } else {
               connection.audit().refused(id);
-              connection.closeWith(handshake.refuse());
+              connection.refuse(handshake.refuse());
             }
           }
         };

@@ -1,13 +1,9 @@
 package io.signalbox.server.session;
 
-import io.signalbox.protocol.Call;
 import io.signalbox.protocol.ErrorCode;
-import io.signalbox.protocol.Frames;
 import io.signalbox.protocol.Handshake;
 import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
-import io.signalbox.server.schema.Change;
-import java.nio.ByteBuffer;
 
 /**
  * Guesses from its frames which library a client is, which the protocol does not say. A guess only
@@ -21,16 +17,18 @@ final class ClientLibrary {
   private static final int XID_OF_A_LIST = -8;
 
   private boolean hasShortHandshake;
-  private boolean hasXidOfC;
   private boolean mayBeKazoo;
 
   void noteHandshake(Handshake handshake) {
     hasShortHandshake = !handshake.hasReadOnlyByte();
   }
 
-  void noteCall(Call call) {
-    hasXidOfC |= call.xid() >= LEAST_XID_OF_C || call.xid() <= XID_OF_A_LIST;
-    mayBeKazoo |= call.request() instanceof Request.Sasl && call.xid() == 1;
+  static boolean mayBeXidOfC(int xid) {
+    return xid >= LEAST_XID_OF_C || xid <= XID_OF_A_LIST;
+  }
+
+  void noteSaslStep(int xid) {
+    mayBeKazoo |= xid == 1;
   }
 
   /**
@@ -42,10 +40,10 @@ final class ClientLibrary {
     if (request instanceof Request.Multi multi && !reply.isOk() && !multi.steps().isEmpty()) {
       return adapt(request, Reply.ofFailedMulti(multi.steps().size(), 0, reply.error()));
     }
-    if (mayBeGo() && reply.error() == ErrorCode.QUOTA_EXCEEDED) {
+    if (reply.error() == ErrorCode.QUOTA_EXCEEDED && mayBeGo()) {
       return Reply.refusal(ErrorCode.SYSTEM_ERROR);
     }
-    if (mayBeGo() && request instanceof Request.Multi && reply.isOk() && reply.isFailedMulti()) {
+    if (request instanceof Request.Multi && reply.isOk() && reply.isFailedMulti() && mayBeGo()) {
       return reply.withStepsError(ErrorCode.QUOTA_EXCEEDED, ErrorCode.SYSTEM_ERROR);
     }
     return reply;
@@ -59,14 +57,5 @@ final class ClientLibrary {
   /** It numbers each login's steps from one. Java does so only while it can hold no lock yet. */
   boolean mayBeKazoo() {
     return mayBeKazoo;
-  }
-
-  /**
-   * The C client of ZooKeeper 3.4 takes an event's zxid for its last, and would lose the other
-   * events of that zxid at a reconnect. It is told none, as every client is by ZooKeeper 3.8.
-   */
-  ByteBuffer event(Change change) {
-    boolean mayBeOldC = hasShortHandshake && hasXidOfC;
-    return Frames.event(mayBeOldC ? -1 : change.zxid(), change.type(), change.path());
   }
 }

@@ -4,173 +4,170 @@ import static java.util.Objects.requireNonNull;
 
 import io.signalbox.protocol.Call;
 import io.signalbox.protocol.Handshake;
+import io.signalbox.protocol.OpCode;
 import io.signalbox.protocol.Reply;
+import io.signalbox.protocol.Request;
 import io.signalbox.runtime.Link;
-import io.signalbox.runtime.Loop;
+import io.signalbox.server.audit.AuditLog;
 import io.signalbox.server.audit.ConnectionAudit;
+import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.auth.Login;
-import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.limits.ClientAccount;
 import io.signalbox.server.report.ClientStats;
 import io.signalbox.server.report.ConnectedSession;
 import io.signalbox.server.report.SessionQuery;
 import io.signalbox.server.schema.Change;
-import io.signalbox.server.schema.LogPosition;
 import io.signalbox.server.watch.HeldWatches;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Iterator;
+import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One client's link: the calls that wait for its session, and the frames that wait in its {@link
- * Outbox}. It answers pings itself, in their turn unless the client is out of {@link Patience}.
+ * One client's link, from its handshake to its close. It answers pings itself, in their turn unless
+ * the client is out of {@link Patience}, and leaves all calls to its {@link Session}. The session
+ * takes no step while anything is unsent, so a client that never reads gets no service and in the
+ * end expires.
  *
- * <p>Both queues are bounded. Calls that find the inbox full wait in the {@link Backlog}. The
- * session takes no step while anything is unsent, so a client that never reads gets no service and
- * in the end expires.
+ * <p>A loop has thousands of connections, and each has left the processor's caches when its next
+ * request comes. So its {@link Inbox} and {@link Outbox} are its superclasses and not objects of
+ * their own, and a request changes only their primitive fields (journal/a-flat-connection.md).
  */
-final class Connection implements Link.Receiver {
+final class Connection extends Inbox implements Link.Receiver {
   private enum State {
+    /** Its handshake has yet to come. */
     NEW,
-    GREETED,
+    /** The store has yet to give it its session. */
+    ATTACHING,
     SERVING,
     /** It has asked for its session to end, and waits only to be told that it has. */
     CLOSING,
     CLOSED
   }
 
-  private final Loop loop;
-  private final ConnectionRegistry registry;
-  private final Link link;
-  private final ServerSettings settings;
-  private final BiConsumer<Connection, Handshake> greeter;
-  private final Deque<Waiting> inbox = new ArrayDeque<>(2);
-  private final Backlog backlog;
-  private final ClientAccount account;
-  private final Outbox outbox;
-  private final ClientLibrary library = new ClientLibrary();
-  private final Liveness liveness;
-  private final EarlyWelcome earlyWelcome;
-  private final long openedNanos;
+  /** A client that runs, on a sound link, closes this soon after the last frame. */
+  private static final Duration TIME_TO_CLOSE = Duration.ofSeconds(1);
+
   private State state = State.NEW;
-  private @Nullable Login login;
-  private @Nullable ConnectionAudit audit;
-  private @Nullable Lease lease;
-  private Runnable onChange = () -> {};
-  private LongPredicate delaysEventsThrough = _ -> false;
-  private long waitingBytes;
-  private boolean processScheduled;
-  private OptionalLong pingedNanos = OptionalLong.empty();
+  private @Nullable Session session;
+  private final Liveness liveness;
+
+  /** Those of its login, which is cold. */
+  private Credentials credentials = Credentials.NONE;
+
+  private long receivedFrames;
+  private long receivedCalls;
+  private long notedReplies;
+  private long pingedNanos;
+  private boolean hasPinged;
+
+  /** Whether it is among those that the loop will flush once it has read all that has come. */
+  private boolean awaitsTurn;
+
+  /** Whether its account last heard of a whole grain or more. */
+  private boolean isCharged;
+
+  /** Whether its last call is a login or a list of watches, behind which even C pings. */
+  private boolean isSettingUp;
+
+  private boolean hasShortHandshake;
+  private boolean hasXidOfC;
   private boolean retiring;
 
   /** It takes no more calls, and its client has yet to show that it has had every answer. */
   private boolean awaitsClientsClose;
 
-  /** Whether its last call is a login or a list of watches, behind which even C pings. */
-  private boolean isSettingUp;
-
-  private long receivedFrames;
-  private long receivedCalls;
+  private final long openedNanos;
+  private final BiConsumer<Connection, Handshake> greeter;
+  private final ClientAccount account;
+  private final ClientLibrary library = new ClientLibrary();
+  private final EarlyWelcome earlyWelcome = new EarlyWelcome(this);
+  private @Nullable Login login;
+  private @Nullable ConnectionAudit audit;
   private HeldWatches watches = HeldWatches.NONE;
+  private OptionalLong outputEndedNanos = OptionalLong.empty();
 
-  Connection(
-      ConnectionRegistry registry,
-      Link link,
-      ServerSettings settings,
-      BiConsumer<Connection, Handshake> greeter) {
-    this.loop = registry.loop();
-    this.registry = registry;
-    this.link = link;
-    this.settings = settings;
+  Connection(ConnectionRegistry registry, Link link, BiConsumer<Connection, Handshake> greeter) {
+    super(registry, link, registry.loop().nowNanos());
     this.greeter = greeter;
-    this.backlog = new Backlog(loop, link);
     this.account = new ClientAccount(registry.buffers(), this::evict);
-    this.openedNanos = loop.nowNanos();
-    this.outbox = new Outbox(loop, link, openedNanos);
-    this.liveness = new Liveness(this, link, outbox, library);
-    this.earlyWelcome = new EarlyWelcome(this, outbox);
+    this.openedNanos = nowNanos();
+    this.liveness = new Liveness(this, link, this, library);
     registry.add(this);
   }
 
   @Override
   public void onFrame(ByteBuffer frame) {
+    onFrame(frame.array(), frame.arrayOffset() + frame.position(), frame.remaining());
+  }
+
+  private void onFrame(byte[] bytes, int offset, int length) {
     receivedFrames++;
-    switch (state) {
-      case NEW -> {
-        liveness.noteFrame();
-        state = State.GREETED;
-        login = new Login(settings.secrets(), link);
-        audit = new ConnectionAudit(settings.audit(), login);
-        Handshake.decode(frame).ifPresentOrElse(this::greet, this::close);
-      }
-      case GREETED, SERVING -> receive(frame);
-      case CLOSING, CLOSED -> liveness.noteFrame();
+    if (state == State.SERVING || state == State.ATTACHING) {
+      receive(bytes, offset, length);
+      return;
+    }
+    liveness.noteFrame();
+    if (state == State.NEW) {
+      state = State.ATTACHING;
+      login = new Login(registry.settings().secrets(), link);
+      credentials = login.credentials();
+      audit = new ConnectionAudit(registry.settings().audit(), login);
+      Handshake.decode(ByteBuffer.wrap(bytes, offset, length).slice())
+          .ifPresentOrElse(this::greet, this::close);
     }
   }
 
   private void greet(Handshake handshake) {
     library.noteHandshake(handshake);
+    hasShortHandshake = !handshake.hasReadOnlyByte();
     greeter.accept(this, handshake);
   }
 
-  private void receive(ByteBuffer frame) {
-    if (Call.isPing(frame)) {
+  private void receive(byte[] bytes, int offset, int length) {
+    int opCode = Call.opCode(bytes, offset, length);
+    if (opCode == OpCode.PING) {
       liveness.notePing(hasCalls() && !isSettingUp);
-      outbox.owePong(receivedCalls, heardNanos());
-      pingedNanos = OptionalLong.of(heardNanos());
+      hasPinged = true;
+      pingedNanos = heardNanos();
+      owePong(receivedCalls, pingedNanos);
     } else {
-      receiveCall(frame);
+      liveness.noteFrame();
+      receivedCalls++;
+      isSettingUp = opCode == OpCode.AUTH || OpCode.isWatchList(opCode);
+      if (retiring) {
+        // It is dropped, but still renews the lease that the answers ahead of it need.
+      } else if (length < Call.HEADER_BYTES) {
+        close();
+      } else {
+        addCall(bytes, offset, length, heardNanos());
+      }
     }
     recount();
     // Calls that came together are served together, so the session hears of them after the last.
-    if (!processScheduled) {
-      processScheduled = true;
-      loop.execute(this::process);
+    if (!awaitsTurn) {
+      awaitsTurn = true;
+      registry.giveTurn(this);
     }
   }
 
-  private void receiveCall(ByteBuffer frame) {
-    liveness.noteFrame();
-    receivedCalls++;
-    isSettingUp = Call.isWatchList(frame) || Call.isAuth(frame);
-    if (retiring) {
-      // It is dropped, but still renews the lease that the answers ahead of it need.
-    } else if (backlog.isEmpty() && hasRoom(frame.remaining())) {
-      enter(frame, heardNanos());
-    } else {
-      backlog.add(frame, heardNanos());
-    }
-  }
-
-  private boolean hasRoom(int frameBytes) {
-    return (inbox.isEmpty() || registry.hasRoomInInbox(inbox.size(), waitingBytes))
-        && registry.decoding().admits(this, frameBytes);
-  }
-
-  private void enter(ByteBuffer frame, long sinceNanos) {
-    registry.decoding().decode(frame).ifPresentOrElse(call -> enter(call, sinceNanos), this::close);
-  }
-
-  private void enter(Call call, long sinceNanos) {
+  @Override
+  void noteDecoded(Call call) {
     liveness.noteCall(call);
-    library.noteCall(call);
-    inbox.add(new Waiting(call, heardNanos(), sinceNanos));
-    waitingBytes += call.weightBytes();
-    registry.noteWaiting(call.weightBytes());
+    hasXidOfC |= ClientLibrary.mayBeXidOfC(call.xid());
+    if (call.request() instanceof Request.Sasl) {
+      library.noteSaslStep(call.xid());
+    }
   }
 
-  /** Acts on a sign of life. */
-  private void process() {
-    processScheduled = false;
+  /** Acts on the frames that have come. */
+  void takeTurn() {
+    awaitsTurn = false;
     if (state == State.SERVING) {
       lease().renewIfDue();
       flush();
-    } else if (state == State.GREETED) {
+    } else if (state == State.ATTACHING) {
       earlyWelcome.answerLogins();
     }
   }
@@ -198,13 +195,19 @@ final class Connection implements Link.Receiver {
 
   /** Reports its memory to the budget, which may then close this connection or another. */
   void recount() {
+    long unfinished = link.unfinishedBytes();
+    long unsent = link.unsentBytes();
+    long waiting = waitingBytes();
+    long queued = heldBytes();
     // Events that wait only for the lease of a quiet client are not that client's fault.
-    boolean isHeldUp = outbox.isEmpty() || !link.isWritable();
-    account.hold(
-        link.unfinishedBytes(),
-        backlog.heldBytes() + waitingBytes,
-        outbox.bytes() + (isHeldUp ? watches.undeliveredBytes() : 0),
-        link.unsentBytes());
+    if (session != null && (!hasHeldFrames() || !link.isWritable())) {
+      queued += session.undeliveredBytes();
+    }
+    boolean wasCharged = isCharged;
+    isCharged = Math.max(unfinished + waiting, queued + unsent) >= Link.GRAIN_BYTES;
+    if (isCharged || wasCharged) {
+      account.hold(unfinished, waiting, queued, unsent);
+    }
   }
 
   ClientAccount account() {
@@ -230,21 +233,25 @@ final class Connection implements Link.Receiver {
     return earlyWelcome;
   }
 
-  /**
-   * Begins to serve, with the answer to the handshake unless that has gone.
-   *
-   * @param changed runs whenever there may be a step for the session to take, and on closing
-   */
-  void admit(Lease granted, ByteBuffer answer, Runnable changed) {
+  /** Begins to serve, with the answer to the handshake unless that has gone. */
+  void admit(Session attached, ByteBuffer answer) {
     state = State.SERVING;
-    lease = granted;
-    onChange = changed;
-    liveness.admit(granted);
+    session = attached;
+    showWatches(attached.watcher().held());
+    liveness.admit(lease());
+    notedReplies = sentReplies();
     if (!earlyWelcome.wasSent()) {
-      outbox.add(answer);
+      addWelcome(answer);
     }
     lease().renewIfDue();
     flush();
+  }
+
+  /** Says that the session is over, in answer to the handshake, and closes. */
+  void refuse(ByteBuffer answer) {
+    addWelcome(answer);
+    sendWithoutLease(nowNanos());
+    hangUp();
   }
 
   boolean isOpen() {
@@ -259,13 +266,17 @@ final class Connection implements Link.Receiver {
     return isServing() && !retiring;
   }
 
-  /** Whether all that was queued has gone out, and the client is keeping up. */
+  /** Whether no frame is held, and the client is keeping up. */
   boolean isReady() {
-    return state == State.SERVING && outbox.isEmpty() && link.isWritable();
+    return state == State.SERVING && !hasHeldFrames() && link.isWritable();
   }
 
   Liveness liveness() {
     return liveness;
+  }
+
+  long nowNanos() {
+    return registry.loop().nowNanos();
   }
 
   long heardNanos() {
@@ -280,107 +291,100 @@ final class Connection implements Link.Receiver {
     return requireNonNull(login, "there has been no handshake");
   }
 
+  Credentials credentials() {
+    return credentials;
+  }
+
+  /** Takes a login ahead of its turn. If it says no, it will fail again when it is answered. */
+  boolean foresee(Request.Auth auth) {
+    boolean isAccepted = login().foresee(auth);
+    credentials = login().credentials();
+    return isAccepted;
+  }
+
   ConnectionAudit audit() {
     return requireNonNull(audit, "there has been no handshake");
   }
 
+  private Session session() {
+    return requireNonNull(session, "it has no session yet");
+  }
+
   private Lease lease() {
-    return requireNonNull(lease, "it has no session yet");
+    return session().lease();
   }
 
   /** When its last ping came. */
   OptionalLong pingedNanos() {
-    return pingedNanos;
-  }
-
-  boolean hasCalls() {
-    return !inbox.isEmpty() || !backlog.isEmpty();
+    return hasPinged ? OptionalLong.of(pingedNanos) : OptionalLong.empty();
   }
 
   /** Whether the client may be waiting for a reply, or for the answer to its handshake. */
   boolean owesAnswer() {
-    return isServing()
-        && (awaitsClientsClose || hasCalls() || outbox.hasReply() || outbox.sentFrames() == 0);
+    return isServing() && (awaitsClientsClose || hasCalls() || hasHeldReply() || sentFrames() == 0);
   }
 
-  Backlog backlog() {
-    return backlog;
-  }
-
-  /** The oldest unanswered call, given that there is one. */
-  Waiting oldest() {
-    return inbox.getFirst();
-  }
-
-  /** How many unanswered calls have been decoded. */
-  int callCount() {
-    return inbox.size();
-  }
-
-  /** Those calls, oldest first, less the first few. */
-  Iterator<Call> callsAfter(int skipped) {
-    return Waiting.callsAfter(skipped, inbox);
-  }
-
-  /** The oldest unanswered call, or null. */
-  @Nullable Call nextCall() {
-    return inbox.isEmpty() ? null : inbox.getFirst().call();
-  }
-
-  /** Queues the reply to the oldest unanswered call. */
+  /** Answers the oldest unanswered call, given that the connection is open. */
   void answer(long zxid, Reply reply) {
-    Waiting answered = inbox.remove();
-    waitingBytes -= answered.call().weightBytes();
-    if (isOpen()) {
-      registry.noteWaiting(-answered.call().weightBytes());
-      audit().answered(answered.call(), zxid, reply);
+    long nowNanos = nowNanos();
+    Call call = requireNonNull(nextCall(), "no call is waiting");
+    Request request = call.request();
+    if (request instanceof Request.Proof) {
+      credentials = login().credentials();
     }
-    registry.noteAnswered(answered.call().request(), reply, answered.sinceNanos());
+    if (registry.settings().audit() != AuditLog.OFF) {
+      audit().answered(call, zxid, reply);
+    }
+    registry.noteAnswered(request, reply, oldestArrivalNanos(), nowNanos);
     account.noteReply(reply.body().length);
-    Reply adapted = library.adapt(answered.call().request(), reply);
-    outbox.addReply(answered.call().xid(), zxid, adapted, answered.arrivedNanos());
+    replyToOldest(zxid, library.adapt(request, reply), nowNanos);
   }
 
-  Outbox outbox() {
-    return outbox;
-  }
-
-  /** Queues an event, if the client may read its node, and tells whether it may. */
+  /** Sends an event, if the client may read its node, and tells whether it may. */
   boolean tell(Change change) {
-    boolean isVisible = registry.isVisible(change, login().credentials());
+    boolean isVisible = registry.isVisible(change, credentials);
     if (isVisible) {
-      outbox.addEvent(library.event(change), new LogPosition.At(change.zxid(), change.ordinal()));
+      // C of ZooKeeper 3.4 takes an event's zxid for its last, and would lose the other events of
+      // that zxid at a reconnect. It is told none, as every client is by ZooKeeper 3.8.
+      addEvent(change, hasShortHandshake && hasXidOfC ? -1 : change.zxid(), nowNanos());
     }
     return isVisible;
   }
 
-  /** Closes once all that is queued has gone out. */
-  void closeAfterQueued() {
-    outbox.addEnd();
+  @Override
+  boolean maySend(long nowNanos) {
+    return state == State.SERVING && !awaitsClientsClose && liveness.allowsFrame();
   }
 
-  /** Sends what the lease allows, and lets the session go on. */
+  @Override
+  boolean covers(long requestNanos) {
+    return lease().coversRequestAt(requestNanos);
+  }
+
+  /** Sends what the lease now allows, and lets the session go on. */
+  @Override
   void flush() {
     if (state != State.SERVING) {
       return;
     }
     liveness.noteFlushing();
-    long sentReplies = outbox.sentReplies();
-    boolean hasEnded = !awaitsClientsClose && liveness.allowsFrame() && outbox.sendCovered(lease());
-    if (outbox.sentReplies() > sentReplies) {
+    boolean hasEnded = hasHeldFrames() && sendHeld(nowNanos());
+    if (sentReplies() > notedReplies) {
+      notedReplies = sentReplies();
       liveness.noteServed();
     }
     // Events that wait for a silent client's lease are no reason to stay: its next server has them.
-    if (hasEnded || (retiring && inbox.isEmpty() && !outbox.hasReply())) {
+    if (hasEnded || (retiring && callCount() == 0 && !hasHeldReply())) {
       hangUp();
     }
-    while (!backlog.isEmpty() && hasRoom(backlog.oldestBytes())) {
-      long sinceNanos = backlog.oldestArrivalNanos();
-      enter(backlog.remove(), sinceNanos);
-    }
+    refill(heardNanos());
     recount();
-    onChange.run();
-    answerPings();
+    if (state == State.SERVING) {
+      session().advance();
+    }
+    if (owesPong() && state == State.SERVING) {
+      answerPings(nowNanos());
+    }
   }
 
   /**
@@ -388,42 +392,34 @@ final class Connection implements Link.Receiver {
    * for the events from before the heartbeat that covers it. If those take long, the client hears
    * nothing and tries another server.
    */
-  private void answerPings() {
-    if (state == State.SERVING
-        && outbox.owesPong()
-        && lease().allowsFrameAt(loop.nowNanos())
-        && !delaysEventsThrough.test(lease().heartbeatVersion())
-        && liveness.allowsFrame()) {
-      outbox.sendCoveredPongs(lease(), false);
+  private void answerPings(long nowNanos) {
+    if (maySend(nowNanos) && !session().delaysEventsThrough(lease().heartbeatVersion())) {
+      sendPongs(false, nowNanos);
       // One that goes ahead is to keep the client here, where no event may be stuck.
-      if (outbox.owesPong()
+      if (owesPong()
           && liveness.cannotWaitForPong()
-          && !delaysEventsThrough.test(Long.MAX_VALUE)) {
-        outbox.sendCoveredPongs(lease(), true);
+          && !session().delaysEventsThrough(Long.MAX_VALUE)) {
+        sendPongs(true, nowNanos);
       }
     }
   }
 
   /**
-   * Takes no more calls, answers what is in its inbox, and closes. So a request that loses its
+   * Takes no more calls, answers those that it has decoded, and closes. So a request that loses its
    * connection this way has had no effect.
    */
   void retire() {
     retiring = true;
-    backlog.clear();
+    dropBacklog();
     // An answer to its handshake would start kazoo's SASL, in which a hang-up stops it for good.
-    if (state == State.NEW || (state == State.GREETED && !earlyWelcome.wasSent())) {
+    if (state == State.NEW || (state == State.ATTACHING && !earlyWelcome.wasSent())) {
       close();
     }
     flush();
   }
 
-  /**
-   * @param delaysEvents tells whether events through a version are waiting for this server
-   */
-  void showWatches(HeldWatches held, LongPredicate delaysEvents) {
+  void showWatches(HeldWatches held) {
     watches = held;
-    delaysEventsThrough = delaysEvents;
   }
 
   boolean matches(SessionQuery query) {
@@ -437,10 +433,10 @@ final class Connection implements Link.Receiver {
         lease().session(),
         lease().epoch(),
         link.peer().toString(),
-        login().credentials().provenNames(),
-        (loop.nowNanos() - openedNanos) / 1_000_000,
-        (loop.nowNanos() - heardNanos()) / 1_000_000,
-        inbox.size() + backlog.frames(),
+        credentials.provenNames(),
+        (nowNanos() - openedNanos) / 1_000_000,
+        (nowNanos() - heardNanos()) / 1_000_000,
+        callCount() + backloggedFrames(),
         watches.count(),
         query.listsWatches()
             ? watches.held().limit(SessionQuery.MAX_LISTED).toList()
@@ -450,25 +446,26 @@ final class Connection implements Link.Receiver {
   ClientStats.Client describe() {
     return new ClientStats.Client(
         link.peer(),
-        lease == null ? 0 : lease().session(),
-        backlog.isReading(),
-        inbox.size(),
-        backlog.frames(),
+        session == null ? 0 : session.id(),
+        isReading(),
+        callCount(),
+        backloggedFrames(),
         receivedFrames,
-        outbox.sentFrames(),
+        sentFrames(),
         watches.count());
   }
 
-  /** Stops listening and renewing, and waits for {@link #closeWith}. */
+  /** Stops listening and renewing, and waits for {@link #answerClose}. */
   void beginClosing() {
     state = State.CLOSING;
     awaitsClientsClose = true;
-    backlog.clear();
+    dropBacklog();
   }
 
-  /** Sends what is queued, and a last frame that says the session is over. That needs no lease. */
-  void closeWith(ByteBuffer frame) {
-    outbox.sendAll(frame);
+  /** Sends what is held, and the reply that says the session is over. That needs no lease. */
+  void answerClose(long zxid) {
+    replyToOldest(zxid, Reply.EMPTY, nowNanos());
+    sendWithoutLease(nowNanos());
     hangUp();
   }
 
@@ -478,11 +475,12 @@ final class Connection implements Link.Receiver {
    * Liveness} ends that wait as for any link that is not writable.
    */
   private void hangUp() {
-    if (isOpen() && outbox.answeredZxid() > 0 && (retiring || registry.isDraining())) {
+    if (isOpen() && answeredZxid() > 0 && (retiring || registry.isDraining())) {
       retiring = true;
       awaitsClientsClose = true;
-      backlog.clear();
-      outbox.endOutput();
+      dropBacklog();
+      outputEndedNanos = OptionalLong.of(outputEndedNanos.orElse(nowNanos()));
+      link.endOutput();
     } else {
       awaitsClientsClose = false;
       close();
@@ -490,31 +488,35 @@ final class Connection implements Link.Receiver {
   }
 
   void closeIfOverdue() {
-    if (outbox.isCloseOverdue()) {
+    if (nowNanos() - outputEndedNanos.orElse(nowNanos()) >= TIME_TO_CLOSE.toNanos()) {
       close();
     }
   }
 
   void close() {
-    if (state != State.CLOSED) {
-      if (awaitsClientsClose || owesAnswer()) {
-        registry.noteCallsCutOff();
-      }
-      boolean owesLastReply = !awaitsClientsClose && (retiring || state == State.CLOSING);
-      state = State.CLOSED;
-      liveness.close();
-      backlog.clear();
-      registry.remove(this);
-      inbox.forEach(waiting -> registry.noteWaiting(-waiting.call().weightBytes()));
-      inbox.forEach(waiting -> audit().abandoned(waiting.call()));
-      account.close();
-      if (link.unsentBytes() <= 2 * Link.MAX_UNSENT_BYTES || owesLastReply) {
-        link.close();
-      } else {
-        // A closed link would keep these bytes, and no budget would count them.
-        link.abort();
-      }
-      onChange.run();
+    if (state == State.CLOSED) {
+      return;
+    }
+    if (awaitsClientsClose || owesAnswer()) {
+      registry.noteCallsCutOff();
+    }
+    boolean owesLastReply = !awaitsClientsClose && (retiring || state == State.CLOSING);
+    state = State.CLOSED;
+    liveness.close();
+    dropBacklog();
+    registry.remove(this);
+    while (callCount() > 0) {
+      audit().abandoned(removeOldest());
+    }
+    account.close();
+    if (link.unsentBytes() <= 2 * Link.MAX_UNSENT_BYTES || owesLastReply) {
+      link.close();
+    } else {
+      // A closed link would keep these bytes, and no budget would count them.
+      link.abort();
+    }
+    if (session != null) {
+      session.stopListening();
     }
   }
 }

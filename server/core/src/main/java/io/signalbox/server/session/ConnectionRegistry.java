@@ -9,6 +9,7 @@ import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.config.ClientLimits;
+import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.limits.Backpressure;
 import io.signalbox.server.limits.BufferBudget;
 import io.signalbox.server.limits.ClientWork;
@@ -24,10 +25,12 @@ import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.LongAcls;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -78,9 +81,19 @@ public final class ConnectionRegistry {
 
   private static final int MIN_HUGE_CALL_BYTES = 1 << 20;
 
+  /** After so many connections' turns, other tasks have theirs. */
+  private static final int MAX_TURNS_AT_ONCE = 256;
+
   private record Verdict(byte[] acl, Credentials watcher, boolean isVisible) {}
 
   private final Loop loop;
+  private final ServerSettings settings;
+  private final WaitingCalls calls = new WaitingCalls();
+
+  /** Those that have had frames, and have yet to act on them. A task is due unless it is empty. */
+  private final Queue<Connection> awaitingTurn = new ArrayDeque<>();
+
+  private final Runnable giveTurns = this::giveTurns;
   private final Set<Object> drainHolds = new HashSet<>();
   private final Backpressure backpressure;
   private final Set<Connection> connections = new LinkedHashSet<>();
@@ -115,6 +128,7 @@ public final class ConnectionRegistry {
   ConnectionRegistry(StoreContext context, ServerLimits server) {
     ClientLimits limits = context.settings().limits();
     this.loop = context.loop();
+    this.settings = context.settings();
     this.maxSilent = Math.ceilDiv(limits.handshakes(), server.loops());
     this.buffers =
         new BufferBudget(
@@ -133,6 +147,31 @@ public final class ConnectionRegistry {
 
   public Loop loop() {
     return loop;
+  }
+
+  ServerSettings settings() {
+    return settings;
+  }
+
+  WaitingCalls calls() {
+    return calls;
+  }
+
+  /** Has the connection {@linkplain Connection#takeTurn take a turn} in a later task. */
+  void giveTurn(Connection connection) {
+    if (awaitingTurn.isEmpty()) {
+      loop.execute(giveTurns);
+    }
+    awaitingTurn.add(connection);
+  }
+
+  private void giveTurns() {
+    for (int left = Math.min(awaitingTurn.size(), MAX_TURNS_AT_ONCE); left > 0; left--) {
+      awaitingTurn.remove().takeTurn();
+    }
+    if (!awaitingTurn.isEmpty()) {
+      loop.execute(giveTurns);
+    }
   }
 
   void add(Connection connection) {
@@ -232,8 +271,7 @@ public final class ConnectionRegistry {
     }
   }
 
-  void noteAnswered(Request request, Reply reply, long arrivedNanos) {
-    long nowNanos = loop.nowNanos();
+  void noteAnswered(Request request, Reply reply, long arrivedNanos, long nowNanos) {
     boolean isWrite = request instanceof Request.Write;
     answeredCalls++;
     waitedNanos += nowNanos - arrivedNanos;

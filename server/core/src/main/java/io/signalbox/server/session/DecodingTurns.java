@@ -3,10 +3,8 @@ package io.signalbox.server.session;
 import io.signalbox.protocol.Call;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.limits.Backpressure;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.LinkedHashSet;
-import java.util.Optional;
 import java.util.SequencedSet;
 
 /**
@@ -27,7 +25,7 @@ final class DecodingTurns {
 
   private final Loop loop;
   private final Backpressure backpressure;
-  private final SequencedSet<Connection> waiting = new LinkedHashSet<>();
+  private final SequencedSet<Inbox> waiting = new LinkedHashSet<>();
   private boolean isResting;
 
   DecodingTurns(Loop loop, Backpressure backpressure) {
@@ -36,7 +34,7 @@ final class DecodingTurns {
   }
 
   /** Tells whether a frame may be decoded now. If not, its connection is flushed when it may. */
-  boolean admits(Connection connection, int frameBytes) {
+  boolean admits(Inbox connection, int frameBytes) {
     boolean mustWait = frameBytes >= MIN_HUGE_BYTES && isResting;
     if (mustWait) {
       waiting.add(connection);
@@ -46,20 +44,19 @@ final class DecodingTurns {
   }
 
   /** As {@link Call#decode}, for a frame that has been admitted. */
-  Optional<Call> decode(ByteBuffer frame) {
-    if (frame.remaining() < MIN_HUGE_BYTES) {
-      return Call.decode(frame);
+  Call decode(byte[] bytes, int offset, int length) {
+    if (length < MIN_HUGE_BYTES) {
+      return Call.decode(bytes, offset, length);
     }
     isResting = true;
     long beganNanos = loop.nowNanos();
-    Optional<Call> call = Call.decode(frame);
-    long restNanos =
-        Math.max(loop.nowNanos() - beganNanos, MIN_REST_NANOS_A_BYTE * frame.remaining());
+    Call call = Call.decode(bytes, offset, length);
+    long restNanos = Math.max(loop.nowNanos() - beganNanos, MIN_REST_NANOS_A_BYTE * length);
     loop.schedule(Duration.ofNanos(Math.min(restNanos, MAX_REST.toNanos())), this::endRest);
     return call;
   }
 
-  void leave(Connection connection) {
+  void leave(Inbox connection) {
     waiting.remove(connection);
   }
 

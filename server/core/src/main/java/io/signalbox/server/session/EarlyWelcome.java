@@ -12,13 +12,11 @@ import java.util.function.BooleanSupplier;
  */
 final class EarlyWelcome {
   private final Connection connection;
-  private final Outbox outbox;
   private BooleanSupplier isCovered = () -> false;
   private boolean wasSent;
 
-  EarlyWelcome(Connection connection, Outbox outbox) {
+  EarlyWelcome(Connection connection) {
     this.connection = connection;
-    this.outbox = outbox;
   }
 
   /**
@@ -27,8 +25,8 @@ final class EarlyWelcome {
   void send(ByteBuffer answer, int timeoutMillis, BooleanSupplier covered) {
     wasSent = true;
     isCovered = covered;
-    outbox.add(answer);
-    outbox.sendAhead();
+    connection.addWelcome(answer);
+    connection.sendWithoutLease(connection.nowNanos());
     connection.liveness().noteWelcomed(timeoutMillis);
     answerLogins();
   }
@@ -41,11 +39,11 @@ final class EarlyWelcome {
   void answerLogins() {
     while (connection.nextCall() instanceof Call call
         && call.request() instanceof Request.Auth auth
-        && !outbox.owesPong()
+        && !connection.owesPong()
         && isCovered.getAsBoolean()
-        && connection.login().foresee(auth)) {
+        && connection.foresee(auth)) {
       connection.answer(0, Reply.EMPTY);
-      outbox.sendAhead();
+      connection.sendWithoutLease(connection.nowNanos());
     }
   }
 

@@ -1,47 +1,73 @@
 package io.signalbox.server.session;
 
-import static java.util.Objects.requireNonNull;
-
 import io.signalbox.protocol.Call;
 import io.signalbox.protocol.ErrorCode;
-import io.signalbox.protocol.Frames;
 import io.signalbox.protocol.Handshake;
 import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
-import io.signalbox.runtime.Invariant;
 import io.signalbox.server.expiry.SessionTermination;
+import io.signalbox.server.schema.BatchId;
 import io.signalbox.server.schema.ChangeFeeds;
 import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.Sessions;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.txn.ReadRunner;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.watch.FeedReader;
 import io.signalbox.server.watch.Watcher;
 import io.signalbox.server.write.Batching;
+import io.signalbox.server.write.LivenessHint;
 import io.signalbox.server.write.Router;
+import io.signalbox.server.write.WriteBatch;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves one session on one connection. It passes the client's calls to its {@link
- * RequestPipeline}, unless its {@link Watcher} has something to do first. Its {@link StepQueue}
- * keeps replies and events in order.
+ * Serves one session on one connection. It makes its client's oldest calls a {@link Step}, unless
+ * its {@link Watcher} has something to do first. A second step may begin before the first has
+ * ended, so that a request seldom waits for the one ahead of it.
+ *
+ * <ul>
+ *   <li>A read behind a read starts at once, and reads again if its version turns out the lower.
+ *   <li>A write behind a read is decided at once, and is sent when that read has been answered.
+ *   <li>A write behind a write is decided at once, and is sent as a dependent commit. It has not
+ *       seen the first write, but it conflicts with it if that matters, and is then tried again.
+ *   <li>A read behind a write waits, since its version must include that write.
+ * </ul>
+ *
+ * <p>Only a single call overlaps, and only another single call. A session that has more waiting
+ * gains more from batches. Also, a longer batch may be executed only in part, and the batch behind
+ * it would then overtake the rest.
  */
-final class Session {
-  private final StoreContext context;
-  private final Connection connection;
-  private final Lease lease;
-  private final WriteGate writeGate;
+final class Session extends StepQueue {
+  /** Only a small request overlaps, which needs no share of the loop's room for work. */
+  static final int MAX_OVERLAPPING_BYTES = 16 * 1024;
+
   private final long id;
-  private final Watcher watcher;
-  private final StepQueue steps;
-  private final RequestPipeline requests;
+  private final long epoch;
+  private long sequence;
+
+  /**
+   * A session keeps two receipts, for its even and its odd batches. This has a bit for each, which
+   * tells whether it may span several keys.
+   */
+  private int bigReceipts;
 
   private boolean isProving;
+  private final Router router;
 
+  /** Null once it has opened. */
+  private @Nullable WriteGate writeGate;
+
+  private final Watcher watcher;
+  private final Batching batching;
+  private final Lease lease;
+
+  /**
+   * @param isSuspect whether its client may have given up on the handshake
+   */
   Session(
       StoreContext context,
       Router router,
@@ -49,25 +75,27 @@ final class Session {
       Connection connection,
       Lease lease,
       Handshake handshake,
-      WriteGate writeGate) {
-    boolean isResumed = handshake.sessionId() != 0;
-    this.context = context;
-    this.connection = connection;
+      boolean isSuspect) {
+    super(context, connection);
+    this.router = router;
     this.lease = lease;
-    this.writeGate = writeGate;
     this.id = lease.session();
-    var fence = new ChangeFeeds.Fence(id, lease.epoch());
+    this.epoch = lease.epoch();
+    this.writeGate = isSuspect ? new WriteGate(context.loop(), connection.liveness()) : null;
+    this.bigReceipts = handshake.sessionId() == 0 ? 0 : 0b11;
+    this.batching =
+        new Batching(
+            Math.min(
+                context.settings().tuning().batchCalls(),
+                context.store().versionstamps().maxSlots()));
+    var fence = new ChangeFeeds.Fence(id, epoch);
     this.watcher =
         new Watcher(
             context,
             feedReader,
-            connection.registry().watchBudget(),
-            new WatchingClient(this, connection, lease, writeGate),
+            connection.registry.watchBudget(),
+            new WatchingClient(this, connection, lease),
             new Watcher.Identity(fence, lease.previousEpoch(), handshake, lease.timeoutNanos()));
-    this.steps = new StepQueue(context, connection, watcher);
-    this.requests =
-        new RequestPipeline(context, router, connection, lease, watcher, steps, isResumed);
-    connection.showWatches(watcher.held(), watcher::delaysEventsThrough);
   }
 
   /** Picks up where earlier connections left off, at a version that shows this one attached. */
@@ -75,114 +103,225 @@ final class Session {
     watcher.start(version, lease::enrolled);
   }
 
-  StepQueue steps() {
-    return steps;
+  long id() {
+    return id;
   }
 
-  RequestPipeline requests() {
-    return requests;
+  Lease lease() {
+    return lease;
   }
 
-  void noteWatcherBusy() {
-    steps.isWatcherBusy = true;
+  Router router() {
+    return router;
+  }
+
+  @Override
+  Watcher watcher() {
+    return watcher;
   }
 
   boolean isReady() {
     return connection.isReady() && !isProving;
   }
 
-  /** Takes the next step, if one is due and may begin. */
+  /** Whether the client is known to have made no later connection. */
+  boolean isSurelyNewest() {
+    return writeGate == null || writeGate.isSurelyNewest();
+  }
+
+  /** Whether events through the version are waiting for this server. */
+  boolean delaysEventsThrough(long version) {
+    return isWatcherBusy && watcher.delaysEventsThrough(version);
+  }
+
+  long undeliveredBytes() {
+    return isWatcherBusy ? watcher.held().undeliveredBytes() : 0;
+  }
+
+  /** Takes the next step, if one is due and may begin, given that the connection is serving. */
   void advance() {
-    if (!connection.isOpen()) {
-      stopListening();
-    }
-    if (!connection.isServing()) {
-      return;
-    }
-    if (steps.isWatcherBusy) {
+    if (isWatcherBusy) {
       if (watcher.advance()) {
         proveWhileRestoring();
         return;
       }
-      steps.isWatcherBusy = watcher.isBusy();
+      isWatcherBusy = watcher.isBusy();
     }
-    if (steps.isIdle() && isReady() && connection.nextCall() instanceof Call call) {
+    if (writeGate != null && writeGate.isOpen()) {
+      writeGate = null;
+    }
+    if (isIdle() && connection.nextCall() instanceof Call call && isReady()) {
       serve(call);
     }
-    if (!steps.isIdle() && connection.isReady() && writeGate.isOpen()) {
-      requests.overlap();
+    if (stepToOverlap() instanceof Step ahead && connection.isReady() && writeGate == null) {
+      overlap(ahead, List.of(connection.lastCall()));
     }
-  }
-
-  private @Nullable Request nextRequest() {
-    return connection.nextCall() instanceof Call call ? call.request() : null;
   }
 
   private void serve(Call call) {
-    if (call.request() instanceof Request.Write && !writeGate.isOpen()) {
-      holdWrite();
-      return;
-    }
-    if (call.request() instanceof Request.Read || call.request() instanceof Request.Write) {
-      serve(requests.nextBatch());
-      return;
-    }
-    if (call.request() instanceof Request.SetWatches piece) {
-      if (!watcher.serve(piece)) {
-        connection.closeAfterQueued();
-        connection.flush();
-      }
-      return;
-    }
-    beginBackgroundStep();
-    switch (call.request()) {
-      case Request.Close _ -> close(call);
-      case Request.Proof proof -> prove(proof, steps::finish);
-      case Request.WhoAmI _ ->
-          observe(
-              ReadRunner.FRESH,
-              _ -> connection.login().whoAmI(),
-              ids -> steps.answer(steps.cursor(), ids));
-      case Request.Malformed _ -> refuse(ErrorCode.MARSHALLING_ERROR);
-      case Request.Reconfig _ -> refuse(ErrorCode.RECONFIG_DISABLED);
-      default -> refuseAndHangUp(ErrorCode.UNIMPLEMENTED);
-    }
-  }
-
-  /** The refusal's zxid is from this connection, so the client's next handshake is not suspect. */
-  private void holdWrite() {
-    if (!writeGate.hold()) {
-      beginBackgroundStep();
-      refuseAndHangUp(ErrorCode.CONNECTION_LOSS);
+    Request request = call.request();
+    if (!(request instanceof Request.Read || request instanceof Request.Write)) {
+      serveOther(call);
+    } else if (writeGate == null || request instanceof Request.Read) {
+      serve(
+          connection.callCount() == 1
+              ? List.of(call)
+              : batching.next(connection.calls(), connection.registry.work()));
+    } else if (!writeGate.hold()) {
+      // The refusal's zxid is from this connection, so the client's next handshake is not suspect.
+      refuse(call, ErrorCode.CONNECTION_LOSS);
+      connection.addEnd();
     }
   }
 
   private void serve(List<Call> calls) {
-    List<Watch> asked = RequestPipeline.watchesAskedFor(calls);
-    ErrorCode room = watcher.checkRoomFor(asked);
+    List<Watch> asked = watchesAskedFor(calls);
+    ErrorCode room = asked.isEmpty() ? ErrorCode.OK : watcher.checkRoomFor(asked);
     if (room == ErrorCode.OK) {
-      requests.serve(calls, asked);
+      serve(calls, asked);
     } else if (calls.size() > 1) {
       serve(Batching.firstAlone(calls));
     } else if (!watcher.beginToMakeRoom()) {
-      beginBackgroundStep();
-      observe(ReadRunner.FRESH, _ -> room, it -> steps.answer(steps.cursor(), Reply.refusal(it)));
+      answerAfresh(calls.getFirst(), Reply.refusal(room));
     }
+  }
+
+  private void serve(List<Call> calls, List<Watch> asked) {
+    List<Watch> unstored = asked.isEmpty() ? asked : watcher.subscribe(asked);
+    if (isWrite(calls)) {
+      begin(new Writing(this, calls)).start(subscribing(unstored));
+    } else if (unstored.isEmpty()) {
+      begin(new Reading(this, calls)).start(ReadRunner.FRESH, !asked.isEmpty());
+    } else {
+      // The subscription depends on no node, so it cannot conflict with a writer. The version of
+      // its commit is fresh enough to read at.
+      Reading reading = begin(new Reading(this, calls));
+      Writing.commit(this, subscribing(unstored), version -> reading.start(version, false));
+    }
+  }
+
+  /** Begins the one call that waits behind the one under way, if that is likely to save time. */
+  private void overlap(Step ahead, List<Call> calls) {
+    if (isWrite(calls)) {
+      if (isSmall(ahead.calls)
+          && isSmall(calls)
+          && context.transactionRunner().hasSlack()
+          && router.canPipeline(ahead.calls, calls)) {
+        begin(new Writing(this, calls)).startBehind(ahead, subscribing(List.of()));
+      }
+    } else if (calls.getFirst().request() instanceof Request.Lookup && !isWrite(ahead.calls)) {
+      List<Watch> asked = watchesAskedFor(calls);
+      if (asked.isEmpty()
+          || (watcher.isSubscribedToAll(asked) && watcher.subscribe(asked).isEmpty())) {
+        begin(new Reading(this, calls)).startAhead(!asked.isEmpty());
+      }
+    }
+  }
+
+  private static List<Watch> watchesAskedFor(List<Call> calls) {
+    List<Watch> asked = null;
+    for (int i = 0; i < calls.size(); i++) {
+      Request request = calls.get(i).request();
+      if (Watch.isNamedBy(request) && Watch.askedFor(request).orElse(null) instanceof Watch watch) {
+        asked = asked == null ? new ArrayList<>(calls.size() - i) : asked;
+        asked.add(watch);
+      }
+    }
+    return asked == null ? List.of() : asked;
+  }
+
+  private static boolean isSmall(List<Call> calls) {
+    return Batching.weightBytes(calls) <= MAX_OVERLAPPING_BYTES;
+  }
+
+  private static boolean isWrite(List<Call> calls) {
+    return calls.getFirst().request() instanceof Request.Write;
+  }
+
+  private WriteBatch.Upkeep subscribing(List<Watch> added) {
+    return WriteBatch.Upkeep.subscribing(context.tail().feed(), added);
+  }
+
+  /** The session's next write batch. */
+  WriteBatch newBatch(List<Call> calls, WriteBatch.Upkeep upkeep) {
+    BatchId batch = new BatchId(id, epoch, ++sequence);
+    return new WriteBatch(
+        batch,
+        connection.credentials(),
+        cursor(),
+        calls,
+        (bigReceipts & (1 << batch.parity())) == 0 ? upkeep : upkeep.clearingReceipt(),
+        connection.isServing()
+            ? new LivenessHint.Through(context.tail().watermark())
+            : LivenessHint.Absent.NONE);
+  }
+
+  /** A batch of so many calls has been executed, at least in part. */
+  void noteExecuted(int parity, int calls, List<Reply> replies) {
+    int bit = 1 << parity;
+    bigReceipts = Sessions.isBigReceipt(replies) ? bigReceipts | bit : bigReceipts & ~bit;
+    if (calls > 1) {
+      batching.noteExecuted(calls, replies.size());
+    }
+  }
+
+  /** Serves a call that is neither a read nor a write. */
+  private void serveOther(Call call) {
+    switch (call.request()) {
+      case Request.SetWatches piece -> {
+        if (!watcher.serve(piece)) {
+          connection.addEnd();
+          connection.flush();
+        }
+      }
+      case Request.Close _ -> close(call);
+      case Request.Proof proof -> {
+        Step step = beginAlone(call);
+        prove(proof, () -> finish(step));
+      }
+      case Request.WhoAmI _ -> answerAfresh(call, connection.login().whoAmI());
+      case Request.Malformed _ -> refuse(call, ErrorCode.MARSHALLING_ERROR);
+      case Request.Reconfig _ -> refuse(call, ErrorCode.RECONFIG_DISABLED);
+      default -> {
+        refuse(call, ErrorCode.UNIMPLEMENTED);
+        connection.addEnd();
+      }
+    }
+  }
+
+  /** Answers a call that needs only a fresh version of the store. */
+  private void answerAfresh(Call call, Reply reply) {
+    Step step = beginAlone(call);
+    context
+        .readRunner()
+        .read(
+            ReadRunner.FRESH,
+            connection::isOpen,
+            ReadView::version,
+            version -> endRead(step, version, List.of(reply)));
+  }
+
+  /** Answers a call that needs nothing of the store. */
+  private void refuse(Call call, ErrorCode error) {
+    Step step = beginAlone(call);
+    answer(call, cursor(), Reply.refusal(error));
+    context.loop().execute(() -> finish(step));
   }
 
   /** As in ZooKeeper, the reply waits until the ephemerals are gone, and follows their events. */
   private void close(Call call) {
+    beginAlone(call);
     connection.beginClosing();
     watcher.noteClosing();
     SessionTermination.close(
         context,
         id,
-        lease.epoch(),
-        steps.cursor(),
-        closed -> closed.ifPresentOrElse(version -> closed(call, version), connection::close));
+        epoch,
+        cursor(),
+        closed -> closed.ifPresentOrElse(this::closed, connection::close));
   }
 
-  private void closed(Call call, long version) {
+  private void closed(long version) {
     watcher.noteSessionClosed();
     context
         .tail()
@@ -191,7 +330,7 @@ final class Session {
             () -> {
               if (connection.isOpen()) {
                 watcher.deliver(version);
-                connection.closeWith(Frames.reply(call.xid(), version, Reply.EMPTY));
+                connection.answerClose(version);
               }
             });
   }
@@ -199,9 +338,9 @@ final class Session {
   /** A client sends no ping until it has logged in, so its lease would not last out that wait. */
   private void proveWhileRestoring() {
     if (watcher.isRestoring()
-        && !isProving
-        && connection.isReady()
-        && nextRequest() instanceof Request.Proof proof) {
+        && isReady()
+        && connection.nextCall() instanceof Call call
+        && call.request() instanceof Request.Proof proof) {
       prove(proof, connection::flush);
     }
   }
@@ -220,43 +359,28 @@ final class Session {
 
   private void proved(Reply reply, Runnable then) {
     isProving = false;
-    connection.answer(0, reply);
-    watcher.noteLogin();
     if (!reply.isOk()) {
       context.meters().counter("signalbox.auth.failed").increment();
-      connection.closeAfterQueued();
     }
-    then.run();
+    if (connection.isOpen()) {
+      connection.answer(0, reply);
+      watcher.noteLogin();
+      if (!reply.isOk()) {
+        connection.addEnd();
+      }
+      then.run();
+    }
   }
 
-  /** Answers a call that needs nothing of the store. */
-  private void refuse(ErrorCode error) {
-    steps.answer(steps.cursor(), Reply.refusal(error));
-    context.loop().execute(steps::finish);
-  }
-
-  private void refuseAndHangUp(ErrorCode error) {
-    refuse(error);
-    connection.closeAfterQueued();
-  }
-
-  private void beginBackgroundStep() {
-    Invariant.check(steps.isIdle(), "only reads and writes overlap");
-    steps.begin(List.of());
-  }
-
-  /** Ends the background step, by looking at the given version or a later one. */
-  private <T> void observe(long version, Function<ReadView, T> look, Consumer<T> then) {
-    steps.observe(requireNonNull(steps.only()), version, look, then);
-  }
-
-  /** A client that has fallen silent may have closed without reading what its machine had taken. */
-  private void stopListening() {
+  /**
+   * The connection has closed. A client that had fallen silent may have done that without reading
+   * what its machine had taken.
+   */
+  void stopListening() {
     if (context.loop().nowNanos() - connection.heardNanos() < 2 * lease.timeoutNanos() / 3) {
       connection
-          .outbox()
           .arrivedThrough()
-          .ifPresent(last -> watcher.noteArrived(last, connection.registry()::holdDrain));
+          .ifPresent(last -> watcher.noteArrived(last, connection.registry::holdDrain));
     }
     watcher.close();
   }

@@ -7,6 +7,7 @@ import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.watch.WatchClient;
 import io.signalbox.server.watch.Watcher;
+import io.signalbox.server.write.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -14,11 +15,10 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Shows a session and its connection to their {@link Watcher}. */
-record WatchingClient(Session session, Connection connection, Lease lease, WriteGate writeGate)
-    implements WatchClient {
+record WatchingClient(Session session, Connection connection, Lease lease) implements WatchClient {
   @Override
   public void noteBusy() {
-    session.noteWatcherBusy();
+    session.isWatcherBusy = true;
   }
 
   @Override
@@ -33,7 +33,7 @@ record WatchingClient(Session session, Connection connection, Lease lease, Write
 
   @Override
   public boolean isIdle() {
-    return session.steps().isIdle();
+    return session.isIdle();
   }
 
   @Override
@@ -43,12 +43,12 @@ record WatchingClient(Session session, Connection connection, Lease lease, Write
 
   @Override
   public long cursor() {
-    return session.steps().cursor();
+    return session.cursor();
   }
 
   @Override
   public void advanceTo(long version) {
-    session.steps().advanceTo(version);
+    session.advanceTo(version);
   }
 
   @Override
@@ -59,7 +59,9 @@ record WatchingClient(Session session, Connection connection, Lease lease, Write
   @Override
   public void commitUpkeep(
       List<Watch> subscribe, List<Watch> unsubscribe, long trimThrough, LongConsumer done) {
-    session.requests().commitUpkeep(subscribe, unsubscribe, trimThrough, done);
+    int feed = session.context.tail().feed();
+    var upkeep = new WriteBatch.Upkeep(feed, subscribe, unsubscribe, trimThrough, 0, false);
+    Writing.commit(session, upkeep, done);
   }
 
   @Override
@@ -74,7 +76,7 @@ record WatchingClient(Session session, Connection connection, Lease lease, Write
 
   @Override
   public long answeredZxid() {
-    return connection.outbox().answeredZxid();
+    return connection.answeredZxid();
   }
 
   @Override
@@ -84,12 +86,12 @@ record WatchingClient(Session session, Connection connection, Lease lease, Write
 
   @Override
   public long sentBytes() {
-    return connection.outbox().sentBytes();
+    return connection.sentBytes();
   }
 
   @Override
   public long takenBytes() {
-    return connection.outbox().takenBytes();
+    return connection.takenBytes();
   }
 
   @Override
@@ -104,7 +106,7 @@ record WatchingClient(Session session, Connection connection, Lease lease, Write
 
   @Override
   public boolean isSurelyNewest() {
-    return writeGate.isSurelyNewest();
+    return session.isSurelyNewest();
   }
 
   @Override
@@ -129,21 +131,21 @@ record WatchingClient(Session session, Connection connection, Lease lease, Write
 
   @Override
   public void answerAhead(Call piece, long zxid) {
-    connection.outbox().addReplyAhead(piece.xid(), zxid, connection.heardNanos());
+    connection.addReplyAhead(piece.xid(), zxid, connection.heardNanos());
   }
 
   @Override
   public List<Call> waitingPieces(int skipped) {
     List<Call> waiting = new ArrayList<>();
-    connection.callsAfter(0).forEachRemaining(waiting::add);
+    connection.calls().forEachRemaining(waiting::add);
     int decoded = (int) waiting.stream().filter(WatchingClient::isPiece).count();
-    waiting.addAll(connection.backlog().loginsAndWatchList(Math.max(0, skipped - decoded)));
+    waiting.addAll(connection.backloggedLoginsAndWatchList(Math.max(0, skipped - decoded)));
     List<Call> pieces =
         waiting.stream().filter(WatchingClient::isPiece).skip(Math.min(skipped, decoded)).toList();
     if (!pieces.isEmpty()) {
       for (Call call : waiting.subList(0, waiting.indexOf(pieces.getFirst()))) {
         if (call.request() instanceof Request.Auth auth) {
-          connection.login().foresee(auth);
+          connection.foresee(auth);
         }
       }
     }

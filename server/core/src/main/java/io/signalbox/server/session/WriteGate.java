@@ -18,17 +18,15 @@ final class WriteGate {
 
   private final Loop loop;
   private final Liveness liveness;
-  private final boolean isSuspect;
   private OptionalLong heldSinceNanos = OptionalLong.empty();
 
-  WriteGate(Loop loop, Liveness liveness, boolean isSuspect) {
+  WriteGate(Loop loop, Liveness liveness) {
     this.loop = loop;
     this.liveness = liveness;
-    this.isSuspect = isSuspect;
   }
 
   boolean isOpen() {
-    return !isSuspect || liveness.hasShownWelcome();
+    return liveness.hasShownWelcome();
   }
 
   /**

@@ -55,8 +55,8 @@ class ConnectionRegistryTest {
   }
 
   private Connection accept(Link link) {
-    Connection connection = new Connection(registry, link, context.settings(), (_, _) -> {});
-    connection.showWatches(new TooManyToWalk(), _ -> false);
+    Connection connection = new Connection(registry, link, (_, _) -> {});
+    connection.showWatches(new TooManyToWalk());
     return connection;
   }
 

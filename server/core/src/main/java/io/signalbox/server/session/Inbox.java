@@ -1,0 +1,150 @@
+package io.signalbox.server.session;
+
+import static io.signalbox.server.session.WaitingCalls.NONE;
+
+import io.signalbox.protocol.Call;
+import io.signalbox.protocol.Reply;
+import io.signalbox.runtime.Link;
+import java.nio.ByteBuffer;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The receiving half of a {@link Connection}: its unanswered calls, oldest first. Those for which
+ * there is room are decoded at once, and join the loop's {@link WaitingCalls}. Any others wait in a
+ * {@link Backlog}, which exists only meanwhile.
+ */
+abstract class Inbox extends Outbox {
+  final ConnectionRegistry registry;
+  private @Nullable Backlog backlog;
+  private int first = NONE;
+  private int last = NONE;
+  private int callCount;
+  private long waitingBytes;
+
+  Inbox(ConnectionRegistry registry, Link link, long openedNanos) {
+    super(link, openedNanos);
+    this.registry = registry;
+  }
+
+  abstract void noteDecoded(Call call);
+
+  /** Does whatever has become possible. */
+  abstract void flush();
+
+  /** Takes a frame that has a header. Its bytes are only lent. */
+  final void addCall(byte[] bytes, int offset, int length, long heardNanos) {
+    if (backlog == null && hasRoom(length)) {
+      decode(bytes, offset, length, heardNanos, heardNanos);
+    } else {
+      backlog = backlog == null ? new Backlog(registry.loop(), link) : backlog;
+      backlog.add(ByteBuffer.wrap(bytes, offset, length), heardNanos);
+    }
+  }
+
+  /** Decodes as much of the backlog as there is room for. */
+  final void refill(long heardNanos) {
+    while (backlog != null && hasRoom(backlog.oldestBytes())) {
+      long arrivedNanos = backlog.oldestArrivalNanos();
+      ByteBuffer frame = backlog.remove();
+      backlog = backlog.isEmpty() ? null : backlog;
+      int offset = frame.arrayOffset() + frame.position();
+      decode(frame.array(), offset, frame.remaining(), heardNanos, arrivedNanos);
+    }
+  }
+
+  private boolean hasRoom(int frameBytes) {
+    return (callCount == 0 || registry.hasRoomInInbox(callCount, waitingBytes))
+        && registry.decoding().admits(this, frameBytes);
+  }
+
+  private void decode(byte[] bytes, int offset, int length, long heardNanos, long arrivedNanos) {
+    Call call = registry.decoding().decode(bytes, offset, length);
+    last = registry.calls().add(last, call, heardNanos, arrivedNanos);
+    first = callCount++ == 0 ? last : first;
+    waitingBytes += call.weightBytes();
+    registry.noteWaiting(call.weightBytes());
+    noteDecoded(call);
+  }
+
+  /** Takes out the oldest call, and gives the outbox its reply. */
+  final void replyToOldest(long zxid, Reply reply, long nowNanos) {
+    long heardNanos = registry.calls().heardNanos(first);
+    addReply(removeOldest().xid(), zxid, reply, heardNanos, nowNanos);
+  }
+
+  final Call removeOldest() {
+    Call call = registry.calls().call(first);
+    first = registry.calls().remove(first);
+    last = --callCount == 0 ? NONE : last;
+    waitingBytes -= call.weightBytes();
+    registry.noteWaiting(-call.weightBytes());
+    return call;
+  }
+
+  final void dropBacklog() {
+    if (backlog != null) {
+      backlog.clear();
+      backlog = null;
+    }
+  }
+
+  final boolean hasCalls() {
+    return callCount > 0 || backlog != null;
+  }
+
+  /** How many unanswered calls have been decoded. */
+  final int callCount() {
+    return callCount;
+  }
+
+  /** Those calls, oldest first. */
+  final Iterator<Call> calls() {
+    return registry.calls().from(first);
+  }
+
+  /** The oldest of them, or null. */
+  final @Nullable Call nextCall() {
+    return first == NONE ? null : registry.calls().call(first);
+  }
+
+  /** The newest, given that there is one. */
+  final Call lastCall() {
+    return registry.calls().call(last);
+  }
+
+  /** When the oldest arrived, given that there is one. */
+  final long oldestArrivalNanos() {
+    return registry.calls().arrivedNanos(first);
+  }
+
+  /** The step that serves the oldest call alone, if there is one, given that there is a call. */
+  final @Nullable Step loneStep() {
+    return registry.calls().step(first);
+  }
+
+  final void setLoneStep(@Nullable Step step) {
+    if (first != NONE) {
+      registry.calls().setStep(first, step);
+    }
+  }
+
+  final int backloggedFrames() {
+    return backlog == null ? 0 : backlog.frames();
+  }
+
+  /** See {@link Backlog#loginsAndWatchList}. */
+  final List<Call> backloggedLoginsAndWatchList(int skipped) {
+    return backlog == null ? List.of() : backlog.loginsAndWatchList(skipped);
+  }
+
+  final boolean isReading() {
+    return backlog == null || backlog.isReading();
+  }
+
+  /** What all its calls take of the heap. */
+  final long waitingBytes() {
+    return waitingBytes + (backlog == null ? 0 : backlog.heldBytes());
+  }
+}
