@@ -1,6 +1,9 @@
 package io.signalbox.protocol;
 
-import java.nio.ByteBuffer;
+import static java.nio.ByteOrder.BIG_ENDIAN;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import org.apache.zookeeper.proto.WatcherEvent;
 
 /** The frames that a server sends after the handshake. Each is a header and a body. */
@@ -9,11 +12,17 @@ public final class Frames {
   public static final int EVENT_XID = -1;
   public static final int PING_XID = -2;
   private static final int STATE_CONNECTED = 3;
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, BIG_ENDIAN);
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, BIG_ENDIAN);
 
   private Frames() {}
 
-  public static ByteBuffer header(int xid, long zxid, ErrorCode error) {
-    return ByteBuffer.allocate(HEADER_BYTES).putInt(xid).putLong(zxid).putInt(error.code()).flip();
+  public static void putHeader(byte[] into, int xid, long zxid, ErrorCode error) {
+    INTS.set(into, 0, xid);
+    LONGS.set(into, Integer.BYTES, zxid);
+    INTS.set(into, Integer.BYTES + Long.BYTES, error.code());
   }
 
   /** The part of an event that is the same for every client. */

@@ -99,10 +99,11 @@ final class Connection extends Inbox implements Link.Receiver {
 
   @Override
   public void onFrame(ByteBuffer frame) {
-    onFrame(frame.array(), frame.arrayOffset() + frame.position(), frame.remaining());
+    onLentFrame(frame.array(), frame.arrayOffset() + frame.position(), frame.remaining());
   }
 
-  private void onFrame(byte[] bytes, int offset, int length) {
+  @Override
+  public void onLentFrame(byte[] bytes, int offset, int length) {
     receivedFrames++;
     if (state == State.SERVING || state == State.ATTACHING) {
       receive(bytes, offset, length);

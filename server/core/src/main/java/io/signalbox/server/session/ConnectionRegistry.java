@@ -3,6 +3,7 @@ package io.signalbox.server.session;
 import io.micrometer.core.instrument.Counter;
 import io.signalbox.protocol.Call;
 import io.signalbox.protocol.ErrorCode;
+import io.signalbox.protocol.Frames;
 import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
 import io.signalbox.runtime.Address;
@@ -89,6 +90,7 @@ public final class ConnectionRegistry {
   private final Loop loop;
   private final ServerSettings settings;
   private final WaitingCalls calls = new WaitingCalls();
+  private final byte[] headerBuffer = new byte[Frames.HEADER_BYTES];
 
   /** Those that have had frames, and have yet to act on them. A task is due unless it is empty. */
   private final Queue<Connection> awaitingTurn = new ArrayDeque<>();
@@ -151,6 +153,11 @@ public final class ConnectionRegistry {
 
   ServerSettings settings() {
     return settings;
+  }
+
+  /** Where each frame's header is written, just before a link copies it. */
+  byte[] headerBuffer() {
+    return headerBuffer;
   }
 
   WaitingCalls calls() {

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * {@link Backlog}, which exists only meanwhile.
  */
 abstract class Inbox extends Outbox {
-  final ConnectionRegistry registry;
   private @Nullable Backlog backlog;
   private int first = NONE;
   private int last = NONE;
@@ -24,8 +23,7 @@ abstract class Inbox extends Outbox {
   private long waitingBytes;
 
   Inbox(ConnectionRegistry registry, Link link, long openedNanos) {
-    super(link, openedNanos);
-    this.registry = registry;
+    super(registry, link, openedNanos);
   }
 
   abstract void noteDecoded(Call call);
