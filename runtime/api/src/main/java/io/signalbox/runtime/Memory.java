@@ -3,8 +3,8 @@ package io.signalbox.runtime;
 import java.nio.ByteBuffer;
 
 /**
- * Where a process gets the memory that it manages by itself. That comes in regions of one size, and
- * a region is freed once nothing refers to it. Any loop may call this.
+ * Where a process gets the memory that it manages by itself. That comes in regions of one size,
+ * which it keeps until it ends. Any loop may call this.
  */
 public interface Memory {
   int MIN_REGION_BYTES = 128 << 10;

@@ -58,7 +58,7 @@ class LostRackTest {
   @Test
   void aSessionWithManyEphemeralsGoesInTimeOnASmallHeap() {
     int nodes = 25_000;
-    start(StoreTuning.forHeap(64 << 20));
+    start(StoreTuning.forMemory(64 << 20));
     watchers = sessions(1, loop, ofSeconds(40));
     rack = sessions(1, rackLoop, TIMEOUT);
     for (int from = 0; from < nodes; from += PER_MULTI) {

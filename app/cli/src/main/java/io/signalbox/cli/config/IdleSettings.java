@@ -26,6 +26,7 @@ public final class IdleSettings {
           Settings.STORE_MAY_GROW,
           Settings.STORE_FRONT_LOOPS,
           Settings.STORE_SHARD_LOOPS,
+          Settings.STORE_MEMORY,
           Settings.SERVER_ZONE);
 
   private static final List<Setting<?>> OF_SASL =

@@ -215,6 +215,14 @@ public final class Settings {
           "4",
           "Threads of a store node that hold data.");
 
+  public static final Setting<Optional<Long>> STORE_MEMORY =
+      new Setting<>(
+          "store.memory",
+          Values.optional(Values::memoryBytes),
+          "",
+          "The most memory that a store node's data and heap take together, such as 24g. Empty means"
+              + " what -Xmx says, or else its share of three quarters of the machine's or container's.");
+
   /**
    * Saves running store nodes. Off, since the built-in store needs nothing installed. Set it if you
    * already run FoundationDB. No gain in speed was measured. See journal/foundationdb.md.

@@ -16,6 +16,8 @@ import java.util.regex.Pattern;
 final class Values {
   private static final Pattern DURATION = Pattern.compile("([1-9][0-9]{0,5}) ?(ms|s|m)");
 
+  private static final Pattern SIZE = Pattern.compile("([1-9][0-9]{0,6}) ?([mg])(i?b)?");
+
   private Values() {}
 
   static String text(String text) {
@@ -92,6 +94,14 @@ final class Values {
       case "s" -> Duration.ofSeconds(count);
       default -> Duration.ofMinutes(count);
     };
+  }
+
+  static long memoryBytes(String text) {
+    Matcher parts = SIZE.matcher(text.toLowerCase(Locale.ROOT));
+    expect(parts.matches(), "a size such as 512m or 24g");
+    long bytes = Long.parseLong(parts.group(1)) << (parts.group(2).equals("g") ? 30 : 20);
+    expect(bytes >= 64 << 20, "at least 64m");
+    return bytes;
   }
 
   /** Empty if nobody has said. */

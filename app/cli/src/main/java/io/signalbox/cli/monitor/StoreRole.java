@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * A store node is ready once it has caught up with a store that serves. So a rolling restart that
  * waits for readiness never has two nodes out at once.
  */
-public record StoreRole(StoreNode node) implements Role {
+public record StoreRole(StoreNode node, StoreTuning tuning) implements Role {
   private static final Logger LOG = LoggerFactory.getLogger(StoreRole.class);
 
   @Override
@@ -136,7 +136,7 @@ public record StoreRole(StoreNode node) implements Role {
             order.logBytes()));
   }
 
-  private static List<MetricSnapshot> ofData(StoreStatus status, Report.Data data) {
+  private List<MetricSnapshot> ofData(StoreStatus status, Report.Data data) {
     return List.of(
         Metrics.gauge(
             "signalbox_store_lag_seconds",
@@ -152,15 +152,15 @@ public record StoreRole(StoreNode node) implements Role {
             data.logBytes()),
         Metrics.gauge(
             "signalbox_store_data_bytes",
-            "An estimate of the heap that this node's data takes.",
+            "The memory that this node's data takes, with its last versions.",
             data.heapBytes()),
         Metrics.gauge(
             "signalbox_store_data_limit_bytes",
             "The size of this node's data at which the store refuses to grow.",
-            StoreTuning.forHeap(Runtime.getRuntime().maxMemory()).maxDataBytes()),
+            tuning.maxDataBytes()),
         Metrics.flag(
             "signalbox_store_heap_full",
-            "Whether this node's data is past the high-water mark of its heap.",
+            "Whether this node's data is past the high-water mark of its memory.",
             data.heapIsFull()),
         Metrics.flag(
             "signalbox_store_disk_full",

@@ -110,14 +110,6 @@ public final class Codec {
     }
   }
 
-  public static Query query(ByteBuffer in) {
-    int limit = in.getInt();
-    int maxBytes = limit < 0 ? in.getInt() : Query.Scan.ANY_BYTES;
-    return limit == 0
-        ? new Query.Get(key(in))
-        : new Query.Scan(range(in), Math.abs(limit), maxBytes);
-  }
-
   /** Leaves out the first bytes of its keys. To a replica, a count is only an add. */
   public static void putMutation(ByteWriter out, Mutation mutation, int known) {
     switch (mutation) {
@@ -205,7 +197,7 @@ public final class Codec {
   }
 
   /** Passes over a length and that many bytes, and tells how many. */
-  static int skip(ByteBuffer in, int maxBytes) {
+  public static int skip(ByteBuffer in, int maxBytes) {
     long length = number(in);
     require(isBelow(length, Math.min(maxBytes, in.remaining()) + 1L), "a shorter key or value");
     in.position(in.position() + (int) length);

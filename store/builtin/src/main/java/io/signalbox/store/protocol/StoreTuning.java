@@ -11,7 +11,7 @@ package io.signalbox.store.protocol;
  * @param keptLogBytes how much log is kept for a peer that is behind, which must then copy instead
  * @param cacheBytes how much of the log's end is kept in memory
  * @param pieceBytes about how much goes in one block of a checkpoint
- * @param maxDataBytes the high-water mark of data in the heap, past which growth is refused
+ * @param maxDataBytes the high-water mark of data in memory, past which growth is refused
  * @param minFreeDiskBytes the same for the room that is left on the disk
  */
 public record StoreTuning(
@@ -33,7 +33,10 @@ public record StoreTuning(
   /** The order log is all in memory, so it gets this much less room than the sections on disk. */
   private static final int LOG_BYTES_PER_ORDER_BYTE = 16;
 
-  public static final StoreTuning DEFAULT = forHeap(8L << 30);
+  /** Pages have addresses for 256 GB. */
+  private static final long MAX_DATA_BYTES = 170L << 30;
+
+  public static final StoreTuning DEFAULT = forMemory(8L << 30);
 
   public StoreTuning {
     if (Integer.bitCount(conflictBuckets) != 1 || conflictBuckets > MAX_CONFLICT_BUCKETS) {
@@ -41,17 +44,26 @@ public record StoreTuning(
     }
   }
 
-  /** The rest of the heap is for the collector, for logs, and for what is on its way in. */
-  public static StoreTuning forHeap(long heapBytes) {
+  /** For a node whose heap is what this memory calls for. */
+  public static StoreTuning forMemory(long memoryBytes) {
+    return forMemory(memoryBytes, memoryBytes);
+  }
+
+  /**
+   * Up to a quarter of the memory is the heap's, for logs and for what is on its way in. Data may
+   * grow to two thirds of the rest, which leaves room for deletes, moves and repairs.
+   */
+  public static StoreTuning forMemory(long memoryBytes, long mostHeapBytes) {
+    long heapBytes = Math.min(mostHeapBytes, memoryBytes / 4);
     return new StoreTuning(
         96,
-        Math.clamp(Long.highestOneBit(heapBytes >> 12), MIN_CONFLICT_BUCKETS, MAX_CONFLICT_BUCKETS),
+        Math.clamp(Long.highestOneBit(heapBytes >> 10), MIN_CONFLICT_BUCKETS, MAX_CONFLICT_BUCKETS),
         64L << 20,
-        Math.min(256L << 20, heapBytes / 4),
-        Math.min(2L << 30, heapBytes),
-        Math.min(64L << 20, heapBytes / 32),
+        Math.min(256L << 20, heapBytes),
+        Math.min(2L << 30, 4 * heapBytes),
+        Math.min(64L << 20, heapBytes / 8),
         256 << 10,
-        heapBytes / 20 * 9,
+        Math.min(MAX_DATA_BYTES, (memoryBytes - heapBytes) / 3 * 2),
         512L << 20);
   }
 

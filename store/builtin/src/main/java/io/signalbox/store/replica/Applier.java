@@ -380,7 +380,7 @@ final class Applier {
         shards.drop(partition);
       } else {
         if (file.round() == 0) {
-          shards.install(partition, new Partition(Position.START, 0));
+          shards.create(partition);
         }
         localPartitions.setLoaded(partition, file.round());
       }

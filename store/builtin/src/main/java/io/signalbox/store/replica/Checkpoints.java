@@ -274,6 +274,7 @@ final class Checkpoints {
             new PartitionCopy(
                 context,
                 files,
+                shards,
                 partition,
                 donors.get(context.random().nextInt(donors.size())),
                 Math.max(applier.handedOn().round(), forfeits.firstSafeRound(partition)),
@@ -282,14 +283,14 @@ final class Checkpoints {
     applier.advance();
   }
 
-  private void onCopied(int partition, Optional<PartitionFile.Loaded> result) {
+  private void onCopied(int partition, Optional<PartitionCopy.Copied> result) {
     copy = Optional.empty();
     result.ifPresent(it -> onWritten(partition, it.position(), it.bytes()));
     // Otherwise it has been given up meanwhile, and its shard has missed some writes.
     if (localPartitions.state(partition) == LocalPartitions.State.COPYING) {
       if (result.isPresent()) {
         localPartitions.setLoaded(partition, result.get().position().round());
-        shards.install(partition, result.get().partition());
+        shards.install(partition);
       } else {
         localPartitions.set(partition, LocalPartitions.State.MISSING);
         shards.drop(partition);

@@ -1,227 +1,266 @@
 package io.signalbox.store.replica;
 
-import static java.util.Objects.requireNonNull;
-
+import io.signalbox.contract.Key;
+import io.signalbox.runtime.Invariant;
 import java.util.Arrays;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One group of keys, in order and with their versions. Its label is its name, and keys are given
- * and kept without that.
+ * A window on one group of keys after another, in order and with their versions. Keys are given and
+ * kept without the group's name. A shard has one of these, so nothing is allocated for a row.
  *
- * <p>Rows lie packed in pages, because cache misses and the collector both charge by the object.
- * Nearly all groups are a single page, which is this object itself. A page that grows too large
- * splits, and the later pages are kept in a tree by their lowest keys. They never merge, but go
- * once no version sees a row in them.
+ * <p>Nearly all groups are a single page. A larger one is a B+ tree, whose branches are pages like
+ * any other, so the undo log takes the whole tree back. Pages never merge, but go when they are
+ * empty.
  */
-final class KeyGroup extends VersionedPage {
+final class KeyGroup {
+  /** Comes after every key of a group. */
+  static final byte[] END = {1};
+
   /** A record with one large field stays whole, and so needs no tree: up to these bounds. */
   private static final int MAX_RECORD_ROWS = 6;
 
-  private static final int MAX_RECORD_BYTES = 8 * MAX_PAGE_BYTES;
+  private static final int MAX_RECORD_BYTES = 8 * Page.FULL_BYTES;
 
-  /** About what a page's objects take, and its place in the tree. */
-  private static final int PAGE_OVERHEAD_BYTES = 160;
+  final KeyBytes name = new KeyBytes();
 
-  final long hash;
+  /** The key that the next call is about, or the first of its range. */
+  final KeyBytes key = new KeyBytes();
 
-  /** The next group in the same bucket of a {@link GroupIndex}. */
-  @Nullable KeyGroup next;
+  /** The end of that range. */
+  final KeyBytes limit = new KeyBytes();
 
-  /** Null while there are none. */
-  private @Nullable TreeMap<byte[], Page> laterPages;
+  private final KeyBytes separator = new KeyBytes();
+  private final Pages pages;
+  private final Page fresh;
 
-  /** The last of those. Large groups are mostly logs, which are written and read at the end. */
-  private @Nullable Page lastPage;
+  /** From the root down to the page at {@link #depth}. */
+  private Page[] path;
 
-  /** The rows from a key, which is its label, up to the next page's. */
-  final class Page extends VersionedPage {
-    /** Before this round, its keys were in an earlier page. */
-    private final long firstRound;
+  private int depth;
+  private int owner;
+  private int tag;
+  private boolean exists;
 
-    private Page(byte[] lowestKey, long firstRound) {
-      super(lowestKey);
-      this.firstRound = firstRound;
-    }
-
-    /** A group that has filled one page is likely to fill the next. */
-    @Override
-    int leastRoomBytes() {
-      return MAX_PAGE_BYTES + MAX_PAGE_BYTES / 8;
-    }
-
-    /** Takes this blank page out of its group, and gives the group. */
-    KeyGroup remove(UndoLog undoLog) {
-      undoLog.resize(-PAGE_OVERHEAD_BYTES - labelBytes() - capacityBytes());
-      requireNonNull(laterPages).remove(label());
-      if (laterPages.isEmpty()) {
-        laterPages = null;
-      }
-      lastPage = laterPages == null ? null : laterPages.lastEntry().getValue();
-      return KeyGroup.this;
-    }
-  }
-
-  KeyGroup(byte[] name, long hash) {
-    super(name);
-    this.hash = hash;
-  }
-
-  /** Whether no version sees any row. */
-  boolean isEmpty() {
-    return isBlank() && laterPages == null;
-  }
-
-  /** The page that is most likely to be wanted. */
-  VersionedPage likeliestPage() {
-    return lastPage == null ? this : lastPage;
-  }
-
-  @Override
-  int leastRoomBytes() {
-    return 0;
-  }
-
-  byte @Nullable [] get(byte[] key, long round, UndoLog undoLog) {
-    PackedRows rows = pageOf(key, round).at(round, undoLog);
-    int row = rows.seek(rows.start(), key);
-    return rows.hasKey(row, key) ? rows.value(row) : null;
+  KeyGroup(Pages pages) {
+    this.pages = pages;
+    this.fresh = new Page(pages);
+    this.path = new Page[] {new Page(pages)};
   }
 
   /**
-   * Visits the rows from one key up to another, a page's at a time, for as long as the visitor
-   * returns true.
-   *
-   * @param end null for no end
+   * Turns to the group of this {@link #name}, which need not exist. A read of the past closes it.
    */
-  void scan(
-      byte[] begin,
-      byte @Nullable [] end,
-      long round,
-      UndoLog undoLog,
-      Predicate<PackedRows> visitor) {
-    visitPages(
-        begin,
-        end,
-        round,
-        page -> {
-          PackedRows rows = page.at(round, undoLog);
-          int from = rows.seek(rows.start(), begin);
-          int to = end == null ? rows.end() : rows.seek(from, end);
-          return (from == to || visitor.test(rows.part(from, to))) && to == rows.end();
-        });
+  void open(Partition partition, int newTag) {
+    owner = partition.id;
+    tag = newTag;
+    exists = find(partition.index, path[0], tag, name);
   }
 
-  void set(NewRow row, long round, UndoLog undoLog) {
-    VersionedPage page = pageOf(row.key(), round);
-    PackedRows rows = page.latest();
-    int from = page.seek(row.key());
-    if (from == rows.end() && rows.size() > 0 && !hasRoom(rows, PackedRows.size(row))) {
-      // Logs grow at the end, and so leave full pages behind them.
-      Page fresh = addPage(row.key(), round, undoLog);
-      int start = fresh.latest().start();
-      fresh.put(start, start, row, round, undoLog);
-      return;
+  /** Turns to the group whose root is at this address, and tells whether one is. */
+  boolean openRoot(int address) {
+    Page root = path[0].open(address);
+    exists = !root.hasName(null);
+    if (exists) {
+      owner = root.owner().id;
+      tag = root.tag();
+      root.copyName(name);
     }
-    page.put(from, rows.hasKey(from, row.key()) ? rows.next(from) : from, row, round, undoLog);
-    if (page.sizeBytes() > MAX_PAGE_BYTES) {
-      splitIfFull(page, round, undoLog);
+    return exists;
+  }
+
+  int tag() {
+    return tag;
+  }
+
+  Key wholeKey(PackedRows rows, int row) {
+    byte[] whole = Arrays.copyOf(name.array, name.length + rows.keyBytes(row));
+    rows.bytes.get(row + PackedRows.HEADER_BYTES, whole, name.length, rows.keyBytes(row));
+    return new Key(whole);
+  }
+
+  /** The page with the key's row chosen, or null if there was no such row after that round. */
+  @Nullable Page seek(long round) {
+    if (!exists) {
+      return null;
+    }
+    Page page = path[0].at(round);
+    for (depth = 0; page.isBranch(); ) {
+      page.chooseLink(key);
+      page = descend(++depth, page.link(page.from)).at(round);
+    }
+    page.choose(key);
+    return page.from < page.to ? page : null;
+  }
+
+  /**
+   * After a {@link #seek} of the latest rows, gives a page that has the key's place chosen, and may
+   * take so many bytes there.
+   *
+   * @param expectedBytes how much room a new group gets
+   */
+  Page makeRoom(int bytes, int expectedBytes, long round) {
+    if (!exists) {
+      path[0].create(pages.owner(owner), tag, name, Math.max(bytes, expectedBytes));
+      exists = true;
+      seek(Long.MAX_VALUE);
+    }
+    while (!hasRoom(path[depth], bytes)) {
+      split(depth, bytes, round);
+      seek(Long.MAX_VALUE);
+    }
+    return path[depth];
+  }
+
+  /**
+   * Visits the pages of the range with its rows chosen, for as long as the visitor returns true.
+   */
+  void scan(long round, Predicate<PackedRows> visitor) {
+    if (exists) {
+      scan(path[0].at(round), round, visitor);
     }
   }
 
-  /** Clears from one key up to another, or to the end if that is null, and shows what goes. */
-  void clear(
-      byte[] begin,
-      byte @Nullable [] end,
-      long round,
-      UndoLog undoLog,
-      Consumer<PackedRows> cleared) {
-    visitPages(
-        begin,
-        end,
-        round,
-        page -> {
-          PackedRows rows = page.latest();
-          int from = rows.seek(rows.start(), begin);
-          int to = end == null ? rows.end() : rows.seek(from, end);
-          if (from < to) {
-            cleared.accept(rows.part(from, to));
-            page.splice(from, to, 0, round, undoLog);
-          }
-          return to == rows.end();
-        });
-  }
-
-  /** Adds a checkpoint's next page. */
-  void restore(PackedRows rows, UndoLog undoLog) {
-    (isBlank() ? this : addPage(rows.key(rows.start()), 0, undoLog)).fill(rows, 0, undoLog);
-  }
-
-  /** The page that had the key's place at the end of a round. */
-  private VersionedPage pageOf(byte[] key, long round) {
-    if (lastPage == null) {
-      return this;
-    }
-    if (lastPage.firstRound <= round && lastPage.compareLabel(key) <= 0) {
-      return lastPage;
-    }
-    Map.Entry<byte[], Page> entry = requireNonNull(laterPages).floorEntry(key);
-    while (entry != null && entry.getValue().firstRound > round) {
-      entry = laterPages.lowerEntry(entry.getKey());
-    }
-    return entry == null ? this : entry.getValue();
-  }
-
-  private void visitPages(
-      byte[] begin, byte @Nullable [] end, long round, Predicate<VersionedPage> visitor) {
-    VersionedPage first = pageOf(begin, round);
-    if (!visitor.test(first) || lastPage == null || first == lastPage) {
-      return;
-    }
-    for (Page page : requireNonNull(laterPages).tailMap(begin, false).values()) {
-      if ((end != null && page.compareLabel(end) >= 0) || !visitor.test(page)) {
-        return;
+  /**
+   * Clears the range.
+   *
+   * @param watches null if none need hear of it
+   */
+  void clear(long round, @Nullable ShardWatches watches) {
+    if (exists) {
+      clear(0, round, watches);
+      for (Page root = path[0]; root.isBranch() && !root.hasMoreThan(1); ) {
+        Page only = descend(1, root.link(root.start));
+        only.moveRows(only.start, root, round);
       }
     }
   }
 
-  private static boolean hasRoom(PackedRows rows, int addedBytes) {
-    int bytes = rows.size() + addedBytes;
-    return bytes <= MAX_PAGE_BYTES
-        || (bytes <= MAX_RECORD_BYTES && !rows.hasMoreThan(MAX_RECORD_ROWS));
+  private boolean scan(Page page, long round, Predicate<PackedRows> visitor) {
+    page.choose(key, limit);
+    if (!page.isBranch()) {
+      return page.from == page.to || visitor.test(page);
+    }
+    // The pages below may take the place of this one's old version.
+    int[] links = new int[(page.to - page.from) / (PackedRows.HEADER_BYTES + Integer.BYTES)];
+    int count = 0;
+    for (int row = page.from; row < page.to; row = page.next(row)) {
+      links[count++] = page.link(row);
+    }
+    for (int i = 0; i < count; i++) {
+      if (!scan(descend(1, links[i]).at(round), round, visitor)) {
+        return false;
+      }
+    }
+    return true;
   }
 
-  /** Moves the rows that do not fit to new pages after it. */
-  private void splitIfFull(VersionedPage page, long round, UndoLog undoLog) {
-    PackedRows rows = page.latest();
-    if (hasRoom(rows, 0) || !rows.hasMoreThan(1)) {
+  private void clear(int level, long round, @Nullable ShardWatches watches) {
+    Page page = path[level];
+    page.choose(key, limit);
+    boolean isBranch = page.isBranch();
+    for (int row = page.from;
+        (isBranch || watches != null) && row < page.to;
+        row = page.next(row)) {
+      if (isBranch) {
+        Page below = descend(level + 1, page.link(row));
+        clear(level + 1, round, watches);
+        // Only the first and the last can have rows left, and then they keep their links.
+        if (below.size() > 0 && row == page.from) {
+          page.from = page.next(row);
+        } else if (below.size() > 0) {
+          page.to = row;
+        }
+      } else if (watches != null) {
+        watches.onChange(wholeKey(page, row));
+      }
+    }
+    if (page.from < page.to) {
+      page.splice(0, round);
+    }
+  }
+
+  private Page descend(int level, int link) {
+    if (level == path.length) {
+      path = Arrays.copyOf(path, level + 1);
+      path[level] = new Page(pages);
+    }
+    Invariant.check(find(pages.owner(owner).index, path[level], link, null), "a link has a page");
+    return path[level];
+  }
+
+  private static boolean find(PageIndex index, Page page, int tag, @Nullable KeyBytes name) {
+    for (int passed = 0, address; (address = index.find(tag, passed)) != Slabs.NOWHERE; passed++) {
+      if (page.open(address).hasName(name)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean hasRoom(Page page, int bytes) {
+    int others = page.size() - (page.to - page.from);
+    return others + bytes <= Page.FULL_BYTES
+        || others == 0
+        || (others + bytes <= MAX_RECORD_BYTES && !page.hasMoreThan(MAX_RECORD_ROWS));
+  }
+
+  /** Takes one step towards room in a page of the path, which may be to make room above it. */
+  private void split(int level, int bytes, long round) {
+    Page page = path[level];
+    if (level == 0) {
+      separator.length = 0;
+      moveToFresh(page, page.start, 0, round);
+      page.from = page.start;
+      addLink(page, round);
       return;
     }
-    int middle = rows.next(rows.start());
-    while (middle < rows.start() + rows.size() / 2 && rows.next(middle) < rows.end()) {
-      middle = rows.next(middle);
+    Page above = path[level - 1];
+    if (above.size() > Page.FULL_BYTES && above.hasMoreThan(MAX_RECORD_ROWS)) {
+      split(level - 1, bytes, round);
+      return;
     }
-    Page later = addPage(rows.key(middle), round, undoLog);
-    later.fill(rows.part(middle, rows.end()), round, undoLog);
-    page.splice(middle, rows.end(), 0, round, undoLog);
-    splitIfFull(page, round, undoLog);
-    splitIfFull(later, round, undoLog);
+    if (level == depth && isAppend(page)) {
+      // Logs leave full pages behind them, and one that has filled a page will fill the next.
+      separator.set(key.array, 0, key.length);
+      int leastBytes = page.hasMoreThan(MAX_RECORD_ROWS) ? Page.FULL_BYTES : 0;
+      moveToFresh(page, page.from, Math.max(bytes, leastBytes), round);
+    } else {
+      int middle = page.start;
+      while (middle < page.start + page.size() / 2 && page.next(middle) < page.end) {
+        middle = page.next(middle);
+      }
+      page.copyKey(middle, separator);
+      moveToFresh(page, middle, 0, round);
+    }
+    above.from = above.to;
+    addLink(above, round);
   }
 
-  private Page addPage(byte[] lowestKey, long round, UndoLog undoLog) {
-    undoLog.resize(PAGE_OVERHEAD_BYTES + 2 * lowestKey.length);
-    if (laterPages == null) {
-      laterPages = new TreeMap<>(Arrays::compareUnsigned);
-    }
-    Page page = new Page(lowestKey, round);
-    laterPages.put(lowestKey, page);
-    if (lastPage == null || lastPage.compareLabel(lowestKey) < 0) {
-      lastPage = page;
-    }
-    return page;
+  /** Whether the key is new, and comes after all rows, or right after the newest and after most. */
+  private static boolean isAppend(Page page) {
+    return page.from == page.end
+        || (page.from == page.to
+            && page.from > page.start + page.size() / 2
+            && page.hint < page.from
+            && page.next(page.hint) == page.from);
+  }
+
+  private void moveToFresh(Page page, int first, int leastBytes, long round) {
+    Partition partition = pages.owner(owner);
+    int link;
+    do {
+      link = partition.nextTag();
+    } while (partition.index.find(link, 0) != Slabs.NOWHERE);
+    fresh.create(partition, link, null, Math.max(leastBytes, page.end - first));
+    page.moveRows(first, fresh, round);
+  }
+
+  private void addLink(Page branch, long round) {
+    branch.to = branch.from;
+    int row = branch.splice(PackedRows.HEADER_BYTES + separator.length + Integer.BYTES, round);
+    int value = branch.writeKey(row, separator, PackedRows.LINK + Integer.BYTES);
+    branch.bytes.putInt(value, fresh.tag());
   }
 }

@@ -3,90 +3,139 @@ package io.signalbox.store.replica;
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Limits;
 import io.signalbox.contract.Query;
-import io.signalbox.contract.Range;
+import io.signalbox.store.protocol.ByteWriter;
 import io.signalbox.store.protocol.Codec;
-import io.signalbox.store.protocol.GroupName;
 import io.signalbox.store.protocol.KeyHasher;
 import io.signalbox.store.protocol.LookupFormat;
 import io.signalbox.store.protocol.Rounds;
 import java.nio.ByteBuffer;
-import java.util.Optional;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A client's call to one partition. */
-sealed interface Lookup {
-  /** The round of a read that has asked for none, until the data loop gives it one. */
-  long LATEST = Long.MAX_VALUE;
+/** A client's call to one partition. Nobody changes it once it has been handed to its shard. */
+final class Lookup extends Access {
+  long id;
 
-  long id();
-
-  int partition();
+  /** As {@link LookupFormat} names them. A cancellation withdraws the watch with its id. */
+  byte kind;
 
   /** The round that the partition must have reached. */
-  default long round() {
-    return 0;
-  }
+  long round;
 
-  /** The one group that it looks at, or null. */
-  default @Nullable GroupName group() {
-    return null;
-  }
+  /** Of a scan, in rows and in bytes. A get has a limit of zero. */
+  int limit;
 
-  /** Whether it looks into every group. */
-  default boolean isWide() {
-    return this instanceof Read && group() == null;
-  }
+  int maxBytes;
 
-  /**
-   * Gets a key or scans a range.
-   *
-   * @param group null for a range that is wider than one
-   * @param unchanged for a read of the latest data, the rounds at which its answer is the same
-   */
-  record Read(
-      long id,
-      int partition,
-      long round,
-      @Nullable GroupName group,
-      Query query,
-      Optional<Lookahead.Unchanged> unchanged)
-      implements Lookup {}
+  /** What a watch has seen. */
+  byte @Nullable [] value;
 
-  record Watch(
-      long id, int partition, long round, GroupName group, Key key, byte @Nullable [] value)
-      implements Lookup {}
+  /** For a read of the latest data: see {@link #pin}. */
+  int term;
 
-  /** Withdraws the watch with this id. */
-  record Cancel(long id, int partition) implements Lookup {}
+  long firstRound;
+  long lastRound;
+
+  private int keyEnd;
+  private int limitStart;
+  private int limitEnd;
 
   /** Reads one, as {@link LookupFormat} describes it. Bad input fails as in {@link Codec}. */
   static Lookup parse(ByteBuffer in, KeyHasher hasher, int partitions) {
-    long id = in.getLong();
-    int partition = in.getShort();
-    Codec.require(partition >= 0 && partition < partitions, "a partition");
-    byte kind = in.get();
-    return switch (kind) {
-      case LookupFormat.READ, LookupFormat.READ_LATEST -> {
-        long round = kind == LookupFormat.READ ? Rounds.ofVersion(in.getLong()) : LATEST;
-        Query query = Codec.query(in);
-        yield new Read(id, partition, round, groupOf(query, hasher), query, Optional.empty());
-      }
+    Lookup lookup = new Lookup();
+    lookup.id = in.getLong();
+    lookup.partition = in.getShort();
+    Codec.require(lookup.partition >= 0 && lookup.partition < partitions, "a partition");
+    lookup.kind = in.get();
+    if (lookup.kind == LookupFormat.READ || lookup.kind == LookupFormat.WATCH) {
+      lookup.round = Rounds.ofVersion(in.getLong());
+    }
+    switch (lookup.kind) {
+      case LookupFormat.READ, LookupFormat.READ_LATEST -> lookup.readQuery(in, hasher);
       case LookupFormat.WATCH -> {
-        long round = Rounds.ofVersion(in.getLong());
-        Key key = Codec.key(in);
-        Codec.require(key.length() <= Limits.MAX_KEY_BYTES, "a shorter key");
-        yield new Watch(id, partition, round, hasher.groupOf(key), key, Codec.valueOrNull(in));
+        lookup.readKey(in, Limits.MAX_KEY_BYTES, hasher);
+        lookup.value = Codec.valueOrNull(in);
       }
-      case LookupFormat.CANCEL -> new Cancel(id, partition);
-      default -> throw new IllegalArgumentException("malformed input: no such lookup");
-    };
+      default -> Codec.require(lookup.kind == LookupFormat.CANCEL, "a known kind of lookup");
+    }
+    return lookup;
   }
 
-  private static @Nullable GroupName groupOf(Query query, KeyHasher hasher) {
-    return switch (query) {
-      case Query.Get(Key key) -> hasher.groupOf(key);
-      case Query.Scan(Range range, _, _) ->
-          range.isWithinGroup() ? hasher.groupOf(range.begin()) : null;
-    };
+  static Lookup of(Query query, KeyHasher hasher) {
+    ByteWriter out = new ByteWriter(64);
+    Codec.putQuery(out, query);
+    Lookup lookup = new Lookup();
+    lookup.readQuery(out.finish(), hasher);
+    return lookup;
+  }
+
+  /** Whether it has asked for no round, so that the data loop must give it one. */
+  boolean isLatest() {
+    return kind == LookupFormat.READ_LATEST;
+  }
+
+  /** Its answer is the same from the first round through the last, in the log of that term. */
+  void pin(long newRound, int newTerm, long first, long last) {
+    round = newRound;
+    term = newTerm;
+    firstRound = first;
+    lastRound = last;
+  }
+
+  Key wholeKey() {
+    return new Key(Arrays.copyOfRange(bytes, nameStart, keyEnd));
+  }
+
+  @Override
+  void copyKey(KeyBytes key) {
+    key.set(bytes, nameStart + nameBytes, keyEnd - nameStart - nameBytes);
+  }
+
+  @Override
+  boolean isAppend() {
+    return false;
+  }
+
+  Key wholeLimit() {
+    return new Key(Arrays.copyOfRange(bytes, limitStart, limitEnd));
+  }
+
+  void copyLimit(KeyBytes key) {
+    key.set(bytes, limitStart + nameBytes, limitEnd - limitStart - nameBytes);
+  }
+
+  /** Enforces what the constructors of a {@link Query} do, without making anything. */
+  private void readQuery(ByteBuffer in, KeyHasher hasher) {
+    int rows = in.getInt();
+    limit = Math.abs(rows);
+    maxBytes = rows < 0 ? in.getInt() : Query.Scan.ANY_BYTES;
+    Codec.require(limit >= 0 && maxBytes > 0, "positive limits");
+    readKey(in, Limits.MAX_KEY_BYTES + (limit > 0 ? 1 : 0), hasher);
+    if (limit > 0) {
+      int length = Codec.skip(in, Limits.MAX_KEY_BYTES + 1);
+      limitEnd = in.arrayOffset() + in.position();
+      limitStart = limitEnd - length;
+      int rest = limitStart + nameBytes;
+      isWide =
+          rest >= limitEnd
+              || !Arrays.equals(bytes, nameStart, nameStart + nameBytes, bytes, limitStart, rest)
+              || (bytes[rest] != 0 && (bytes[rest] != 1 || limitEnd > rest + 1));
+      Codec.require(
+          Arrays.compareUnsigned(bytes, nameStart, keyEnd, bytes, limitStart, limitEnd) <= 0,
+          "a range that runs forwards");
+    }
+  }
+
+  private void readKey(ByteBuffer in, int mostBytes, KeyHasher hasher) {
+    int length = Codec.skip(in, mostBytes);
+    bytes = in.array();
+    keyEnd = in.arrayOffset() + in.position();
+    nameStart = keyEnd - length;
+    int nameEnd = nameStart;
+    while (nameEnd < keyEnd && bytes[nameEnd] != 0) {
+      nameEnd++;
+    }
+    nameBytes = nameEnd - nameStart;
+    hash = hasher.hashOfGroup(bytes, nameStart, nameBytes);
   }
 }

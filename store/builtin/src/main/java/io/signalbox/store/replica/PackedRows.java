@@ -1,96 +1,115 @@
 package io.signalbox.store.replica;
 
-import io.signalbox.store.protocol.ByteWriter;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.Arrays;
 
 /**
- * A few rows of one group, end to end in a part of an array and in key order. Each is the lengths
- * of its key and its value, then those, and is named by its offset in the array. Keys are without
- * their group.
+ * A window on a few rows of one group, which lie end to end and in key order. Each is the lengths
+ * of its key and its value, then those, and is named by its offset. Keys are without their group.
+ * Checkpoints hold the same bytes.
+ *
+ * <p>The rows of a <i>branch</i> are links. A link's value is the tag of the page that has the keys
+ * from the link's own up to the next link's. The first link's key means nothing.
  */
-record PackedRows(byte[] array, int start, int end) {
-  /** Fourteen bits for the key's length, and eighteen for the value's. */
-  private static final int HEADER_BYTES = Integer.BYTES;
+sealed class PackedRows permits Page {
+  /** Fourteen bits for the key's length, one that marks a link, and 17 for the value's length. */
+  static final int HEADER_BYTES = Integer.BYTES;
 
-  private static final int VALUE_BITS = 18;
-  private static final VarHandle INTS =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  static final int LINK = 1 << 17;
+  private static final int KEY_SHIFT = 18;
 
-  static int size(NewRow row) {
-    return HEADER_BYTES + row.key().length + row.valueBytes();
+  ByteBuffer bytes = ByteBuffer.allocate(0);
+  int start;
+  int end;
+
+  /** Some row: if it can be told, the newest. So a log is appended to without a search. */
+  int hint;
+
+  /** The rows that the last search chose. If it chose none, this is where they would be. */
+  int from;
+
+  int to;
+
+  final void show(ByteBuffer region, int newStart, int size, int hintOffset) {
+    // To store a reference costs a collector's barrier.
+    if (bytes != region) {
+      bytes = region;
+    }
+    start = newStart;
+    end = start + size;
+    hint = start + hintOffset;
   }
 
-  int size() {
+  final int size() {
     return end - start;
   }
 
-  PackedRows part(int from, int to) {
-    return new PackedRows(array, from, to);
+  final boolean isBranch() {
+    return start < end && (bytes.getInt(start) & LINK) != 0;
   }
 
-  ByteBuffer bytes() {
-    return ByteBuffer.wrap(array, start, size());
-  }
-
-  /** The first row, from an offset on, whose key is at least the given one; or else the end. */
-  int seek(int from, byte[] key) {
-    int row = from;
-    while (row < end && compare(row, key) < 0) {
+  /** Chooses the key's row. */
+  final void choose(KeyBytes key) {
+    int row = nearest(key);
+    int order = 1;
+    while (row < end && (order = compare(key, row)) > 0) {
       row = next(row);
     }
-    return row;
+    from = row;
+    to = order == 0 ? next(row) : row;
   }
 
-  /** As {@link #seek} from the start, but sooner if the key is at or after the given row's. */
-  int seekNear(int row, byte[] key) {
-    return seek(row < end && compare(row, key) <= 0 ? row : start, key);
+  /** Chooses the link that leads to the key. */
+  final void chooseLink(KeyBytes key) {
+    to = nearest(key);
+    do {
+      from = to;
+      to = next(from);
+    } while (to < end && compare(key, to) >= 0);
   }
 
-  boolean hasKey(int row, byte[] key) {
-    return row < end && compare(row, key) == 0;
+  /** Chooses the rows from one key up to another, or the links that lead to those. */
+  final void choose(KeyBytes first, KeyBytes limit) {
+    if (isBranch()) {
+      chooseLink(first);
+    } else {
+      choose(first);
+      to = from;
+    }
+    while (to < end && compare(limit, to) > 0) {
+      to = next(to);
+    }
   }
 
-  int next(int row) {
-    return valueStart(row) + (header(row) & (1 << VALUE_BITS) - 1);
+  final int next(int row) {
+    int header = bytes.getInt(row);
+    return row + HEADER_BYTES + (header >>> KEY_SHIFT) + (header & LINK - 1);
   }
 
-  /** Of its key and value. */
-  int sizeBytes(int row) {
-    return next(row) - row - HEADER_BYTES;
+  final int keyBytes(int row) {
+    return bytes.getInt(row) >>> KEY_SHIFT;
   }
 
-  byte[] key(int row) {
-    return Arrays.copyOfRange(array, row + HEADER_BYTES, valueStart(row));
+  final int valueStart(int row) {
+    return row + HEADER_BYTES + keyBytes(row);
   }
 
-  byte[] value(int row) {
-    return Arrays.copyOfRange(array, valueStart(row), next(row));
+  final int link(int row) {
+    return bytes.getInt(valueStart(row));
   }
 
-  /** Writes a row as {@link io.signalbox.store.protocol.Codec#row} reads it. */
-  void putRow(int row, ByteWriter out) {
-    int value = valueStart(row);
-    int keyBytes = value - row - HEADER_BYTES;
-    out.putNumber(keyBytes).put(array, row + HEADER_BYTES, keyBytes);
-    out.putNumber(next(row) - value).put(array, value, next(row) - value);
+  final void copyKey(int row, KeyBytes key) {
+    key.length = keyBytes(row);
+    bytes.get(row + HEADER_BYTES, key.array, 0, key.length);
   }
 
-  /** Fills a gap of the new row's {@linkplain #size(NewRow) size}. */
-  void write(int row, NewRow from) {
-    int value = row + HEADER_BYTES + from.key().length;
-    int tail = value + from.head().length;
-    INTS.set(array, row, from.key().length << VALUE_BITS | from.valueBytes());
-    System.arraycopy(from.key(), 0, array, row + HEADER_BYTES, from.key().length);
-    System.arraycopy(from.head(), 0, array, value, from.head().length);
-    System.arraycopy(from.section(), from.tailStart(), array, tail, from.tailBytes());
+  /** Begins a row in a gap, and tells where its value goes. Add {@link #LINK} to a link's size. */
+  final int writeKey(int row, KeyBytes key, int valueBytes) {
+    bytes.putInt(row, key.length << KEY_SHIFT | valueBytes);
+    bytes.put(row + HEADER_BYTES, key.array, 0, key.length);
+    return row + HEADER_BYTES + key.length;
   }
 
-  /** Whether there are more rows than that. */
-  boolean hasMoreThan(int rows) {
+  final boolean hasMoreThan(int rows) {
     int row = start;
     for (int passed = 0; passed < rows && row < end; passed++) {
       row = next(row);
@@ -98,22 +117,11 @@ record PackedRows(byte[] array, int start, int end) {
     return row < end;
   }
 
-  private int valueStart(int row) {
-    return row + HEADER_BYTES + (header(row) >>> VALUE_BITS);
+  private int nearest(KeyBytes key) {
+    return hint > start && hint < end && compare(key, hint) >= 0 ? hint : start;
   }
 
-  private int header(int row) {
-    return (int) INTS.get(array, row);
-  }
-
-  /** Keys differ within a few bytes, before a vectorized comparison would have begun. */
-  private int compare(int row, byte[] key) {
-    int length = header(row) >>> VALUE_BITS;
-    for (int i = 0; i < Math.min(length, key.length); i++) {
-      if (array[row + HEADER_BYTES + i] != key[i]) {
-        return Byte.compareUnsigned(array[row + HEADER_BYTES + i], key[i]);
-      }
-    }
-    return length - key.length;
+  private int compare(KeyBytes key, int row) {
+    return key.compareTo(bytes, row + HEADER_BYTES, keyBytes(row));
   }
 }

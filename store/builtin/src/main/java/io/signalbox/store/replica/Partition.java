@@ -1,45 +1,48 @@
 package io.signalbox.store.replica;
 
 import io.signalbox.contract.Key;
-import io.signalbox.contract.Query;
 import io.signalbox.contract.Range;
 import io.signalbox.contract.Row;
 import io.signalbox.store.protocol.ByteWriter;
 import io.signalbox.store.protocol.Codec;
-import io.signalbox.store.protocol.GroupName;
 import io.signalbox.store.protocol.LookupFormat;
 import io.signalbox.store.protocol.Position;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.List;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** One replica of one partition: its groups in memory, at every round that can still be read. */
+/**
+ * One replica of one partition: its groups in its shard's {@link Pages}, at every round that can
+ * still be read. A {@link Run} changes it.
+ */
 final class Partition {
   /** A page of a scan ends at whichever of these it reaches first. */
   static final int MAX_SCAN_BYTES = 256 << 10;
 
   static final int MAX_SCAN_ROWS = 10_000;
-  private static final byte[] NOTHING = {};
+  private static final int GOLDEN_RATIO = 0x9e3779b9;
 
   /** It was loaded as it stood at this round, and knows no earlier one. */
   final long firstRound;
 
   final Position first;
+  final Pages pages;
+  final PageIndex index;
 
-  final GroupIndex groups;
-  final UndoLog undoLog = new UndoLog();
-
-  /** Rounds that checkpoints and copies are reading, however old they get. */
-  private final List<Long> pinnedRounds = new ArrayList<>();
+  /** Its name among the pages. One that was dropped may live on beside the next of its number. */
+  final short id;
 
   /** What its data took at the round of its checkpoint. */
   long savedBytes;
+
+  private long dataBytes;
+  private int lastTag;
+
+  /** Its shard, and each checkpoint or copy that is reading it. */
+  private int holders = 1;
 
   /**
    * @param dataBytes what it takes without its past, which is more than its checkpoint would
@@ -49,224 +52,175 @@ final class Partition {
     static final Size NONE = new Size(0, 0);
   }
 
-  Partition(Position first, int expectedGroups) {
+  Partition(Pages pages, Position first) {
+    this.pages = pages;
     this.first = first;
     this.firstRound = first.round();
-    this.groups = new GroupIndex(expectedGroups);
+    this.index = new PageIndex(pages, this::count);
+    this.id = pages.add(this);
   }
 
   Size size() {
-    long bytes = groups.heapBytes() + undoLog.pageBytes();
-    return new Size(bytes, Math.max(0, bytes - savedBytes));
+    return new Size(dataBytes, Math.max(0, dataBytes - savedBytes));
   }
 
-  /** An estimate of the memory that it takes. */
-  long heapBytes() {
-    return groups.heapBytes() + undoLog.heapBytes();
+  int allocate(Blocks blocks) {
+    count(blocks.blockBytes);
+    return pages.allocate(blocks);
   }
 
-  /**
-   * Applies mutations of one group, whose name is left out of their keys. They are taken as {@link
-   * Codec#putMutation} wrote them: as objects, they were over a third of a node's garbage.
-   */
-  void apply(
-      GroupName name, ByteBuffer in, long round, long firstVersionstamp, ShardWatches watches) {
-    KeyGroup group = groups.findOrAdd(name);
-    while (in.hasRemaining()) {
-      byte kind = in.get();
-      byte[] key = Codec.value(in);
-      switch (kind) {
-        case Codec.CLEAR -> clear(group, key, Arrays.copyOf(key, key.length + 1), round, watches);
-        case Codec.CLEAR_RANGE -> clear(group, key, Codec.value(in), round, watches);
-        case Codec.ADD -> {
-          byte[] sum = sum(group.get(key, round, undoLog), Codec.number(in));
-          set(group, new NewRow(key, sum), round, watches);
-        }
-        default -> set(group, newRow(kind, key, in, firstVersionstamp), round, watches);
-      }
+  void free(Blocks blocks, int address) {
+    count(-blocks.blockBytes);
+    pages.free(blocks, address);
+  }
+
+  /** For a page that is not a root. */
+  int nextTag() {
+    lastTag += GOLDEN_RATIO;
+    return lastTag ^ lastTag >>> Short.SIZE;
+  }
+
+  /** Keeps the partition, and a round of it, readable until {@link #unpin}. */
+  void pin(long round) {
+    pages.pinnedRounds.add(round);
+    holders++;
+  }
+
+  void unpin(long round) {
+    pages.pinnedRounds.remove(Long.valueOf(round));
+    release();
+  }
+
+  /** Its pages go once its last holder has called this. */
+  void release() {
+    if (--holders == 0) {
+      pages.remove(this);
     }
-    if (group.isEmpty()) {
-      remove(group);
+  }
+
+  KeyGroup open(Access access) {
+    KeyGroup group = pages.group;
+    group.name.set(access.bytes, access.nameStart, access.nameBytes);
+    group.open(this, PageIndex.tagOf(access.hash));
+    return group;
+  }
+
+  /** Writes the key's value at the end of a round, as {@link Codec#valueOrNull} reads it. */
+  void get(Lookup get, long round, ByteWriter out) {
+    if (seek(get, round) instanceof Page page) {
+      int value = page.valueStart(page.from);
+      out.putNumber(page.to - value + 1).put(page.bytes, value, page.to - value);
+    } else {
+      out.putNumber(0);
     }
   }
 
-  /** Clears a range that is wider than a group. */
-  void clearWide(Range range, long round, ShardWatches watches) {
-    groups.forEach(
-        group -> {
-          if (bound(group, range.begin()) instanceof byte[] begin) {
-            clear(group, begin, bound(group, range.end()), round, watches);
-          }
-        });
-  }
-
-  /** The key's value at the end of a round, or null. */
-  byte @Nullable [] get(GroupName name, Key key, long round) {
-    return groups.find(name) instanceof KeyGroup group
-        ? group.get(name.strip(key), round, undoLog)
-        : null;
+  /** Whether the key has the value that the watch has seen. */
+  boolean isUnchanged(Lookup watch) {
+    Page page = seek(watch, Long.MAX_VALUE);
+    return Arrays.equals(watch.value, page == null ? null : valueOf(page, page.from));
   }
 
   /**
    * Writes the first rows of a range at the end of a round, as {@code ROWS} are answered, and tells
-   * whether there are more.
-   *
-   * @param name null for a range that is wider than a group, which looks into every group. Its
-   *     limit in bytes is left to the client, which has the other partitions' rows
+   * whether there are more. A wide range looks into every group. Its limit in bytes is left to the
+   * client, which has the other partitions' rows.
    */
-  boolean scan(@Nullable GroupName name, Query.Scan scan, long round, ByteWriter out) {
-    Range range = scan.range();
-    Answer answer = new Answer(out, Math.min(scan.limit(), MAX_SCAN_ROWS), scan.maxBytes());
-    if (name == null) {
+  boolean scan(Lookup scan, long round, ByteWriter out) {
+    Answer answer = new Answer(out, scan);
+    if (scan.isWide) {
+      Range range = new Range(scan.wholeKey(), scan.wholeLimit());
       for (Row row : scanWide(range, answer.limit + 1, round)) {
         if (answer.takesRow(0)) {
           Codec.putRow(out, row);
         }
       }
-    } else if (groups.find(name) instanceof KeyGroup group) {
-      group.scan(
-          name.strip(range.begin()),
-          name.strip(range.end()),
-          round,
-          undoLog,
-          rows -> answer.add(name, rows));
+    } else {
+      KeyGroup group = open(scan);
+      scan.copyKey(group.key);
+      scan.copyLimit(group.limit);
+      group.scan(round, answer);
     }
     answer.end();
     return answer.more;
   }
 
-  /** Keeps a round readable, however old it gets, until {@link #unpin}. */
-  void pin(long round) {
-    pinnedRounds.add(round);
-  }
-
-  void unpin(long round) {
-    pinnedRounds.remove(Long.valueOf(round));
-  }
-
-  /** Frees what no round from the given one on can see, or a good part of it. */
-  void forget(long oldestRound) {
-    undoLog.expire(
-        pinnedRounds.isEmpty() ? oldestRound : Math.min(oldestRound, Collections.min(pinnedRounds)),
-        blank -> {
-          KeyGroup group =
-              blank instanceof KeyGroup.Page page ? page.remove(undoLog) : (KeyGroup) blank;
-          if (group.isEmpty()) {
-            remove(group);
+  /** Opens each group that a wide range may reach, with its own part of that range. */
+  void forEachGroupIn(Range range, Consumer<KeyGroup> action) {
+    KeyGroup group = pages.group;
+    index.forEach(
+        address -> {
+          if (group.openRoot(address)
+              && bound(group.name, range.begin(), group.key) <= 0
+              && bound(group.name, range.end(), group.limit) >= 0) {
+            action.accept(group);
           }
         });
   }
 
-  private void remove(KeyGroup group) {
-    undoLog.resize(group.labelBytes() - group.capacityBytes());
-    groups.remove(group);
+  private @Nullable Page seek(Lookup lookup, long round) {
+    KeyGroup group = open(lookup);
+    lookup.copyKey(group.key);
+    return group.seek(round);
   }
 
   private TreeSet<Row> scanWide(Range range, int limit, long round) {
     TreeSet<Row> found = new TreeSet<>(Comparator.comparing(Row::key));
-    groups.forEach(
-        group -> {
-          if (bound(group, range.begin()) instanceof byte[] begin) {
-            group.scan(
-                begin,
-                bound(group, range.end()),
-                round,
-                undoLog,
-                rows -> {
-                  for (int at = rows.start(); at < rows.end(); at = rows.next(at)) {
-                    Row row = new Row(wholeKey(group, rows.key(at)), rows.value(at));
-                    if (found.add(row) && found.size() > limit && found.pollLast() == row) {
-                      return false;
-                    }
-                  }
-                  return true;
-                });
+    Predicate<PackedRows> visitor =
+        rows -> {
+          for (int at = rows.from; at < rows.to; at = rows.next(at)) {
+            Row row = new Row(pages.group.wholeKey(rows, at), valueOf(rows, at));
+            if (found.add(row) && found.size() > limit && found.pollLast() == row) {
+              return false;
+            }
           }
-        });
+          return true;
+        };
+    forEachGroupIn(range, group -> group.scan(round, visitor));
     return found;
   }
 
-  /** Any key as a bound on a group's own keys. Null if it is after them all. */
-  private static byte @Nullable [] bound(KeyGroup group, Key key) {
-    byte[] name = group.label();
+  private static byte[] valueOf(PackedRows rows, int row) {
+    byte[] value = new byte[rows.next(row) - rows.valueStart(row)];
+    rows.bytes.get(rows.valueStart(row), value);
+    return value;
+  }
+
+  /**
+   * Makes any key a bound on a group's own keys. Tells whether it lies before or after them all.
+   */
+  private static int bound(KeyBytes name, Key key, KeyBytes bound) {
     int common = Math.min(name.length, key.length());
-    int order = Arrays.compareUnsigned(key.bytes(), 0, common, name, 0, name.length);
-    return order == 0
-        ? Arrays.copyOfRange(key.bytes(), common, key.length())
-        : order < 0 ? NOTHING : null;
-  }
-
-  private static Key wholeKey(KeyGroup group, byte[] key) {
-    return new Key(group.label()).append(key);
-  }
-
-  static NewRow newRow(byte kind, byte[] key, ByteBuffer in, long firstVersionstamp) {
-    return switch (kind) {
-      case Codec.SET -> NewRow.withTail(key, NOTHING, in);
-      case Codec.SET_VERSIONSTAMPED_KEY ->
-          NewRow.withTail(
-              versionstamped(key, firstVersionstamp + Codec.number(in), Codec.value(in)),
-              NOTHING,
-              in);
-      case Codec.SET_VERSIONSTAMPED_VALUE ->
-          NewRow.withTail(
-              key, versionstamped(NOTHING, firstVersionstamp + Codec.number(in), NOTHING), in);
-      default -> throw new IllegalStateException("a section has a mutation of kind " + kind);
-    };
-  }
-
-  private void set(KeyGroup group, NewRow row, long round, ShardWatches watches) {
-    group.set(row, round, undoLog);
-    if (watches.mayCover(group.hash)) {
-      watches.onChange(wholeKey(group, row.key()));
+    int order = Arrays.compareUnsigned(key.bytes(), 0, common, name.array, 0, name.length);
+    if (order == 0) {
+      bound.set(key.bytes(), common, key.length() - common);
+    } else {
+      bound.set(KeyGroup.END, 0, order < 0 ? 0 : 1);
     }
+    return order;
   }
 
-  private void clear(
-      KeyGroup group, byte[] begin, byte @Nullable [] end, long round, ShardWatches watches) {
-    group.clear(
-        begin,
-        end,
-        round,
-        undoLog,
-        rows -> {
-          if (watches.mayCover(group.hash)) {
-            for (int row = rows.start(); row < rows.end(); row = rows.next(row)) {
-              watches.onChange(wholeKey(group, rows.key(row)));
-            }
-          }
-        });
-  }
-
-  static byte[] sum(byte @Nullable [] value, long delta) {
-    byte[] sum = value == null ? new byte[Long.BYTES] : Arrays.copyOf(value, Long.BYTES);
-    ByteBuffer number = ByteBuffer.wrap(sum).order(ByteOrder.LITTLE_ENDIAN);
-    number.putLong(0, number.getLong(0) + delta);
-    return sum;
-  }
-
-  private static byte[] versionstamped(byte[] prefix, long versionstamp, byte[] suffix) {
-    return ByteBuffer.allocate(prefix.length + Long.BYTES + suffix.length)
-        .put(prefix)
-        .putLong(versionstamp)
-        .put(suffix)
-        .array();
+  private void count(int bytes) {
+    dataBytes += bytes;
+    pages.count(bytes);
   }
 
   /** The answer to a scan, while its rows are written. */
-  private static final class Answer {
+  private static final class Answer implements Predicate<PackedRows> {
     final ByteWriter out;
     final int limit;
+    final int nameBytes;
     final int start;
     int count;
     int bytesLeft;
     int nextRowBytes;
     boolean more;
 
-    Answer(ByteWriter out, int limit, int maxBytes) {
-      this.bytesLeft = maxBytes;
+    Answer(ByteWriter out, Lookup scan) {
+      this.bytesLeft = scan.maxBytes;
       this.out = out;
-      this.limit = limit;
+      this.limit = Math.min(scan.limit, MAX_SCAN_ROWS);
+      this.nameBytes = scan.nameBytes;
       this.start = out.reserveInt();
     }
 
@@ -289,13 +243,20 @@ final class Partition {
       }
     }
 
-    boolean add(GroupName name, PackedRows rows) {
-      for (int row = rows.start();
-          row < rows.end() && takesRow(name.bytes().length + rows.sizeBytes(row));
-          row = rows.next(row)) {
-        rows.putRow(row, out);
+    /** Writes the chosen rows as {@link Codec#row} reads them, and tells whether all fitted. */
+    @Override
+    public boolean test(PackedRows rows) {
+      for (int row = rows.from; row < rows.to; ) {
+        int key = row + PackedRows.HEADER_BYTES;
+        int value = rows.valueStart(row);
+        row = rows.next(row);
+        if (!takesRow(nameBytes + row - key)) {
+          return false;
+        }
+        out.putNumber(value - key).put(rows.bytes, key, value - key);
+        out.putNumber(row - value).put(rows.bytes, value, row - value);
       }
-      return !more;
+      return true;
     }
   }
 }

@@ -2,10 +2,10 @@ package io.signalbox.store.replica;
 
 import io.signalbox.runtime.Loop;
 import io.signalbox.store.disk.BlockFile;
-import io.signalbox.store.disk.CorruptionException;
 import io.signalbox.store.protocol.GossipView;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.NodeContext;
+import io.signalbox.store.protocol.Position;
 import io.signalbox.store.protocol.Report;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -13,8 +13,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * One attempt to copy a partition from a peer's memory. The blocks go straight into a checkpoint
- * file, which is then loaded. One piece is asked for at a time, and only once the last has been
+ * One attempt to copy a partition from a peer's memory. The blocks go to the partition's shard, and
+ * into a checkpoint file. One piece is asked for at a time, and only once the last has been
  * written, so a copy takes no more than the network, the disk and the donor can spare.
  *
  * <p>It belongs to the data loop, and waits for the disk on another.
@@ -26,30 +26,37 @@ final class PartitionCopy {
 
   private final NodeContext context;
   private final Loop files;
+  private final Shards shards;
   private final int partition;
   private final int donor;
   private final long leastRound;
   private final Timeout patience;
-  private final Consumer<Optional<PartitionFile.Loaded>> done;
+  private final Consumer<Optional<Copied>> done;
   private final long id;
 
   private int piece;
   private int silentTicks;
   private boolean asking;
+  private Position position = Position.START;
 
   /** Belongs to the files' loop. */
   private Optional<BlockFile.TempFile> draft = Optional.empty();
 
+  /** The file is on disk, and its shard has all its blocks. */
+  record Copied(Position position, long bytes) {}
+
   PartitionCopy(
       NodeContext context,
       Loop files,
+      Shards shards,
       int partition,
       int donor,
       long leastRound,
       Timeout patience,
-      Consumer<Optional<PartitionFile.Loaded>> done) {
+      Consumer<Optional<Copied>> done) {
     this.context = context;
     this.files = files;
+    this.shards = shards;
     this.partition = partition;
     this.donor = donor;
     this.leastRound = leastRound;
@@ -96,8 +103,10 @@ final class PartitionCopy {
       asking = false;
       patience.onAnswered(silentTicks);
       silentTicks = 0;
-      piece++;
-      files.execute(() -> write(answer.blocks()));
+      if (piece++ == 0) {
+        position = PartitionFile.positionIn(answer.blocks().getFirst());
+      }
+      shards.restore(partition, answer.blocks(), () -> files.execute(() -> write(answer.blocks())));
     }
   }
 
@@ -117,17 +126,9 @@ final class PartitionCopy {
       context.loop().execute(this::ask);
       return;
     }
+    Copied copied = new Copied(position, file.size());
     file.finish();
     file.publish();
-    Optional<PartitionFile.Loaded> loaded = load();
-    context.loop().execute(() -> done.accept(loaded));
-  }
-
-  private Optional<PartitionFile.Loaded> load() {
-    try {
-      return Optional.of(PartitionFile.load(context.disk(), partition, context.hasher()));
-    } catch (CorruptionException alreadyBad) {
-      return Optional.empty();
-    }
+    context.loop().execute(() -> done.accept(Optional.of(copied)));
   }
 }

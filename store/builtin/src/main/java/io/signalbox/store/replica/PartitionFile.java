@@ -3,37 +3,42 @@ package io.signalbox.store.replica;
 import io.signalbox.runtime.Disk;
 import io.signalbox.runtime.Invariant;
 import io.signalbox.store.disk.BlockFile;
+import io.signalbox.store.disk.CorruptionException;
 import io.signalbox.store.protocol.ByteWriter;
 import io.signalbox.store.protocol.Codec;
 import io.signalbox.store.protocol.KeyHasher;
 import io.signalbox.store.protocol.Position;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.function.Predicate;
 
 /**
- * A partition's checkpoint: a block with its position in the order log and its number of groups,
- * then blocks of pages, each after its group's name. An instance makes those blocks one at a time,
- * on the partition's loop, while the partition goes on changing.
+ * A partition's checkpoint: a block with its position in the order log and about how many groups it
+ * has, then blocks of pages' rows, each after its group's name. An instance makes those blocks one
+ * at a time, on the partition's loop, while the partition goes on changing.
  */
 final class PartitionFile {
-  private static final byte[] FIRST_KEY = {};
-
   private final Partition partition;
+  private final KeyGroup group;
   private final Position position;
   private final int blockBytes;
   private final long dataBytes;
-  private final ArrayDeque<KeyGroup> bucket = new ArrayDeque<>();
+
+  /** Those of the last table of the index for which there was no room. */
+  private final ArrayDeque<Rest> unfinished = new ArrayDeque<>();
+
   private boolean begun;
   private boolean closed;
-  private long nextHash;
-  private boolean lastBucket;
-  private byte[] nextKey = FIRST_KEY;
+  private int nextTag;
+  private boolean hasTables = true;
 
-  /** A partition that has been read from its file, and belongs to no shard yet. */
-  record Loaded(Partition partition, Position position, long bytes) {}
+  /** A group, from a key on. */
+  private record Rest(int tag, byte[] name, byte[] key) {}
 
   PartitionFile(Partition partition, Position position, int blockBytes) {
     this.partition = partition;
+    this.group = partition.pages.group;
     this.position = position;
     this.blockBytes = blockBytes;
     this.dataBytes = partition.size().dataBytes();
@@ -44,23 +49,42 @@ final class PartitionFile {
     return "partition-" + partition;
   }
 
-  static Loaded load(Disk disk, int number, KeyHasher hasher) {
+  static Position positionIn(ByteBuffer firstBlock) {
+    ByteBuffer head = firstBlock.duplicate();
+    return new Position(head.getInt(), head.getLong());
+  }
+
+  static Partition load(Disk disk, int number, Pages pages, KeyHasher hasher) {
     try (BlockFile.Reader file = new BlockFile.Reader(disk, name(number))) {
-      ByteBuffer head = file.next();
-      Position position = new Position(head.getInt(), head.getLong());
-      Partition partition = new Partition(position, head.getInt());
-      long bytes = 0;
-      for (ByteBuffer block = file.next(); block.hasRemaining(); block = file.next()) {
-        bytes += block.remaining();
-        while (block.hasRemaining()) {
-          KeyGroup group = partition.groups.findOrAdd(hasher.group(Codec.value(block)));
-          byte[] rows = Codec.value(block);
-          group.restore(new PackedRows(rows, 0, rows.length), partition.undoLog);
+      Partition partition = new Partition(pages, positionIn(file.next()));
+      try {
+        for (ByteBuffer block = file.next(); block.hasRemaining(); block = file.next()) {
+          restore(partition, block, hasher);
         }
+      } catch (CorruptionException damage) {
+        partition.release();
+        throw damage;
       }
-      partition.savedBytes = partition.size().dataBytes();
-      return new Loaded(partition, position, bytes);
+      return partition;
     }
+  }
+
+  /** Adds the rows of any block but the first. */
+  static void restore(Partition partition, ByteBuffer block, KeyHasher hasher) {
+    KeyGroup group = partition.pages.group;
+    KeyBytes name = group.name;
+    PackedRows rows = new PackedRows();
+    for (ByteBuffer in = block.duplicate(); in.hasRemaining(); ) {
+      name.length = (int) Codec.number(in);
+      in.get(name.array, 0, name.length);
+      group.open(partition, PageIndex.tagOf(hasher.hashOfGroup(name.array, 0, name.length)));
+      int size = Codec.skip(in, Integer.MAX_VALUE);
+      rows.show(in, in.position() - size, size, 0);
+      rows.copyKey(rows.start, group.key);
+      group.seek(0);
+      group.makeRoom(size, 0, 0).put(in, rows.start, size, 0);
+    }
+    partition.savedBytes = partition.size().dataBytes();
   }
 
   Position position() {
@@ -73,17 +97,26 @@ final class PartitionFile {
     if (!begun) {
       begun = true;
       ByteWriter head = new ByteWriter(16).putInt(position.term()).putLong(position.round());
-      return head.putInt(partition.groups.size()).finish();
+      return head.putInt(partition.index.size()).finish();
     }
-    ByteWriter out =
-        new ByteWriter(Math.min(blockBytes + blockBytes / 8, 1024 * (1 + partition.groups.size())));
-    while (out.size() < blockBytes && !(lastBucket && bucket.isEmpty())) {
-      if (bucket.isEmpty()) {
-        nextHash = partition.groups.visitBucket(nextHash, bucket::add);
-        lastBucket = nextHash == 0;
-      } else {
-        putRows(out);
-      }
+    ByteWriter out = new ByteWriter((int) Math.min(blockBytes + blockBytes / 8, dataBytes));
+    Predicate<PackedRows> visitor = rows -> put(rows, out);
+    while (out.size() < blockBytes && unfinished.poll() instanceof Rest rest) {
+      group.name.set(rest.name, 0, rest.name.length);
+      group.open(partition, rest.tag);
+      scanFrom(rest.key, rest.key.length, visitor);
+    }
+    // A table is begun only where most of it is likely to fit.
+    while (out.size() <= blockBytes / 2 && hasTables) {
+      nextTag =
+          partition.index.visitTable(
+              nextTag,
+              address -> {
+                if (group.openRoot(address)) {
+                  scanFrom(KeyGroup.END, 0, visitor);
+                }
+              });
+      hasTables = nextTag != 0;
     }
     if (out.size() == 0) {
       close();
@@ -104,27 +137,22 @@ final class PartitionFile {
     }
   }
 
-  /** Goes on with the first group of the bucket, until that or the block runs out. */
-  private void putRows(ByteWriter out) {
-    byte[] begin = nextKey;
-    nextKey = FIRST_KEY;
-    KeyGroup group = bucket.peek();
-    group.scan(
-        begin,
-        null,
-        position.round(),
-        partition.undoLog,
-        rows -> {
-          if (out.size() >= blockBytes) {
-            nextKey = rows.key(rows.start());
-            return false;
-          }
-          Codec.putValue(out, group.label());
-          out.putNumber(rows.size()).put(rows.bytes());
-          return true;
-        });
-    if (nextKey == FIRST_KEY) {
-      bucket.remove();
+  private void scanFrom(byte[] key, int keyBytes, Predicate<PackedRows> visitor) {
+    group.key.set(key, 0, keyBytes);
+    group.limit.set(KeyGroup.END, 0, 1);
+    group.scan(position.round(), visitor);
+  }
+
+  private boolean put(PackedRows rows, ByteWriter out) {
+    KeyBytes name = group.name;
+    if (out.size() >= blockBytes) {
+      byte[] key = new byte[rows.keyBytes(rows.from)];
+      rows.bytes.get(rows.from + PackedRows.HEADER_BYTES, key);
+      unfinished.push(new Rest(group.tag(), Arrays.copyOf(name.array, name.length), key));
+      return false;
     }
+    out.putNumber(name.length).put(name.array, 0, name.length);
+    out.putNumber(rows.to - rows.from).put(rows.bytes, rows.from, rows.to - rows.from);
+    return true;
   }
 }

@@ -1,73 +1,94 @@
 package io.signalbox.store.replica;
 
-import io.signalbox.store.protocol.GroupName;
+import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pulls groups into the processor's cache a little ahead of their use, and changes nothing. To
- * reach a group's rows takes three cache misses, each waiting for the one before, and that was half
- * of a shard's time. Taking each step for many groups in a tight loop lets their misses overlap.
+ * Pulls pages into the processor's cache a little ahead of their use, and changes nothing. To reach
+ * a row takes three cache misses, each waiting for the one before: the index, the page's header and
+ * its rows. Taking each step for many groups in a tight loop lets their misses overlap.
  */
 final class Prefetch {
-  /** About as many misses as a core can have under way. */
-  private static final int WINDOW = 16;
+  /** Enough to keep under way as many misses as a core can. */
+  static final int WINDOW = 32;
 
-  private final GroupIndex[] indexes = new GroupIndex[WINDOW];
-  private final long[] hashes = new long[WINDOW];
-  private final @Nullable KeyGroup[] groups = new KeyGroup[WINDOW];
-  private final boolean[] appends = new boolean[WINDOW];
+  private final Pages pages;
+  private final Page page;
+  private final int[] items = new int[WINDOW];
+  private final int[] owners = new int[WINDOW];
+  private final int[] tags = new int[WINDOW];
+  private final int[] addresses = new int[WINDOW];
 
   /** Keeps the compiler from dropping loads whose results nobody wants. */
-  int sink;
+  long sink;
 
-  /** Runs the action on each item in order. An item's partition or group may be null. */
-  <T> void forEach(
-      List<T> items,
-      Function<T, @Nullable Partition> partitionOf,
-      Function<T, @Nullable GroupName> groupOf,
-      Predicate<T> isAppend,
-      Consumer<T> action) {
-    for (int start = 0; start < items.size(); start += WINDOW) {
-      int end = Math.min(items.size(), start + WINDOW);
-      int count = 0;
-      for (int i = start; i < end; i++) {
-        T item = items.get(i);
-        if (partitionOf.apply(item) instanceof Partition partition
-            && groupOf.apply(item) instanceof GroupName name) {
-          indexes[count] = partition.groups;
-          appends[count] = isAppend.test(item);
-          hashes[count++] = name.hash();
-        }
+  Prefetch(Pages pages) {
+    this.pages = pages;
+    this.page = new Page(pages);
+  }
+
+  /** Fetches for at most a window of the accesses. */
+  void fetch(List<? extends Access> accesses, int from, int to, @Nullable Partition[] partitions) {
+    int count = 0;
+    for (int item = from; item < to; item++) {
+      Access access = accesses.get(item);
+      if (!access.isWide && partitions[access.partition] instanceof Partition partition) {
+        items[count] = item;
+        owners[count] = partition.id;
+        tags[count++] = PageIndex.tagOf(access.hash);
       }
-      fetch(count);
-      for (int i = start; i < end; i++) {
-        action.accept(items.get(i));
-      }
+    }
+    while (count > 0) {
+      touchHeaders(count);
+      touchRows(accesses, count);
+      count = descend(accesses, count);
     }
   }
 
-  private void fetch(int count) {
+  private void touchHeaders(int count) {
+    long sum = 0;
     for (int i = 0; i < count; i++) {
-      groups[i] = indexes[i].firstInBucket(hashes[i]);
+      sum += pages.owner(owners[i]).index.touch(tags[i]);
     }
     for (int i = 0; i < count; i++) {
-      sink += groups[i] == null ? 0 : (int) groups[i].hash + groups[i].sizeBytes();
-    }
-    for (int i = 0; i < count; i++) {
-      while (groups[i] != null && groups[i].hash != hashes[i]) {
-        groups[i] = groups[i].next;
+      int address = pages.owner(owners[i]).index.find(tags[i], 0);
+      addresses[i] = address;
+      if (address != Slabs.NOWHERE) {
+        sum += pages.slabs.regionOf(address).get(pages.slabs.offsetOf(address));
       }
     }
+    sink += sum;
+  }
+
+  private void touchRows(List<? extends Access> accesses, int count) {
+    long sum = 0;
     for (int i = 0; i < count; i++) {
-      sink +=
-          groups[i] == null ? 0 : groups[i].touchLabel() + groups[i].likeliestPage().touchLabel();
+      if (addresses[i] != Slabs.NOWHERE) {
+        ByteBuffer bytes = page.open(addresses[i]).bytes;
+        int last = Math.min(page.end, page.start + Page.FULL_BYTES);
+        int first = accesses.get(items[i]).isAppend() ? page.hint : page.start;
+        for (int at = first; at < last; at += Slabs.LINE_BYTES) {
+          sum += bytes.get(at);
+        }
+        sum += bytes.get(page.start) + bytes.get(last);
+      }
     }
+    sink += sum;
+  }
+
+  /** Goes on with those that have come to a branch, and tells how many have. */
+  private int descend(List<? extends Access> accesses, int count) {
+    int left = 0;
     for (int i = 0; i < count; i++) {
-      sink += groups[i] == null ? 0 : groups[i].likeliestPage().touchRows(appends[i]);
+      if (addresses[i] != Slabs.NOWHERE && page.open(addresses[i]).isBranch()) {
+        accesses.get(items[i]).copyKey(pages.group.key);
+        page.chooseLink(pages.group.key);
+        items[left] = items[i];
+        owners[left] = owners[i];
+        tags[left++] = page.link(page.from);
+      }
     }
+    return left;
   }
 }

@@ -9,7 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * How much room a node has left, in its heap and on its disk, and what it may still do with that.
+ * How much room a node has left, in its memory and on its disk, and what it may still do with that.
  * Data that is only in the log needs room on the disk a second time before that log can go, so it
  * counts as spent already. As the disk fills, the node
  *
@@ -35,7 +35,7 @@ final class Room {
   private static final double MOST_HEAP_IN_A_MOVE = 4.0 / 3;
 
   /** A replica that has lost its data takes it back for as long as it can live with it. */
-  private static final double MOST_HEAP_IN_A_REPAIR = 5.0 / 3;
+  private static final double MOST_HEAP_IN_A_REPAIR = 1.42;
 
   private final Disk disk;
   private final StoreTuning tuning;
@@ -44,6 +44,7 @@ final class Room {
   private final SectionLog sections;
 
   private long ticks;
+  private long drops;
   private long spareBytes = Long.MAX_VALUE;
   private boolean heapIsFull;
   private boolean diskIsFull;
@@ -59,12 +60,15 @@ final class Room {
 
   void tick() {
     boolean wasFull = heapIsFull || diskIsFull;
-    heapIsFull = shards.heapBytes() > tuning.maxDataBytes() * (heapIsFull ? LOW_WATER : 1);
+    // A node that a move took past its mark is not full once the old partitions have left.
+    double water = heapIsFull && drops == shards.drops() ? LOW_WATER : 1;
+    drops = shards.drops();
+    heapIsFull = shards.heapBytes() > tuning.maxDataBytes() * water;
     if (ticks++ % MEASURE_TICKS == 0 || isTight()) {
       measure();
     }
     if (!wasFull && (heapIsFull || diskIsFull)) {
-      LOG.warn("This node's {} is past its high-water mark", heapIsFull ? "heap" : "disk");
+      LOG.warn("This node's {} is past its high-water mark", heapIsFull ? "memory" : "disk");
     } else if (wasFull && !heapIsFull && !diskIsFull) {
       LOG.info("This node has room again");
     }

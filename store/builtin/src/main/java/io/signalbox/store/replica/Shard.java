@@ -2,15 +2,12 @@ package io.signalbox.store.replica;
 
 import static java.util.Objects.requireNonNull;
 
-import io.signalbox.contract.Query;
 import io.signalbox.runtime.Disk;
 import io.signalbox.runtime.Invariant;
 import io.signalbox.runtime.Loop;
 import io.signalbox.store.disk.CorruptionException;
 import io.signalbox.store.protocol.ByteWriter;
 import io.signalbox.store.protocol.ClientHandle;
-import io.signalbox.store.protocol.Codec;
-import io.signalbox.store.protocol.GroupName;
 import io.signalbox.store.protocol.KeyHasher;
 import io.signalbox.store.protocol.LookupFormat;
 import io.signalbox.store.protocol.Message;
@@ -20,7 +17,6 @@ import io.signalbox.store.protocol.Section;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +26,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,14 +41,6 @@ final class Shard {
   /** Small calls can have large answers. Past this, the rest of a frame's calls are sent back. */
   private static final int MAX_ANSWER_BYTES = 4 << 20;
 
-  /**
-   * To visit every partition costs more than a small round does. So old versions are dropped, and
-   * the heap is added up, only this often, or once so large a part of it may be new.
-   */
-  private static final long SWEEP_PAUSE_NANOS = Duration.ofMillis(10).toNanos();
-
-  private static final int HEAP_PER_UNSWEPT_BYTE = 256;
-
   private final Loop loop;
   private final KeyHasher hasher;
   private final boolean[] isOwn;
@@ -58,10 +48,14 @@ final class Shard {
   /** By number, with null for those that are not loaded here. */
   private final @Nullable Partition[] partitions;
 
-  /** The writes to each partition that is being copied, since that began. */
-  private final Map<Integer, List<Run>> awaitingCopy = new HashMap<>();
+  private final Map<Integer, Copy> copies = new TreeMap<>();
+  private final Pages pages;
+  private final Prefetch prefetch;
 
-  private final Prefetch prefetch = new Prefetch();
+  /** The first so many of these are the next runs to apply. */
+  private final List<Run> window = Stream.generate(Run::new).limit(Prefetch.WINDOW).toList();
+
+  private int runCount;
   private final ShardWatches watches = new ShardWatches();
 
   /** Where answers are put together, since nobody can tell their size beforehand. */
@@ -69,35 +63,24 @@ final class Shard {
 
   private List<Waiting> waiting = new ArrayList<>();
   private boolean timerIsSet;
-  private boolean isSweepDue;
-  private long sweptNanos;
-  private long unsweptBytes;
-
-  /** As it was last added up. */
-  private long heapBytes;
-
   private Position applied = Position.START;
 
-  /** What the new tails found, of those logs that lie here. */
-  record Applied(Map<TailCursor, TailCursor.Found> tails, long heapBytes) {}
+  /** Any loop may read it. */
+  private volatile long usedBytes;
 
   /** Lookups of one frame whose versions have not been reached. */
   private record Waiting(ClientHandle caller, List<Lookup> lookups, long sinceNanos) {}
 
-  /** Mutations from a transaction that committed: of one group, or else clears of wide ranges. */
-  private record Run(
-      int partition, Section.Run run, boolean isWide, long round, long firstVersionstamp) {
-    boolean isAppend() {
-      return run.mutations().get(0) == Codec.SET_VERSIONSTAMPED_KEY;
-    }
-
-    @Nullable GroupName group() {
-      return isWide ? null : run.group();
-    }
+  /** What has come of a partition that is being copied, and the writes to it since that began. */
+  private static final class Copy {
+    final List<Run> missed = new ArrayList<>();
+    @Nullable Partition partition;
   }
 
-  Shard(Loop loop, KeyHasher hasher, int partitionCount, IntPredicate owns) {
+  Shard(Loop loop, Slabs slabs, KeyHasher hasher, int partitionCount, IntPredicate owns) {
     this.loop = loop;
+    this.pages = new Pages(slabs);
+    this.prefetch = new Prefetch(pages);
     this.hasher = hasher;
     this.partitions = new Partition[partitionCount];
     this.isOwn = new boolean[partitionCount];
@@ -110,50 +93,40 @@ final class Shard {
     return loop;
   }
 
-  Applied apply(List<ApplyStep> steps, Position through, List<TailCursor> cursors) {
-    List<Run> runs = new ArrayList<>();
-    steps.forEach(step -> step.parts.forEach(part -> collect(step, part, runs)));
-    prefetch.forEach(
-        runs, run -> partitions[run.partition], Run::group, Run::isAppend, this::apply);
+  /** Then notes what the new tails find, of those logs that lie here. */
+  void apply(
+      List<ApplyStep> steps,
+      Position through,
+      List<TailCursor> cursors,
+      Map<TailCursor, TailCursor.Found> tails) {
+    for (ApplyStep step : steps) {
+      for (ApplyStep.Part part : step.parts) {
+        collect(step, part);
+      }
+    }
+    applyWindow();
     applied = through;
-    Map<TailCursor, TailCursor.Found> tails = new HashMap<>();
     for (TailCursor cursor : cursors) {
       if (isOwn[cursor.partition]) {
         tails.put(cursor, cursor.read(current(cursor.partition), applied.round()));
       }
     }
-    isSweepDue |=
-        unsweptBytes > heapBytes / HEAP_PER_UNSWEPT_BYTE
-            || Math.abs(loop.nowNanos() - sweptNanos) >= SWEEP_PAUSE_NANOS;
-    return new Applied(tails, isSweepDue ? heapBytes() : heapBytes);
   }
 
-  long heapBytes() {
-    heapBytes = 0;
-    for (Partition partition : partitions) {
-      heapBytes += partition == null ? 0 : partition.heapBytes();
-    }
-    return heapBytes;
+  long usedBytes() {
+    return usedBytes;
   }
 
   /** What need not hold up the data loop. */
   void afterApply() {
     watches.fire(Rounds.version(applied.round()));
     serveWaiting();
-    if (isSweepDue) {
-      sweep();
-    }
+    tidy();
   }
 
-  private void sweep() {
-    isSweepDue = false;
-    unsweptBytes = 0;
-    sweptNanos = loop.nowNanos();
-    for (Partition partition : partitions) {
-      if (partition != null) {
-        partition.forget(Rounds.oldestAlive(applied.round()));
-      }
-    }
+  private void tidy() {
+    pages.tidy(Rounds.oldestAlive(applied.round()));
+    usedBytes = pages.usedBytes();
   }
 
   /**
@@ -162,25 +135,24 @@ final class Shard {
    * beyond repair.
    */
   Map<Integer, Position> load(Disk disk, Consumer<CorruptionException> onDamage) {
-    isSweepDue = true;
-    Arrays.fill(partitions, null);
-    awaitingCopy.clear();
-    watches.returnAll();
+    IntStream.range(0, partitions.length).forEach(this::drop);
+    pages.tidy(Long.MAX_VALUE);
     applied = Position.START;
     Map<Integer, Position> files = new TreeMap<>();
     Set<String> names = Set.copyOf(disk.list());
     for (int number = 0; number < partitions.length; number++) {
       if (isOwn[number] && names.contains(PartitionFile.name(number))) {
         try {
-          PartitionFile.Loaded loaded = PartitionFile.load(disk, number, hasher);
-          partitions[number] = loaded.partition();
-          files.put(number, loaded.position());
+          Partition loaded = PartitionFile.load(disk, number, pages, hasher);
+          partitions[number] = loaded;
+          files.put(number, loaded.first);
         } catch (CorruptionException damage) {
           onDamage.accept(damage);
           files.put(number, Position.START);
         }
       }
     }
+    tidy();
     return files;
   }
 
@@ -197,25 +169,45 @@ final class Shard {
   }
 
   void drop(int number) {
-    isSweepDue = true;
-    awaitingCopy.remove(number);
-    if (partitions[number] != null) {
+    if (copies.remove(number) instanceof Copy copy && copy.partition != null) {
+      copy.partition.release();
+    }
+    if (partitions[number] instanceof Partition partition) {
+      partition.release();
       partitions[number] = null;
       watches.returnAll();
     }
+    tidy();
   }
 
   void awaitCopy(int number) {
     Invariant.check(partitions[number] == null, "only a missing partition is copied");
-    awaitingCopy.put(number, new ArrayList<>());
+    Invariant.check(copies.put(number, new Copy()) == null, "one copy ends before the next");
   }
 
-  void install(int number, Partition partition) {
-    isSweepDue = true;
-    partitions[number] = partition;
-    if (awaitingCopy.remove(number) instanceof List<Run> missed) {
-      missed.forEach(this::apply);
+  /** Takes in the next blocks of a copy, unless that has been given up. */
+  void restore(int number, List<ByteBuffer> blocks) {
+    if (copies.get(number) instanceof Copy copy) {
+      for (ByteBuffer block : blocks) {
+        if (copy.partition == null) {
+          copy.partition = new Partition(pages, PartitionFile.positionIn(block));
+        } else {
+          PartitionFile.restore(copy.partition, block, hasher);
+        }
+      }
+      tidy();
     }
+  }
+
+  void install(int number) {
+    Copy copy = requireNonNull(copies.remove(number));
+    partitions[number] = requireNonNull(copy.partition);
+    copy.missed.forEach(this::apply);
+  }
+
+  void create(int number) {
+    drop(number);
+    partitions[number] = new Partition(pages, Position.START);
   }
 
   Optional<PartitionFile> snapshot(int number, long leastRound, int blockBytes) {
@@ -237,43 +229,45 @@ final class Shard {
     watches.cancelAll(caller);
   }
 
-  private void collect(ApplyStep step, ApplyStep.Part part, List<Run> runs) {
+  private void collect(ApplyStep step, ApplyStep.Part part) {
     Section section = part.section.orElseThrow();
     BitSet aborted = part.bundle.aborted();
+    long versionstamp = step.versionstampOf(part.bundle);
     for (int i = 0; i < section.runCount(); i++) {
       int number = section.partition(i);
-      boolean isWide = number == Section.EVERY_PARTITION;
-      int end = isWide ? partitions.length : number + 1;
+      int end = number == Section.EVERY_PARTITION ? partitions.length : number + 1;
       for (int each = Math.max(0, number); each < end; each++) {
         // A wide clear is in every section, and must not reach a later write of another's.
         if (isOwn[each] && step.sets.setOf(each) == part.id.set() && !part.without.contains(each)) {
-          Section.Run run = section.run(i);
-          long versionstamp =
-              Rounds.versionstamp(step.round(), part.bundle.firstPosition() + run.firstSlot());
-          if (!aborted.get(run.transaction())) {
-            runs.add(new Run(each, run, isWide, step.round(), versionstamp));
+          Run run = window.get(runCount);
+          run.partition = each;
+          run.hash = section.groupHash(i);
+          run.round = step.round();
+          int transaction = run.open(section.bytes(), section.start(i), versionstamp);
+          if (!aborted.get(transaction) && ++runCount == Prefetch.WINDOW) {
+            applyWindow();
           }
         }
       }
     }
   }
 
+  private void applyWindow() {
+    prefetch.fetch(window, 0, runCount, partitions);
+    for (int i = 0; i < runCount; i++) {
+      apply(window.get(i));
+      window.get(i).close();
+    }
+    runCount = 0;
+  }
+
   private void apply(Run run) {
-    Partition partition = partitions[run.partition];
-    ByteBuffer mutations = run.run.mutations();
-    unsweptBytes += mutations.remaining();
-    if (partition == null) {
-      if (awaitingCopy.get(run.partition) instanceof List<Run> missed) {
-        // A slice would keep its whole section, with the writes of every other partition.
-        var own = new Section.Run(0, 0, run.run.group(), ByteWriter.copyOf(mutations));
-        missed.add(new Run(run.partition, own, run.isWide, run.round, run.firstVersionstamp));
+    if (partitions[run.partition] instanceof Partition partition) {
+      if (run.round > partition.firstRound) {
+        run.applyTo(partition, watches);
       }
-    } else if (run.round > partition.firstRound && run.isWide) {
-      while (mutations.hasRemaining()) {
-        partition.clearWide(Codec.wideClear(mutations), run.round, watches);
-      }
-    } else if (run.round > partition.firstRound) {
-      partition.apply(run.run.group(), mutations, run.round, run.firstVersionstamp, watches);
+    } else if (copies.get(run.partition) instanceof Copy copy) {
+      copy.missed.add(run.copy());
     }
   }
 
@@ -282,25 +276,25 @@ final class Shard {
     ByteWriter out = scratch;
     out.clear();
     List<Lookup> early = new ArrayList<>();
-    prefetch.forEach(
-        calls.lookups,
-        lookup -> partitions[lookup.partition()],
-        Lookup::group,
-        _ -> false,
-        lookup -> {
-          if (lookup instanceof Lookup.Cancel) {
-            watches.cancel(calls.caller, lookup.id());
-            withdraw(calls.caller, lookup.id(), early);
-          } else if (out.size() > MAX_ANSWER_BYTES) {
-            out.putLong(lookup.id()).putByte(LookupFormat.BUSY);
-          } else if (!tryAnswer(calls.caller, lookup, out)) {
-            if (mayWait && partitions[lookup.partition()] != null) {
-              early.add(lookup);
-            } else {
-              out.putLong(lookup.id()).putByte(LookupFormat.ELSEWHERE);
-            }
-          }
-        });
+    List<Lookup> lookups = calls.lookups;
+    for (int i = 0; i < lookups.size(); i++) {
+      if (i % Prefetch.WINDOW == 0) {
+        prefetch.fetch(lookups, i, Math.min(lookups.size(), i + Prefetch.WINDOW), partitions);
+      }
+      Lookup lookup = lookups.get(i);
+      if (lookup.kind == LookupFormat.CANCEL) {
+        watches.cancel(calls.caller, lookup.id);
+        withdraw(calls.caller, lookup.id, early);
+      } else if (out.size() > MAX_ANSWER_BYTES) {
+        out.putLong(lookup.id).putByte(LookupFormat.BUSY);
+      } else if (!tryAnswer(calls.caller, lookup, out)) {
+        if (mayWait && partitions[lookup.partition] != null) {
+          early.add(lookup);
+        } else {
+          out.putLong(lookup.id).putByte(LookupFormat.ELSEWHERE);
+        }
+      }
+    }
     if (!early.isEmpty()) {
       waiting.add(new Waiting(calls.caller, early, calls.sinceNanos));
       setTimer();
@@ -310,10 +304,10 @@ final class Shard {
 
   /** A watch may be cancelled while it still waits for its version. */
   private void withdraw(ClientHandle caller, long id, List<Lookup> early) {
-    early.removeIf(lookup -> lookup.id() == id);
+    early.removeIf(lookup -> lookup.id == id);
     for (Waiting calls : waiting) {
       if (calls.caller == caller) {
-        calls.lookups.removeIf(lookup -> lookup.id() == id);
+        calls.lookups.removeIf(lookup -> lookup.id == id);
       }
     }
   }
@@ -350,47 +344,36 @@ final class Shard {
 
   /** Tells whether the partition has come far enough. */
   private boolean tryAnswer(ClientHandle caller, Lookup lookup, ByteWriter out) {
-    Partition partition = partitions[lookup.partition()];
-    if (partition == null || Math.max(partition.firstRound, lookup.round()) > applied.round()) {
+    Partition partition = partitions[lookup.partition];
+    if (partition == null || Math.max(partition.firstRound, lookup.round) > applied.round()) {
       return false;
     }
-    switch (lookup) {
-      case Lookup.Read read -> answer(partition, read, out.putLong(read.id()));
-      case Lookup.Watch watch -> {
-        byte[] value = partition.get(watch.group(), watch.key(), applied.round());
-        if (!Arrays.equals(watch.value(), value)) {
-          out.putLong(watch.id()).putByte(LookupFormat.VERSION);
-          out.putLong(Rounds.version(applied.round()));
-        } else if (!watches.add(caller, watch)) {
-          out.putLong(watch.id()).putByte(LookupFormat.BUSY);
-        }
-      }
-      case Lookup.Cancel _ -> throw new IllegalStateException("a cancellation has no answer");
+    if (lookup.kind != LookupFormat.WATCH) {
+      answer(partition, lookup, out.putLong(lookup.id));
+    } else if (!partition.isUnchanged(lookup)) {
+      out.putLong(lookup.id).putByte(LookupFormat.VERSION).putLong(Rounds.version(applied.round()));
+    } else if (!watches.add(caller, lookup)) {
+      out.putLong(lookup.id).putByte(LookupFormat.BUSY);
     }
     return true;
   }
 
-  private void answer(Partition partition, Lookup.Read read, ByteWriter out) {
-    long round = read.round();
+  private void answer(Partition partition, Lookup read, ByteWriter out) {
     // What was said of uncommitted entries holds only if their leader's log is the one applied.
-    boolean isOfAnotherLog = read.unchanged().filter(it -> it.term() != applied.term()).isPresent();
-    if (round < Math.max(partition.firstRound, Rounds.oldestAlive(applied.round()))
+    boolean isOfAnotherLog = read.isLatest() && read.term != applied.term();
+    if (read.round < Math.max(partition.firstRound, Rounds.oldestAlive(applied.round()))
         || isOfAnotherLog) {
       out.putByte(LookupFormat.TOO_OLD);
       return;
     }
-    if (read.unchanged().orElse(null) instanceof Lookahead.Unchanged unchanged) {
-      out.putByte(LookupFormat.UNCHANGED).putNumber(unchanged.term());
-      out.putNumber(Math.max(unchanged.firstRound(), partition.firstRound));
-      out.putNumber(unchanged.lastRound());
+    if (read.isLatest()) {
+      out.putByte(LookupFormat.UNCHANGED).putNumber(read.term);
+      out.putNumber(Math.max(read.firstRound, partition.firstRound)).putNumber(read.lastRound);
     }
-    switch (read.query()) {
-      case Query.Get get ->
-          Codec.putValueOrNull(
-              out.putByte(LookupFormat.VALUE),
-              partition.get(requireNonNull(read.group()), get.key(), round));
-      case Query.Scan scan ->
-          partition.scan(read.group(), scan, round, out.putByte(LookupFormat.ROWS));
+    if (read.limit == 0) {
+      partition.get(read, read.round, out.putByte(LookupFormat.VALUE));
+    } else {
+      partition.scan(read, read.round, out.putByte(LookupFormat.ROWS));
     }
   }
 }

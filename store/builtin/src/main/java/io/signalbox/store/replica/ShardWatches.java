@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The key watches of one shard. They live only as long as their links: clients renew them. */
 final class ShardWatches {
@@ -28,19 +29,20 @@ final class ShardWatches {
   private final Map<ClientHandle, Map<Long, Watcher>> byCaller = new LinkedHashMap<>();
   private final List<Watcher> due = new ArrayList<>();
 
-  /** How many watches there are on groups, by the top bits of their hashes. */
+  /** How many watches there are on groups, by the top bits of their tags. */
   private final int[] counts = new int[1 << COUNT_BITS];
 
   private record Watcher(ClientHandle caller, long id, Key key, int slot) {}
 
   /** Tells whether there was room. */
-  boolean add(ClientHandle caller, Lookup.Watch watch) {
-    cancel(caller, watch.id());
+  boolean add(ClientHandle caller, Lookup watch) {
+    cancel(caller, watch.id);
     Map<Long, Watcher> own = byCaller.computeIfAbsent(caller, _ -> new HashMap<>());
     if (own.size() >= MAX_WATCHES_PER_CALLER) {
       return false;
     }
-    Watcher watcher = new Watcher(caller, watch.id(), watch.key(), slotOf(watch.group().hash()));
+    Watcher watcher =
+        new Watcher(caller, watch.id, watch.wholeKey(), slotOf(PageIndex.tagOf(watch.hash)));
     counts[watcher.slot]++;
     own.put(watcher.id, watcher);
     byKey.computeIfAbsent(watcher.key, _ -> new LinkedHashSet<>(2)).add(watcher);
@@ -60,9 +62,9 @@ final class ShardWatches {
     }
   }
 
-  /** Lets most changes pass without putting their keys together and looking them up. */
-  boolean mayCover(long groupHash) {
-    return counts[slotOf(groupHash)] > 0;
+  /** Null if none can be on a group with this tag, so that its keys need not be put together. */
+  @Nullable ShardWatches on(int tag) {
+    return counts[slotOf(tag)] > 0 ? this : null;
   }
 
   void onChange(Key key) {
@@ -100,8 +102,8 @@ final class ShardWatches {
     Arrays.fill(counts, 0);
   }
 
-  private static int slotOf(long groupHash) {
-    return (int) (groupHash >>> (Long.SIZE - COUNT_BITS));
+  private static int slotOf(int tag) {
+    return tag >>> (Integer.SIZE - COUNT_BITS);
   }
 
   private void unlink(Watcher watcher) {

@@ -27,6 +27,8 @@ final class TailCursor {
   final Range entries;
   final Range markers;
 
+  private final KeyHasher hasher;
+
   /** Rows as {@link LookupFormat} has them. */
   record Found(Message.TailState state, ByteBuffer entries, ByteBuffer markers) {}
 
@@ -37,6 +39,7 @@ final class TailCursor {
     Codec.require(
         log.entries().contains(nextKey) && nextKey.length() <= Limits.MAX_KEY_BYTES + 1,
         "a place in the log");
+    this.hasher = hasher;
     this.partition = hasher.partitionOf(start.prefix());
     this.group = hasher.groupOf(start.prefix());
     this.entries = new Range(nextKey, log.entries().end());
@@ -50,9 +53,11 @@ final class TailCursor {
     }
     ByteWriter entryRows = new ByteWriter(256);
     boolean hasMore =
-        current.get().scan(group, new Query.Scan(entries, Integer.MAX_VALUE), round, entryRows);
+        current
+            .get()
+            .scan(Lookup.of(new Query.Scan(entries, Integer.MAX_VALUE), hasher), round, entryRows);
     ByteWriter markerRows = new ByteWriter(64);
-    current.get().scan(group, new Query.Scan(markers, MAX_MARKERS), round, markerRows);
+    current.get().scan(Lookup.of(new Query.Scan(markers, MAX_MARKERS), hasher), round, markerRows);
     Message.TailState state = hasMore ? Message.TailState.MORE : Message.TailState.CURRENT;
     return new Found(state, entryRows.finish(), markerRows.finish());
   }

@@ -50,7 +50,8 @@ class ResolverTest {
   @ParameterizedTest
   @CsvSource({"1024, 3000", "512, 1500", "256, 1500", "64, 600"})
   void theCleanupsOfALostRackDoNotConflictWithEachOther(long heapMegabytes, int sessions) {
-    Resolver resolver = new Resolver(StoreTuning.forHeap(heapMegabytes << 20).conflictBuckets(), 0);
+    Resolver resolver =
+        new Resolver(StoreTuning.forMemory(heapMegabytes << 20).conflictBuckets(), 0);
     int conflicts = 0;
     for (int session = 0; session < sessions; session++) {
       List<Key> keys =
@@ -83,7 +84,7 @@ class ResolverTest {
 
   @Test
   void wideBucketsThatOverflowMissNoWrite() {
-    Resolver resolver = new Resolver(StoreTuning.forHeap(32 << 20).conflictBuckets(), 0);
+    Resolver resolver = new Resolver(StoreTuning.forMemory(32 << 20).conflictBuckets(), 0);
     int writes = 200_000;
     for (int i = 0; i < writes; i++) {
       var write = Transaction.blind(List.of(new Mutation.Clear(key(i))));

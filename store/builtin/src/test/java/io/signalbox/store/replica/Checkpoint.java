@@ -14,7 +14,7 @@ public final class Checkpoint {
 
   /** Writes the file of a partition that has one row. */
   public static void writeExample(Disk disk) {
-    Partition partition = new Partition(Position.START, 0);
+    Partition partition = WholeKeys.newPartition();
     WholeKeys.apply(
         partition,
         new Mutation.Set(new Key(new byte[] {1, 0, 2}), new byte[] {3}),

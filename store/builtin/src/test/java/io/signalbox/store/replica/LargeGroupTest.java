@@ -54,10 +54,10 @@ class LargeGroupTest {
       rig.checkpoint.close();
     }
     for (int i = 0; i < 100; i++) {
-      rig.partition.forget(ROUNDS + 1);
+      rig.partition.pages.tidy(ROUNDS + 1);
     }
-    assertThat(rig.partition.groups.size()).isZero();
-    assertThat(rig.partition.heapBytes()).isZero();
+    assertThat(rig.partition.index.size()).isZero();
+    assertThat(rig.partition.pages.usedBytes()).isZero();
   }
 
   /** Named as a versionstamped key is, so that those sort among and after these. */
@@ -74,7 +74,7 @@ class LargeGroupTest {
     final TreeMap<Long, TreeMap<Key, byte[]>> models = new TreeMap<>(Map.of(0L, new TreeMap<>()));
     final TreeMap<Long, List<Mutation>> log = new TreeMap<>();
     final List<ByteBuffer> blocks = new ArrayList<>();
-    Partition partition = new Partition(Position.START, 0);
+    Partition partition = WholeKeys.newPartition();
     PartitionFile checkpoint;
     long round;
     int mostRows;
@@ -105,7 +105,8 @@ class LargeGroupTest {
       if (!blocks.getLast().hasRemaining()) {
         SimulatedDisk disk = new SimulatedDisk(random);
         BlockFile.write(disk, PartitionFile.name(0), blocks);
-        partition = PartitionFile.load(disk, 0, WholeKeys.HASHER).partition();
+        partition.release();
+        partition = PartitionFile.load(disk, 0, partition.pages, WholeKeys.HASHER);
         log.tailMap(partition.firstRound, false).forEach(this::apply);
         blocks.clear();
         checkpoint = null;
@@ -138,7 +139,7 @@ class LargeGroupTest {
     private void apply(long at, List<Mutation> mutations) {
       mutations.forEach(
           mutation -> WholeKeys.apply(partition, mutation, Rounds.versionstamp(at, 0)));
-      partition.forget(at - ROUNDS_KEPT);
+      partition.pages.tidy(at - ROUNDS_KEPT);
     }
 
     private Mutation mutate(TreeMap<Key, byte[]> model, int slot) {

@@ -12,7 +12,6 @@ import io.signalbox.store.protocol.ByteWriter;
 import io.signalbox.store.protocol.Codec;
 import io.signalbox.store.protocol.KeyHasher;
 import io.signalbox.store.protocol.Message;
-import io.signalbox.store.protocol.Position;
 import io.signalbox.store.protocol.Rounds;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +27,7 @@ class LogFollowerTest {
   private final KeyHasher hasher =
       new KeyHasher(
           1, Planner.first(List.of(new Member(0, new Address("host", 1), "", true, false)), 3, 12));
-  private final Partition partition = new Partition(Position.START, 0);
+  private final Partition partition = WholeKeys.newPartition();
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
@@ -56,17 +55,13 @@ class LogFollowerTest {
     for (int transaction = 0; transaction < 3; transaction++) {
       ByteWriter out = new ByteWriter(64);
       for (int count = random.nextInt(1, 6); count > 0; count--) {
-        Codec.putMutation(out, anyMutation(random), GROUP.length());
+        Mutation mutation = anyMutation(random);
+        Codec.putMutation(out, mutation, GROUP.length());
+        WholeKeys.apply(partition, mutation, Rounds.versionstamp(round, 4 * transaction));
       }
       var change =
           new LogFollower.Change(
               hasher.groupOf(PREFIX), out.finish(), Rounds.versionstamp(round, 4 * transaction));
-      partition.apply(
-          change.group(),
-          change.mutations().duplicate(),
-          round,
-          change.firstVersionstamp(),
-          new ShardWatches());
       changes.add(change);
     }
     return changes;

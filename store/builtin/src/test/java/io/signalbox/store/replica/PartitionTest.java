@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Query;
 import io.signalbox.contract.Range;
 import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.store.disk.BlockFile;
-import io.signalbox.store.protocol.ByteWriter;
-import io.signalbox.store.protocol.Codec;
-import io.signalbox.store.protocol.GroupName;
 import io.signalbox.store.protocol.Position;
 import io.signalbox.store.protocol.Rounds;
 import java.nio.ByteBuffer;
@@ -36,10 +34,10 @@ class PartitionTest {
     }
     WholeKeys.apply(rig.partition, new Mutation.ClearRange(ALL), Rounds.versionstamp(1000, 0));
     for (int i = 0; i < 10; i++) {
-      rig.partition.forget(1000);
+      rig.partition.pages.tidy(1000);
     }
-    assertThat(rig.partition.groups.size()).isZero();
-    assertThat(rig.partition.heapBytes()).isZero();
+    assertThat(rig.partition.index.size()).isZero();
+    assertThat(rig.partition.pages.usedBytes()).isZero();
   }
 
   @Property(tries = 100, seed = "1")
@@ -56,21 +54,23 @@ class PartitionTest {
       rig.advance();
     }
     BlockFile.write(disk, PartitionFile.name(0), blocks);
-    assertHolds(PartitionFile.load(disk, 0, WholeKeys.HASHER).partition(), 10, rig.rounds.get(10));
+    assertHolds(
+        PartitionFile.load(disk, 0, rig.partition.pages, WholeKeys.HASHER), 10, rig.rounds.get(10));
   }
 
   @Example
   void groupsWithTheSameHashAreKeptApart() {
-    Partition partition = new Partition(Position.START, 0);
-    List<GroupName> names =
-        List.of(new GroupName(new byte[] {1}, 7), new GroupName(new byte[] {2}, 7));
-    for (GroupName name : names) {
-      ByteWriter out = new ByteWriter(8);
-      Codec.putMutation(out, new Mutation.Set(new Key(new byte[0]), name.bytes()), 0);
-      partition.apply(name, out.finish(), 1, Rounds.versionstamp(1, 0), new ShardWatches());
+    Partition partition = WholeKeys.newPartition();
+    List<Key> names = List.of(new Key(new byte[] {1}), new Key(new byte[] {2}));
+    for (Key name : names) {
+      Run run = WholeKeys.runOf(new Mutation.Set(name, name.bytes()), Rounds.versionstamp(1, 0));
+      run.hash = 7;
+      run.applyTo(partition, new ShardWatches());
     }
-    for (GroupName name : names) {
-      assertThat(partition.get(name, new Key(name.bytes()), 1)).isEqualTo(name.bytes());
+    for (Key name : names) {
+      Lookup get = Lookup.of(new Query.Get(name), WholeKeys.HASHER);
+      get.hash = 7;
+      assertThat(WholeKeys.get(partition, get, 1)).isEqualTo(name.bytes());
     }
   }
 
@@ -95,7 +95,7 @@ class PartitionTest {
   private static final class Rig {
     final SplittableRandom random;
     final int groups;
-    final Partition partition = new Partition(Position.START, 0);
+    final Partition partition = WholeKeys.newPartition();
     final List<TreeMap<Key, byte[]>> rounds = new ArrayList<>(List.of(new TreeMap<>()));
 
     Rig(long seed, int groups) {
@@ -133,7 +133,7 @@ class PartitionTest {
             };
         WholeKeys.apply(partition, mutation, Rounds.versionstamp(round(), 0));
       }
-      partition.forget(round() - ROUNDS_KEPT);
+      partition.pages.tidy(round() - ROUNDS_KEPT);
     }
   }
 }

@@ -71,12 +71,17 @@ class ShardsTest {
             null,
             random);
     Shards shards = new Shards(context, List.<Loop>copyOf(loops), Memory.HEAP);
-    List<Lookup> lookups =
-        IntStream.range(0, SHARDS).<Lookup>mapToObj(it -> new Lookup.Cancel(it, it)).toList();
+    List<Lookup> lookups = IntStream.range(0, SHARDS).mapToObj(ShardsTest::lookupOf).toList();
     for (int round = 1; round <= ROUNDS; round++) {
       shards.serve(new Nobody(), lookups, 0);
       nowNanos = Math.max(nowNanos, round * ROUND_NANOS);
     }
+  }
+
+  private static Lookup lookupOf(int partition) {
+    Lookup lookup = new Lookup();
+    lookup.partition = partition;
+    return lookup;
   }
 
   private final class CountingLoop implements Loop {

@@ -1,0 +1,86 @@
+package io.signalbox.store.replica;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+
+/**
+ * A shard's blocks of one size, which lie end to end in slabs. A freed block is a hole, and is the
+ * next to be used. When there are too many, the last blocks are moved into them and their slabs go
+ * back, so memory never stays with a size that is no longer in use.
+ *
+ * <p>A block in use must not begin with a negative int. A hole begins with the complement of its
+ * place among the holes.
+ */
+final class Blocks {
+  /** With a few holes, blocks that come and go at the same rate move no others. */
+  private static final int BLOCKS_PER_HOLE = 64;
+
+  final int blockBytes;
+
+  private final Slabs slabs;
+  private final int perSlab;
+  private final ArrayDeque<Integer> own = new ArrayDeque<>(0);
+  private int[] holes = {};
+  private int holeCount;
+
+  /** How many there are, with the holes. */
+  private long count;
+
+  /** Hears that a block has been copied to another address. */
+  interface Mover {
+    void onMoved(int from, int to);
+  }
+
+  Blocks(Slabs slabs, int blockBytes) {
+    this.slabs = slabs;
+    this.blockBytes = blockBytes;
+    this.perSlab = slabs.slabBytes / blockBytes;
+  }
+
+  int allocate() {
+    if (holeCount > 0) {
+      return holes[--holeCount];
+    }
+    if (count++ % perSlab == 0) {
+      own.push(slabs.take());
+    }
+    return last();
+  }
+
+  void free(int block) {
+    if (holeCount == holes.length) {
+      holes = Arrays.copyOf(holes, 2 * holeCount + 1);
+    }
+    putHole(holeCount++, block);
+  }
+
+  boolean isSparse() {
+    return holeCount > perSlab / 4 + count / BLOCKS_PER_HOLE;
+  }
+
+  /** Does away with one hole. */
+  void shrink(Mover mover) {
+    int last = last();
+    int hole = holes[--holeCount];
+    int offset = slabs.offsetOf(last);
+    int head = slabs.regionOf(last).getInt(offset);
+    if (head < 0) {
+      putHole(~head, hole);
+    } else {
+      slabs.regionOf(hole).put(slabs.offsetOf(hole), slabs.regionOf(last), offset, blockBytes);
+      mover.onMoved(last, hole);
+    }
+    if (--count % perSlab == 0) {
+      slabs.giveBack(own.pop());
+    }
+  }
+
+  private int last() {
+    return own.element() + (int) ((count - 1) % perSlab) * (blockBytes / Slabs.LINE_BYTES);
+  }
+
+  private void putHole(int place, int block) {
+    holes[place] = block;
+    slabs.regionOf(block).putInt(slabs.offsetOf(block), ~place);
+  }
+}
