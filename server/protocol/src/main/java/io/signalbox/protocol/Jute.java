@@ -15,6 +15,10 @@ public final class Jute {
     return new Decoder(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
   }
 
+  public static int intAt(byte[] bytes, int offset) {
+    return Decoder.intAt(bytes, offset);
+  }
+
   /** Fills the record from the archive, and returns it. */
   public static <T extends Record> T read(InputArchive in, T record) throws IOException {
     record.deserialize(in, "");

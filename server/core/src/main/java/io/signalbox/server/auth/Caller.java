@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The identity against which ACLs are checked, during one attempt at some operations. It remembers
- * what each ACL grants it, since a multi may meet one long list thousands of times.
+ * what each long ACL grants it, since a multi may meet one long list thousands of times.
  */
 public final class Caller {
   /** The {@link #effort} that one step may take: 64 of the longest ACLs, or some 0.1 s. */
@@ -20,10 +20,13 @@ public final class Caller {
   /** To compare an entry with this many ids costs about as much as to read it. */
   private static final int IDS_A_PASS = 16;
 
+  /** An ACL that takes no more is judged sooner than it is looked up, and is not counted. */
+  private static final int MAX_TRIFLING_EFFORT = 256;
+
   private final long session;
   private final Credentials credentials;
 
-  /** Both are null until it meets an ACL that is not open. Many nodes have equal ones. */
+  /** Both are null until it meets a long ACL. Many nodes have equal ones. */
   private @Nullable IdentityHashMap<byte[], Integer> grantedBySame;
 
   private @Nullable Map<ByteBuffer, Integer> grantedByEqual;
@@ -44,6 +47,10 @@ public final class Caller {
 
   /** The bits of its {@link Permission}s under an encoded ACL, as the given function finds them. */
   public int granted(byte[] acl, ToIntBiFunction<byte[], Credentials> judge) {
+    long more = (long) acl.length * Math.ceilDiv(credentials.count(), IDS_A_PASS);
+    if (Math.max(more, acl.length) <= MAX_TRIFLING_EFFORT) {
+      return judge.applyAsInt(acl, credentials);
+    }
     if (grantedBySame == null) {
       grantedBySame = new IdentityHashMap<>(2);
       grantedByEqual = new HashMap<>(2);
@@ -55,8 +62,7 @@ public final class Caller {
                 .computeIfAbsent(
                     ByteBuffer.wrap(acl),
                     _ -> {
-                      effort +=
-                          (long) acl.length * Math.ceilDiv(credentials.ids().size(), IDS_A_PASS);
+                      effort += more;
                       return judge.applyAsInt(acl, credentials);
                     }));
   }

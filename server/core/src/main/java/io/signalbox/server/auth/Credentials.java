@@ -1,24 +1,42 @@
 package io.signalbox.server.auth;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.zookeeper.data.Id;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ids that one connection has proved. It is immutable, and goes with each of the connection's
  * write batches, so whichever server decides a write judges it by the same ids.
  */
-public record Credentials(List<Id> ids) {
-  public static final Credentials NONE = new Credentials(List.of());
-
+public final class Credentials {
   /** Some dozens of ids. They travel with every forwarded write, and any ACL may copy them. */
   public static final int MAX_CHARS = 4096;
 
   /** Passes every check. No ACL can name it. */
   static final Id SUPER = new Id("super", "");
 
-  public Credentials {
-    ids = List.copyOf(ids);
+  public static final Credentials NONE = new Credentials(List.of());
+
+  private final List<Id> ids;
+  private final byte[] names;
+  private final int count;
+  private final boolean isSuper;
+
+  public Credentials(List<Id> ids) {
+    this.ids = List.copyOf(ids);
+    this.names = Names.pack(ids);
+    this.count = ids.size();
+    this.isSuper = ids.contains(SUPER);
+  }
+
+  public List<Id> ids() {
+    return ids;
+  }
+
+  int count() {
+    return count;
   }
 
   Credentials with(Id id) {
@@ -28,20 +46,12 @@ public record Credentials(List<Id> ids) {
   }
 
   public boolean isSuper() {
-    return ids.contains(SUPER);
+    return isSuper;
   }
 
-  /** Whether an entry of an ACL that names this id applies. */
-  public boolean areNamedBy(Id entry) {
-    if (Schemes.isAnyone(entry)) {
-      return true;
-    }
-    for (Id held : ids) {
-      if (Schemes.matches(held, entry)) {
-        return true;
-      }
-    }
-    return false;
+  /** Whether the entry of an ACL applies whose id lies in these bytes, in Jute's form. */
+  public boolean areNamedBy(byte[] acl, int from, int to) {
+    return Names.includeAny(names, acl, from, to);
   }
 
   /** What the scheme "auth" stands for in an ACL: the ids that took a secret to get. */
@@ -65,6 +75,16 @@ public record Credentials(List<Id> ids) {
 
   public int chars() {
     return ids.stream().mapToInt(id -> id.getScheme().length() + id.getId().length()).sum();
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Credentials them && Arrays.equals(names, them.names);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(names);
   }
 
   /** A digest is enough to guess its password from. */

@@ -62,30 +62,13 @@ public final class Schemes {
     return id.getScheme().equals(DIGEST) && digestOf(user.getBytes(UTF_8)).equals(id) ? "" : user;
   }
 
-  static boolean isAnyone(Id id) {
+  private static boolean isAnyone(Id id) {
     return WORLD.equals(id.getScheme()) && "anyone".equals(id.getId());
   }
 
   static boolean isProof(Id id) {
     return switch (id.getScheme()) {
       case DIGEST, X509, SASL -> true;
-      default -> false;
-    };
-  }
-
-  static boolean matches(Id held, Id entry) {
-    if (!held.getScheme().equals(entry.getScheme())) {
-      return false;
-    }
-    return switch (held.getScheme()) {
-      // The hashes, which strings cache, spare nearly every comparison and tell nothing of use.
-      case DIGEST ->
-          held.getId().hashCode() == entry.getId().hashCode()
-              && isSameSecret(held.getId(), entry.getId());
-      case IP -> Subnet.parse(entry.getId()).filter(net -> net.has(held.getId())).isPresent();
-      case X509 -> held.getId().equals(entry.getId());
-      // As in ZooKeeper, the SASL user "super" stands in for every other.
-      case SASL -> held.getId().equals(entry.getId()) || held.getId().equals("super");
       default -> false;
     };
   }

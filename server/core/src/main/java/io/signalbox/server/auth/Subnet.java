@@ -1,6 +1,5 @@
 package io.signalbox.server.auth;
 
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -10,32 +9,55 @@ import java.util.Optional;
  * The addresses that an id of the scheme "ip" names: one, or a prefix such as 10.0.0.0/8. It takes
  * the spellings that ZooKeeper takes, and never asks a name server.
  *
+ * @param high the first 64 bits of the address, or all 32 and then zeros
  * @param width 32 or 128 bits
  */
-record Subnet(BigInteger address, int width, int prefix) {
+record Subnet(long high, long low, int width, int prefix) {
   private static final int IPV6_GROUPS = 8;
 
   static Optional<Subnet> parse(String text) {
-    String[] parts = text.split("/", 2);
+    int slash = text.indexOf('/');
+    int end = slash < 0 ? text.length() : slash;
+    int width = text.indexOf(':', 0, end) < 0 ? 32 : 128;
     try {
-      boolean isIpv6 = parts[0].contains(":");
-      int width = isIpv6 ? 128 : 32;
-      BigInteger address =
-          isIpv6
-              ? join(ipv6Groups(parts[0]), width, 16, 16)
-              : join(List.of(parts[0].split("\\.", -1)), width, 8, 10);
+      int prefix = slash < 0 ? width : number(text, slash + 1, text.length(), 10, width);
+      if (width == 32) {
+        return Optional.of(new Subnet(ipv4(text, end) << 32, 0, width, prefix));
+      }
+      List<String> groups = ipv6Groups(text.substring(0, end));
       return Optional.of(
-          new Subnet(address, width, parts.length == 1 ? width : number(parts[1], 10, width)));
+          new Subnet(join(groups.subList(0, 4)), join(groups.subList(4, 8)), width, prefix));
     } catch (NumberFormatException _) {
       return Optional.empty();
     }
   }
 
-  boolean has(String host) {
-    return parse(host)
-        .filter(other -> other.width == width)
-        .filter(other -> other.address.xor(address).bitLength() <= width - prefix)
-        .isPresent();
+  /** False if either is misspelt. */
+  static boolean has(String subnet, String host) {
+    return parse(subnet).orElse(null) instanceof Subnet net
+        && parse(host).orElse(null) instanceof Subnet address
+        && address.width == net.width
+        && address.bitsInCommonWith(net) >= net.prefix;
+  }
+
+  private int bitsInCommonWith(Subnet other) {
+    return high == other.high
+        ? Long.SIZE + Long.numberOfLeadingZeros(low ^ other.low)
+        : Long.numberOfLeadingZeros(high ^ other.high);
+  }
+
+  private static long ipv4(String text, int end) {
+    long address = 0;
+    int from = 0;
+    for (int dotsLeft = 3; dotsLeft >= 0; dotsLeft--) {
+      int to = dotsLeft == 0 ? end : text.indexOf('.', from, end);
+      if (to < 0) {
+        throw new NumberFormatException("too few groups");
+      }
+      address = (address << 8) | number(text, from, to, 10, 255);
+      from = to + 1;
+    }
+    return address;
   }
 
   /** Fills in the zeros for which "::" stands. */
@@ -48,8 +70,8 @@ record Subnet(BigInteger address, int width, int prefix) {
           Collections.nCopies(Math.max(1, IPV6_GROUPS - groups.size() - last.size()), "0"));
       groups.addAll(last);
     }
-    if (groups.stream().anyMatch(group -> group.length() > 4)) {
-      throw new NumberFormatException("a group is too long");
+    if (groups.size() != IPV6_GROUPS) {
+      throw new NumberFormatException("too many groups, or too few");
     }
     return groups;
   }
@@ -58,20 +80,19 @@ record Subnet(BigInteger address, int width, int prefix) {
     return text.isEmpty() ? List.of() : List.of(text.split(":", -1));
   }
 
-  private static BigInteger join(List<String> groups, int width, int groupBits, int radix) {
-    if (groups.size() * groupBits != width) {
-      throw new NumberFormatException("too many groups, or too few");
-    }
-    BigInteger address = BigInteger.ZERO;
+  private static long join(List<String> groups) {
+    long bits = 0;
     for (String group : groups) {
-      int value = number(group, radix, (1 << groupBits) - 1);
-      address = address.shiftLeft(groupBits).or(BigInteger.valueOf(value));
+      if (group.length() > 4) {
+        throw new NumberFormatException("a group is too long");
+      }
+      bits = (bits << 16) | number(group, 0, group.length(), 16, 0xffff);
     }
-    return address;
+    return bits;
   }
 
-  private static int number(String text, int radix, int max) {
-    int value = Integer.parseInt(text, radix);
+  private static int number(String text, int from, int to, int radix, int max) {
+    int value = Integer.parseInt(text, from, to, radix);
     if (value < 0 || value > max) {
       throw new NumberFormatException("out of range");
     }

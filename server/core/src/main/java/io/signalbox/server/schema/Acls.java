@@ -60,13 +60,18 @@ public final class Acls {
     List<ACL> entries = new ArrayList<>();
     int expandedChars = 0;
     int parsedChars = 0;
-    for (ACL entry : acl.stream().map(Acls::withoutNulls).filter(seen::add).toList()) {
+    for (ACL given : acl) {
+      ACL entry = withoutNulls(given);
+      if (!seen.add(entry)) {
+        continue;
+      }
       if (entry.getId().getScheme().equals(Schemes.AUTH)) {
         expandedChars += author.chars();
-        if (author.proven().isEmpty() || expandedChars > MAX_EXPANDED_CHARS) {
+        List<Id> proven = author.proven();
+        if (proven.isEmpty() || expandedChars > MAX_EXPANDED_CHARS) {
           return Optional.empty();
         }
-        author.proven().forEach(id -> entries.add(new ACL(entry.getPerms(), id)));
+        proven.forEach(id -> entries.add(new ACL(entry.getPerms(), id)));
       } else {
         parsedChars += entry.getId().getId().length();
         if (parsedChars > MAX_BYTES || !Schemes.isValid(entry.getId())) {
@@ -108,12 +113,21 @@ public final class Acls {
       return ALL_PERMISSIONS;
     }
     int granted = 0;
-    for (ACL entry : decode(acl)) {
-      if ((entry.getPerms() & ~granted) != 0 && asker.areNamedBy(entry.getId())) {
-        granted |= entry.getPerms();
+    // The number of entries follows a null path.
+    int end = 2 * Integer.BYTES;
+    for (int left = Jute.intAt(acl, Integer.BYTES); left > 0; left--) {
+      int permissions = Jute.intAt(acl, end);
+      int id = end + Integer.BYTES;
+      end = endOfText(acl, endOfText(acl, id));
+      if ((permissions & ~granted) != 0 && asker.areNamedBy(acl, id, end)) {
+        granted |= permissions;
       }
     }
     return granted;
+  }
+
+  private static int endOfText(byte[] acl, int start) {
+    return start + Integer.BYTES + Math.max(0, Jute.intAt(acl, start));
   }
 
   /** The list as the asker may see it: only the node's administrators get the digests. */

@@ -22,7 +22,7 @@ class SubnetTest {
     "::/0, 10.0.0.1, false"
   })
   void holdsTheAddressesThatShareItsPrefix(String subnet, String host, boolean holds) {
-    assertThat(Subnet.parse(subnet).orElseThrow().has(host)).isEqualTo(holds);
+    assertThat(Subnet.has(subnet, host)).isEqualTo(holds);
   }
 
   @ParameterizedTest
