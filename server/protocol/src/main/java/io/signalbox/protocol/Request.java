@@ -136,6 +136,7 @@ public sealed interface Request {
       PERSISTENT,
       RECURSIVE;
 
+      @SuppressWarnings("EnumOrdinal") // The order is that of the wire.
       int code() {
         return ordinal() + 1;
       }
