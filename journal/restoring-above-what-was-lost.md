@@ -9,6 +9,8 @@ Both break fencing, at every restore after a disaster.
 
 ## Zxids
 
+[A ceiling that all backups of a tree share](one-ceiling-for-all-restores.md) has replaced the hour of slack that is described here.
+
 FoundationDB's rise by 2^13 a million times a second, which is 7.1 × 10^14 a day. The built-in store's rise by 2^33 in 1.25 s, or 5.9 × 10^14 a day. `Leap` skips 2^50 (1.1 × 10^15) for each day of the backup's age, plus an hour.
 The rate is that of neither the source nor the target, so a later restore of the same file overtakes whatever served after an earlier one. Sessions are still judged by the backup's own zxid.
 

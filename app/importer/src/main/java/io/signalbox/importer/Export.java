@@ -70,8 +70,11 @@ final class Export implements Backup.Sink {
     mayEndSessions = true;
   }
 
-  /** Writes the items, which show the moment of the zxid, into an empty folder. */
-  Inventory write(long zxid, Path folder) throws IOException {
+  /**
+   * Writes the items, which show the moment of the zxid, into an empty folder, and sums up what it
+   * wrote.
+   */
+  String write(long zxid, Path folder) throws IOException {
     Inventory inventory = Inventory.of(zxid, items.values().iterator());
     // To ZooKeeper a zxid's high half is an epoch, and the low half must have room to count in.
     long firstZxid = ZxidUtils.makeZxid(ZxidUtils.getEpochFromZxid(zxid) + 1, 0);
@@ -83,7 +86,7 @@ final class Export implements Backup.Sink {
     } catch (KeeperException failure) {
       throw new TransferFailure("the nodes are no tree: " + failure.getMessage());
     }
-    return inventory;
+    return inventory.describeWithOnly(timeoutsMillis.keySet());
   }
 
   /** What the operator must know or do before ZooKeeper starts. */

@@ -125,9 +125,13 @@ public final class ExportCommand implements Runnable {
         file,
         reader -> {
           long zxid = reader.get().zxid();
-          Leap leap = recovery.leap(reader.get(), Instant.now());
+          Path directory = file.toAbsolutePath().resolveSibling(".").normalize();
+          Instant now = Instant.now();
+          Recovery.Plan plan = recovery.plan(reader.get(), directory, now);
+          Leap leap = plan.leap();
           RaisedItems items = new RaisedItems(reader.get(), leap);
           items.forEachRemaining(into::add);
+          plan.noteIn(directory, now);
           items.explain(report);
           if (!recovery.isPlannedMove()) {
             into.endSessions();

@@ -63,7 +63,11 @@ public final class BackupCommand implements Runnable {
       Instant begun = Instant.now();
       BooleanSupplier servers = target.watchForServers();
       long zxid = target.copyTo(spool, report);
-      BackupNote note = new BackupNote(begun, servers.getAsBoolean());
+      BackupNote note =
+          new BackupNote(
+              begun,
+              servers.getAsBoolean(),
+              BackupNote.ancestryOf(target.blocking(), Instant.now()));
       if (!note.sawServers()) {
         report.say("No server ran. If none is started again, restore this with --planned-move");
       }

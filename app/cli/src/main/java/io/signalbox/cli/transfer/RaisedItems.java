@@ -44,11 +44,8 @@ public final class RaisedItems implements Iterator<Item> {
             .formatted(leap.aboveZxid(), leap.counterMargin()));
     Report.warn(
         "a backup cannot prove sequential names unique: they repeat under a parent that got more"
-            + " children than that after it, or was itself created after it");
-    Report.warn(
-        "it knows of no other restore. If another backup has been restored and served since this"
-            + " one was taken, zxids and names may go back, unless --above and --counter-margin"
-            + " clear what that cluster gave out");
+            + " children than that after it, or was itself created after it. They can go back if a backup"
+            + " from another directory has been restored since");
     if (shortCount > 0) {
       Report.warn(
           ("%,d counters are raised by less, so their names may repeat sooner: %s%s. None gives up"

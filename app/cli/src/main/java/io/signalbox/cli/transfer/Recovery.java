@@ -1,12 +1,16 @@
 package io.signalbox.cli.transfer;
 
 import io.signalbox.cli.common.CommandFailure;
+import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.transfer.BackupNote;
 import io.signalbox.server.transfer.BackupReader;
 import io.signalbox.server.transfer.Item;
 import io.signalbox.server.transfer.Leap;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -17,6 +21,9 @@ import picocli.CommandLine.Option;
 public final class Recovery {
   /** Two machines' clocks may differ by this much unremarked. */
   private static final Duration MAX_SKEW = Duration.ofMinutes(5);
+
+  /** More than all the names that a parent has, and too little for a sum to overflow. */
+  private static final long MAX_COUNTED_MARGIN = 1L << 40;
 
   /** No version of Signalbox is older, and so no backup is. */
   private static final Instant FIRST_RELEASE = Instant.parse("2027-01-01T00:00:00Z");
@@ -37,7 +44,7 @@ public final class Recovery {
       names = "--above",
       paramLabel = "ZXID",
       converter = Zxid.class,
-      description = "Start above this zxid, if it is higher than what the backup's age gives.")
+      description = "Start above this zxid, if it is higher than what the date gives.")
   private @Nullable Long aboveZxid;
 
   @Option(
@@ -56,53 +63,76 @@ public final class Recovery {
     return isPlannedMove || aboveZxid != null || counterMargin != null;
   }
 
-  /** How far to jump ahead of the backup. It reads one that has no date to its end. */
-  public Leap leap(BackupReader backup, Instant now) {
-    return isPlannedMove ? ofAMove(backup) : ofALoss(backup, now);
+  /** How far to jump ahead of a backup, and what the tree is to remember of that. */
+  public record Plan(long zxid, Leap leap, Ancestry ancestry) {
+    /** Call it before the tree can be served, with the backup's directory. */
+    public void noteIn(Path directory, Instant now) {
+      if (!leap.equals(Leap.NONE)) {
+        new LastRestore(now, zxid, leap.aboveZxid(), ancestry.namesSkipped()).leaveIn(directory);
+      }
+    }
   }
 
-  private Leap ofAMove(BackupReader backup) {
-    if (aboveZxid != null || counterMargin != null) {
+  /** It reads a backup that has no date to its end. */
+  public Plan plan(BackupReader backup, Path itsDirectory, Instant now) {
+    BackupNote note = backup.note().orElseGet(() -> guessNote(backup, now));
+    return plan(backup.zxid(), note, itsDirectory, now);
+  }
+
+  public Plan plan(long zxid, BackupNote note, Path directory, Instant now) {
+    if (!isPlannedMove) {
+      return ofALoss(zxid, note, LastRestore.in(directory), now);
+    } else if (aboveZxid != null || counterMargin != null) {
       throw new CommandFailure(
           "--planned-move raises nothing, so it takes no --above or --counter-margin");
-    }
-    if (backup.note().filter(BackupNote::sawServers).isPresent()) {
+    } else if (note.sawServers()) {
       throw new CommandFailure(
           "a server ran during this backup, so later writes may be missing: stop every server and"
               + " back up again, or leave out --planned-move");
     }
-    return Leap.NONE;
+    return new Plan(zxid, Leap.NONE, note.ancestry());
   }
 
-  private Leap ofALoss(BackupReader backup, Instant now) {
+  private Plan ofALoss(long zxid, BackupNote note, Optional<LastRestore> last, Instant now) {
     if (counterMargin != null && counterMargin < 0) {
       throw new CommandFailure("--counter-margin must not be negative");
     }
-    Instant taken = backup.note().map(BackupNote::begun).orElseGet(() -> earliestDate(backup, now));
-    boolean isFuture = taken.isAfter(now.plus(MAX_SKEW));
-    Leap byAge = Leap.over(backup.zxid(), isFuture ? Duration.ZERO : Duration.between(taken, now));
-    boolean fits = byAge.aboveZxid() <= Zxid.highestAbove(backup.zxid());
+    Ancestry ancestry = note.ancestry();
+    boolean isFuture = note.begun().isAfter(now.plus(MAX_SKEW));
+    Leap byAge = Leap.over(zxid, isFuture ? Duration.ZERO : Duration.between(note.begun(), now));
+    Leap alone =
+        new Leap(Math.max(byAge.aboveZxid(), ancestry.ceilingAt(now)), byAge.counterMargin());
+    Leap estimate =
+        last.filter(it -> it.date().isAfter(note.begun().minus(MAX_SKEW)))
+            .map(it -> it.clearedBy(alone, zxid, ancestry, now))
+            .orElse(alone);
+    boolean fits = estimate.aboveZxid() <= Zxid.highestAbove(zxid);
     if (aboveZxid == null && (isFuture || !fits)) {
       throw new CommandFailure(
-          "the backup dates from %s, which %s. Give the lost cluster's last zxid, or more, with --above"
+          "the backup dates from %s, %s. Give the lost cluster's last zxid, or more, with --above"
               .formatted(
-                  taken,
+                  note.begun(),
                   isFuture
-                      ? "is ahead of this machine's clock"
-                      : "is too long ago to skip all the zxids that may have followed"));
+                      ? "which is ahead of this machine's clock"
+                      : "and too many zxids may have followed it to skip them all"));
     }
-    return new Leap(
-        Math.max(
-            Zxid.above(backup.zxid(), aboveZxid == null ? 0 : aboveZxid),
-            fits ? byAge.aboveZxid() : 0),
-        counterMargin == null ? byAge.counterMargin() : counterMargin);
+    Leap leap =
+        new Leap(
+            Math.max(
+                Zxid.above(zxid, aboveZxid == null ? 0 : aboveZxid),
+                fits ? estimate.aboveZxid() : 0),
+            counterMargin == null ? estimate.counterMargin() : counterMargin);
+    long skipped = ancestry.namesSkipped() + Math.min(leap.counterMargin(), MAX_COUNTED_MARGIN);
+    return new Plan(
+        zxid, leap, new Ancestry(ancestry.year(), skipped).covering(leap.aboveZxid(), now));
   }
 
   /**
    * A backup is no older than its newest node, nor than Signalbox, which imported nodes may be. The
-   * second says nothing to a clock that is behind that date.
+   * second says nothing to a clock that is behind that date. Its tree has the ceiling of
+   * Signalbox's first year, unless it lies above that.
    */
-  private static Instant earliestDate(BackupReader backup, Instant now) {
+  private static BackupNote guessNote(BackupReader backup, Instant now) {
     long newestMillis = 0;
     while (backup.hasNext()) {
       if (backup.next() instanceof Item.Node node) {
@@ -110,6 +140,10 @@ public final class Recovery {
       }
     }
     Instant newest = Instant.ofEpochMilli(newestMillis);
-    return newest.isBefore(FIRST_RELEASE) && now.isAfter(FIRST_RELEASE) ? FIRST_RELEASE : newest;
+    Instant taken =
+        newest.isBefore(FIRST_RELEASE) && now.isAfter(FIRST_RELEASE) ? FIRST_RELEASE : newest;
+    Ancestry usual = new Ancestry(FIRST_RELEASE.atOffset(ZoneOffset.UTC).getYear(), 0);
+    boolean isUsual = backup.zxid() <= usual.ceilingAt(now);
+    return new BackupNote(taken, false, isUsual ? usual : Ancestry.first(backup.zxid(), taken));
   }
 }

@@ -3,9 +3,7 @@ package io.signalbox.cli.transfer;
 import io.signalbox.cli.store.ClusterOptions;
 import io.signalbox.server.transfer.BackupNote;
 import io.signalbox.server.transfer.BackupReader;
-import io.signalbox.server.transfer.BulkLoad;
 import io.signalbox.server.transfer.Inventory;
-import io.signalbox.server.transfer.Leap;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.function.Supplier;
@@ -36,24 +34,11 @@ public final class RestoreCommand implements Runnable {
 
   private Inventory restore(Supplier<BackupReader> backup, Report report) {
     report.say("Checking " + file);
-    long zxid = backup.get().zxid();
-    Leap leap = recovery.leap(backup.get(), Instant.now());
-    long lastZxid = Math.max(zxid, leap.aboveZxid());
-    BulkLoad.requireRoomAbove(lastZxid);
-    try (Target target = new Target(cluster.configuration(), lastZxid)) {
-      target.requireEmpty();
-      // The inventory keeps the backup's own zxid, by which sessions are judged.
-      Inventory inventory = Inventory.of(zxid, new RaisedItems(backup.get(), leap));
-      backup
-          .get()
-          .note()
-          .map(BackupNote::begun)
-          .filter(Instant.now()::isAfter)
-          .ifPresent(date -> inventory.noteSourceTime(date.toEpochMilli()));
-      RaisedItems items = new RaisedItems(backup.get(), leap);
-      target.load(inventory, items, lastZxid, report);
-      items.explain(report);
-      return inventory;
-    }
+    Path directory = file.toAbsolutePath().resolveSibling(".").normalize();
+    Instant now = Instant.now();
+    Recovery.Plan plan = recovery.plan(backup.get(), directory, now);
+    BackupReader head = backup.get();
+    return new Refill(head.zxid(), head.note().map(BackupNote::begun), backup::get)
+        .load(cluster.configuration(), plan, () -> plan.noteIn(directory, now), report);
   }
 }

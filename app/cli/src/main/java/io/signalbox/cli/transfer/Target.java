@@ -9,6 +9,7 @@ import io.signalbox.contract.Store;
 import io.signalbox.netty.NettyRuntime;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.transfer.Backup;
+import io.signalbox.server.transfer.BlockingStore;
 import io.signalbox.server.transfer.BulkLoad;
 import io.signalbox.server.transfer.Inventory;
 import io.signalbox.server.transfer.Item;
@@ -62,6 +63,10 @@ public final class Target implements AutoCloseable {
           "this store awaits an import or a restore (cluster.await-import), and has nothing to copy");
     }
     return await(() -> Backup.start(loop, store, newId(), sink, report));
+  }
+
+  public BlockingStore blocking() {
+    return new BlockingStore(loop, store, this::await);
   }
 
   /** The result tells whether any server has run since this call. */

@@ -12,11 +12,13 @@ public final class Zxid implements ITypeConverter<Long> {
 
   @Override
   public Long convert(String text) {
-    long zxid = Long.decode(text);
-    if (zxid < 0) {
-      throw new TypeConversionException("it must not be negative");
+    if (!text.matches("[0-9]|0[xX]0*[0-7]?\\p{XDigit}{1,15}")) {
+      throw new TypeConversionException(
+          ("'%s' is not a zxid in hexadecimal with 0x, as 0x100000002 is. Without 0x, digits could"
+                  + " be decimal, or hexadecimal as in the name of a log")
+              .formatted(text));
     }
-    return zxid;
+    return Long.decode(text);
   }
 
   /**

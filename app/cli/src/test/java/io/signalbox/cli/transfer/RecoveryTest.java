@@ -3,6 +3,7 @@ package io.signalbox.cli.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.Lifespan;
 import io.signalbox.server.transfer.BackupNote;
 import io.signalbox.server.transfer.BackupReader;
@@ -11,11 +12,19 @@ import io.signalbox.server.transfer.Item;
 import io.signalbox.server.transfer.Leap;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class RecoveryTest {
@@ -24,14 +33,16 @@ class RecoveryTest {
   private static final Duration DAY = Duration.ofDays(1);
   private static final Duration QUIET_FOR = Duration.ofDays(30);
 
+  @TempDir Path directory;
+
   @Test
   void withoutOptionsEvenABackupOfStoppedServersIsLeaptFrom() {
-    assertThat(leap(new BackupNote(NOW.minus(DAY), false))).isEqualTo(Leap.over(ZXID, DAY));
+    assertThat(leap(note(NOW.minus(DAY), false))).isEqualTo(atTheCeiling(DAY));
   }
 
   @Test
   void oneWithoutADateIsAsOldAsItsNewestNode() {
-    assertThat(leap(null)).isEqualTo(Leap.over(ZXID, QUIET_FOR));
+    assertThat(leap(null)).isEqualTo(atTheCeiling(QUIET_FOR));
   }
 
   @Test
@@ -39,8 +50,7 @@ class RecoveryTest {
     Duration sinceTheFirstRelease = Duration.between(Instant.parse("2027-01-01T00:00:00Z"), NOW);
 
     for (String date : List.of("2020-01-01T00:00:00Z", "2012-01-01T00:00:00Z")) {
-      assertThat(leapFrom(Instant.parse(date), null))
-          .isEqualTo(Leap.over(ZXID, sinceTheFirstRelease));
+      assertThat(leapFrom(Instant.parse(date), null)).isEqualTo(atTheCeiling(sinceTheFirstRelease));
     }
   }
 
@@ -48,34 +58,90 @@ class RecoveryTest {
   void theOperatorsZxidCountsOnlyIfItIsHigher() {
     long byAge = leap(null).aboveZxid();
 
-    assertThat(leap(null, "--above=200").aboveZxid()).isEqualTo(byAge);
-    assertThat(leap(null, "--above=" + 2 * byAge, "--counter-margin=7"))
+    assertThat(leap(null, "--above=0x200").aboveZxid()).isEqualTo(byAge);
+    assertThat(leap(null, "--above=0x%x".formatted(2 * byAge), "--counter-margin=7"))
         .isEqualTo(new Leap(2 * byAge, 7));
   }
 
   @Test
   void aDateThatGivesNoUsableZxidNeedsTheOperators() {
     for (Instant date : List.of(NOW.plus(DAY), NOW.minus(DAY.multipliedBy(5000)))) {
-      BackupNote note = new BackupNote(date, true);
+      BackupNote note = note(date, true);
 
       assertThatThrownBy(() -> leap(note)).hasMessageContaining("with --above");
-      assertThat(leap(note, "--above=0x4000000000000").aboveZxid()).isEqualTo(1L << 50);
+      assertThat(leap(note, "--above=0x400000000000000").aboveZxid()).isEqualTo(1L << 58);
     }
   }
 
   @Test
   void aPlannedMoveRaisesNothingUnlessTheBackupBeliesIt() {
-    assertThat(leap(new BackupNote(NOW, false), "--planned-move")).isEqualTo(Leap.NONE);
+    assertThat(leap(note(NOW, false), "--planned-move")).isEqualTo(Leap.NONE);
     assertThat(leap(null, "--planned-move")).isEqualTo(Leap.NONE);
-    assertThatThrownBy(() -> leap(new BackupNote(NOW, true), "--planned-move"))
+    assertThatThrownBy(() -> leap(note(NOW, true), "--planned-move"))
         .hasMessageContaining("a server ran");
   }
 
-  private static Leap leap(@Nullable BackupNote note, String... options) {
+  /** A tree that serves as fast as FoundationDB can, and is backed up and restored at random. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whateverIsRestoredNoZxidGoesBackNorANameIfTheBackupsShareADirectory(boolean share)
+      throws IOException {
+    for (int seed = 0; seed < 100; seed++) {
+      Files.deleteIfExists(directory.resolve(LastRestore.FILE));
+      backUpAndRestore(new Random(seed), share);
+    }
+  }
+
+  private void backUpAndRestore(Random random, boolean share) {
+    record Tree(long zxid, long counter, BackupNote note) {}
+    List<Tree> backups = new ArrayList<>();
+    Instant now = NOW;
+    long zxid = ZXID;
+    long counter = 0;
+    Ancestry ancestry = Ancestry.first(zxid, now);
+    for (int step = 0; step < 24; step++) {
+      long seconds = 1L << random.nextInt(18);
+      now = now.plusSeconds(seconds);
+      zxid += (seconds * 1_000_000) << 13;
+      counter += seconds * 1000 * random.nextInt(2);
+      if (backups.isEmpty() || random.nextBoolean()) {
+        ancestry = ancestry.covering(zxid, now);
+        backups.add(new Tree(zxid, counter, new BackupNote(now, true, ancestry)));
+        continue;
+      }
+      Tree backup = backups.get(random.nextInt(backups.size()));
+      Recovery.Plan plan = new Recovery().plan(backup.zxid, backup.note, directory, now);
+      assertThat(plan.leap().aboveZxid()).isGreaterThan(zxid);
+      if (share) {
+        plan.noteIn(directory, now);
+        assertThat(backup.counter + plan.leap().counterMargin()).isGreaterThan(counter - 1);
+      }
+      zxid = plan.leap().aboveZxid();
+      counter = backup.counter + plan.leap().counterMargin();
+      ancestry = plan.ancestry();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"100000002", "010", "1f", "-0x1", "0x8000000000000000", ""})
+  void aZxidThatCouldBeReadInTwoWaysOrInNoneIsRefused(String text) {
+    assertThatThrownBy(() -> new Zxid().convert(text)).hasMessageContaining("with 0x");
+  }
+
+  private static BackupNote note(Instant date, boolean sawServers) {
+    return new BackupNote(date, sawServers, Ancestry.first(ZXID, date));
+  }
+
+  /** It is 151 days since the year began. */
+  private static Leap atTheCeiling(Duration age) {
+    return new Leap(151L << 50, Leap.over(ZXID, age).counterMargin());
+  }
+
+  private Leap leap(@Nullable BackupNote note, String... options) {
     return leapFrom(NOW.minus(QUIET_FOR), note, options);
   }
 
-  private static Leap leapFrom(Instant lastChange, @Nullable BackupNote note, String... options) {
+  private Leap leapFrom(Instant lastChange, @Nullable BackupNote note, String... options) {
     var bytes = new ByteArrayOutputStream();
     var writer = note == null ? new BackupWriter(bytes, ZXID) : new BackupWriter(bytes, ZXID, note);
     long mtime = lastChange.toEpochMilli();
@@ -84,6 +150,7 @@ class RecoveryTest {
         new Item.Node("/a", null, List.of(), 0, Lifespan.UNLIMITED, 1, 1, 1, 1, mtime, 0, 0, 0, 0));
     writer.finish();
     return CommandLine.populateCommand(new Recovery(), options)
-        .leap(new BackupReader(new ByteArrayInputStream(bytes.toByteArray())), NOW);
+        .plan(new BackupReader(new ByteArrayInputStream(bytes.toByteArray())), directory, NOW)
+        .leap();
   }
 }

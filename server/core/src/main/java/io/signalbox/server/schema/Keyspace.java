@@ -82,6 +82,7 @@ import java.util.HexFormat;
  *                 d               vs, the last time of the last load's source
  * g               a               the loader at work, the zxid loaded      ImportLock
  *                 b               vs of the end of the last load
+ *                 c               its year, the names that were skipped    Ancestry
  * G     stream    a               how many batches it has loaded
  * b               a               the backup that is running               BackupChangeLog
  *       lease     a               vs of its last sign of life
@@ -308,6 +309,10 @@ final class Keyspace {
 
   static Key opened() {
     return key('g', "", 'b');
+  }
+
+  static Key ancestry() {
+    return key('g', "", 'c');
   }
 
   static Key importLock() {

@@ -250,6 +250,7 @@ public final class BulkLoad {
             requireOwn(importLock, builder);
             tables.importLock().open(expected.zxid(), isRestore, ending.format.orElse(0), builder);
             tables.storeTime().writeSource(expected.lastMillis(), builder);
+            expected.ancestry().ifPresent(it -> it.write(builder));
           }
           return builder;
         },

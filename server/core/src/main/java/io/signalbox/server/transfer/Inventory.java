@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.signalbox.protocol.Call;
 import io.signalbox.protocol.Handshake;
 import io.signalbox.server.schema.Acls;
+import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.Paths;
 import java.nio.ByteBuffer;
 import java.util.Collection;
@@ -14,6 +15,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -32,6 +34,7 @@ public final class Inventory {
   private long lastSetZxid;
   private long lastSetMillis;
   private long sourceMillis;
+  private Optional<Ancestry> ancestry = Optional.empty();
 
   /** An empty one, for items that show the moment of this zxid. */
   public Inventory(long zxid) {
@@ -53,6 +56,15 @@ public final class Inventory {
   /** Notes a time that the source had reached by that moment, by its own clock. */
   public void noteSourceTime(long millis) {
     sourceMillis = millis;
+  }
+
+  /** Notes what the store is to keep of the items' past. */
+  public void noteAncestry(Ancestry noted) {
+    ancestry = Optional.of(noted);
+  }
+
+  Optional<Ancestry> ancestry() {
+    return ancestry;
   }
 
   /** The latest set counts, and not the latest time, which one wrong clock may have left. */
@@ -84,8 +96,14 @@ public final class Inventory {
 
   @Override
   public String toString() {
+    return describeWithOnly(sessions.keySet());
+  }
+
+  /** As {@link #toString}, less all other sessions and their ephemerals. */
+  public String describeWithOnly(Set<Long> keptSessions) {
+    long kept = keptSessions.stream().mapToLong(it -> ephemeralsByOwner.getOrDefault(it, 0)).sum();
     return "%,d nodes (%,d ephemeral) and %,d sessions, as of zxid 0x%x"
-        .formatted(nodes, ephemerals, sessions.size(), zxid);
+        .formatted(nodes - ephemerals + kept, kept, keptSessions.size(), zxid);
   }
 
   long size() {

@@ -1,5 +1,6 @@
 package io.signalbox.server.transfer;
 
+import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.Lifespan;
 import java.time.Duration;
 
@@ -17,12 +18,6 @@ public record Leap(long aboveZxid, long counterMargin) {
   /** For a copy after which nothing was served. */
   public static final Leap NONE = new Leap(0, 0);
 
-  /** FoundationDB's zxids rise the fastest, at 63% of this. */
-  private static final long ZXIDS_A_DAY = 1L << 50;
-
-  /** For clocks that differ, and for the 100 s that FoundationDB skips at each recovery. */
-  private static final Duration ZXID_SLACK = Duration.ofHours(1);
-
   /** A parent that keeps up more than this passes 2^31 within 25 days by itself. */
   private static final long NAMES_A_SECOND = 1000;
 
@@ -37,10 +32,13 @@ public record Leap(long aboveZxid, long counterMargin) {
   /** A larger one comes ever closer to this part. */
   private static final double LAST_PART = 1.0 / 3;
 
-  /** The leap from a copy of this zxid that was taken so long ago. */
+  /**
+   * The leap from a copy of this zxid that was taken so long ago, if no other was restored since.
+   * Its zxids rise faster than a store's, but slower than the ceiling of an {@link Ancestry}.
+   */
   public static Leap over(long zxid, Duration age) {
-    double days = age.plus(ZXID_SLACK).toMillis() / (double) Duration.ofDays(1).toMillis();
-    long zxids = Math.min((long) (days * ZXIDS_A_DAY), Long.MAX_VALUE - zxid);
+    long zxids =
+        Math.min(Ancestry.zxidsIn(age.multipliedBy(2).dividedBy(3)), Long.MAX_VALUE - zxid);
     return new Leap(zxid + zxids, NAME_SLACK + NAMES_A_SECOND * age.toSeconds());
   }
 

@@ -3,6 +3,7 @@ package io.signalbox.server.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.Lifespan;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -92,7 +93,8 @@ class BackupFormatTest {
   /** Earlier versions decode an item from the start of each block, and look no further. */
   @Test
   void aNoteIsReadBackAndChangesNeitherTheHeaderNorTheItems() {
-    var note = new BackupNote(Instant.ofEpochMilli(1_800_000_000_123L), true);
+    var note =
+        new BackupNote(Instant.ofEpochMilli(1_800_000_000_123L), true, new Ancestry(2027, 5));
     var bytes = new ByteArrayOutputStream();
     BackupWriter writer = new BackupWriter(bytes, 77, note);
     read(file).forEach(writer::add);

@@ -93,6 +93,29 @@ class BackupAndRestoreTest {
   }
 
   @Test
+  void norThoughABackupOfTheRestoredClusterIsRestoredInBetween() throws Exception {
+    Path first = directory.resolve("first");
+    Path second = directory.resolve("second");
+    try (LocalCluster lost = LocalCluster.up(directory.resolve("lost"), 1, 1)) {
+      Clients.create(lost.connectString(), "/queue");
+      Launcher.run("backup", "--dir", lost.directory(), first).orThrow();
+    }
+
+    List<Ticket> tickets = new ArrayList<>();
+    for (Path file : List.of(first, second, first)) {
+      try (LocalCluster cluster = LocalCluster.up(directory.resolve("at" + tickets.size()), 1, 1)) {
+        Launcher.run("restore", "--dir", cluster.directory(), file).orThrow();
+        if (tickets.isEmpty()) {
+          Launcher.run("backup", "--dir", cluster.directory(), second).orThrow();
+        }
+        tickets.addAll(drawTickets(cluster));
+      }
+    }
+    assertThat(tickets).map(Ticket::czxid).isSorted().doesNotHaveDuplicates();
+    assertThat(tickets).map(Ticket::name).isSorted().doesNotHaveDuplicates();
+  }
+
+  @Test
   void aPlannedMoveGoesOnWithTheNextName() throws Exception {
     Path file = directory.resolve("backup");
     Ticket last;
@@ -148,7 +171,7 @@ class BackupAndRestoreTest {
       checkRefused(Launcher.run("backup", "--dir", store, directory.resolve("next")), "awaits");
 
       Launcher.Result refusal =
-          Launcher.run("restore", "--dir", store, "--above", Long.MAX_VALUE, file);
+          Launcher.run("restore", "--dir", store, "--above", "0x7fffffffffffffff", file);
       String highest = refusal.output().replaceAll("(?s).*at most (0x\\w+).*", "$1");
       Launcher.run("restore", "--dir", store, "--above", highest, file).orThrow();
       assertThat(Launcher.run("backup", "--dir", store, file).orThrow()).doesNotContain("warning");

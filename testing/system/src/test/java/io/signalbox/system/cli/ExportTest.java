@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.Lifespan;
 import io.signalbox.server.transfer.BackupNote;
 import io.signalbox.server.transfer.BackupWriter;
@@ -119,12 +120,14 @@ class ExportTest {
       long lost, String option) throws Exception {
     Path data = ensemble.dataDirectory(1);
 
-    Launcher.run(
-            Stream.of("export", option, "--backup", backUpOneLock(1, true), data)
-                .filter(word -> !word.equals(""))
-                .toArray())
-        .orThrow();
+    String output =
+        Launcher.run(
+                Stream.of("export", option, "--backup", backUpOneLock(1, true), data)
+                    .filter(word -> !word.equals(""))
+                    .toArray())
+            .orThrow();
 
+    assertThat(output).contains("Exported 4 nodes (0 ephemeral) and 0 sessions");
     try (var alone = RealZooKeeper.start(data);
         ZooKeeper client = Clients.connect("127.0.0.1:" + alone.address().getPort())) {
       Stat lock = new Stat();
@@ -185,7 +188,8 @@ class ExportTest {
   private Path backUpOneLock(long childrenCreated, boolean isOwnerLive) throws Exception {
     Path backup = directory.resolve("backup");
     try (OutputStream out = Files.newOutputStream(backup)) {
-      var aDayAgo = new BackupNote(Instant.now().minus(Duration.ofDays(1)), false);
+      Instant date = Instant.now().minus(Duration.ofDays(1));
+      var aDayAgo = new BackupNote(date, false, Ancestry.first(100, date));
       BackupWriter writer = new BackupWriter(out, 100, aDayAgo);
       writer.add(node("/", 0, childrenCreated, 2));
       Stream.of("/zookeeper", "/zookeeper/config", "/zookeeper/quota")

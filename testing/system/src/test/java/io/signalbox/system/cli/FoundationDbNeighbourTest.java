@@ -37,7 +37,7 @@ class FoundationDbNeighbourTest {
     live = LocalCluster.onFoundationDb(directory.resolve("live"), 1);
     backup = directory.resolve("backup");
     Launcher.run("backup", "--dir", live.directory(), backup).orThrow();
-    restore("signalbox", "--above", A_YEAR_OLD).orThrow();
+    restore("signalbox", "--above", "0x%x".formatted(A_YEAR_OLD)).orThrow();
     Clients.create(live.connectString(), "/kept");
     liveZxid = nextZxid(live);
     assertThat(liveZxid).isGreaterThan(A_YEAR_OLD);
@@ -58,12 +58,18 @@ class FoundationDbNeighbourTest {
     checkLiveTreeHasNotAged();
     checkServesAbove("before-its-servers", liveZxid);
 
-    restore("from-an-older-cluster", "--above", 10 * A_YEAR_OLD, "--counter-margin=0").orThrow();
+    restore(
+            "from-an-older-cluster",
+            "--above",
+            "0x%x".formatted(10 * A_YEAR_OLD),
+            "--counter-margin=0")
+        .orThrow();
     checkLiveTreeHasNotAged();
     checkServesAbove("from-an-older-cluster", 10 * A_YEAR_OLD);
 
     try (LocalCluster scratch = serve("after-its-servers")) {
-      Launcher.Result tooOld = restore("after-its-servers", "--above", 2 * A_YEAR_OLD);
+      Launcher.Result tooOld =
+          restore("after-its-servers", "--above", "0x%x".formatted(2 * A_YEAR_OLD));
       assertThat(tooOld.status()).isEqualTo(1);
       assertThat(tooOld.output()).contains("new foundationdb.prefix").doesNotContain("\tat ");
 

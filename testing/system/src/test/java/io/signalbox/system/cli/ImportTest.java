@@ -44,7 +44,7 @@ class ImportTest {
   private Path data;
   private LocalCluster cluster;
   private RealZooKeeper zooKeeper;
-  private long lastZxid;
+  private String lastZxid;
 
   @BeforeEach
   void start() throws Exception {
@@ -201,7 +201,7 @@ class ImportTest {
   @Test
   void anIdleZooKeeperIsImportedOnlyInARehearsal() throws Exception {
     Clients.create(oldServer(), "/routes");
-    lastZxid = askForLastZxid();
+    lastZxid = "0x%x".formatted(askForLastZxid());
 
     checkRefused(importData(), "ZooKeeper is still running");
     checkRefused(importData("--incomplete"), "ZooKeeper is still running");
@@ -212,7 +212,7 @@ class ImportTest {
   }
 
   private void stopZooKeeper() throws Exception {
-    lastZxid = askForLastZxid();
+    lastZxid = "0x%x".formatted(askForLastZxid());
     zooKeeper.close();
   }
 
