@@ -12,6 +12,7 @@ import static io.signalbox.server.Client.times;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Transaction;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.server.config.ClientLimits;
@@ -151,7 +152,15 @@ class EventBudgetTest extends MovingWatcher {
     }
     AtomicBoolean hasDied = new AtomicBoolean();
     Predicate<Transaction> trims =
-        Rig.writesFor(watcher).and(_ -> !hasDied.get() && !copies().isEmpty());
+        txn ->
+            !hasDied.get()
+                && txn.mutations().stream()
+                    .anyMatch(
+                        it ->
+                            it instanceof Mutation.Set
+                                && it.leastKey()
+                                    .toString()
+                                    .startsWith("l%016x\\x00a\\xfc".formatted(watcher.session)));
     List<ModelStore.Hold> attempts =
         IntStream.range(0, 9).mapToObj(_ -> rig.store.holdNext(trims)).toList();
     while (attempts.stream().noneMatch(ModelStore.Hold::hasCaught)) {
@@ -230,20 +239,36 @@ class EventBudgetTest extends MovingWatcher {
     assertThat(copies()).isEmpty();
   }
 
-  /** It is sent 2 MB of its own after them, and then nothing has room for its oldest events. */
+  /** Once the shared feed has moved on, nothing has room for its oldest events. */
   @Test
   void aListenerWhoseInheritedCopiesHadNoRoomIsToldThatItHasExpired() {
     watcher.must(create("/lock", EPHEMERAL));
+    inheritCopiesAndTwoMegabytes(() -> churn(80));
+    assertExpiresAt(watcher.setPersistentWatches(NONE, List.of("/b")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void untilThenItGetsThemAll(int busySeconds) {
+    inheritCopiesAndTwoMegabytes(
+        () -> {
+          churn(busySeconds);
+          rig.runFor(ofSeconds(25));
+        });
+    watcher.frames.clear();
+    moveWith(watcher.setPersistentWatches(NONE, List.of("/b")));
+    assertThat(watcher.events()).hasSize(1000).startsWith("CREATED /b/0").doesNotHaveDuplicates();
+  }
+
+  private void inheritCopiesAndTwoMegabytes(Runnable afterwards) {
     copyEvents();
     connectInVain(
         false,
         () -> {
           String prefix = "/b/" + "x".repeat(4000);
           writer.must(times(500, i -> create(prefix + i, PERSISTENT)));
-          rig.runFor(ofSeconds(25));
+          afterwards.run();
         });
-
-    assertExpiresAt(watcher.setPersistentWatches(NONE, List.of("/b")));
   }
 
   private void copyEvents() {

@@ -11,15 +11,23 @@ import static io.signalbox.server.Client.get;
 import static io.signalbox.server.Client.set;
 import static io.signalbox.server.Client.setAcl;
 import static io.signalbox.server.Client.times;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Outcome;
+import io.signalbox.contract.Store;
 import io.signalbox.contract.Transaction;
 import io.signalbox.fakes.ModelStore;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -200,21 +208,58 @@ class EventRetentionTest extends MovingWatcher {
     watcher.frames.clear();
   }
 
-  @Test
-  void aBusyPathDoesNotCrowdOutTheLastEventsOfOthers() {
+  /** The log of a session that has moved is compacted before its new connection would fold it. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "9, false", "0, true", "9, true"})
+  void theNewestEventsAreKeptWithoutAGap(int others, boolean moves) {
+    crowd(others, addWatch("/", true));
     watcher.must(addWatch("/", true));
     readMuch();
     watcher.stopReading();
-    writer.must(delete("/b"), create("/b", PERSISTENT));
     writer.must(times(1000, _ -> set("/a", "v")));
+    writer.must(delete("/b"), create("/b", PERSISTENT));
+    writer.must(times(100, _ -> set("/a", "v")));
     writer.must(delete("/a"));
-    rig.runFor(ofSeconds(300));
-
+    if (moves) {
+      rig.runFor(ofSeconds(200));
+      watcher.cut();
+      watcher.connect(2);
+      watcher.stopReading();
+      watcher.send(watcher.setPersistentWatches(NONE, List.of("/")));
+    }
+    rig.runFor(ofSeconds(moves ? 230 : 300));
     moveWith(watcher.setPersistentWatches(NONE, List.of("/")));
 
-    assertThat(watcher.events())
-        .startsWith("DELETED /b", "CREATED /b")
-        .endsWith("DATA_CHANGED /a", "DELETED /a");
+    List<String> newest = new ArrayList<>(List.of("DELETED /b", "CREATED /b"));
+    newest.addAll(Collections.nCopies(100, "DATA_CHANGED /a"));
+    newest.add("DELETED /a");
+    assertThat(watcher.events()).hasSizeLessThan(300).endsWith(newest.toArray(String[]::new));
+  }
+
+  /** A server of 0.3 kept them behind the log, or ahead of it once it had sent them again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLastEventsOfAnOlderServerAreSentUntilTheyAreOldAgain(boolean wereReplayed) {
+    watcher.must(addWatch("/a", false));
+    watcher.stopReading();
+    long zxid = writer.call(delete("/a")).zxid();
+    rig.runFor(ofSeconds(300));
+    Store store = rig.store.connect(rig.clientLoop);
+    Key log = new Key("l%016x\0a".formatted(watcher.session).getBytes(UTF_8));
+    Key key = wereReplayed ? log.append(store.versionstamps().encode(0)) : log.append((byte) 0xfc);
+    ByteBuffer last =
+        ByteBuffer.allocate(19).putLong(zxid).putInt(0).putInt(3).put("\2/a".getBytes(UTF_8));
+    long version = rig.<OptionalLong>ask(store::freshVersion).orElseThrow();
+    List<Mutation> row = List.of(new Mutation.Set(key, last.array()));
+    rig.<Outcome>ask(
+        done ->
+            store.commit(
+                new Transaction(version, List.of(), List.of(), row, 1, true, false), done));
+
+    moveWith(watcher.setPersistentWatches(List.of("/a"), NONE));
+    assertThat(watcher.events()).containsExactly("DELETED /a");
+    rig.runFor(ofSeconds(300));
+    assertThat(rig.store.contents()).doesNotContainKey(key);
   }
 
   @Test
@@ -314,7 +359,9 @@ class EventRetentionTest extends MovingWatcher {
                         it ->
                             it instanceof Mutation.ClearRange
                                 && it.leastKey().toString().startsWith("l"))
-                && transaction.mutations().size() == 2;
+                && transaction.mutations().stream()
+                    .anyMatch(
+                        it -> it instanceof Mutation.Set set && set.value()[0] == (byte) 0xff);
     ModelStore.Hold pack = rig.store.holdNext(packs);
     writer.must(times(100, _ -> set("/a", "v")));
     rig.await(pack::hasCaught);

@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 
 /**
  * The memory for the watches of all a server's sessions. Its loops share it through one counter,
@@ -17,6 +19,10 @@ import java.util.concurrent.atomic.AtomicLong;
  * <p>The few watches that any session may have are counted apart once they are abandoned, or a
  * flood of sessions would leave no room for those that are being served. While they take half the
  * capacity, connections that come meanwhile can keep their sessions' watches, but add none.
+ *
+ * <p>A share also counts what the store keeps in case the session's events have not arrived. Such
+ * logs are counted by size, in powers of two, and none gives way to a larger one. So a greedy
+ * client costs a modest one nothing.
  */
 public final class WatchBudget {
   /** What a watch takes in a server's tables, besides its path. */
@@ -33,19 +39,18 @@ public final class WatchBudget {
   /** A dozen watches, which a session may have even in a full store, so that locks pass on. */
   private static final int MAX_SMALL_BYTES = 6 * 1024;
 
-  /** Sent events may take an eighth as much of the store as watches may of this server. */
-  private static final int EVENTS_DIVISOR = 8;
+  /** Sent events may take a quarter as much of the store as watches may of this server. */
+  private static final int EVENTS_DIVISOR = 4;
+
+  /** That is divided by this while the store has lately been full. */
+  private static final int SHORTAGE_DIVISOR = 8;
 
   /** In place of a share's charge, once it has been released or taken over. */
   private static final long SUPERSEDED = -1;
 
   private final long capacityBytes;
   private final StoreAlarm alarm;
-  private final EventBudget eventBudget;
-
-  /** For copies of sent events, which are in this server's heap and may have to be stored. */
-  private final EventBudget copyBudget;
-
+  private final AtomicLongArray keptBytesBySize = new AtomicLongArray(Long.SIZE);
   private final AtomicLong usedBytes = new AtomicLong();
 
   /** The part of that which closed sessions have. Up to half the capacity of it counts as free. */
@@ -65,8 +70,6 @@ public final class WatchBudget {
   WatchBudget(long capacityBytes, StoreAlarm alarm, MeterRegistry meters) {
     this.capacityBytes = capacityBytes;
     this.alarm = alarm;
-    this.eventBudget = new EventBudget(capacityBytes / EVENTS_DIVISOR, alarm);
-    this.copyBudget = new EventBudget(capacityBytes / EVENTS_DIVISOR, alarm);
     this.refused = meters.counter("signalbox.watches.refused");
     Gauge.builder("signalbox.watches.memory.used", () -> (double) countedBytes() / capacityBytes)
         .description("The fraction of this server's memory for watches that is in use")
@@ -105,14 +108,13 @@ public final class WatchBudget {
     private final AtomicLong charged = new AtomicLong();
     private final AtomicLong bytesAbandoned = new AtomicLong();
     private final boolean cameInFlood = isFlooded();
-    private final EventBudget.Account events = eventBudget.new Account();
-    private final EventBudget.Account copies = copyBudget.new Account();
 
     /** It is charged at least this until it has read all of the session's subscriptions. */
     private long inheritedBytes;
 
     private long bytes;
     private long bytesAtClose;
+    private long keptBytes;
 
     private Share(long session, long epoch) {
       this.session = session;
@@ -141,12 +143,23 @@ public final class WatchBudget {
       return fits;
     }
 
-    public EventBudget.Account events() {
-      return events;
+    /** Notes how much its sent events take of the store, and tells whether there is room. */
+    public boolean keep(long logBytes) {
+      keptBytesBySize.addAndGet(sizeOf(keptBytes), -keptBytes);
+      keptBytesBySize.addAndGet(sizeOf(logBytes), logBytes);
+      keptBytes = logBytes;
+      return IntStream.rangeClosed(0, sizeOf(logBytes)).mapToLong(keptBytesBySize::get).sum()
+          <= roomForEvents();
     }
 
-    public EventBudget.Account copies() {
-      return copies;
+    /** Whether it may hold back so much of the shared feed, which is stored once for all. */
+    public boolean mayHoldShared(long feedBytes) {
+      return feedBytes <= roomForEvents();
+    }
+
+    /** Whether the store has lately been full. */
+    public boolean isStoreShortOfRoom() {
+      return alarm.wasRaisedLately();
     }
 
     public void set(long watches, long pathChars) {
@@ -227,6 +240,14 @@ public final class WatchBudget {
     private boolean isFair(long wanted) {
       return FairShare.admits(wanted, usedWith(wanted), capacityBytes);
     }
+  }
+
+  private long roomForEvents() {
+    return capacityBytes / EVENTS_DIVISOR / (alarm.wasRaisedLately() ? SHORTAGE_DIVISOR : 1);
+  }
+
+  private static int sizeOf(long bytes) {
+    return Long.SIZE - Long.numberOfLeadingZeros(bytes);
   }
 
   private boolean isFlooded() {

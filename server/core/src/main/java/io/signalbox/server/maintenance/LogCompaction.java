@@ -1,8 +1,8 @@
 package io.signalbox.server.maintenance;
 
 import io.signalbox.server.schema.Change;
-import io.signalbox.server.schema.ChangeFeeds;
 import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
+import io.signalbox.server.schema.LogPack;
 import io.signalbox.server.schema.LogPosition;
 import io.signalbox.server.schema.LongAcls;
 import io.signalbox.server.schema.ReadView;
@@ -15,13 +15,15 @@ import io.signalbox.server.tree.TreeTransaction;
 import io.signalbox.server.tree.Wants;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
+import io.signalbox.server.watch.LogReader;
 import io.signalbox.server.watch.Pieces;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -30,11 +32,15 @@ import org.jspecify.annotations.Nullable;
  * Trims the log of a session that stays alive without catching up, before the shared feed stops
  * waiting for it. A one-shot watch needs only its first change, which is kept among the {@link
  * UnconfirmedEvents} for as long as the session lives. A persistent watch needs them all, so if one
- * was never sent, that is noted, and the client is told when it lists the watch.
+ * was never sent, that is noted, and the client is told when it lists the watch. The newest of
+ * those that were sent are folded into one pack.
  */
 final class LogCompaction {
-  /** Each may bring the longest path and the longest ACL. */
+  /** Each may bring the longest path. */
   private static final int PAGE_ROWS = 100;
+
+  /** No budget counts them. Changes that an ACL hid are among them, so this is twice the need. */
+  private static final int MAX_NEWEST_BYTES = 16 * 1024;
 
   private record Progress(long trimmedThrough, UnconfirmedEvents.Marks marks) {}
 
@@ -46,8 +52,12 @@ final class LogCompaction {
   private final Runnable finished;
   private final Set<Watch> watches = new LinkedHashSet<>();
   private final Map<Watch, Change> firstChanges = new LinkedHashMap<>();
+  private final NavigableSet<Change> newest = new TreeSet<>();
+  private int newestBytes;
   private long version;
+  private long trimmedZxid;
   private long afterZxid;
+  private long newestAfter;
   private LogPosition sentThrough = new LogPosition.EndOf(0);
   private long lostZxid;
 
@@ -74,11 +84,14 @@ final class LogCompaction {
                 view.get(tables.watchTables().trimmedThrough(session)),
                 view.get(tables.unconfirmed().marks(session))),
         progress -> {
-          afterZxid = Math.max(received, progress.trimmedThrough);
+          trimmedZxid = progress.trimmedThrough;
+          afterZxid = Math.max(received, trimmedZxid);
+
           LogPosition sent =
               new LogPosition.EndOf(Math.max(afterZxid, progress.marks.sentThrough()));
           LogPosition arrived = progress.marks.arrivedThrough();
           sentThrough = sent.compareTo(arrived) >= 0 ? sent : arrived;
+          newestAfter = Math.max(progress.marks.newestAfter(), arrived.zxid() - 1);
           if (afterZxid >= dueThrough) {
             finished.run();
           } else {
@@ -115,112 +128,74 @@ final class LogCompaction {
           if (page.size() == PAGE_ROWS) {
             readKept(page.getLast(), anchor);
           } else {
-            readHistories(List.copyOf(watches), anchor);
+            readLogs(anchor);
           }
         });
   }
 
-  private void readHistories(List<Watch> left, Watch anchor) {
-    List<Watch> page = left.subList(0, Math.min(PAGE_ROWS, left.size()));
-    read(
-        view -> page.stream().map(watch -> firstOfHistory(watch, view)).toList(),
-        found -> {
-          for (int i = 0; i < page.size(); i++) {
-            for (Change change : found.get(i)) {
-              note(page.get(i), change);
-            }
-          }
-          if (page.size() < left.size()) {
-            readHistories(left.subList(page.size(), left.size()), anchor);
-          } else {
-            readUnindexed(new LogPosition.EndOf(afterZxid), anchor);
-          }
-        });
+  private void readLogs(Watch anchor) {
+    LogReader logs = new LogReader(context, session);
+    logs.addFolded(newestAfter, trimmedZxid);
+    logs.addLog(
+        new LogPosition.EndOf(Math.clamp(newestAfter, trimmedZxid, afterZxid)),
+        throughZxid,
+        trimmedZxid);
+    logs.addShared(watches, this::owedAfter, afterZxid, throughZxid);
+    readOn(logs, anchor);
   }
 
-  private List<Change> firstOfHistory(Watch watch, ReadView view) {
-    LogPosition after = watch.isPersistent() ? sentThrough : new LogPosition.EndOf(afterZxid);
-    if (after.compareTo(new LogPosition.EndOf(throughZxid)) >= 0) {
-      return List.of();
+  /** One lost event is enough to show that a persistent watch cannot be served. */
+  private long owedAfter(Watch watch) {
+    if (!watches.contains(watch) || (watch.isPersistent() && lostZxid > 0)) {
+      return Long.MAX_VALUE;
     }
-    return view.get(tables.watchTables().history(watch, after, throughZxid, 1)).stream()
-        .map(change -> tables.feeds().withAcl(change, view))
-        .toList();
+    return watch.isPersistent()
+        ? Math.max(afterZxid, Math.min(newestAfter, sentThrough.zxid() - 1))
+        : afterZxid;
   }
 
-  /** Goes through the stretch of the shared feed that the histories lack, which is usually none. */
-  private void readUnindexed(LogPosition after, Watch anchor) {
-    read(
-        view -> unindexed(after, view),
-        page -> {
-          page.forEach(entry -> note(entry.watch(), entry.change()));
-          if (page.size() >= PAGE_ROWS) {
-            readUnindexed(page.getLast().change(), anchor);
-          } else {
-            readLog(new LogPosition.EndOf(afterZxid), anchor);
-          }
-        });
-  }
-
-  private List<ChangeFeeds.Entry> unindexed(LogPosition after, ReadView view) {
-    long end = Math.min(throughZxid, view.get(tables.feeds().unindexedThrough()));
-    if (after.compareTo(new LogPosition.EndOf(end)) >= 0) {
-      return List.of();
-    }
-    return view
-        .get(tables.feeds().between(ChangeFeeds.SHARED, after, end, PAGE_ROWS))
-        .entries()
-        .stream()
-        .map(it -> watches.contains(it.watch()) ? withShortAcl(it, view) : it)
-        .toList();
-  }
-
-  /** A lent ACL may be short enough to be kept. */
-  private ChangeFeeds.Entry withShortAcl(ChangeFeeds.Entry entry, ReadView view) {
-    Change change = entry.change();
-    if (!LongAcls.isReference(change.acl())
-        || LongAcls.lengthOf(change.acl()) > LongAcls.MAX_INLINE_BYTES) {
-      return entry;
-    }
-    byte[] acl = tables.longAcls().find(change, view).orElse(change.acl());
-    return new ChangeFeeds.Entry(entry.watch(), change.withAcl(acl));
-  }
-
-  private void readLog(LogPosition after, Watch anchor) {
-    read(
-        view -> view.get(tables.watchTables().log(session, after, throughZxid, PAGE_ROWS)),
-        page -> {
-          for (Change change : page.changes()) {
-            change.watches().forEach(watch -> note(watch, change));
-            Watch.persistentFiredBy(change.type(), change.path())
-                .forEach(watch -> note(watch, change));
-          }
-          if (page.hasMore()) {
-            readLog(page.changes().getLast(), anchor);
-          } else {
-            context
-                .transactionRunner()
-                .submit(new Piece(new ArrayList<>(firstChanges.values()), anchor));
-          }
-        });
-  }
-
-  private void note(Watch watch, Change change) {
-    if (!watches.contains(watch) || (watch.isPersistent() && change.compareTo(sentThrough) <= 0)) {
-      return;
-    }
-    if (watch.isPersistent() || !hasItsAcl(change)) {
-      lostZxid = Math.max(lostZxid, change.zxid());
+  private void readOn(LogReader logs, Watch anchor) {
+    if (logs.overtakenThrough() > 0) {
+      finished.run();
+    } else if (logs.isFinished()) {
+      context.transactionRunner().submit(new Piece(List.copyOf(firstChanges.values()), anchor));
     } else {
-      firstChanges.merge(watch, change, (one, other) -> one.compareTo(other) <= 0 ? one : other);
+      logs.readOn(version, () -> true, this::note, () -> readOn(logs, anchor));
+    }
+  }
+
+  private void note(Change change) {
+    for (Watch watch : change.allWatches()) {
+      if (!watches.contains(watch)) {
+        continue;
+      }
+      if (watch.isPersistent() && change.compareTo(sentThrough) <= 0) {
+        noteSent(change);
+      } else if (change.zxid() > afterZxid && (watch.isPersistent() || !hasItsAcl(change))) {
+        lostZxid = Math.max(lostZxid, change.zxid());
+      } else if (change.zxid() > afterZxid) {
+        firstChanges.merge(watch, change, (one, other) -> one.compareTo(other) <= 0 ? one : other);
+      }
+    }
+  }
+
+  /** What is kept of these has no gap, and ends with the last. */
+  private void noteSent(Change change) {
+    if (!hasItsAcl(change)) {
+      newestAfter = Math.max(newestAfter, change.zxid());
+    } else if (change.zxid() > newestAfter && newest.add(change)) {
+      newestBytes += LogPack.plainBytes(change);
+    }
+    while (!newest.isEmpty()
+        && (newestBytes > MAX_NEWEST_BYTES || newest.first().zxid() <= newestAfter)) {
+      newestAfter = Math.max(newestAfter, newest.first().zxid());
+      newestBytes -= LogPack.plainBytes(newest.removeFirst());
     }
   }
 
   /** A long ACL is not copied for each session, so its change counts as lost. */
   private static boolean hasItsAcl(Change change) {
-    return change.acl().length <= LongAcls.MAX_INLINE_BYTES
-        && !LongAcls.isReference(change.acl())
-        && !WatchTables.lacksAcl(change);
+    return change.acl().length <= LongAcls.MAX_INLINE_BYTES && !WatchTables.lacksAcl(change);
   }
 
   private <T> void read(Function<ReadView, T> look, Consumer<T> done) {
@@ -275,7 +250,11 @@ final class LogCompaction {
       }
       if (isLast) {
         tables.watchTables().trim(session, throughZxid, txn.builder());
-        tables.unconfirmed().dropCopies(session, throughZxid, txn.builder());
+        tables.unconfirmed().dropFolded(session, throughZxid, txn.builder());
+        if (!newest.isEmpty() && lostZxid == 0) {
+          LogPack pack = LogPack.folding(List.copyOf(newest), context.tail().format());
+          tables.unconfirmed().keepFolded(session, pack, txn.builder());
+        }
       }
     }
 

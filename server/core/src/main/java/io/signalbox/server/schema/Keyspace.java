@@ -40,11 +40,12 @@ import java.util.HexFormat;
  * K, L  path      a vs ordinal    type, rest of path: their history
  * l     session   a               the zxid through which it is trimmed
  *                 a vs ordinal    an entry of its log: type, path, ACL; or a LogPack
- *                 a fc            the last events of its persistent watches
+ *                 a fc vs ordinal a LogPack of events from before that trim
  *                 a fd            what its last connection knew of its watches
- *                 a fe vs ordinal the same, kept for a one-shot watch      UnconfirmedEvents
+ *                 a fe vs ordinal an entry, kept for a one-shot watch      UnconfirmedEvents
  *                 a ff a, b, c, d zxids: sent, forgotten, lost, shed
  *                 a ff e          the last event that surely arrived
+ *                 a ff f          where the newest of those sent begin
  * o     session   f kind path     since when it subscribes to that watch
  *                 e path          (an ephemeral that it owns)              Nodes
  * s     session   o               live?, epoch, timeout, feed, origin,     Sessions

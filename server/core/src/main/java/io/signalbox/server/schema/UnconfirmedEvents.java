@@ -14,15 +14,15 @@ import java.util.Optional;
 
 /**
  * What is kept for a session when its log is trimmed, since no client confirms an event: the
- * changes that fired its one-shot watches, the last events of its persistent ones, copies of those
- * whose log had no room, and marks that tell whether anything else is missing. Beside them is the
- * {@link Tally} of its last connection.
+ * changes that fired its one-shot watches, the <i>folded</i> packs of the events that its
+ * persistent ones were sent, and marks that tell whether anything else is missing. Beside them is
+ * the {@link Tally} of its last connection.
  *
  * <p>These keys lie behind every entry of the session's log, under its prefix. So trimming spares
  * them, and a server of any release removes them with the session.
  */
 public final class UnconfirmedEvents {
-  private static final byte LAST_EVENTS = (byte) 0xfc;
+  private static final byte FOLDED = (byte) 0xfc;
   private static final byte TALLY = (byte) 0xfd;
   private static final byte EVENT = (byte) 0xfe;
   private static final byte MARK = (byte) 0xff;
@@ -33,7 +33,11 @@ public final class UnconfirmedEvents {
   private static final byte FORGOTTEN = 'b';
   private static final byte LOST = 'c';
   private static final byte SHED = 'd';
+
+  /** These two begin with a zero, since servers of 0.3 take an unknown mark for a loss. */
   private static final byte ARRIVED = 'e';
+
+  private static final byte NEWEST = 'f';
 
   /** A tally has room for two counts that servers of 0.3 go by. This tells them of none. */
   private static final long NO_COUNTS = 0xffffffff_00000000L;
@@ -42,28 +46,17 @@ public final class UnconfirmedEvents {
    * What is known of the events that are not kept.
    *
    * @param sentThrough the events of persistent watches through this zxid have been sent
+   * @param newestAfter the newest few kB of those are after this one
    * @param mustHaveSeen a client that has seen less may be owed an event that is no longer kept
    * @param shedThrough the same, for its persistent watches only
    * @param arrivedThrough the client has had the events of its persistent watches through here
    */
   public record Marks(
-      long sentThrough, long mustHaveSeen, long shedThrough, LogPosition arrivedThrough) {}
-
-  /** Events that a session was sent one after another, as one value. */
-  public record Copy(LogPosition first, LogPosition last, byte[] value) {
-    public static Copy of(List<Change> events) {
-      return new Copy(placeOf(events.getFirst()), placeOf(events.getLast()), encode(events));
-    }
-
-    private static LogPosition placeOf(Change event) {
-      return new LogPosition.At(event.zxid(), event.ordinal());
-    }
-
-    /** About what it takes of a store, or of a server's heap. */
-    public int storedBytes() {
-      return WatchTables.ROW_BYTES + value.length;
-    }
-  }
+      long sentThrough,
+      long newestAfter,
+      long mustHaveSeen,
+      long shedThrough,
+      LogPosition arrivedThrough) {}
 
   private final Versionstamps versionstamps;
 
@@ -73,18 +66,18 @@ public final class UnconfirmedEvents {
 
   /** The first of these keys, at which the entries of the log end. */
   static Key begin(long session) {
-    return Keyspace.log(session).append(LAST_EVENTS);
+    return Keyspace.log(session).append(FOLDED);
   }
 
   /** Keeps a change that has committed. Keeping it twice is keeping it once. */
   public void keep(long session, Change change, TransactionBuilder into) {
-    into.add(new Mutation.Set(key(session, change), WatchTables.value(change)));
+    into.add(new Mutation.Set(key(events(session), change), WatchTables.value(change)));
   }
 
   /** The first that are kept after a position. */
   public RangeRead<List<Change>> after(long session, LogPosition after, int limit) {
     return new RangeRead<>(
-        Range.startingWith(events(session)).after(key(session, after)),
+        Range.startingWith(events(session)).after(key(events(session), after)),
         limit,
         rows ->
             rows.stream()
@@ -108,90 +101,53 @@ public final class UnconfirmedEvents {
     mark(session, SENT, throughZxid, into);
   }
 
-  /** Replaces the last events of the session's persistent watches. */
-  public void keepLast(long session, List<Change> events, TransactionBuilder into) {
-    Key key = Keyspace.log(session).append(LAST_EVENTS);
-    into.add(events.isEmpty() ? new Mutation.Clear(key) : new Mutation.Set(key, encode(events)));
+  /** It names the mark that it goes with, since a server of 0.3 may move that alone. */
+  public void noteNewest(long session, long afterZxid, long sentThrough, TransactionBuilder into) {
+    byte[] stretch =
+        ByteBuffer.allocate(2 * Long.BYTES).putLong(sentThrough).putLong(afterZxid).array();
+    into.add(versionstamps.set(Keyspace.log(session).append(MARK, NEWEST), 0, stretch));
+  }
+
+  /** It counts only as far as the log has been trimmed. */
+  public void keepFolded(long session, LogPack pack, TransactionBuilder into) {
+    pack.write(position -> key(begin(session), position), into);
+  }
+
+  /** The first of the folded events after one, up to and including a zxid. */
+  public RangeRead<WatchTables.LogPage> folded(
+      long session, LogPosition after, long throughZxid, int limit) {
+    return new RangeRead<>(
+        Range.startingWith(begin(session)).after(key(begin(session), after)),
+        limit,
+        rows -> WatchTables.expand(rows, LogPack::decode, after, throughZxid, limit));
+  }
+
+  /** Drops the folded packs that end by the zxid. */
+  public void dropFolded(long session, long zxid, TransactionBuilder into) {
+    Key packs = begin(session);
+    into.add(
+        new Mutation.ClearRange(new Range(packs.successor(), versionstamps.after(packs, zxid))));
   }
 
   /**
-   * Keeps the last events of an earlier connection, which are being sent again. Unlike the other
-   * keys this one lies ahead of every entry of the log, and so goes when that is next trimmed.
+   * Servers of 0.3 keep the newest events in a pack apart. Once they have sent those again, they
+   * move it ahead of the log, where it goes with the next trim. It may miss.
    */
-  public void keepReplayed(long session, List<Change> events, TransactionBuilder into) {
-    into.add(new Mutation.Set(replayedKey(session), encode(events)));
+  public List<Change> last(long session, ReadView view) {
+    List<Change> replayed = view.get(packAt(versionstamps.at(Keyspace.log(session), 0)));
+    List<Change> last = view.get(packAt(begin(session)));
+    return replayed.isEmpty() ? last : replayed;
   }
 
-  private static byte[] encode(List<Change> events) {
-    List<byte[]> values = events.stream().map(WatchTables::value).toList();
-    int size = values.stream().mapToInt(it -> Long.BYTES + 2 * Integer.BYTES + it.length).sum();
-    ByteBuffer all = ByteBuffer.allocate(size);
-    for (int i = 0; i < events.size(); i++) {
-      all.putLong(events.get(i).zxid()).putInt(events.get(i).ordinal());
-      all.putInt(values.get(i).length).put(values.get(i));
-    }
-    return all.array();
+  public void dropLast(long session, TransactionBuilder into) {
+    into.add(new Mutation.Clear(begin(session)));
   }
 
-  public RangeRead<List<Change>> last(long session) {
-    return eventsAt(Keyspace.log(session).append(LAST_EVENTS));
-  }
-
-  public RangeRead<List<Change>> replayed(long session) {
-    return eventsAt(replayedKey(session));
-  }
-
-  private Key replayedKey(long session) {
-    return versionstamps.at(Keyspace.log(session), 0);
-  }
-
-  private static RangeRead<List<Change>> eventsAt(Key key) {
+  private static RangeRead<List<Change>> packAt(Key key) {
     return new RangeRead<>(
         new Range(key, key.successor()),
         1,
-        rows -> rows.isEmpty() ? List.of() : decodeLast(ByteBuffer.wrap(rows.getFirst().value())));
-  }
-
-  /** It lies under its last event, and replaces any of an earlier connection that end within it. */
-  public void keepCopy(long session, Copy copy, TransactionBuilder into) {
-    Key key = copyKey(session, copy.last);
-    if (copy.first.compareTo(copy.last) < 0) {
-      into.add(new Mutation.ClearRange(new Range(copyKey(session, copy.first), key)));
-    }
-    into.add(new Mutation.Set(key, copy.value));
-  }
-
-  /** The events of each of the first copies that end after a position. Copies may overlap. */
-  public RangeRead<List<List<Change>>> copies(long session, LogPosition after, int limit) {
-    return new RangeRead<>(
-        Range.startingWith(Keyspace.log(session).append(LAST_EVENTS))
-            .after(copyKey(session, after)),
-        limit,
-        rows -> rows.stream().map(row -> decodeLast(ByteBuffer.wrap(row.value()))).toList());
-  }
-
-  /** Drops the copies that end by the zxid. */
-  public void dropCopies(long session, long zxid, TransactionBuilder into) {
-    Key last = Keyspace.log(session).append(LAST_EVENTS);
-    into.add(new Mutation.ClearRange(new Range(last.successor(), versionstamps.after(last, zxid))));
-  }
-
-  private Key copyKey(long session, LogPosition position) {
-    return versionstamps
-        .at(Keyspace.log(session).append(LAST_EVENTS), position.zxid())
-        .append(WatchTables.ordinal(position));
-  }
-
-  private static List<Change> decodeLast(ByteBuffer all) {
-    List<Change> events = new ArrayList<>();
-    while (all.hasRemaining()) {
-      long zxid = all.getLong();
-      int ordinal = all.getInt();
-      byte[] value = new byte[all.getInt()];
-      all.get(value);
-      events.add(WatchTables.decode(zxid, ordinal, "", value));
-    }
-    return events;
+        rows -> rows.isEmpty() ? List.of() : LogPack.decode(rows.getFirst()));
   }
 
   /** Notes that the change with this zxid was never sent, and is not kept. */
@@ -208,7 +164,6 @@ public final class UnconfirmedEvents {
     }
   }
 
-  /** It follows a zero, since servers of 0.3 take a mark that they do not know for a loss. */
   public void noteArrived(long session, LogPosition last, TransactionBuilder into) {
     ByteBuffer place = ByteBuffer.allocate(Long.BYTES + Integer.BYTES);
     place.putLong(last.zxid()).putInt(last.ordinal());
@@ -222,6 +177,7 @@ public final class UnconfirmedEvents {
 
   private Marks decode(List<Row> rows) {
     long sentThrough = 0;
+    long newestAfter = 0;
     long mustHaveSeen = 0;
     long shedThrough = 0;
     LogPosition arrivedThrough = new LogPosition.EndOf(0);
@@ -229,13 +185,17 @@ public final class UnconfirmedEvents {
       ByteBuffer value = ByteBuffer.wrap(row.value());
       long zxid = versionstamps.get(value);
       switch (row.key().bytes()[row.key().length() - 1]) {
-        case SENT -> sentThrough = zxid;
+        case SENT -> {
+          sentThrough = zxid;
+          newestAfter = zxid;
+        }
+        case NEWEST -> newestAfter = value.getLong() == sentThrough ? value.getLong() : sentThrough;
         case SHED -> shedThrough = zxid;
         case ARRIVED -> arrivedThrough = new LogPosition.At(value.getLong(), value.getInt());
         default -> mustHaveSeen = Math.max(mustHaveSeen, zxid);
       }
     }
-    return new Marks(sentThrough, mustHaveSeen, shedThrough, arrivedThrough);
+    return new Marks(sentThrough, newestAfter, mustHaveSeen, shedThrough, arrivedThrough);
   }
 
   public void noteTally(long session, Tally tally, TransactionBuilder into) {
@@ -284,8 +244,8 @@ public final class UnconfirmedEvents {
     into.add(versionstamps.set(Keyspace.log(session).append(MARK, which), zxid, PRESENT));
   }
 
-  private Key key(long session, LogPosition position) {
-    return versionstamps.at(events(session), position.zxid()).append(WatchTables.ordinal(position));
+  private Key key(Key prefix, LogPosition position) {
+    return versionstamps.at(prefix, position.zxid()).append(WatchTables.ordinal(position));
   }
 
   private static Key events(long session) {

@@ -76,6 +76,16 @@ public record Watch(Kind kind, String path) implements Comparable<Watch> {
     return Paths.isValid(path) && !isTooDeep();
   }
 
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Watch that && kind == that.kind && path.equals(that.path);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * path.hashCode() + kind.code;
+  }
+
   /** Keeps a hash map quick even if a client picks paths whose hashes collide. */
   @Override
   public int compareTo(Watch other) {

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * The store's tables for watches: subscriptions, session logs and watch histories.
@@ -172,7 +173,7 @@ public final class WatchTables {
    * @param hasMore if so, there are changes, and the rest follows the last of them
    * @param nextLimit the most rows that are worth asking for next
    */
-  public record LogPage(List<Change> changes, boolean hasMore, int nextLimit) {}
+  public record LogPage(List<Change> changes, boolean hasMore, int nextLimit, long storedBytes) {}
 
   /** The first of a session's entries after one, up to and including a zxid. */
   public RangeRead<LogPage> log(long session, LogPosition after, long throughZxid, int limit) {
@@ -181,66 +182,42 @@ public final class WatchTables {
     return new RangeRead<>(
         new Range(begin, UnconfirmedEvents.begin(session)),
         limit,
-        rows -> expand(rows, after, throughZxid, limit));
+        rows -> expand(rows, this::entriesOf, after, throughZxid, limit));
+  }
+
+  private List<Change> entriesOf(Row row) {
+    return LogPack.isCompressed(row) ? LogPack.decode(row) : List.of(decode(row, versionstamps));
   }
 
   /** It stops after a pack's worth, so that a page takes little more heap than it was allowed. */
-  private LogPage expand(List<Row> rows, LogPosition after, long throughZxid, int limit) {
+  static LogPage expand(
+      List<Row> rows,
+      Function<Row, List<Change>> decoder,
+      LogPosition after,
+      long throughZxid,
+      int limit) {
     List<Change> changes = new ArrayList<>();
     int used = 0;
+    long storedBytes = 0;
     for (int bytes = 0; used < rows.size() && bytes < LogPack.MAX_BYTES; used++) {
-      Row row = rows.get(used);
-      bytes += LogPack.isPack(row) ? LogPack.plainBytes(row) : 0;
-      changes.addAll(
-          LogPack.isPack(row) ? LogPack.decode(row) : List.of(decode(row, versionstamps)));
+      List<Change> entries = decoder.apply(rows.get(used));
+      bytes += entries.size() > 1 ? entries.stream().mapToInt(LogPack::plainBytes).sum() : 0;
+      storedBytes += ROW_BYTES + rows.get(used).value().length;
+      changes.addAll(entries);
     }
     boolean isCut = used < rows.size();
     boolean hasPassedEnd = changes.removeIf(it -> it.zxid() > throughZxid);
     changes.removeIf(it -> it.compareTo(after) <= 0);
     return new LogPage(
-        changes, !hasPassedEnd && (isCut || rows.size() == limit), isCut ? used : 2 * limit);
+        changes,
+        !hasPassedEnd && (isCut || rows.size() == limit),
+        isCut ? used : 2 * limit,
+        storedBytes);
   }
 
-  /**
-   * The next rows of a log, as far as they are alike.
-   *
-   * @param entries what one {@link LogPack} has room for, or none if the rows are packs
-   * @param last the position of the last of the rows
-   * @param storedBytes about what they take of a store
-   */
-  public record Run(List<Change> entries, LogPosition last, long storedBytes) {}
-
-  /** Empty if the log has nothing after the position, through the zxid. */
-  public RangeRead<Optional<Run>> run(
-      long session, LogPosition after, long throughZxid, int limit) {
-    return new RangeRead<>(
-        between(Keyspace.log(session), after, throughZxid),
-        limit,
-        rows -> rows.isEmpty() ? Optional.empty() : Optional.of(firstRun(rows)));
-  }
-
-  private Run firstRun(List<Row> rows) {
-    List<Change> entries = new ArrayList<>();
-    int bytes = 0;
-    for (Row row : rows) {
-      bytes += LogPack.plainBytes(row);
-      if (LogPack.isPack(row) || bytes > LogPack.MAX_BYTES) {
-        break;
-      }
-      entries.add(decode(row, versionstamps));
-    }
-    if (!entries.isEmpty()) {
-      return new Run(entries, entries.getLast(), storedBytes(rows.subList(0, entries.size())));
-    }
-    var packs = rows.subList(0, 1 + (int) rows.stream().skip(1).takeWhile(LogPack::isPack).count());
-    Key last = packs.getLast().key();
-    ByteBuffer position = ByteBuffer.wrap(last.bytes()).position(last.groupLength() + 2);
-    var end = new LogPosition.At(versionstamps.get(position), position.getInt());
-    return new Run(entries, end, storedBytes(packs));
-  }
-
-  private static long storedBytes(List<Row> rows) {
-    return rows.stream().mapToLong(row -> ROW_BYTES + row.value().length).sum();
+  /** About what a change takes of a store, as an entry of a session's log. */
+  public static int loggedBytes(Change change) {
+    return ROW_BYTES + valueBytes(change);
   }
 
   /** About what a change takes of a store, in the shared feed and in a history. */
@@ -250,17 +227,18 @@ public final class WatchTables {
         + Math.min(change.acl().length, LongAcls.MAX_INLINE_BYTES);
   }
 
+  /** Replaces entries of a session's log by a pack that has them all. */
+  public void pack(long session, LogPack pack, TransactionBuilder into) {
+    pack.write(position -> keyOf(Keyspace.log(session), position), into);
+  }
+
   /**
-   * Replaces the entries of a {@link Run} by one row, and tells about what that takes of a store.
-   * To do it twice is to do it once.
+   * Makes the transaction fail if the session ends or moves, or another that does this commits. The
+   * session's own writes do not abort it.
    */
-  public int pack(long session, List<Change> entries, TransactionBuilder into) {
-    Key log = Keyspace.log(session);
-    Key last = keyOf(log, entries.getLast());
-    into.add(new Mutation.ClearRange(new Range(keyOf(log, entries.getFirst()), last)));
-    byte[] pack = LogPack.encode(entries);
-    into.add(new Mutation.Set(last, pack));
-    return ROW_BYTES + pack.length;
+  public void takeTurn(long session, TransactionBuilder into) {
+    into.dependOn(Keyspace.session(session, Keyspace.STATE));
+    into.takeTurn(Keyspace.turn("watches " + session));
   }
 
   /** Drops the entries up to and including the zxid. */
@@ -336,6 +314,11 @@ public final class WatchTables {
 
   static byte[] ordinal(LogPosition change) {
     return ByteBuffer.allocate(Integer.BYTES).putInt(change.ordinal()).array();
+  }
+
+  static int valueBytes(Change change) {
+    int aclBytes = change.acl().length;
+    return 1 + Paths.sizeBytes(change.path()) + (aclBytes == 0 ? 0 : 1 + aclBytes);
   }
 
   static byte[] value(Change change) {

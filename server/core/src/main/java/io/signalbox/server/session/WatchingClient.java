@@ -57,11 +57,14 @@ record WatchingClient(Session session, Connection connection, Lease lease) imple
   }
 
   @Override
-  public void commitUpkeep(
-      List<Watch> subscribe, List<Watch> unsubscribe, long trimThrough, LongConsumer done) {
+  public boolean maySee(Change change) {
+    return connection.registry.isVisible(change, connection.credentials());
+  }
+
+  @Override
+  public void subscribe(List<Watch> watches, LongConsumer done) {
     int feed = session.context.tail().feed();
-    var upkeep = new WriteBatch.Upkeep(feed, subscribe, unsubscribe, trimThrough, 0, false);
-    Writing.commit(session, upkeep, done);
+    Writing.commit(session, WriteBatch.Upkeep.subscribing(feed, watches), done);
   }
 
   @Override

@@ -46,6 +46,16 @@ public final class TailReader implements Tail.Listener {
   /** What a row takes in the heap, besides its key and value. */
   private static final int ROW_OVERHEAD_BYTES = 100;
 
+  private static final ChangeFeeds.Page NO_NEWS = new ChangeFeeds.Page(List.of(), List.of(), 0);
+
+  /** What the registry's markers say. They seldom change, and are decoded only then. */
+  public record Markers(
+      int format,
+      boolean isBackingUp,
+      ChangeStream.Mode streamMode,
+      long quotasChangedAt,
+      PersistentWatchRegistry.Latest noRegistrations) {}
+
   /**
    * All that the logs gained from the previous watermark through this one.
    *
@@ -63,10 +73,7 @@ public final class TailReader implements Tail.Listener {
       List<Fence> fences,
       List<Fence> revoked,
       PersistentWatchRegistry.Latest registrations,
-      boolean isBackingUp,
-      ChangeStream.Mode streamMode,
-      long quotasChangedAt,
-      int format,
+      Markers markers,
       boolean missedFeeds,
       boolean missedRevocations,
       boolean missedRegistrations) {
@@ -79,10 +86,7 @@ public final class TailReader implements Tail.Listener {
           fences,
           revoked,
           registrations,
-          isBackingUp,
-          streamMode,
-          quotasChangedAt,
-          format,
+          markers,
           missedFeeds || shared.isEmpty(),
           missedRevocations,
           missedRegistrations);
@@ -102,6 +106,7 @@ public final class TailReader implements Tail.Listener {
   private final List<Backlog> tailed = new ArrayList<>(List.of(registrations));
   private @Nullable Tail tail;
   private List<Row> checkedMarkers = List.of();
+  private Markers markers;
   private long watermark;
   private long wanted;
   private boolean hasBegun;
@@ -115,6 +120,7 @@ public final class TailReader implements Tail.Listener {
     this.tables = Tables.of(store.versionstamps());
     this.acls = new AclResolver(new ReadRunner(loop, store, tables, 0));
     this.feed = feed;
+    this.markers = decode(List.of());
     this.own = new Backlog(ChangeFeeds.log(feed));
   }
 
@@ -200,20 +206,25 @@ public final class TailReader implements Tail.Listener {
   }
 
   @Override
-  public void onMarkers(int log, List<Row> markers) {
-    tailed.get(log).markers = markers;
+  public void onMarkers(int log, List<Row> rows) {
+    tailed.get(log).markers = rows;
+    tailed.get(log).hasNewMarkers = true;
   }
 
   @Override
   public void onWatermark(long version) {
     Invariant.check(version >= watermark, "a watermark never falls");
-    // No decision or reply gets ahead of the watermark, so none rests on an unknown format.
-    int format = StoredFormat.check(registrations.markers);
-    StoredFormat.requireSameTree(checkedMarkers, registrations.markers);
-    checkedMarkers = registrations.markers;
-    ChangeFeeds.Page ownNews = tables.feeds().decode(own.takeThrough(version));
-    ChangeFeeds.Page sharedNews = tables.feeds().decode(shared.takeThrough(version));
-    ChangeFeeds.Page revoked = tables.feeds().decode(revocations.takeThrough(version));
+    if (registrations.hasNewMarkers) {
+      // No decision or reply gets ahead of the watermark, so none rests on an unknown format.
+      markers = decode(registrations.markers);
+      StoredFormat.requireSameTree(checkedMarkers, registrations.markers);
+      checkedMarkers = registrations.markers;
+      registrations.hasNewMarkers = false;
+    }
+    ChangeFeeds.Page ownNews = newsOf(own, version);
+    ChangeFeeds.Page sharedNews = newsOf(shared, version);
+    ChangeFeeds.Page revoked = newsOf(revocations, version);
+    List<Row> registered = registrations.takeThrough(version);
     Update update =
         new Update(
             version,
@@ -221,16 +232,13 @@ public final class TailReader implements Tail.Listener {
             List.of(),
             ownNews.fences(),
             concat(ownNews.fences(), revoked.fences()),
-            tables
-                .registrations()
-                .latest(registrations.takeThrough(version), registrations.markers),
-            tables.changeLog().isRunning(registrations.markers),
-            ChangeStream.mode(registrations.markers),
-            tables.quotas().changedAt(registrations.markers),
-            format,
+            registered.isEmpty()
+                ? markers.noRegistrations
+                : tables.registrations().latest(registered, registrations.markers),
+            markers,
             hasGap(own) || hasGap(shared),
             !hasUpdated || hasGap(own) || hasGap(revocations),
-            !hasUpdated || registrations.droppedThrough > watermark);
+            !hasUpdated || hasGap(registrations));
     watermark = version;
     hasUpdated = true;
     acls.resolve(version, sharedNews.entries(), entries -> post(update.withShared(entries)));
@@ -240,9 +248,26 @@ public final class TailReader implements Tail.Listener {
     views.forEach(view -> view.post(update));
   }
 
-  private boolean hasGap(Backlog feed) {
-    long trimmedThrough = tables.feeds().decode(feed.markers).trimmedThrough();
-    return Math.max(trimmedThrough, feed.droppedThrough) > watermark;
+  private Markers decode(List<Row> rows) {
+    return new Markers(
+        StoredFormat.check(rows),
+        tables.changeLog().isRunning(rows),
+        ChangeStream.mode(rows),
+        tables.quotas().changedAt(rows),
+        tables.registrations().latest(List.of(), rows));
+  }
+
+  private ChangeFeeds.Page newsOf(Backlog feed, long version) {
+    if (feed.hasNewMarkers) {
+      feed.hasNewMarkers = false;
+      long trimmedThrough = tables.feeds().decode(feed.markers).trimmedThrough();
+      feed.droppedThrough = Math.max(feed.droppedThrough, trimmedThrough);
+    }
+    return feed.entries.isEmpty() ? NO_NEWS : tables.feeds().decode(feed.takeThrough(version));
+  }
+
+  private boolean hasGap(Backlog log) {
+    return log.droppedThrough > watermark;
   }
 
   private static <T> List<T> concat(List<T> first, List<T> second) {
@@ -254,6 +279,7 @@ public final class TailReader implements Tail.Listener {
     private final Tail.Log log;
     private final Deque<Row> entries = new ArrayDeque<>();
     private List<Row> markers = List.of();
+    private boolean hasNewMarkers;
     private long bytes;
     private long droppedThrough;
 

@@ -1,5 +1,7 @@
 package io.signalbox.server.watch;
 
+import static java.util.Objects.requireNonNull;
+
 import io.signalbox.protocol.EventType;
 import io.signalbox.protocol.Request.SetWatches;
 import io.signalbox.server.schema.Acls;
@@ -17,9 +19,7 @@ import io.signalbox.server.txn.StoreContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,17 +37,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Nodes may be large, so they are read a {@linkplain PageSize page} at a time, each at a version
  * of its own. The session hears of all later changes to them anyway.
  */
-public final class Examination {
-  /** Which of the piece's lists a watch is in. */
-  private enum Kind {
-    DATA,
-    EXISTENCE,
-    CHILDREN,
-    PERSISTENT
-  }
-
-  private record Listed(Watch watch, Kind kind) {}
-
+final class Examination {
   /**
    * What the store says of the next watches.
    *
@@ -61,12 +51,17 @@ public final class Examination {
 
   private final StoreContext context;
   private final SessionWatches watches;
-  private final CatchUp catchUp;
+  private final Restoration restoration;
   private final long session;
   private final long receivedZxid;
   private final boolean isLong;
   private final PageSize pageSize;
-  private final List<Listed> listed = new ArrayList<>();
+  private final List<LocalSubscription> listed;
+
+  /** Those of them between these places are for nodes that did not exist. */
+  private final long firstMissing;
+
+  private final long endOfMissing;
 
   /** Those whose changes were not asked for when the session's subscriptions were restored. */
   private final List<Watch> unexpected = new ArrayList<>();
@@ -76,59 +71,41 @@ public final class Examination {
   private boolean hasLostTrack;
 
   /**
-   * @param piece whose watches the session subscribes to
-   * @param receivedZxid the client is known to have had every event through this one
+   * @param named the {@linkplain #watchesOf watches of the piece}, which the session subscribes to
    */
-  public Examination(
-      StoreContext context,
-      SessionWatches watches,
-      CatchUp catchUp,
+  Examination(
+      Watcher watcher,
+      Restoration restoration,
       SetWatches piece,
-      long session,
-      long receivedZxid) {
-    this.context = context;
-    this.watches = watches;
-    this.catchUp = catchUp;
-    this.session = session;
-    this.receivedZxid = receivedZxid;
+      List<Watch> named,
+      boolean isLong) {
+    this.context = watcher.context;
+    this.watches = watcher.watches;
+    this.restoration = restoration;
+    this.session = watcher.identity.session();
+    this.receivedZxid = watcher.client.received();
     this.sinceZxid = Math.max(0, piece.relativeZxid());
     this.pageSize = new PageSize(context.settings().tuning().catchUpRows());
-    add(piece.data(), Kind.DATA);
-    add(piece.exist(), Kind.EXISTENCE);
-    add(piece.child(), Kind.CHILDREN);
-    this.isLong = catchUp.isMany(listed.size());
-    persistent(piece).forEach(watch -> listed.add(new Listed(watch, Kind.PERSISTENT)));
+    this.isLong = isLong;
+    this.listed = named.stream().map(watch -> requireNonNull(watcher.watches.find(watch))).toList();
+    this.firstMissing =
+        piece.exist().isEmpty() ? 0 : piece.data().stream().filter(Paths::isValid).count();
+    this.endOfMissing = firstMissing + piece.exist().stream().filter(Paths::isValid).count();
   }
 
-  public static List<Watch> watchesOf(SetWatches piece) {
-    return Stream.of(
-            valid(piece.data()).map(Watch::data),
-            valid(piece.exist()).map(Watch::data),
-            valid(piece.child()).map(Watch::children),
-            persistent(piece))
-        .flatMap(Function.identity())
-        .toList();
-  }
-
-  private static Stream<Watch> persistent(SetWatches piece) {
-    return Stream.concat(
-            piece.persistent().stream().map(Watch::persistent),
-            piece.recursive().stream().map(Watch::recursive))
-        .filter(Watch::canFire);
-  }
-
-  private static Stream<String> valid(List<String> paths) {
-    return paths.stream().filter(Paths::isValid);
-  }
-
-  private void add(List<String> paths, Kind kind) {
-    valid(paths)
-        .map(kind == Kind.CHILDREN ? Watch::children : Watch::data)
-        .forEach(watch -> listed.add(new Listed(watch, kind)));
+  static List<Watch> watchesOf(SetWatches piece) {
+    List<Watch> named = new ArrayList<>();
+    piece.data().forEach(path -> named.add(Watch.data(path)));
+    piece.exist().forEach(path -> named.add(Watch.data(path)));
+    piece.child().forEach(path -> named.add(Watch.children(path)));
+    piece.persistent().forEach(path -> named.add(Watch.persistent(path)));
+    piece.recursive().forEach(path -> named.add(Watch.recursive(path)));
+    named.removeIf(watch -> !watch.canFire());
+    return named;
   }
 
   /** Examines the next page, and gives the fresh version at which it did. */
-  public void readOn(BooleanSupplier wanted, LongConsumer done) {
+  void readOn(BooleanSupplier wanted, LongConsumer done) {
     context
         .readRunner()
         .readWithin(
@@ -147,12 +124,12 @@ public final class Examination {
             });
   }
 
-  public boolean isFinished() {
+  boolean isFinished() {
     return examined == listed.size();
   }
 
   /** Whether a watch may be owed an event of which nothing is left. */
-  public boolean hasLostTrack() {
+  boolean hasLostTrack() {
     return hasLostTrack;
   }
 
@@ -172,15 +149,21 @@ public final class Examination {
     List<@Nullable Change> evident = new ArrayList<>();
     boolean isLost = false;
     int nodes = 0;
-    for (Listed each : listed.subList(examined, listed.size())) {
-      if (each.kind == Kind.PERSISTENT) {
+    for (int i = examined; i < listed.size(); i++) {
+      LocalSubscription each = listed.get(i);
+      boolean wasMissing = i >= firstMissing && i < endOfMissing;
+      if (each.watch.isPersistent()) {
         evident.add(null);
         isLost |= canTell && lacksEvents(view.get(marks), sharedTrimmed > Math.max(had, trimmed));
-      } else if (trustsLogs && localOf(each.watch).isLoggedSince(sinceZxid)) {
+      } else if (trustsLogs && each.isLoggedSince(sinceZxid)) {
         evident.add(null);
       } else if (nodes++ < pageSize.items()) {
-        evident.add(missed(each, view.node(each.watch.path()), view.version()));
-        isLost |= isTooFarBehind && evident.getLast() == null && mayHaveComeAndGone(each, view);
+        evident.add(missed(each.watch, wasMissing, view.node(each.watch.path()), view.version()));
+        isLost |=
+            isTooFarBehind
+                && evident.getLast() == null
+                && wasMissing
+                && mayHaveComeAndGone(each.watch.path(), view);
       } else {
         break;
       }
@@ -196,33 +179,25 @@ public final class Examination {
         || marks.shedThrough() > Math.max(sinceZxid, marks.arrivedThrough().zxid());
   }
 
-  /** A connection that has closed has none left. */
-  private LocalSubscription localOf(Watch watch) {
-    return watches.subscriptions().getOrDefault(watch, new LocalSubscription());
+  private boolean mayHaveComeAndGone(String path, ReadView view) {
+    Node parent = view.node(Paths.parent(path));
+    return !path.equals(Paths.ROOT) && (!parent.exists() || parent.pzxid() > sinceZxid);
   }
 
-  private boolean mayHaveComeAndGone(Listed each, ReadView view) {
-    if (each.kind != Kind.EXISTENCE || each.watch.path().equals(Paths.ROOT)) {
-      return false;
-    }
-    Node parent = view.node(Paths.parent(each.watch.path()));
-    return !parent.exists() || parent.pzxid() > sinceZxid;
-  }
-
-  private @Nullable Change missed(Listed each, Node node, long version) {
-    String path = each.watch.path();
+  private @Nullable Change missed(Watch watch, boolean wasMissing, Node node, long version) {
+    String path = watch.path();
     if (!node.exists()) {
       // A missing node needs no ACL check, because any read would say that it is missing.
-      return each.kind == Kind.EXISTENCE
+      return wasMissing
           ? null
           : new Change(version, Change.INFERRED, EventType.DELETED, path, Acls.OPEN);
     }
-    return switch (each.kind) {
-      case DATA -> ifUnseen(node.content().mzxid(), EventType.DATA_CHANGED, path, node);
-      case CHILDREN -> ifUnseen(node.pzxid(), EventType.CHILDREN_CHANGED, path, node);
-      case EXISTENCE -> change(node.identity().czxid(), EventType.CREATED, path, node);
-      case PERSISTENT -> throw new IllegalStateException("a persistent watch has only its log");
-    };
+    if (wasMissing) {
+      return change(node.identity().czxid(), EventType.CREATED, path, node);
+    }
+    return watch.kind() == Watch.Kind.DATA
+        ? ifUnseen(node.content().mzxid(), EventType.DATA_CHANGED, path, node)
+        : ifUnseen(node.pzxid(), EventType.CHILDREN_CHANGED, path, node);
   }
 
   private @Nullable Change ifUnseen(long zxid, EventType type, String path, Node node) {
@@ -240,21 +215,23 @@ public final class Examination {
     }
     sinceZxid = Math.min(sinceZxid, version);
     for (Change evident : findings.evident) {
-      Watch watch = listed.get(examined++).watch;
+      LocalSubscription local = listed.get(examined++);
       long since = evident == null ? sinceZxid : Math.min(sinceZxid, evident.zxid() - 1);
-      boolean restored = localOf(watch).isRestoredSince(sinceZxid);
-      localOf(watch).skipThrough(findings.arrivedThrough);
-      if (watches.applySetWatches(watch, since)) {
+      boolean restored = local.isRestoredSince(sinceZxid);
+      if (local.isRestored()) {
+        local.noteToldThrough(findings.arrivedThrough);
+      }
+      if (watches.armListed(local, since)) {
         if (evident != null) {
           watches.add(evident);
         }
         if (!restored) {
-          unexpected.add(watch);
+          unexpected.add(local.watch);
         }
       }
     }
     if (isFinished()) {
-      catchUp.addLate(unexpected, sinceZxid, version, findings.trimmedZxid);
+      restoration.catchUpLate(unexpected, sinceZxid, version, findings.trimmedZxid);
     }
   }
 }

@@ -1,20 +1,17 @@
 package io.signalbox.server.watch;
 
-import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.ChangeFeeds;
 import io.signalbox.server.schema.ChangeFeeds.Fence;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.schema.WatchTables;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.TailReader;
-import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
-import java.util.Set;
 
 /**
  * Hands what the {@linkplain ChangeFeeds feeds} bring to those of one loop's sessions that it
@@ -31,32 +28,20 @@ public final class FeedReader {
   /** Until its link has packed it, in a later task, an event takes far more than it counts for. */
   private static final int MAX_EVENTS_AT_ONCE = 16_384;
 
-  private static final Duration SWEEP_PERIOD = Duration.ofMillis(500);
+  private record Enrolled(Watcher watcher, int place) {}
 
-  public interface Listener {
-    /** Takes a change to a watch, and tells whether it wants to hear of the next one too. */
-    boolean offer(Watch watch, Change change, boolean isShared);
-
-    /**
-     * The changes that it took are all that there are, through this version. It tells how many it
-     * has sent.
-     */
-    int offeredThrough(long version);
-
-    /** Its session has ended or moved, or may have: news was trimmed before it had been read. */
-    void dismissed();
-
-    /** Looks whether any of its upkeep is due. */
-    void sweep();
-  }
-
+  final ChangeQueues queues = new ChangeQueues();
   private final StoreContext context;
-  private final Map<Fence, Listener> sessions = new LinkedHashMap<>();
-  private final Map<Watch, Set<Listener>> listeners = new HashMap<>();
-  private final SequencedSet<Listener> untold = new LinkedHashSet<>();
+  private final Sweep sweep;
+  private final Map<Fence, Enrolled> sessions = new LinkedHashMap<>();
+
+  /** For each watch, the first of the subscriptions that are listening. */
+  private final Map<Watch, LocalSubscription> listening = new HashMap<>();
+
+  private final Deque<Watcher> untold = new ArrayDeque<>();
 
   /**
-   * How many listeners have yet to send their events before reads at low priority may go on. Later
+   * How many watchers have yet to send their events before reads at low priority may go on. Later
    * changes do not add to it, or a stream of them could hold those reads for ever.
    */
   private int aheadOfReads;
@@ -65,27 +50,19 @@ public final class FeedReader {
 
   public FeedReader(StoreContext context) {
     this.context = context;
+    this.sweep = new Sweep(context.loop());
     context.tail().onUpdate(this::handOut);
-    context.loop().execute(this::sweep);
   }
 
-  private void sweep() {
-    List.copyOf(sessions.values()).forEach(Listener::sweep);
-    context.loop().schedule(SWEEP_PERIOD, this::sweep);
+  /** From the watermark on, its client will be dismissed if its fence comes. */
+  void enrol(Watcher watcher) {
+    sessions.put(watcher.identity.fence(), new Enrolled(watcher, sweep.add(watcher)));
   }
 
-  /** From the watermark on, the listener will be dismissed if this fence comes. */
-  public void enrol(Fence fence, Listener listener) {
-    sessions.put(fence, listener);
-  }
-
-  public void withdraw(Fence fence) {
-    sessions.remove(fence);
-  }
-
-  /** Whether the listener has taken changes, and is waiting for its turn to give them out. */
-  public boolean hasYetToTell(Listener listener) {
-    return untold.contains(listener);
+  void withdraw(Watcher watcher) {
+    if (sessions.remove(watcher.identity.fence()) instanceof Enrolled enrolled) {
+      sweep.remove(enrolled.place);
+    }
   }
 
   /** About what the store has taken for all that the shared feed has brought this loop. */
@@ -93,57 +70,80 @@ public final class FeedReader {
     return sharedBytes;
   }
 
-  void listen(Watch watch, Listener listener) {
-    listeners.computeIfAbsent(watch, _ -> new LinkedHashSet<>(2)).add(listener);
+  void listen(LocalSubscription local) {
+    if (!local.isListening) {
+      local.isListening = true;
+      local.next = listening.put(local.watch, local);
+      if (local.next != null) {
+        local.next.previous = local;
+      }
+    }
   }
 
-  void stopListening(Watch watch, Listener listener) {
-    listeners.computeIfPresent(
-        watch, (_, each) -> each.remove(listener) && each.isEmpty() ? null : each);
-  }
-
-  /** Dismisses, in a later task, a listener that cannot keep up. */
-  void giveUpOn(Listener listener) {
-    context.loop().execute(listener::dismissed);
+  void stopListening(LocalSubscription local) {
+    if (!local.isListening) {
+      return;
+    }
+    if (local.next != null) {
+      local.next.previous = local.previous;
+    }
+    if (local.previous != null) {
+      local.previous.next = local.next;
+    } else if (local.next != null) {
+      listening.put(local.watch, local.next);
+    } else {
+      listening.remove(local.watch);
+    }
+    local.isListening = false;
+    local.previous = null;
+    local.next = null;
   }
 
   private void handOut(TailReader.Update update) {
     if (update.missedFeeds()) {
       context.meters().counter("signalbox.feeds.missed").increment(sessions.size());
-      List.copyOf(sessions.values()).forEach(Listener::dismissed);
+      List.copyOf(sessions.values()).forEach(each -> each.watcher.client.dismiss());
     }
     for (Fence fence : update.fences()) {
-      if (sessions.get(fence) instanceof Listener listener) {
-        listener.dismissed();
+      if (sessions.get(fence) instanceof Enrolled enrolled) {
+        enrolled.watcher.client.dismiss();
       }
     }
-    boolean telling = !untold.isEmpty();
-    update.changes().forEach(entry -> offer(entry, false));
+    boolean isTelling = !untold.isEmpty();
+    for (ChangeFeeds.Entry entry : update.changes()) {
+      offer(entry, false);
+    }
     for (ChangeFeeds.Entry entry : update.sharedChanges()) {
       sharedBytes += WatchTables.sharedBytes(entry.change());
       offer(entry, true);
     }
-    if (!telling && !untold.isEmpty()) {
+    if (!isTelling && !untold.isEmpty()) {
       aheadOfReads = untold.size();
       context.loop().execute(this::tellSome);
     }
   }
 
+  /** A hot watch's idle subscribers cost nothing until they arm it again. */
   private void offer(ChangeFeeds.Entry entry, boolean isShared) {
-    listeners.computeIfPresent(
-        entry.watch(),
-        (watch, each) -> {
-          each.removeIf(listener -> !listener.offer(watch, entry.change(), isShared));
-          untold.addAll(each);
-          return each.isEmpty() ? null : each;
-        });
+    for (LocalSubscription next = listening.get(entry.watch()); next != null; ) {
+      LocalSubscription local = next;
+      next = local.next;
+      if (!local.watcher.offer(local, entry.change(), isShared)) {
+        stopListening(local);
+      } else if (!local.watcher.isUntold) {
+        local.watcher.isUntold = true;
+        untold.add(local.watcher);
+      }
+    }
   }
 
   private void tellSome() {
     int events = 0;
     for (int i = 0; i < MAX_TOLD_AT_ONCE && events < MAX_EVENTS_AT_ONCE && !untold.isEmpty(); i++) {
       aheadOfReads = Math.max(0, aheadOfReads - 1);
-      events += untold.removeFirst().offeredThrough(context.tail().watermark());
+      Watcher watcher = untold.remove();
+      watcher.isUntold = false;
+      events += watcher.tellThrough(context.tail().watermark());
     }
     context.readRunner().holdLowPriority(aheadOfReads > 0);
     if (!untold.isEmpty()) {

@@ -8,9 +8,9 @@ import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.Watch;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * beside a new list. The old one's last piece ends nothing
  * (journal/bug-the-rest-of-an-old-list-ended-a-new-one.md).
  */
-public final class ListEnd {
+final class ListEnd {
   /** Java and C give their pieces this xid, and Go and Node.js an ordinary one. */
   private static final int XID_OF_A_LIST_SENT_FIRST = -8;
 
@@ -78,6 +78,7 @@ public final class ListEnd {
   private final WatchClient client;
   private final SessionWatches watches;
   private final TallyKeeper tallies;
+  private final SubscriptionGc garbage;
   private final long timeoutNanos;
   private final int pieceBytes;
   private final long lastZxidSeen;
@@ -115,6 +116,7 @@ public final class ListEnd {
     this.client = watcher.client;
     this.watches = watcher.watches;
     this.tallies = tallies;
+    this.garbage = watcher.garbage;
     this.timeoutNanos = watcher.identity.timeoutNanos();
     this.pieceBytes = watcher.context.settings().tuning().listPieceBytes();
     this.lastZxidSeen = handshake.lastZxidSeen();
@@ -126,16 +128,16 @@ public final class ListEnd {
     }
   }
 
-  public void close() {
+  void close() {
     if (patience != null) {
       patience.cancel();
     }
   }
 
   /** The connection's oldest call is a piece, and is about to be examined. */
-  public void noteTurn(Call piece) {
+  void noteTurn(Call piece, List<Watch> listed) {
     if (seenAhead == 0) {
-      note(piece);
+      note(piece, listed);
     } else {
       seenAhead--;
       awaitingAnswer.removeIf(it -> it.xid() == piece.xid());
@@ -143,7 +145,7 @@ public final class ListEnd {
   }
 
   /** Its watches have been armed. */
-  public void noteExamined() {
+  void noteExamined() {
     if (rest == Rest.NONE && seenAhead == 0 && client.waitingPieces(1).isEmpty()) {
       end();
     }
@@ -151,7 +153,7 @@ public final class ListEnd {
   }
 
   /** A login does not end a list. */
-  public void noteLogin() {
+  void noteLogin() {
     idleTurns++;
   }
 
@@ -162,7 +164,7 @@ public final class ListEnd {
    * @param next the connection's oldest unanswered call
    * @param isHeldUp its reply would overtake an event that the client may yet ask for
    */
-  public boolean decide(@Nullable Call next, boolean isHeldUp) {
+  boolean decide(@Nullable Call next, boolean isHeldUp) {
     if (next != null
         && (next.request() instanceof Request.SetWatches
             || next.request() instanceof Request.Proof)) {
@@ -183,7 +185,7 @@ public final class ListEnd {
     List<Call> pieces = client.waitingPieces(seenAhead);
     for (Call piece : pieces) {
       seenAhead++;
-      note(piece);
+      note(piece, Examination.watchesOf((Request.SetWatches) piece.request()));
       // Only a client that does all that Go does is taken to match replies by their xids.
       if (mayListLate && rest == Rest.LIKELY) {
         awaitingAnswer.add(piece);
@@ -201,10 +203,10 @@ public final class ListEnd {
     return answerAhead() || !pieces.isEmpty() || (isOverdue && endWithoutAPiece());
   }
 
-  private void note(Call piece) {
+  private void note(Call piece, List<Watch> listed) {
     mayListLate &= piece.xid() != XID_OF_A_LIST_SENT_FIRST;
     var list = (Request.SetWatches) piece.request();
-    idleTurns = noteListed(Examination.watchesOf(list)) ? 0 : idleTurns + 1;
+    idleTurns = noteListed(listed) ? 0 : idleTurns + 1;
     Rest bySize = restAfter(piece.sizeBytes());
     if (!mayListLate) {
       rest = bySize == Rest.NONE && couldFillAPiece() ? Rest.POSSIBLE : bySize;
@@ -233,10 +235,15 @@ public final class ListEnd {
 
   /** Tells whether that is news of any watch of an earlier connection. */
   private boolean noteListed(List<Watch> listed) {
-    List<LocalSubscription> named =
-        listed.stream().flatMap(it -> Stream.ofNullable(watches.subscriptions().get(it))).toList();
-    boolean isNews = named.stream().anyMatch(LocalSubscription::isUnnamed);
-    hasRepeats |= named.stream().anyMatch(local -> local.wasListed);
+    List<LocalSubscription> named = new ArrayList<>(listed.size());
+    boolean isNews = false;
+    for (Watch watch : listed) {
+      if (watches.find(watch) instanceof LocalSubscription local) {
+        named.add(local);
+        isNews |= local.isUnnamed();
+        hasRepeats |= local.wasListed;
+      }
+    }
     for (LocalSubscription local : named) {
       local.isInWaitingList = true;
       local.wasListed = true;
@@ -246,9 +253,7 @@ public final class ListEnd {
 
   /** The watches that a further piece could name. */
   private Stream<Watch> unnamed() {
-    return watches.subscriptions().entrySet().stream()
-        .filter(entry -> entry.getValue().isUnnamed())
-        .map(Map.Entry::getKey);
+    return watches.all().stream().filter(LocalSubscription::isUnnamed).map(local -> local.watch);
   }
 
   /**
@@ -267,11 +272,14 @@ public final class ListEnd {
     if (roomBytes >= Paths.MAX_PATH_BYTES || (mayListLate && sizeBytes > 2 * pieceBytes)) {
       return Rest.NONE;
     }
-    int longestBytes = unnamed().mapToInt(watch -> Paths.sizeBytes(watch.path())).max().orElse(0);
-    if (longestBytes == 0 || roomBytes >= Math.max(longestBytes, pieceBytes / 16)) {
+    if (unnamed().findAny().isEmpty()) {
       return Rest.NONE;
     }
-    boolean isCutByGo = roomBytes < longestBytes && isShortEnoughForGo(sizeBytes);
+    boolean hadRoomForAny = unnamed().allMatch(watch -> Paths.sizeBytes(watch.path()) <= roomBytes);
+    if (hadRoomForAny && roomBytes >= pieceBytes / 16) {
+      return Rest.NONE;
+    }
+    boolean isCutByGo = !hadRoomForAny && isShortEnoughForGo(sizeBytes);
     return isCutByGo ? Rest.LIKELY : Rest.POSSIBLE;
   }
 
@@ -339,13 +347,11 @@ public final class ListEnd {
    * nor the next drops one at once.
    */
   private boolean endWithoutAPiece() {
-    watches.fired().noteListMissing();
-    watches
-        .subscriptions()
-        .forEach(
-            (watch, local) ->
-                local.goneAt =
-                    local.isUnnamed() && watch.isPersistent() ? Long.MAX_VALUE : local.goneAt);
+    garbage.noteListMissing();
+    for (LocalSubscription local : watches.all()) {
+      local.goneAt =
+          local.isUnnamed() && local.watch.isPersistent() ? Long.MAX_VALUE : local.goneAt;
+    }
     return end();
   }
 

@@ -4,11 +4,14 @@ import io.signalbox.protocol.EventType;
 import io.signalbox.server.schema.Acls;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.LogPosition;
-import java.util.List;
-import java.util.stream.Stream;
+import io.signalbox.server.schema.Watch;
+import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
-/** What {@link SessionWatches} knows of one watch. */
+/**
+ * What {@link SessionWatches} knows of one watch. Arming it and firing it change only numbers,
+ * which is also how it remembers its events.
+ */
 final class LocalSubscription {
   enum State {
     /** The client does not hold it. */
@@ -21,7 +24,16 @@ final class LocalSubscription {
     FORESEEN
   }
 
-  State state = State.IDLE;
+  final Watcher watcher;
+  final Watch watch;
+
+  /** While it is listening, {@link FeedReader} links it to its loop's others of the same watch. */
+  @Nullable LocalSubscription previous;
+
+  @Nullable LocalSubscription next;
+  boolean isListening;
+
+  private byte state;
   long armedAt;
   long firedAt;
 
@@ -41,16 +53,44 @@ final class LocalSubscription {
   boolean wasListed;
 
   boolean usedLately = true;
-  boolean listening;
 
   /** An ACL has kept an event from it since it was armed or restored. The client still holds it. */
   boolean withheld;
 
-  /** The last change that the client was told of, if the watch is a persistent one. */
-  @Nullable LogPosition told;
+  /** A persistent watch's last change, or a one-shot's last event that is no create or delete. */
+  private long changedZxid;
 
-  /** A one-shot watch's last event of each type, until the store has it as an unconfirmed one. */
-  private List<Change> unsaved = List.of();
+  private int changedOrdinal;
+
+  /** Whether a one-shot watch has been set again since that event, on a node that exists. */
+  boolean isArmedAgain;
+
+  /** A one-shot watch's last events of the other types. Any of the three is zero once saved. */
+  private long createdZxid;
+
+  private int createdOrdinal;
+  private long deletedZxid;
+  private int deletedOrdinal;
+
+  LocalSubscription(Watcher watcher, Watch watch) {
+    this.watcher = watcher;
+    this.watch = watch;
+  }
+
+  @SuppressWarnings("EnumOrdinal") // To store a reference would give the collector work.
+  boolean is(State other) {
+    return state == other.ordinal();
+  }
+
+  @SuppressWarnings("EnumOrdinal") // Likewise.
+  void become(State other) {
+    state = (byte) other.ordinal();
+  }
+
+  /** Whether an earlier connection subscribed to it. */
+  boolean isRestored() {
+    return loggedFrom < Long.MAX_VALUE;
+  }
 
   /** Whether it is left from an earlier connection, and has been offered all since this zxid. */
   boolean isRestoredSince(long zxid) {
@@ -63,28 +103,24 @@ final class LocalSubscription {
   }
 
   boolean awaitsList() {
-    return state != State.IDLE && state != State.ARMED;
+    return is(State.UNLISTED) || is(State.FORESEEN);
   }
 
   /** Whether only a piece that has not been seen could name it. */
   boolean isUnnamed() {
-    return state == State.UNLISTED && !isInWaitingList;
+    return is(State.UNLISTED) && !isInWaitingList;
   }
 
   boolean isHeld() {
-    return state != State.IDLE && state != State.UNLISTED;
+    return is(State.ARMED) || is(State.FORESEEN);
   }
 
   boolean mayBeHeldAt(long answeredZxid) {
-    return state != State.IDLE || withheld || goneAt > answeredZxid;
+    return !is(State.IDLE) || withheld || goneAt > answeredZxid;
   }
 
   boolean isUnused() {
-    return state == State.IDLE && !usedLately && !isInWaitingList && !withheld;
-  }
-
-  boolean isFiredBy(Change change) {
-    return isHeld() && change.zxid() > armedAt && (told == null || change.compareTo(told) > 0);
+    return is(State.IDLE) && !usedLately && !isInWaitingList && !withheld;
   }
 
   /** It has fired or been removed. If the news is lost, the client comes back with the watch. */
@@ -94,47 +130,72 @@ final class LocalSubscription {
     usedLately = true;
   }
 
-  /** Makes a restored persistent watch fire for what comes after the position. */
-  void replayFrom(LogPosition position) {
-    told = told == null ? null : position;
+  /** Whether it is a persistent watch that is past the position. */
+  boolean wasToldThrough(LogPosition position) {
+    return watch.isPersistent()
+        && (position.zxid() < changedZxid
+            || (position.zxid() == changedZxid && position.ordinal() <= changedOrdinal));
   }
 
-  /** Makes it fire for nothing through the position, which its client is known to have had. */
-  void skipThrough(LogPosition position) {
-    told = told == null || told.compareTo(position) >= 0 ? told : position;
+  /** The zxid of the last change that it is past, if it is a persistent watch, or else zero. */
+  long toldZxid() {
+    return watch.isPersistent() ? changedZxid : 0;
+  }
+
+  /** Makes a persistent watch fire for nothing through the position. */
+  void noteToldThrough(LogPosition position) {
+    if (watch.isPersistent() && !wasToldThrough(position)) {
+      changedZxid = position.zxid();
+      changedOrdinal = position.ordinal();
+    }
   }
 
   /** Whether a client that holds it may lack an event that this connection has passed over. */
   boolean mayLackEvents() {
-    return withheld || (state == State.IDLE && goneAt == Long.MAX_VALUE);
+    return withheld || (is(State.IDLE) && goneAt == Long.MAX_VALUE);
   }
 
-  List<Change> takeUnsaved() {
-    List<Change> taken = unsaved;
-    unsaved = List.of();
-    return taken;
-  }
-
-  /** The client has been let see the change, so its ACL, which may be long, is of no more use. */
-  void noteSent(Change change) {
-    Change event =
-        new Change(change.zxid(), change.ordinal(), change.type(), change.path(), Acls.OPEN);
-    unsaved =
-        Stream.concat(unsaved.stream().filter(it -> it.type() != event.type()), Stream.of(event))
-            .toList();
+  /** A one-shot watch has been sent its event. */
+  void noteSent(Change event) {
+    switch (event.type()) {
+      case CREATED -> {
+        createdZxid = event.zxid();
+        createdOrdinal = event.ordinal();
+      }
+      case DELETED -> {
+        deletedZxid = event.zxid();
+        deletedOrdinal = event.ordinal();
+      }
+      case DATA_CHANGED, CHILDREN_CHANGED -> {
+        changedZxid = event.zxid();
+        changedOrdinal = event.ordinal();
+        isArmedAgain = false;
+      }
+    }
   }
 
   /**
-   * The client has set it again, on a node that exists, and so has almost surely had its event. If
-   * not, the node will show that its data or children have changed, though not that it came and
-   * went. So a herd costs the store nothing.
+   * Gives out, once, a one-shot watch's last event of each type. A client that has set it again has
+   * almost surely had its event. If not, the node will show that its data or children have changed,
+   * though not that it came and went. So a herd costs the store nothing.
    */
-  void noteArmedAgain() {
-    if (!unsaved.isEmpty()) {
-      unsaved =
-          unsaved.stream()
-              .filter(it -> it.type() == EventType.CREATED || it.type() == EventType.DELETED)
-              .toList();
+  void takeUnsaved(Collection<Change> into) {
+    if (!watch.isPersistent()) {
+      boolean isData = watch.kind() == Watch.Kind.DATA;
+      EventType changed = isData ? EventType.DATA_CHANGED : EventType.CHILDREN_CHANGED;
+      add(isArmedAgain ? 0 : changedZxid, changedOrdinal, changed, into);
+      add(createdZxid, createdOrdinal, EventType.CREATED, into);
+      add(deletedZxid, deletedOrdinal, EventType.DELETED, into);
+      changedZxid = 0;
+      createdZxid = 0;
+      deletedZxid = 0;
+    }
+  }
+
+  /** The client has been let see the change, so its ACL is of no more use. */
+  private void add(long zxid, int ordinal, EventType type, Collection<Change> into) {
+    if (zxid > 0) {
+      into.add(new Change(zxid, ordinal, type, watch.path(), Acls.OPEN));
     }
   }
 }

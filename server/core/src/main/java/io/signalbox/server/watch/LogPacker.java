@@ -1,132 +1,195 @@
 package io.signalbox.server.watch;
 
+import static java.util.Objects.requireNonNull;
+
+import io.signalbox.server.schema.Acls;
 import io.signalbox.server.schema.Change;
-import io.signalbox.server.schema.ChangeFeeds.Fence;
+import io.signalbox.server.schema.LogPack;
 import io.signalbox.server.schema.LogPosition;
-import io.signalbox.server.schema.WatchTables.Run;
-import io.signalbox.server.txn.StoreContext;
+import io.signalbox.server.schema.LongAcls;
+import io.signalbox.server.schema.Tables;
+import io.signalbox.server.schema.Watch;
+import io.signalbox.server.schema.WatchTables;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.function.BooleanSupplier;
-import java.util.function.LongConsumer;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Packs the part of a session's log that has been sent, and is kept only in case it has not
- * arrived. So minutes of a busy listener's events take less of the store than seconds of new ones.
- * A log reads the same packed or not, so the session waits only for each commit, which would
- * conflict with its own writes. It also weighs what it leaves, whether it may pack or not. Only the
- * log itself shows what the client was not let see, or was not listening for.
+ * Rewrites the part of a session's log that has been sent, and is kept only in case it has not
+ * arrived, and weighs what it leaves. The session waits only for each commit.
+ *
+ * <p>That part is first <i>packed</i>, so that minutes of a busy listener's events take less of the
+ * store than seconds of new ones. A log reads the same packed or not, so changes that the client
+ * was not let see, or was not listening for, are weighed too.
+ *
+ * <p>When its {@link Retention} says so, a stretch is <i>folded</i>: the events of the persistent
+ * watches, from the log and from the shared feed, become packs that stand in for both.
  */
-public final class LogPacker {
-  private static final int MIN_ROWS = 16;
-
+final class LogPacker {
   /** A handful of entries is not worth a commit. */
   private static final int MIN_PACKED_BYTES = 1000;
 
-  private final StoreContext context;
-  private final KeptLog kept;
-  private final Fence connection;
-  private final BooleanSupplier wanted;
-  private final Runnable wake;
-  private final PageSize pageSize;
+  private final Watcher watcher;
+  private final Retention retention;
+  private final long session;
   private LogPosition packed = new LogPosition.EndOf(0);
-  private long throughZxid;
-  private boolean isPacking;
-  private int packBytes;
+  private @Nullable Job job;
 
-  /** The entries of the next pack, once they have been read. */
-  private List<Change> ready = List.of();
-
-  /** Few long entries fill a pack, and the rest of a page would be read again. */
-  private int maxRows = Integer.MAX_VALUE;
-
-  /** The task is run when a pack is ready. */
-  public LogPacker(
-      StoreContext context, Fence connection, KeptLog kept, BooleanSupplier wanted, Runnable wake) {
-    this.kept = kept;
-    this.wake = wake;
-    this.context = context;
-    this.connection = connection;
-    this.wanted = wanted;
-    this.pageSize = new PageSize(context.settings().tuning().catchUpRows());
+  LogPacker(Watcher watcher, Retention retention) {
+    this.watcher = watcher;
+    this.retention = retention;
+    this.session = watcher.identity.session();
   }
 
-  /** Takes a version that shows the connection attached, or zero to pack nothing. */
-  public void packThrough(long zxid) {
-    if (zxid > throughZxid) {
-      throughZxid = zxid;
-      if (!isPacking) {
-        isPacking = true;
-        readOn();
+  /** Takes up whatever is due. A fold waits for nothing else. */
+  void begin() {
+    LogPosition trimmed = new LogPosition.EndOf(retention.trimmedThrough());
+    packed = packed.compareTo(trimmed) > 0 ? packed : trimmed;
+    if (retention.isFoldDue()) {
+      job = new Job(true, trimmed, retention.foldThrough());
+      job.fill();
+    } else if (job == null
+        && packed.compareTo(new LogPosition.EndOf(retention.packThrough())) < 0) {
+      job = new Job(false, packed, retention.packThrough());
+      job.fill();
+    }
+  }
+
+  boolean isReady() {
+    return job != null && job.isReady;
+  }
+
+  /** Commits the pack that is ready, as a step, and then reads on. */
+  void commit() {
+    requireNonNull(job).commit();
+  }
+
+  private final class Job {
+    private final boolean folds;
+    private final long throughZxid;
+    private final LogReader reader = new LogReader(watcher.context, session);
+    private final NavigableSet<Change> read = new TreeSet<>();
+    private List<Change> pack = new ArrayList<>();
+    private int plainBytes;
+    private boolean isReady;
+
+    Job(boolean folds, LogPosition after, long throughZxid) {
+      this.folds = folds;
+      this.throughZxid = throughZxid;
+      long lastZxid = folds ? retention.lastToFold() : throughZxid;
+      reader.addLog(after, lastZxid, after.zxid());
+      if (folds) {
+        Set<Watch> persistent = new LinkedHashSet<>();
+        watcher.watches.all().stream()
+            .filter(it -> it.toldZxid() > after.zxid())
+            .forEach(it -> persistent.add(it.watch));
+        reader.addShared(
+            persistent,
+            it -> persistent.contains(it) ? after.zxid() : Long.MAX_VALUE,
+            after.zxid(),
+            lastZxid);
       }
     }
-  }
 
-  private void readOn() {
-    long through = throughZxid;
-    var next =
-        context
-            .tables()
-            .watchTables()
-            .run(connection.session(), packed, through, Math.min(maxRows, pageSize.items()));
-    context
-        .readRunner()
-        .readWithin(
-            pageSize.allowanceBytes(),
-            through,
-            wanted,
-            view -> view.get(next),
-            page -> {
-              pageSize.adaptTo(page);
-              if (!page.isOverweight() && page.result().isPresent()) {
-                take(page.result().get());
-              } else if (page.isOverweight() || through < throughZxid) {
-                readOn();
-              } else {
-                isPacking = false;
-              }
-            });
-  }
-
-  private void take(Run run) {
-    packed = run.last();
-    maxRows = 2 * Math.max(MIN_ROWS, run.entries().size());
-    if (run.entries().size() < 2 || run.storedBytes() < MIN_PACKED_BYTES) {
-      kept.add(packed.zxid(), run.storedBytes());
-      readOn();
-    } else {
-      ready = run.entries();
-      wake.run();
+    private boolean isWanted() {
+      return job == this && watcher.client.isOpen();
     }
-  }
 
-  public boolean isReady() {
-    return !ready.isEmpty();
-  }
+    private void fill() {
+      if (reader.overtakenThrough() > 0) {
+        retention.noteFolded(reader.overtakenThrough());
+        job = null;
+        begin();
+        return;
+      }
+      while (!read.isEmpty() && reader.hasRead(read.first())) {
+        plainBytes += LogPack.plainBytes(read.first());
+        if (plainBytes > LogPack.MAX_BYTES && !pack.isEmpty()) {
+          offerPack();
+          return;
+        }
+        pack.add(read.removeFirst());
+      }
+      if (reader.isFinished()) {
+        offerPack();
+      } else {
+        reader.readOn(watcher.context.tail().watermark(), this::isWanted, this::take, this::fill);
+      }
+    }
 
-  /** Commits the pack that is ready, and then reads on. */
-  public void commit(long version, LongConsumer done) {
-    List<Change> entries = ready.stream().filter(it -> it.zxid() > kept.trimmedZxid()).toList();
-    ready = List.of();
-    context
-        .transactionRunner()
-        .submit(
-            new SessionUpdate(
-                connection,
-                version,
-                entries.stream().mapToInt(it -> it.path().length() + it.acl().length).sum(),
-                wanted,
-                (_, into) ->
-                    packBytes =
-                        entries.isEmpty()
-                            ? 0
-                            : context
-                                .tables()
-                                .watchTables()
-                                .pack(connection.session(), entries, into),
-                committed -> {
-                  kept.add(packed.zxid(), packBytes);
-                  readOn();
-                  done.accept(committed);
-                }));
+    private void take(Change change) {
+      if (!folds) {
+        read.add(change);
+      } else if (watcher.watches.concernedBy(change).stream()
+              .anyMatch(it -> it.wasToldThrough(change))
+          && watcher.client.maySee(change)) {
+        // The client has been let see it, so a long ACL is not worth its room.
+        read.add(
+            change.acl().length > LongAcls.MAX_INLINE_BYTES ? change.withAcl(Acls.OPEN) : change);
+      }
+    }
+
+    private void offerPack() {
+      long unpackedBytes = pack.stream().mapToLong(WatchTables::loggedBytes).sum();
+      if (folds || (pack.size() > 1 && unpackedBytes >= MIN_PACKED_BYTES)) {
+        isReady = true;
+        watcher.context.loop().execute(watcher::noteChores);
+      } else {
+        goOn(unpackedBytes);
+      }
+    }
+
+    private void commit() {
+      isReady = false;
+      SessionUpdate update = new SessionUpdate(watcher);
+      pack.removeIf(change -> change.zxid() <= retention.trimmedThrough());
+      long storedBytes = pack.isEmpty() ? 0 : write(pack, update);
+      if (folds && isLastPack()) {
+        update.trim(throughZxid);
+      }
+      update.commitAsStep(() -> goOn(storedBytes));
+    }
+
+    private long write(List<Change> entries, SessionUpdate update) {
+      Tables tables = watcher.context.tables();
+      LogPack row =
+          folds ? LogPack.folding(entries, watcher.context.tail().format()) : LogPack.of(entries);
+      update.add(
+          row.storedBytes(),
+          folds
+              ? into -> tables.unconfirmed().keepFolded(session, row, into)
+              : into -> tables.watchTables().pack(session, row, into));
+      return row.storedBytes();
+    }
+
+    private boolean isLastPack() {
+      return read.isEmpty() && reader.isFinished();
+    }
+
+    private void goOn(long storedBytes) {
+      if (!pack.isEmpty()) {
+        Change last = pack.getLast();
+        retention.noteStored(last.zxid(), storedBytes);
+        packed = folds ? packed : new LogPosition.At(last.zxid(), last.ordinal());
+      }
+      if (!isLastPack()) {
+        pack = new ArrayList<>();
+        plainBytes = 0;
+        fill();
+        return;
+      }
+      if (folds) {
+        retention.noteFolded(throughZxid);
+        watcher.client.noteReceived(retention.received());
+      } else {
+        packed = new LogPosition.EndOf(throughZxid);
+      }
+      job = null;
+      begin();
+    }
   }
 }

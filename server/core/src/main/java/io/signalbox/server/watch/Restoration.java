@@ -2,13 +2,18 @@ package io.signalbox.server.watch;
 
 import static java.util.Objects.requireNonNull;
 
+import io.micrometer.core.instrument.Counter;
 import io.signalbox.protocol.Call;
 import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
+import io.signalbox.server.schema.Change;
+import io.signalbox.server.schema.LogPosition;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.txn.StoreContext;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The steps that give a reconnected client's watches what they have missed: the catch-up, and the
@@ -16,12 +21,18 @@ import org.jspecify.annotations.Nullable;
  * piece comes later.
  */
 final class Restoration {
+  private static final Logger LOG = LoggerFactory.getLogger(Restoration.class);
+
   private final StoreContext context;
   private final Watcher watcher;
   private final WatchClient client;
   private final Watcher.Identity identity;
   private final SessionWatches watches;
-  private final CatchUp catchUp;
+  private final Counter replayed;
+  private final LogReader catchUp;
+
+  /** How far the log was trimmed when the subscriptions were restored. */
+  private long trimmedZxid;
 
   /** Null unless a watch of an earlier connection has yet to be listed or ruled out. */
   private @Nullable ListEnd listEnd;
@@ -41,19 +52,69 @@ final class Restoration {
     this.client = watcher.client;
     this.identity = watcher.identity;
     this.watches = watcher.watches;
-    this.catchUp = new CatchUp(context, identity.session(), watches);
+    this.replayed = context.meters().counter("signalbox.changes.replayed");
+    this.catchUp = new LogReader(context, identity.session());
   }
 
   /**
-   * The subscriptions have named this loop's feed since the version, so the session needs its log
-   * only for what came before.
+   * The session is offered every change after the version, and must catch up with the earlier ones.
    */
   void resume(List<Watch> subscriptions, long trimmedZxid, long version, TallyKeeper tallies) {
-    catchUp.add(
-        subscriptions, Math.max(0, identity.handshake().lastZxidSeen()), version, trimmedZxid);
+    this.trimmedZxid = trimmedZxid;
+    watches.replayAfter(trimmedZxid);
+    if (watches.hasHadPersistent()) {
+      catchUp.addFolded(identity.lastZxidSeen(), trimmedZxid);
+    }
+    catchUp(subscriptions, identity.lastZxidSeen(), version, trimmedZxid);
     if (watches.hasUnlisted()) {
       listEnd = new ListEnd(watcher, tallies);
     }
+  }
+
+  /** For watches that were listed only after the session had stopped waiting for them. */
+  void catchUpLate(List<Watch> owed, long afterZxid, long throughZxid, long trimmed) {
+    if (!owed.isEmpty() && afterZxid > 0 && afterZxid < trimmed) {
+      catchUp.addSaved(new LogPosition.EndOf(afterZxid));
+      catchUp.addFolded(afterZxid, trimmed);
+    }
+    catchUp(owed, afterZxid, throughZxid, trimmed);
+  }
+
+  /** The watches are owed their changes between two zxids. */
+  private void catchUp(List<Watch> owed, long afterZxid, long throughZxid, long trimmed) {
+    if (!owed.isEmpty()) {
+      // The client has had all before its own log begins, or that is folded.
+      long afterPersistent = Math.max(afterZxid, trimmed);
+      catchUp.addLog(new LogPosition.EndOf(afterZxid), throughZxid, trimmed);
+      catchUp.addShared(
+          owed,
+          watch ->
+              watches.find(watch) == null
+                  ? Long.MAX_VALUE
+                  : watch.isPersistent() ? afterPersistent : afterZxid,
+          afterZxid,
+          throughZxid);
+    }
+    watches.holdBackAfter(catchUp.readThrough());
+  }
+
+  private void replay(Change change) {
+    replayed.increment();
+    watches.add(change);
+  }
+
+  private void notePage() {
+    if (catchUp.overtakenThrough() > 0) {
+      // The log has been compacted meanwhile. The next connection begins with what was kept.
+      watcher.giveUp();
+      return;
+    }
+    if (catchUp.firstFoldedZxid() <= trimmedZxid) {
+      watches.replayAfter(catchUp.firstFoldedZxid() - 1);
+      watcher.garbage.retention.noteInherited(catchUp.foldedBytes());
+    }
+    watches.holdBackAfter(catchUp.readThrough());
+    watcher.finishStep();
   }
 
   /** Given that no step is under way. */
@@ -61,9 +122,10 @@ final class Restoration {
     return listEnd == null && !owesReply && catchUp.isFinished();
   }
 
-  /** Whether a step should begin even if calls are waiting. */
+  /** Whether there is more to read, and what was read does not wait for the client's list. */
   boolean isDue() {
-    return catchUp.isDue();
+    return catchUp.readThrough() instanceof LogPosition read
+        && !watches.hasUndeliveredThrough(read);
   }
 
   void holdUp(Runnable replies) {
@@ -78,8 +140,7 @@ final class Restoration {
   /** Sees to a step under way that waits for the client, and tells whether it has let one go on. */
   boolean advance() {
     if (lostTrackAt > 0 && client.isSurelyNewest()) {
-      new EventKeeper(context, identity.fence(), client::isOpen)
-          .giveUpSession(lostTrackAt, client::close);
+      giveUpSession(lostTrackAt);
       lostTrackAt = 0;
     }
     Runnable replies = heldUp;
@@ -91,16 +152,31 @@ final class Restoration {
     return true;
   }
 
+  /**
+   * The protocol has one way to tell a client that its watches cannot be trusted, which is that its
+   * session has expired. To end it at once would take its locks before it knew. So its password is
+   * taken away: the session expires in its own time, and no handshake is answered until then.
+   */
+  private void giveUpSession(long version) {
+    LOG.warn(
+        "Session 0x{} is so far behind that events for its watches are no longer kept."
+            + " It is served no more, and will expire",
+        Long.toHexString(identity.session()));
+    SessionUpdate update = new SessionUpdate(watcher);
+    update.takePassword();
+    update.commit(version, _ -> client.close());
+  }
+
   /** Takes a step if one is due, given that none is under way, and tells whether it has. */
   boolean beginStep() {
-    if (catchUp.isDue()) {
+    if (isDue()) {
       watcher.beginStep(Watcher.Step.RESTORING);
-      catchUp.readOn(client.cursor(), client::isOpen, watcher::finishStep);
+      catchUp.readOn(client.cursor(), client::isOpen, this::replay, this::notePage);
       return true;
     }
     if (owesReply) {
       owesReply = false;
-      client.answer(watcher.knownZxid(), Reply.EMPTY);
+      watcher.answerPiece(Reply.EMPTY);
     } else if (listEnd == null || !decideOnList(holdsUpNextCall())) {
       return false;
     }
@@ -135,29 +211,25 @@ final class Restoration {
   }
 
   /** Serves the oldest call. There must be room for its watches. */
-  void serve(Request.SetWatches piece) {
+  void serve(Request.SetWatches piece, List<Watch> listed) {
     if (listEnd != null) {
-      listEnd.noteTurn(requireNonNull(client.nextCall()));
+      listEnd.noteTurn(requireNonNull(client.nextCall()), listed);
     }
     watcher.beginStep(Watcher.Step.RESTORING);
-    subscribe(piece);
+    subscribe(piece, listed);
   }
 
-  private void subscribe(Request.SetWatches piece) {
-    List<Watch> unknown =
-        watches.subscribe(Examination.watchesOf(piece), Watcher.MAX_UPKEEP_PATH_CHARS);
+  private void subscribe(Request.SetWatches piece, List<Watch> listed) {
+    List<Watch> unknown = watches.subscribe(listed, Watcher.MAX_UPKEEP_PATH_CHARS);
     if (unknown.isEmpty()) {
-      examine(
-          new Examination(context, watches, catchUp, piece, identity.session(), client.received()));
+      examine(new Examination(watcher, this, piece, listed, catchUp.isMany(listed.size())));
       return;
     }
-    client.commitUpkeep(
+    client.subscribe(
         unknown,
-        List.of(),
-        0,
         _ -> {
           if (client.isOpen()) {
-            subscribe(piece);
+            subscribe(piece, listed);
           }
         });
   }

@@ -1,40 +1,123 @@
 package io.signalbox.server.watch;
 
-import io.signalbox.server.schema.ChangeFeeds.Fence;
+import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.SessionState;
+import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.TransactionBuilder;
+import io.signalbox.server.schema.UnconfirmedEvents;
 import io.signalbox.server.tree.TreeTransaction;
 import io.signalbox.server.tree.Wants;
 import io.signalbox.server.txn.UnitOfWork;
-import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
  * A small change to a session's own records, made only while the connection has the session. It
- * needs no receipt, since to make it twice must be harmless.
- *
- * @param minVersion shows the connection attached
+ * needs no receipt: to make it twice must be harmless, and an attempt that comes late conflicts
+ * with the one that succeeded.
  */
-public record SessionUpdate(
-    Fence connection,
-    long minVersion,
-    int weightBytes,
-    BooleanSupplier wanted,
-    BiConsumer<SessionState, TransactionBuilder> change,
-    LongConsumer then)
-    implements UnitOfWork {
+final class SessionUpdate implements UnitOfWork {
+  private final Watcher watcher;
+  private final long session;
+  private final List<Consumer<TransactionBuilder>> changes = new ArrayList<>(0);
+  private List<Change> unsaved = List.of();
+  private long trimThrough;
+  private boolean takesPassword;
+  private int weightBytes;
+  private long minVersion;
+  private LongConsumer then = _ -> {};
+
+  SessionUpdate(Watcher watcher) {
+    this.watcher = watcher;
+    this.session = watcher.identity.session();
+  }
+
+  void add(int bytes, Consumer<TransactionBuilder> change) {
+    weightBytes += bytes;
+    changes.add(change);
+  }
+
+  /** Keeps events of one-shot watches. Many take transactions of their own, ahead of the rest. */
+  void save(List<Change> events) {
+    unsaved = events;
+  }
+
+  /** Trims the session's log, unless it has been trimmed further. */
+  void trim(long throughZxid) {
+    trimThrough = throughZxid;
+  }
+
+  void takePassword() {
+    takesPassword = true;
+  }
+
+  boolean isEmpty() {
+    return changes.isEmpty() && unsaved.isEmpty() && trimThrough == 0;
+  }
+
+  /** The session's calls and events wait for it. */
+  void commitAsStep(Runnable committed) {
+    watcher.beginStep(Watcher.Step.COLLECTING);
+    commit(
+        watcher.client.cursor(),
+        version -> {
+          committed.run();
+          watcher.endStep(version);
+        });
+  }
+
+  /** Takes a version that shows the connection attached, and gives one that includes this. */
+  void commit(long version, LongConsumer done) {
+    List<Change> piece = Pieces.first(unsaved);
+    SessionUpdate next = piece.size() == unsaved.size() ? this : new SessionUpdate(watcher);
+    unsaved = unsaved.subList(piece.size(), unsaved.size());
+    UnconfirmedEvents table = watcher.context.tables().unconfirmed();
+    piece.forEach(event -> next.add(event.weightBytes(), into -> table.keep(session, event, into)));
+    LongConsumer rest = unsaved.isEmpty() ? done : later -> commit(later, done);
+    watcher.context.transactionRunner().submit(next.from(version, rest));
+  }
+
+  /** The same, for a caller that submits it, and has no events to save. */
+  UnitOfWork from(long version, LongConsumer done) {
+    minVersion = version;
+    then = done;
+    return this;
+  }
+
+  @Override
+  public long minVersion() {
+    return minVersion;
+  }
+
+  @Override
+  public int weightBytes() {
+    return weightBytes;
+  }
+
   @Override
   public void prefetch(Wants wants) {
-    wants.view().want(wants.tables().sessions().state(connection.session()));
+    wants.view().want(wants.tables().sessions().state(session));
+    if (trimThrough > 0) {
+      wants.view().want(wants.tables().watchTables().trimmedThrough(session));
+    }
   }
 
   @Override
   public void apply(TreeTransaction txn) {
-    SessionState state = txn.view().get(txn.tables().sessions().state(connection.session()));
-    if (state.admits(connection.epoch())) {
-      txn.tables().sessions().dependOnEntry(connection.session(), txn.builder());
-      change.accept(state, txn.builder());
+    Tables tables = txn.tables();
+    SessionState state = txn.view().get(tables.sessions().state(session));
+    if (state.admits(watcher.identity.fence().epoch())) {
+      tables.watchTables().takeTurn(session, txn.builder());
+      if (takesPassword) {
+        tables.sessions().write(session, state.withoutPassword(), txn.builder());
+      }
+      changes.forEach(change -> change.accept(txn.builder()));
+      if (trimThrough > 0
+          && txn.view().get(tables.watchTables().trimmedThrough(session)) < trimThrough) {
+        tables.watchTables().trim(session, trimThrough, txn.builder());
+      }
     }
   }
 
@@ -45,12 +128,12 @@ public record SessionUpdate(
 
   @Override
   public boolean shouldRetry() {
-    return wanted.getAsBoolean();
+    return watcher.client.isOpen();
   }
 
   @Override
   public void done(long version) {
-    if (wanted.getAsBoolean()) {
+    if (watcher.client.isOpen()) {
       then.accept(version);
     }
   }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
-import io.signalbox.server.limits.WatchBudget;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.LogPosition;
 import io.signalbox.server.schema.Tally;
@@ -14,11 +13,10 @@ import io.signalbox.server.schema.WatchTables;
 import io.signalbox.server.watch.LocalSubscription.State;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,53 +28,53 @@ import org.jspecify.annotations.Nullable;
  * fires a watch if it came after the read that armed it, so seeing a change twice does no harm. A
  * persistent watch stays armed, and remembers the last change that it fired for.
  */
-public final class SessionWatches implements HeldWatches {
+final class SessionWatches implements HeldWatches {
   /** The most changes that wait here for a slow client. */
   private static final int MAX_BACKLOG = 1_000_000;
 
   /** The limit on a session's watches allows for paths of this length, on average. */
   private static final int USUAL_PATH_CHARS = 256;
 
-  private final Map<Watch, LocalSubscription> byWatch = new LinkedHashMap<>();
-  private final PriorityQueue<Change> changes = new PriorityQueue<>(1);
+  private final Map<Watch, LocalSubscription> byWatch = new LinkedHashMap<>(2);
+  private final Watcher watcher;
+  private final WatchClient client;
   private final FeedReader feedReader;
-  private final FeedReader.Listener listener;
-  private final WatchBudget.Share share;
+  private final long lastZxidSeen;
 
-  /** Changes taken since none was last waiting. */
+  /** The number of the queue that has its undelivered changes, if there are any. */
+  private int queue = ChangeQueues.NONE;
+
+  /** The changes that it has taken since none was last waiting, and those that were new. */
+  private int added;
+
   private int offered;
+  private long undeliveredBytes;
 
   /** Changes after this one may not all have been added yet. Null if they have. */
   private @Nullable LogPosition knownThrough;
+
+  /**
+   * A restored persistent watch fires only after this. Just a part of the earlier changes is kept,
+   * which could leave it with an older one as the last.
+   */
+  private long replayAfterZxid;
 
   private boolean hasHadPersistent;
   private long pathChars;
   private int unlistedCount;
   private int heldCount;
-  private long undeliveredBytes;
-  private final WatchClient client;
-  private long lastZxidSeen;
   private long progress;
-  private final Fired fired;
 
-  /** The listener is to pass on what it is offered to {@link #offer}. */
-  public SessionWatches(
-      FeedReader feedReader,
-      FeedReader.Listener listener,
-      WatchClient client,
-      WatchBudget.Share share) {
-    this.client = client;
-    this.share = share;
-    this.fired = new Fired(share.copies());
-    this.feedReader = feedReader;
-    this.listener = listener;
+  SessionWatches(Watcher watcher) {
+    this.watcher = watcher;
+    this.client = watcher.client;
+    this.feedReader = watcher.feedReader;
+    this.lastZxidSeen = watcher.identity.lastZxidSeen();
   }
 
   @Override
   public Stream<Watch> held() {
-    return byWatch.entrySet().stream()
-        .filter(entry -> entry.getValue().state != State.IDLE)
-        .map(Map.Entry::getKey);
+    return all().stream().filter(local -> !local.is(State.IDLE)).map(local -> local.watch);
   }
 
   @Override
@@ -89,105 +87,67 @@ public final class SessionWatches implements HeldWatches {
     return undeliveredBytes;
   }
 
-  private void setState(LocalSubscription local, State state) {
-    unlistedCount += (state == State.UNLISTED ? 1 : 0) - (local.state == State.UNLISTED ? 1 : 0);
-    heldCount += (local.state == State.IDLE ? 1 : 0) - (state == State.IDLE ? 1 : 0);
-    local.state = state;
-  }
-
   @Override
   public boolean holds(Watch watch) {
-    return byWatch.get(watch) instanceof LocalSubscription local && local.state != State.IDLE;
+    return find(watch) instanceof LocalSubscription local && !local.is(State.IDLE);
+  }
+
+  /** Only this class may add to them, or change their states. */
+  Collection<LocalSubscription> all() {
+    return byWatch.values();
+  }
+
+  @Nullable LocalSubscription find(Watch watch) {
+    return byWatch.get(watch);
+  }
+
+  private void setState(LocalSubscription local, State state) {
+    unlistedCount += (state == State.UNLISTED ? 1 : 0) - (local.is(State.UNLISTED) ? 1 : 0);
+    heldCount += (local.is(State.IDLE) ? 1 : 0) - (state == State.IDLE ? 1 : 0);
+    local.become(state);
   }
 
   /** Stops listening, for good. */
-  public void close() {
-    byWatch.keySet().forEach(watch -> feedReader.stopListening(watch, listener));
+  void close() {
+    all().forEach(feedReader::stopListening);
     byWatch.clear();
     heldCount = 0;
     unlistedCount = 0;
+    if (hasUndelivered()) {
+      giveBackQueue();
+    }
   }
 
-  /**
-   * Takes a change from a feed, unless nobody is waiting for it. That costs a hot watch's idle
-   * subscribers nothing until they arm it again.
-   *
-   * @param mayBeArming whether a step that is under way may arm the watch at an earlier version
-   */
-  public boolean offer(Watch watch, Change change, boolean mayBeArming) {
-    LocalSubscription local = subscriptionTo(watch);
-    local.listening = local.state != State.IDLE || mayBeArming;
-    if (local.listening) {
-      offered = changes.isEmpty() ? 1 : offered + 1;
-      add(change);
-      if (offered == MAX_BACKLOG) {
-        giveUp();
+  /** Takes over a subscription of an earlier connection. */
+  void restore(WatchTables.Subscription subscription) {
+    LocalSubscription local = addUnlisted(subscription.watch());
+    local.loggedFrom = subscription.versionstamp();
+    feedReader.listen(local);
+  }
+
+  /** Takes over, after all subscriptions, an event that the client may not have had. */
+  void restore(Change event) {
+    for (Watch watch : event.watches()) {
+      LocalSubscription local = find(watch);
+      if (local == null) {
+        local = addUnlisted(watch);
+        local.stored = false;
       }
+      local.goneAt = event.zxid();
     }
-    return local.listening;
+    add(event);
   }
 
-  void giveUp() {
-    feedReader.giveUpOn(listener);
-  }
-
-  private void listen(Watch watch, LocalSubscription local) {
-    hasHadPersistent |= watch.isPersistent();
-    if (!local.listening) {
-      local.listening = true;
-      feedReader.listen(watch, listener);
-    }
-  }
-
-  /** Takes this server's memory for more watches of earlier connections, if it has that much. */
-  boolean makeRoomToRestore(Collection<Watch> more) {
-    long count = byWatch.size();
-    long chars = pathChars;
-    for (Watch watch : more) {
-      count += byWatch.containsKey(watch) ? 0 : 1;
-      chars += byWatch.containsKey(watch) ? 0 : watch.path().length();
-    }
-    boolean hasRoom = count == 0 || share.mayRestore(count, chars);
+  /** Takes this server's memory for what has been restored, and tells whether it has that much. */
+  boolean chargeRestored() {
+    boolean hasRoom = byWatch.isEmpty() || watcher.share.mayRestore(byWatch.size(), pathChars);
     if (hasRoom) {
-      share.set(count, chars);
-    } else {
-      giveUp();
+      watcher.share.set(byWatch.size(), pathChars);
     }
     return hasRoom;
   }
 
-  /**
-   * Takes over the subscriptions of earlier connections, of a client that has seen the given zxid.
-   *
-   * @param trimmedZxid how far the session's log has been trimmed
-   */
-  void restore(List<WatchTables.Subscription> subscriptions, long lastZxidSeen, long trimmedZxid) {
-    this.lastZxidSeen = lastZxidSeen;
-    for (WatchTables.Subscription subscription : subscriptions) {
-      Watch watch = subscription.watch();
-      LocalSubscription local = addUnlisted(watch, lastZxidSeen);
-      local.loggedFrom = subscription.versionstamp();
-      // What is kept from before is only a part, which could leave it with an older change as last.
-      local.told = watch.isPersistent() ? new LogPosition.EndOf(trimmedZxid) : null;
-      listen(watch, local);
-    }
-  }
-
-  /** Takes over, after all subscriptions, events that the client may not have had. */
-  void restoreEvents(List<Change> events, long lastZxidSeen) {
-    for (Change event : events) {
-      for (Watch watch : event.watches()) {
-        if (!byWatch.containsKey(watch)) {
-          addUnlisted(watch, lastZxidSeen).stored = false;
-        }
-        subscriptionTo(watch).goneAt = event.zxid();
-      }
-      add(event);
-      fired.noteRestored(event);
-    }
-  }
-
-  private LocalSubscription addUnlisted(Watch watch, long lastZxidSeen) {
+  private LocalSubscription addUnlisted(Watch watch) {
     LocalSubscription local = add(watch);
     setState(local, State.UNLISTED);
     local.armedAt = lastZxidSeen;
@@ -195,93 +155,105 @@ public final class SessionWatches implements HeldWatches {
   }
 
   private LocalSubscription add(Watch watch) {
+    LocalSubscription local = new LocalSubscription(watcher, watch);
+    byWatch.put(watch, local);
     pathChars += watch.path().length();
-    return byWatch.compute(watch, (_, _) -> new LocalSubscription());
+    hasHadPersistent |= watch.isPersistent();
+    return local;
+  }
+
+  boolean hasHadPersistent() {
+    return hasHadPersistent;
   }
 
   /** Why they cannot all be subscribed to, or OK. One that is new counts each time it is named. */
-  public ErrorCode checkRoomFor(Collection<Watch> watches, int limit) {
-    long count = 0;
-    long chars = 0;
+  ErrorCode checkRoomFor(List<Watch> watches, int limit) {
+    long count = byWatch.size();
+    long chars = pathChars;
     for (Watch watch : watches) {
-      if (!byWatch.containsKey(watch)) {
+      if (find(watch) == null) {
         count++;
         chars += watch.path().length();
       }
     }
-    if (count == 0) {
+    if (count == byWatch.size()) {
       return ErrorCode.OK;
     }
-    if (byWatch.size() + count > limit || pathChars + chars > (long) limit * USUAL_PATH_CHARS) {
+    if (count > limit || chars > (long) limit * USUAL_PATH_CHARS) {
       return ErrorCode.BAD_ARGUMENTS;
     }
-    return share.mayGrowTo(byWatch.size() + count, pathChars + chars)
-        ? ErrorCode.OK
-        : ErrorCode.SYSTEM_ERROR;
+    return watcher.share.mayGrowTo(count, chars) ? ErrorCode.OK : ErrorCode.SYSTEM_ERROR;
   }
 
-  public boolean isSubscribedToAll(Collection<Watch> watches) {
-    return watches.stream().allMatch(it -> byWatch.containsKey(it) && subscriptionTo(it).stored);
+  boolean isSubscribedToAll(List<Watch> watches) {
+    for (Watch watch : watches) {
+      if (!(find(watch) instanceof LocalSubscription local && local.stored)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Makes ready to arm the watches. Returns those whose subscriptions must now be stored. */
-  public List<Watch> subscribe(Collection<Watch> watches, int maxPathChars) {
-    List<Watch> added = new ArrayList<>();
-    int chars = 0;
-    for (Iterator<Watch> each = watches.iterator(); each.hasNext() && chars < maxPathChars; ) {
-      Watch watch = each.next();
-      LocalSubscription local = byWatch.get(watch);
+  List<Watch> subscribe(List<Watch> watches, int maxPathChars) {
+    List<Watch> unstored = new ArrayList<>(0);
+    for (int i = 0, chars = 0; i < watches.size() && chars < maxPathChars; i++) {
+      Watch watch = watches.get(i);
+      LocalSubscription local = find(watch);
       if (local == null || !local.stored) {
         local = local == null ? add(watch) : local;
         local.stored = true;
-        added.add(watch);
+        unstored.add(watch);
         chars += Pieces.weightChars(watch);
       }
-      listen(watch, local);
+      feedReader.listen(local);
     }
-    if (!added.isEmpty()) {
-      share.set(byWatch.size(), pathChars);
+    if (!unstored.isEmpty()) {
+      watcher.share.set(byWatch.size(), pathChars);
     }
-    return added;
+    return unstored;
   }
 
-  /** Forgets subscriptions that are of no more use. */
-  void drop(List<Watch> unused) {
-    for (Watch watch : unused) {
-      setState(subscriptionTo(watch), State.IDLE);
-      byWatch.remove(watch);
-      pathChars -= watch.path().length();
-      feedReader.stopListening(watch, listener);
+  /** Forgets those of the subscriptions that are of no more use, and gives them out. */
+  List<Watch> dropUnused(List<Watch> watches) {
+    List<Watch> dropped = new ArrayList<>(watches.size());
+    for (Watch watch : watches) {
+      if (find(watch) instanceof LocalSubscription local && local.isUnused()) {
+        dropped.add(watch);
+        byWatch.remove(watch);
+        pathChars -= watch.path().length();
+        feedReader.stopListening(local);
+      }
     }
-    share.set(byWatch.size(), pathChars);
+    if (!dropped.isEmpty()) {
+      watcher.share.set(byWatch.size(), pathChars);
+    }
+    return dropped;
   }
 
-  /**
-   * Does what a request means for the watches, once all events through its zxid are delivered.
-   * Returns the reply to send.
-   */
-  public Reply answer(Request request, long zxid, Reply reply) {
-    // An earlier reply may have had the same zxid.
-    long provenAt = Math.max(zxid, knownZxid() + 1);
+  /** See {@link Watcher#answer}. */
+  Reply answer(Request request, long zxid, Reply reply) {
     progress++;
     if (reply.isOk() && request instanceof Request.CheckWatches check) {
-      return check(check, zxid, provenAt) ? reply : Reply.refusal(ErrorCode.NO_WATCHER);
+      return check(check, zxid) ? reply : Reply.refusal(ErrorCode.NO_WATCHER);
     }
-    if (reply.isOk() || (reply.error() == ErrorCode.NO_NODE && request instanceof Request.Exists)) {
-      Watch.askedFor(request).ifPresent(watch -> arm(watch, zxid, reply.isOk()));
+    if ((reply.isOk() || (reply.error() == ErrorCode.NO_NODE && request instanceof Request.Exists))
+        && Watch.askedFor(request).orElse(null) instanceof Watch watch) {
+      LocalSubscription local = requireNonNull(find(watch), "the watch is not subscribed to");
+      arm(local, zxid);
+      local.isArmedAgain |= reply.isOk();
     }
     return reply;
   }
 
   /** A removed watch's subscription stays until it is found unused, like a spent one's. */
-  private boolean check(Request.CheckWatches request, long zxid, long provenAt) {
+  private boolean check(Request.CheckWatches request, long zxid) {
     boolean found = false;
     for (Watch watch : Watch.namedBy(request)) {
-      if (byWatch.get(watch) instanceof LocalSubscription local && local.state != State.IDLE) {
+      if (find(watch) instanceof LocalSubscription local && !local.is(State.IDLE)) {
         found = true;
         if (request.remove()) {
-          setState(local, State.IDLE);
-          local.noteGone(zxid, provenAt);
+          disarm(local, zxid);
           local.withheld = false;
         }
       }
@@ -289,49 +261,46 @@ public final class SessionWatches implements HeldWatches {
     return found;
   }
 
-  /** The client holds a subscribed watch, by a reply with this zxid. */
-  private void arm(Watch watch, long zxid, boolean hasReadNode) {
-    LocalSubscription local = subscriptionTo(watch);
+  /** The client holds it, by a reply with this zxid. */
+  private void arm(LocalSubscription local, long zxid) {
     setState(local, State.ARMED);
     local.armedAt = zxid;
     local.withheld = false;
-    if (hasReadNode) {
-      local.noteArmedAgain();
-    }
+  }
+
+  private void disarm(LocalSubscription local, long zxid) {
+    setState(local, State.IDLE);
+    // An earlier reply may have had the same zxid.
+    local.noteGone(zxid, Math.max(zxid, knownZxid() + 1));
+    progress++;
   }
 
   /**
-   * The client says that it held a subscribed watch when it had seen this zxid. Returns false if
-   * that is old news: this connection has armed, fired or removed the watch since.
+   * The client says that it held the watch when it had seen this zxid. Returns false if that is old
+   * news: this connection has armed, fired or removed the watch since.
    */
-  boolean applySetWatches(Watch watch, long zxid) {
-    LocalSubscription local = subscriptionTo(watch);
+  boolean armListed(LocalSubscription local, long zxid) {
     local.isInWaitingList = false;
-    if (local.state == State.ARMED || local.firedAt > zxid) {
+    if (local.is(State.ARMED) || local.firedAt > zxid) {
       return false;
     }
-    arm(watch, zxid, false);
+    arm(local, zxid);
     return true;
   }
 
-  /** Only this class may add to them, or change their states. */
-  Map<Watch, LocalSubscription> subscriptions() {
-    return byWatch;
-  }
-
   /** Whether the client may yet list a watch whose events wait for that. */
-  public boolean hasUnlisted() {
+  boolean hasUnlisted() {
     return unlistedCount > 0;
   }
 
   /** Whether an event through the zxid may be owed to a watch that has not been listed. */
-  public boolean awaitsListThrough(long zxid) {
+  boolean awaitsListThrough(long zxid) {
     return hasUnlisted()
-        && changes.stream()
+        && hasUndelivered()
+        && changes().stream()
             .filter(change -> change.zxid() <= zxid)
-            .flatMap(change -> watchesFiredBy(change).stream())
-            .flatMap(watch -> Stream.ofNullable(byWatch.get(watch)))
-            .anyMatch(local -> local.state == State.UNLISTED);
+            .flatMap(change -> concernedBy(change).stream())
+            .anyMatch(local -> local.is(State.UNLISTED));
   }
 
   /**
@@ -339,75 +308,70 @@ public final class SessionWatches implements HeldWatches {
    * so that a login between two pieces counts for both.
    */
   void endList() {
-    byWatch.forEach(
-        (watch, local) -> {
-          if (local.isUnnamed()) {
-            ruleOut(watch, local);
-          } else if (local.state == State.UNLISTED) {
-            setState(local, State.FORESEEN);
-          }
-        });
+    for (LocalSubscription local : all()) {
+      if (local.isUnnamed()) {
+        ruleOut(local);
+      } else if (local.is(State.UNLISTED)) {
+        setState(local, State.FORESEEN);
+      }
+    }
   }
 
   /** Stops waiting for the watches that the tally shows to be spent. Tells if there were any. */
   boolean ruleOutSpent(Tally tally) {
     int before = unlistedCount;
-    byWatch.forEach(
-        (watch, local) -> {
-          if (local.isUnnamed() && local.goneAt <= tally.answeredZxid() && !tally.mayHold(watch)) {
-            ruleOut(watch, local);
-          }
-        });
+    for (LocalSubscription local : all()) {
+      if (local.isUnnamed()
+          && local.goneAt <= tally.answeredZxid()
+          && !tally.mayHold(local.watch)) {
+        ruleOut(local);
+      }
+    }
     return unlistedCount < before;
   }
 
-  private void ruleOut(Watch watch, LocalSubscription local) {
+  private void ruleOut(LocalSubscription local) {
     setState(local, State.IDLE);
     local.usedLately = false;
     local.withheld = false;
-    fired.noteLeftOver(watch);
+    watcher.garbage.noteLeftOver(local.watch);
   }
 
   /** Rises with each watch that is set or spent, and each reply with a new zxid. */
   long progress() {
-    return progress + answeredZxid();
+    return progress + client.answeredZxid();
   }
 
   /** The zxid that the client has once it has had all replies. */
   long knownZxid() {
-    return Math.max(lastZxidSeen, answeredZxid());
+    return Math.max(lastZxidSeen, client.answeredZxid());
   }
 
-  long answeredZxid() {
-    return client.answeredZxid();
+  private Queue<Change> changes() {
+    return feedReader.queues.get(queue);
   }
 
-  Fired fired() {
-    return fired;
+  int undeliveredCount() {
+    return hasUndelivered() ? changes().size() : 0;
   }
 
-  public int undeliveredCount() {
-    return changes.size();
+  boolean hasUndelivered() {
+    return queue != ChangeQueues.NONE;
   }
 
-  public boolean hasUndelivered() {
-    return !changes.isEmpty();
-  }
-
-  public boolean hasUndeliveredThrough(long zxid) {
-    return !changes.isEmpty() && changes.peek().zxid() <= zxid;
+  boolean hasUndeliveredThrough(long zxid) {
+    return hasUndelivered() && changes().element().zxid() <= zxid;
   }
 
   boolean hasUndeliveredThrough(LogPosition last) {
-    return !changes.isEmpty() && changes.peek().compareTo(last) <= 0;
+    return hasUndelivered() && changes().element().compareTo(last) <= 0;
   }
 
   /** Whether no persistent watch is still owed a change through the position. */
   boolean hasToldAllThrough(LogPosition last) {
     return !hasUndeliveredThrough(last)
         && (knownThrough == null || knownThrough.compareTo(last) >= 0)
-        && byWatch.entrySet().stream()
-            .noneMatch(entry -> entry.getKey().isPersistent() && entry.getValue().mayLackEvents());
+        && all().stream().noneMatch(local -> local.watch.isPersistent() && local.mayLackEvents());
   }
 
   /** Null holds nothing back. */
@@ -415,74 +379,104 @@ public final class SessionWatches implements HeldWatches {
     knownThrough = last;
   }
 
+  /** The session's logs have all the later changes of its persistent watches. */
+  void replayAfter(long zxid) {
+    replayAfterZxid = zxid;
+  }
+
+  /** Takes a change that has only just been made. */
+  void offer(Change change) {
+    add(change);
+    if (++offered == MAX_BACKLOG) {
+      watcher.giveUp();
+    }
+  }
+
   void add(Change change) {
+    if (!hasUndelivered()) {
+      queue = feedReader.queues.borrow();
+    }
+    changes().add(change);
+    added++;
     undeliveredBytes += change.weightBytes();
-    changes.add(change);
+  }
+
+  private void giveBackQueue() {
+    feedReader.queues.giveBack(queue, added);
+    queue = ChangeQueues.NONE;
+    added = 0;
+    offered = 0;
+    undeliveredBytes = 0;
   }
 
   /**
    * Gives out the events up to and including a zxid, in commit order. Every change up to there must
    * have been added, or be held back. It stops early at a change that the client may yet ask for.
    */
-  public void deliver(long throughZxid) {
-    while (!changes.isEmpty()
-        && changes.peek().zxid() <= throughZxid
+  void deliver(long throughZxid) {
+    while (hasUndeliveredThrough(throughZxid)
         && (knownThrough == null || hasUndeliveredThrough(knownThrough))) {
-      Change change = changes.peek();
+      Change change = changes().element();
       boolean fires = false;
       boolean mayYetFire = false;
-      List<Watch> concerned = watchesFiredBy(change);
-      for (Watch watch : concerned) {
-        LocalSubscription local = byWatch.get(watch);
-        fires |= local != null && local.isFiredBy(change);
-        mayYetFire |= local != null && local.state == State.UNLISTED;
+      List<LocalSubscription> concerned = concernedBy(change);
+      for (LocalSubscription local : concerned) {
+        fires |= local.isHeld() && isNewsTo(local, change);
+        mayYetFire |= local.is(State.UNLISTED);
       }
-      if (fires) {
-        boolean isSent = client.tell(change);
-        concerned.forEach(watch -> spend(watch, byWatch.get(watch), change, isSent));
-      } else if (mayYetFire) {
+      if (mayYetFire && !fires) {
         return;
       }
-      undeliveredBytes -= changes.remove().weightBytes();
+      undeliveredBytes -= changes().remove().weightBytes();
+      if (changes().isEmpty()) {
+        giveBackQueue();
+      }
+      if (fires) {
+        // One event serves every watch that it concerns, at the client and so here.
+        boolean isSent = client.tell(change);
+        for (LocalSubscription local : concerned) {
+          spend(local, change, isSent);
+        }
+      }
     }
   }
 
-  private LocalSubscription subscriptionTo(Watch watch) {
-    return requireNonNull(byWatch.get(watch), "the watch is not subscribed to");
-  }
-
-  private List<Watch> watchesFiredBy(Change change) {
-    if (!hasHadPersistent || change.ordinal() == Change.INFERRED) {
-      return change.watches();
+  List<LocalSubscription> concernedBy(Change change) {
+    List<LocalSubscription> concerned = new ArrayList<>(2);
+    for (Watch watch : hasHadPersistent ? change.allWatches() : change.watches()) {
+      if (find(watch) instanceof LocalSubscription local) {
+        concerned.add(local);
+      }
     }
-    List<Watch> watches = new ArrayList<>(change.watches());
-    watches.addAll(Watch.persistentFiredBy(change.type(), change.path()));
-    return watches;
+    return concerned;
   }
 
-  /** One event serves every watch that it concerns, at the client and so here. */
-  private void spend(
-      Watch watch, @Nullable LocalSubscription local, Change change, boolean isSent) {
-    if (local == null || change.zxid() <= local.armedAt) {
+  private boolean isNewsTo(LocalSubscription local, Change change) {
+    return change.zxid() > local.armedAt
+        && !local.wasToldThrough(change)
+        && (change.zxid() > replayAfterZxid || !local.watch.isPersistent() || !local.isRestored());
+  }
+
+  private void spend(LocalSubscription local, Change change, boolean isSent) {
+    if (change.zxid() <= local.armedAt) {
       return;
     }
+    boolean mayBeHeld = !local.is(State.IDLE);
     if (!isSent && local.awaitsList()) {
       // The client may not have logged in again yet. Its list will fetch the change once more.
       local.withheld = true;
-    } else if (watch.isPersistent()) {
+    } else if (local.watch.isPersistent()) {
       // One that is not listed yet has had all that came before, since delivery waits for it.
-      if (local.state != State.IDLE && (local.told == null || change.compareTo(local.told) > 0)) {
-        local.told = new LogPosition.At(change.zxid(), change.ordinal());
-        fired.notePersistent(change, isSent, local.loggedFrom < Long.MAX_VALUE);
+      if (mayBeHeld && isNewsTo(local, change)) {
+        local.noteToldThrough(change);
+        watcher.garbage.notePersistent(change, isSent, local.isRestored());
       }
     } else {
-      if (local.state != State.IDLE && isSent) {
+      if (mayBeHeld && isSent) {
         local.noteSent(change);
       }
-      local.withheld = !isSent && (local.withheld || local.state != State.IDLE);
-      setState(local, State.IDLE);
-      local.noteGone(change.zxid(), Math.max(change.zxid(), knownZxid() + 1));
-      progress++;
+      local.withheld = !isSent && (local.withheld || mayBeHeld);
+      disarm(local, change.zxid());
     }
   }
 }

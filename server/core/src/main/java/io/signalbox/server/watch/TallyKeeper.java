@@ -1,6 +1,5 @@
 package io.signalbox.server.watch;
 
-import io.signalbox.protocol.Handshake;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.schema.ChangeFeeds.Fence;
 import io.signalbox.server.schema.Tally;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * client that may list its watches late needs any, and only if it has spent one. It is left when
  * the connection ends, and, since a server that crashes cannot do that, when the client falls idle.
  */
-public final class TallyKeeper {
+final class TallyKeeper {
   /** A client that is going to set a watch again has done so by then. */
   private static final Duration IDLE = Duration.ofSeconds(1);
 
@@ -29,6 +28,7 @@ public final class TallyKeeper {
   private static final Duration LAST_PAUSE = Duration.ofSeconds(5);
 
   private final StoreContext context;
+  private final WatchClient client;
   private final Fence connection;
   private final long previousEpoch;
   private final long lastZxidSeen;
@@ -38,11 +38,12 @@ public final class TallyKeeper {
   /** So an idle client's tallies cost no more than its heartbeats. */
   private final long minIntervalNanos;
 
-  private long notedChanges;
+  /** The session's progress at the last visit, and at the last tally. */
+  private long seenProgress;
+
+  private long talliedProgress;
   private long nextAllowedNanos;
-  private long version;
   private long attachedZxid = Long.MAX_VALUE;
-  private Loop.@Nullable Timer timer;
   private boolean isClosed;
 
   /** One that has been read, and has yet to be acted on. */
@@ -50,20 +51,15 @@ public final class TallyKeeper {
 
   private Loop.Timer nextReading = () -> {};
 
-  public TallyKeeper(
-      StoreContext context,
-      Fence connection,
-      long previousEpoch,
-      SessionWatches watches,
-      Handshake handshake,
-      long timeoutNanos) {
-    this.context = context;
-    this.connection = connection;
-    this.previousEpoch = previousEpoch;
-    this.lastZxidSeen = handshake.lastZxidSeen();
-    this.watches = watches;
-    this.mayListLate = !handshake.hasReadOnlyByte();
-    this.minIntervalNanos = timeoutNanos / 3;
+  TallyKeeper(Watcher watcher) {
+    this.context = watcher.context;
+    this.client = watcher.client;
+    this.connection = watcher.identity.fence();
+    this.previousEpoch = watcher.identity.previousEpoch();
+    this.lastZxidSeen = watcher.identity.handshake().lastZxidSeen();
+    this.watches = watcher.watches;
+    this.mayListLate = !watcher.identity.handshake().hasReadOnlyByte();
+    this.minIntervalNanos = watcher.identity.timeoutNanos() / 3;
     this.nextAllowedNanos = context.loop().nowNanos();
   }
 
@@ -110,35 +106,31 @@ public final class TallyKeeper {
   }
 
   /** No earlier connection has sent a reply with this zxid or a later one. */
-  public void noteAttached(long zxid) {
+  void noteAttached(long zxid) {
     attachedZxid = zxid;
   }
 
-  /** The session has perhaps sent something, through the version. */
-  public void noteProgress(long throughVersion) {
-    version = throughVersion;
-    if (timer == null && !isClosed && watches.progress() != notedChanges && isOfUse()) {
-      notedChanges = watches.progress();
-      long waitNanos = Math.max(IDLE.toNanos(), nextAllowedNanos - context.loop().nowNanos());
-      timer = context.loop().schedule(Duration.ofNanos(waitNanos), this::writeIfIdle);
+  /** Leaves one if the client has fallen idle. Tells in how many nanoseconds to look again. */
+  long visit() {
+    if (!mayListLate) {
+      return Long.MAX_VALUE;
     }
-  }
-
-  private void writeIfIdle() {
-    timer = null;
-    if (watches.progress() == notedChanges) {
+    long progress = watches.progress();
+    if (progress == seenProgress
+        && progress != talliedProgress
+        && isOfUse()
+        && context.loop().nowNanos() - nextAllowedNanos >= 0) {
+      talliedProgress = progress;
       nextAllowedNanos = context.loop().nowNanos() + minIntervalNanos;
       write(false);
     }
-    noteProgress(version);
+    seenProgress = progress;
+    return IDLE.toNanos();
   }
 
   /** The connection has ended. Only the first call counts. */
-  public void close(boolean mayComeBack) {
+  void close(boolean mayComeBack) {
     nextReading.cancel();
-    if (timer != null) {
-      timer.cancel();
-    }
     if (!isClosed && mayComeBack) {
       write(true);
     }
@@ -148,7 +140,7 @@ public final class TallyKeeper {
   /** Until its first reply, this connection knows no more than the store's tally says. */
   private boolean isOfUse() {
     return mayListLate
-        && watches.subscriptions().size() > watches.count()
+        && watches.all().size() > watches.count()
         && (!watches.hasUnlisted() || watches.knownZxid() != lastZxidSeen);
   }
 
@@ -160,14 +152,13 @@ public final class TallyKeeper {
     List<Watch> mayBeHeld = new ArrayList<>();
     List<Tally.Gone> gone = new ArrayList<>();
     Watch anchor = null;
-    for (var entry : watches.subscriptions().entrySet()) {
-      LocalSubscription local = entry.getValue();
+    for (LocalSubscription local : watches.all()) {
       if (local.mayBeHeldAt(answered)) {
-        mayBeHeld.add(entry.getKey());
+        mayBeHeld.add(local.watch);
       } else if (local.goneAt > lastZxidSeen) {
-        gone.add(new Tally.Gone(entry.getKey(), local.goneAt));
+        gone.add(new Tally.Gone(local.watch, local.goneAt));
       }
-      anchor = local.stored && (anchor == null || local.isHeld()) ? entry.getKey() : anchor;
+      anchor = local.stored && (anchor == null || local.isHeld()) ? local.watch : anchor;
     }
     if (anchor != null) {
       var earlier = Tally.Earlier.of(lastZxidSeen, attachedZxid, gone);
@@ -176,7 +167,9 @@ public final class TallyKeeper {
       long session = connection.session();
       Consumer<TransactionBuilder> note =
           into -> context.tables().unconfirmed().noteTally(session, tally, into);
-      context.transactionRunner().submit(new PartingNote(session, anchor, version, note, () -> {}));
+      context
+          .transactionRunner()
+          .submit(new PartingNote(session, anchor, client.cursor(), note, () -> {}));
     }
   }
 }

@@ -37,9 +37,10 @@ public interface WatchClient {
   /** Queues an event, if the client may read its node, and tells whether it may. */
   boolean tell(Change change);
 
-  /** Commits a change to the session's own records, and gives a version that includes it. */
-  void commitUpkeep(
-      List<Watch> subscribe, List<Watch> unsubscribe, long trimThrough, LongConsumer done);
+  boolean maySee(Change change);
+
+  /** Commits new subscriptions, and gives a version that includes them. */
+  void subscribe(List<Watch> watches, LongConsumer done);
 
   /** Its session has ended or moved, or may have. The client will learn which by reconnecting. */
   void dismiss();

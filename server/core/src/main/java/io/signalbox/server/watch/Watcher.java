@@ -1,5 +1,6 @@
 package io.signalbox.server.watch;
 
+import io.signalbox.protocol.Call;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.Handshake;
 import io.signalbox.protocol.Reply;
@@ -9,11 +10,14 @@ import io.signalbox.server.limits.WatchBudget;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.ChangeFeeds.Fence;
 import io.signalbox.server.schema.LogPosition;
-import io.signalbox.server.schema.SessionState;
+import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,10 +28,10 @@ import org.slf4j.LoggerFactory;
  * unless a call is about a watch or the watcher {@linkplain #isBusy is busy}.
  *
  * <p>The watcher has steps of its own, which {@linkplain Restoration restore} its watches and
- * {@linkplain GarbageSteps collect} their garbage. One begins only while no call is being served,
+ * {@linkplain SubscriptionGc collect} their garbage. One begins only while no call is being served,
  * and ends like any step: at a version, once the watermark has reached that.
  */
-public final class Watcher implements FeedReader.Listener {
+public final class Watcher {
   private static final Logger LOG = LoggerFactory.getLogger(Watcher.class);
 
   /** Bounds the subscriptions that one batch adds or drops. No store finds that too large. */
@@ -42,6 +46,14 @@ public final class Watcher implements FeedReader.Listener {
     long session() {
       return fence.session();
     }
+
+    long lastZxidSeen() {
+      return Math.max(0, handshake.lastZxidSeen());
+    }
+
+    boolean isResumed() {
+      return handshake.sessionId() != 0;
+    }
   }
 
   enum Step {
@@ -50,20 +62,32 @@ public final class Watcher implements FeedReader.Listener {
     COLLECTING
   }
 
-  private record Found(SessionState state, Resubscription.Page subscriptions) {}
-
   final StoreContext context;
   final WatchClient client;
   final Identity identity;
   final SessionWatches watches;
-  private final FeedReader feedReader;
-  private final WatchBudget.Share share;
+  final FeedReader feedReader;
+  final WatchBudget.Share share;
+  final SubscriptionGc garbage;
   private final AbandonedWatches abandoned;
-  private final GarbageSteps garbage;
   private final TallyKeeper tallies;
 
   /** Null unless its watches are being restored. */
   private @Nullable Restoration restoration;
+
+  /** Null unless some of its subscriptions may still name another feed. */
+  private @Nullable Redirection redirection;
+
+  /** It has taken changes, and waits for the {@link FeedReader} to give it its turn. */
+  boolean isUntold;
+
+  /** Whether its {@link SubscriptionGc} may have a step to take. */
+  boolean hasChores;
+
+  /** Since the last round: whether anything may have been logged for it, and in the shared feed. */
+  boolean logHasGrown;
+
+  boolean hadShared;
 
   private Step step = Step.RESTORING;
   private long offeredThrough;
@@ -84,12 +108,12 @@ public final class Watcher implements FeedReader.Listener {
     this.share = budget.newShare(fence.session(), fence.epoch());
     Duration timeout = Duration.ofNanos(identity.timeoutNanos);
     this.abandoned = new AbandonedWatches(context, fence.session(), fence.epoch(), timeout, share);
-    this.watches = new SessionWatches(feedReader, this, client, share);
-    this.tallies =
-        new TallyKeeper(
-            context, fence, identity.previousEpoch, watches, identity.handshake, timeout.toNanos());
-    this.garbage = new GarbageSteps(this, new KeptLog(share.events(), feedReader));
-    feedReader.enrol(fence, this);
+    this.watches = new SessionWatches(this);
+    this.tallies = new TallyKeeper(this);
+    this.garbage = new SubscriptionGc(this);
+    this.logHasGrown = identity.isResumed();
+    this.hadShared = identity.isResumed();
+    feedReader.enrol(this);
   }
 
   /**
@@ -99,31 +123,34 @@ public final class Watcher implements FeedReader.Listener {
    */
   public void start(long version, Runnable enrolled) {
     tallies.noteAttached(version);
-    var state = context.tables().sessions().state(identity.session());
-    var resubscription =
-        new Resubscription(
-            context, identity.fence, identity.handshake, watches, client::isOpen, this::resume);
-    context
-        .readRunner()
-        .forHandshakes()
-        .read(
-            Math.max(version, context.tail().watermark()),
-            client::isOpen,
-            at -> new Found(at.get(state), resubscription.firstPage(at)),
-            found -> {
-              if (found.state.admits(identity.fence.epoch())) {
-                enrolled.run();
-                resubscription.accept(found.subscriptions);
-              } else {
-                client.dismiss();
-              }
-            });
+    new Resubscription(this).begin(version, enrolled);
   }
 
-  private void resume(List<Watch> subscriptions, long trimmedZxid, long version) {
+  /**
+   * It is listening for all the subscriptions of earlier connections.
+   *
+   * @param trimmedZxid how far the log was trimmed before the unconfirmed events were read
+   */
+  void resume(List<Watch> subscriptions, long trimmedZxid, long version) {
     share.noteRestored();
-    restoration().resume(subscriptions, trimmedZxid, version, tallies);
-    endStep(version);
+    LongConsumer catchUp =
+        through -> {
+          restoration().resume(subscriptions, trimmedZxid, through, tallies);
+          endStep(through);
+        };
+    Redirection moving = new Redirection(this, subscriptions, trimmedZxid);
+    if (moving.isOnePiece()) {
+      moving.write(version, catchUp);
+    } else {
+      redirection = moving;
+      moving.beginPolling(Math.max(version, context.tail().watermark()), this::noteRedirected);
+      catchUp.accept(moving.polledThrough());
+    }
+  }
+
+  private void noteRedirected() {
+    redirection = null;
+    noteChores();
   }
 
   private Restoration restoration() {
@@ -138,7 +165,11 @@ public final class Watcher implements FeedReader.Listener {
    * #deliver} and {@link #delaysEventsThrough}. It is told when that begins again.
    */
   public boolean isBusy() {
-    return step != Step.NONE || restoration != null || watches.hasUndelivered() || garbage.isDue();
+    return step != Step.NONE
+        || restoration != null
+        || redirection != null
+        || watches.hasUndelivered()
+        || hasChores;
   }
 
   /**
@@ -151,19 +182,38 @@ public final class Watcher implements FeedReader.Listener {
     }
     if (!client.isIdle()) {
       // A session whose calls always overlapped would never get round to anything else.
-      return (restoration != null && restoration.isDue()) || garbage.isDue();
+      return (restoration != null && restoration.isDue())
+          || (hasChores && redirection == null && garbage.isDue());
     }
-    if (offeredThrough > client.cursor()) {
-      client.advanceTo(offeredThrough);
-      finishStep();
+    long heardThrough = redirection == null ? offeredThrough : redirection.polledThrough();
+    if (heardThrough > client.cursor()) {
+      client.advanceTo(heardThrough);
+      watches.deliver(heardThrough);
+      client.wake();
       return true;
     }
+    hasChores |= restoration != null;
     if (restoration != null && restoration.isOver()) {
       restoration = null;
     }
     return (restoration != null && restoration.beginStep())
-        || garbage.begin(client.nextCall() == null)
-        || (restoration != null && restoration.holdsUpNextCall());
+        || beginChore()
+        || (restoration != null && restoration.holdsUpNextCall())
+        // The log goes with the session, so the events of its ephemerals must come by the feed.
+        || (redirection != null
+            && client.nextCall() instanceof Call call
+            && call.request() instanceof Request.Close);
+  }
+
+  private boolean beginChore() {
+    if (redirection != null) {
+      return garbage.beginToMark();
+    }
+    if (hasChores && garbage.beginStep()) {
+      return true;
+    }
+    hasChores = hasChores && garbage.isDue();
+    return false;
   }
 
   /** Whether it is in a step that restores watches, beside which a login may be checked. */
@@ -173,9 +223,14 @@ public final class Watcher implements FeedReader.Listener {
 
   /**
    * Whether a reply at the version, which the watermark has reached, would overtake an event that
-   * the client may yet ask for. If so, the task is run when it is worth asking again.
+   * has yet to be polled, or that the client may yet ask for. If so, the task is run when it is
+   * worth asking again.
    */
   public boolean holdsUpRepliesAt(long version, Runnable retry) {
+    if (redirection != null && redirection.polledThrough() < version) {
+      redirection.whenPolled(version, retry);
+      return true;
+    }
     if (!watches.awaitsListThrough(version)) {
       return false;
     }
@@ -194,10 +249,16 @@ public final class Watcher implements FeedReader.Listener {
    * begin again if the client left. Nor do events that wait for the client's list of watches.
    */
   public boolean delaysEventsThrough(long version) {
+    if (redirection != null
+        && redirection.polledThrough() < version
+        && version <= context.tail().watermark()
+        && !isRestoring()) {
+      return true;
+    }
     if (!watches.hasUndeliveredThrough(version) || isRestoring()) {
       return false;
     }
-    return isIdle() ? feedReader.hasYetToTell(this) : restoration == null || !restoration.holdsUp();
+    return isIdle() ? isUntold : restoration == null || !restoration.holdsUp();
   }
 
   private boolean isIdle() {
@@ -246,21 +307,21 @@ public final class Watcher implements FeedReader.Listener {
    * and the session must hang up: no client heeds that error, and it must not wait for events.
    */
   public boolean serve(Request.SetWatches piece) {
-    if (checkRoomFor(Examination.watchesOf(piece)) != ErrorCode.OK) {
-      client.answer(knownZxid(), Reply.refusal(ErrorCode.BAD_ARGUMENTS));
+    List<Watch> listed = Examination.watchesOf(piece);
+    if (checkRoomFor(listed) != ErrorCode.OK) {
+      answerPiece(Reply.refusal(ErrorCode.BAD_ARGUMENTS));
       return false;
     }
-    restoration().serve(piece);
+    restoration().serve(piece, listed);
     return true;
   }
 
   /**
-   * For the reply to a piece. A newer zxid would tell the client that it has had the later pieces'
-   * events too. Nor will zero do: the Node.js client keeps it, and would claim at its next
-   * reconnect to have seen nothing.
+   * A newer zxid would tell the client that it has had the later pieces' events too. Nor will zero
+   * do: the Node.js client keeps it, and would claim at its next reconnect to have seen nothing.
    */
-  long knownZxid() {
-    return Math.max(identity.handshake.lastZxidSeen(), client.answeredZxid());
+  void answerPiece(Reply reply) {
+    client.answer(watches.knownZxid(), reply);
   }
 
   /** A login has been answered. */
@@ -285,17 +346,19 @@ public final class Watcher implements FeedReader.Listener {
   }
 
   void endStep(long version, Runnable then) {
-    context
-        .tail()
-        .whenReached(
-            version,
-            () -> {
-              if (client.isOpen()) {
-                client.advanceTo(version);
-                then.run();
-                finishStep();
-              }
-            });
+    Runnable end =
+        () -> {
+          if (client.isOpen()) {
+            client.advanceTo(version);
+            then.run();
+            finishStep();
+          }
+        };
+    if (redirection == null) {
+      context.tail().whenReached(version, end);
+    } else {
+      redirection.whenPolled(version, end);
+    }
   }
 
   /** Ends its step, if there is one, without a look at the store. */
@@ -305,43 +368,58 @@ public final class Watcher implements FeedReader.Listener {
     client.wake();
   }
 
-  void wake() {
+  void noteChores() {
+    hasChores = true;
     client.noteBusy();
     client.wake();
   }
 
-  @Override
-  public boolean offer(Watch watch, Change change, boolean isShared) {
-    garbage.noteLogged(isShared);
-    client.noteBusy();
-    return watches.offer(watch, change, !isIdle());
+  /** Dismisses, in a later task, a client that it cannot serve. */
+  void giveUp() {
+    context.loop().execute(client::dismiss);
   }
 
-  @Override
-  public int offeredThrough(long version) {
+  /** Takes a change from a feed, and tells whether the subscription was waiting for one. */
+  boolean offer(LocalSubscription local, Change change, boolean isShared) {
+    logHasGrown = true;
+    hadShared |= isShared;
+    // A step that is under way may arm the watch at an earlier version.
+    boolean isAwaited = !local.is(LocalSubscription.State.IDLE) || !isIdle();
+    if (isAwaited) {
+      offer(change);
+    }
+    return isAwaited;
+  }
+
+  void offer(Change change) {
+    client.noteBusy();
+    watches.offer(change);
+  }
+
+  /** The feeds have offered all through the version. Tells how many changes it has given out. */
+  int tellThrough(long version) {
     int waiting = watches.undeliveredCount();
-    offeredThrough = version;
+    offeredThrough = Math.max(offeredThrough, version);
     client.wake();
     return waiting - watches.undeliveredCount();
   }
 
-  @Override
-  public void dismissed() {
-    client.dismiss();
-  }
-
-  @Override
-  public void sweep() {
-    tallies.noteProgress(client.cursor());
-    if (garbage.checkRound()) {
-      wake();
+  /**
+   * Sees to what is due by now, and tells the {@link Sweep} in how many nanoseconds to look again.
+   */
+  long visit() {
+    if (garbage.nanosUntilRound() <= 0) {
+      noteChores();
     }
+    // A quiet client's time passes only when it pings.
+    long nanos = Math.max(garbage.nanosUntilRound(), identity.timeoutNanos / 16);
+    return Math.min(nanos, tallies.visit());
   }
 
   /** The client has asked for its session to end, so the feed's news of that is expected. */
   public void noteClosing() {
     tallies.close(false);
-    feedReader.withdraw(identity.fence);
+    feedReader.withdraw(this);
   }
 
   /** The session has ended at its client's wish. */
@@ -350,13 +428,21 @@ public final class Watcher implements FeedReader.Listener {
   }
 
   /**
-   * Before {@link #close}: the client has had every frame through an event.
+   * Before {@link #close}: the client has had every frame through an event. The next connection's
+   * replay to persistent watches begins after that, unless it gets there first.
    *
    * @param pending is called if there is a commit to wait for, and gives what to run after it
    */
   public void noteArrived(LogPosition last, Supplier<Runnable> pending) {
-    new EventKeeper(context, identity.fence, () -> true)
-        .noteArrived(last, watches, client.cursor(), pending);
+    Optional<Watch> anchor = watches.held().filter(Watch::isPersistent).findFirst();
+    if (anchor.isPresent() && watches.hasToldAllThrough(last)) {
+      long session = identity.session();
+      Consumer<TransactionBuilder> note =
+          into -> context.tables().unconfirmed().noteArrived(session, last, into);
+      context
+          .transactionRunner()
+          .submit(new PartingNote(session, anchor.get(), client.cursor(), note, pending.get()));
+    }
   }
 
   /** The connection has ended. */
@@ -366,9 +452,8 @@ public final class Watcher implements FeedReader.Listener {
     }
     tallies.close(true);
     watches.close();
-    share.events().keep(0);
-    share.copies().keep(0);
+    share.keep(0);
     abandoned.begin();
-    feedReader.withdraw(identity.fence);
+    feedReader.withdraw(this);
   }
 }

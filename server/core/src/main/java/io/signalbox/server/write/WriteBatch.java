@@ -47,7 +47,7 @@ public record WriteBatch(
         tables.watchTables().trim(session, trimThrough, into);
       }
       if (dropCopiesThrough > 0) {
-        tables.unconfirmed().dropCopies(session, dropCopiesThrough, into);
+        tables.unconfirmed().dropFolded(session, dropCopiesThrough, into);
       }
     }
 

@@ -282,13 +282,14 @@ class StoredBytesTest {
         });
     show("The mark of shed events", into -> tables.unconfirmed().noteShed(SESSION, OLD_ZXID, into));
     List<Change> last = List.of(new Change(OLD_ZXID, 3, EventType.DELETED, "/a/b", ACL));
-    show("The last persistent events", into -> tables.unconfirmed().keepLast(SESSION, last, into));
     show(
         "The last that arrived",
         into -> tables.unconfirmed().noteArrived(SESSION, last.getFirst(), into));
-    var copy = UnconfirmedEvents.Copy.of(last);
-    show("A copy of those", into -> tables.unconfirmed().keepCopy(SESSION, copy, into));
-    show("Those, once replayed", into -> tables.unconfirmed().keepReplayed(SESSION, last, into));
+    var copy = LogPack.folding(last, Release.FORMAT_0_3);
+    show("A copy of those", into -> tables.unconfirmed().keepFolded(SESSION, copy, into));
+    show(
+        "Where the newest events begin",
+        into -> tables.unconfirmed().noteNewest(SESSION, OLD_ZXID - 1, OLD_ZXID, into));
     var earlier = new Tally.Earlier(3, 4, List.of(new Tally.Gone(6, 7)));
     byte[] filter = Tally.filterOf(List.of(Watch.data("/a")), 0);
     Tally tally = new Tally(5, true, OLD_ZXID, filter, earlier);
