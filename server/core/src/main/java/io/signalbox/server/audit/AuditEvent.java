@@ -24,7 +24,7 @@ public sealed interface AuditEvent {
       implements AuditEvent {
     @Override
     public long heldBytes() {
-      return write.weightBytes() + reply.body().length;
+      return (long) write.weightBytes() + reply.body().length;
     }
   }
 
