@@ -13,6 +13,7 @@ import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.expiry.HedgedReads;
 import io.signalbox.server.expiry.StuckReads;
 import io.signalbox.server.expiry.Timekeeper;
+import io.signalbox.server.flow.Scheduler;
 import io.signalbox.server.inspect.PeerPort;
 import io.signalbox.server.inspect.RosterKeeper;
 import io.signalbox.server.limits.ServerLimits;
@@ -127,10 +128,12 @@ public final class Server {
     StoreAlarm alarm = new StoreAlarm(keeping);
     StoreContext bulky = open.apply(bulk);
     ServerLimits limits = ServerLimits.of(serving.size(), bulky, alarm);
+    List<Scheduler> schedulers = new ArrayList<>(List.of(bulky.scheduler()));
     for (int i = 0; i < serving.size(); i++) {
       StoreContext context = open.apply(serving.get(i));
-      OwnerPool pool = new OwnerPool(context.loop(), owners, bulky, limits.heaviestWrites());
-      Router router = new Router(context, pool, peering.network, limits.backpressure(), id);
+      schedulers.add(context.scheduler());
+      OwnerPool pool = new OwnerPool(context.loop(), owners, bulky);
+      Router router = new Router(context, pool, peering.network, id);
       Admission admission = new Admission(context, router, serving.get(i).random, limits, id);
       server.admissions.add(admission);
       server.routers.add(router);
@@ -149,7 +152,11 @@ public final class Server {
     List<LoadShedder> shedders = server.admissions.stream().map(Admission::shedder).toList();
     var loadMonitor =
         new LoadMonitor(
-            keeping.loop(), peering.network, shedders, limits.backpressure(), settings.rebalance());
+            keeping.loop(),
+            peering.network,
+            shedders,
+            () -> schedulers.stream().mapToLong(Scheduler::timesHeldBack).sum(),
+            settings.rebalance());
     var roster = new RosterKeeper(keeping, peering.network, self, () -> server.admin().name());
     Timekeeper timekeeper =
         new Timekeeper(

@@ -104,14 +104,12 @@ class HeavyPipelineTest {
   }
 
   @Test
-  void borrowNothingWhileGreedyClientsAreBeingHeldBack() {
+  void areNotSlowedByAClientThatSetsLargeNodes() {
     startWithLargeNodes();
     Op huge = set("/absent", "x".repeat(1_000_000), -1);
     rig.connect(0).outcomes(huge, huge, huge);
     rig.runFor(ofMillis(200));
 
-    assertThat(commitsFor(CHECKS)).isGreaterThan(4);
-    rig.runFor(ofSeconds(2));
     assertThat(commitsFor(CHECKS)).isLessThanOrEqualTo(4);
   }
 

@@ -61,6 +61,13 @@ public final class Row {
     return value;
   }
 
+  /** Its key from the zero that ends the group, without a copy. Nobody may keep it. */
+  public ByteBuffer keyAfterGroup() {
+    int start = key == null ? restStart : key.groupLength();
+    return ByteBuffer.wrap(
+        key == null ? bytes : key.bytes(), start, key == null ? restLength : key.length() - start);
+  }
+
   /** A byte of its key, counted from the zero that ends the group. */
   public byte keyByteAfterGroup(int index) {
     return key == null && index < restLength

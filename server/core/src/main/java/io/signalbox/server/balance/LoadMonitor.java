@@ -3,13 +3,13 @@ package io.signalbox.server.balance;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
 import io.signalbox.server.expiry.Timekeeper;
-import io.signalbox.server.limits.Backpressure;
 import io.signalbox.server.report.BalanceReport;
 import io.signalbox.server.schema.ExpiryIndex.LastTick;
 import io.signalbox.server.schema.ServerLoad;
 import io.signalbox.server.session.LoadShedder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
 
 /**
@@ -21,7 +21,7 @@ public final class LoadMonitor implements Timekeeper.LoadExchange {
   private final Loop loop;
   private final List<LoadShedder> shedders;
   private final LoadShedder.Report[] reports;
-  private final Backpressure backpressure;
+  private final LongSupplier backpressure;
   private final Balancer balancer;
   private final IsolationDetector isolationDetector;
   private List<LastTick> others = List.of();
@@ -31,7 +31,7 @@ public final class LoadMonitor implements Timekeeper.LoadExchange {
       Loop loop,
       Network network,
       List<LoadShedder> shedders,
-      Backpressure backpressure,
+      LongSupplier backpressure,
       boolean rebalance) {
     this.loop = loop;
     this.shedders = shedders;
@@ -114,7 +114,7 @@ public final class LoadMonitor implements Timekeeper.LoadExchange {
         middling(LoadShedder.Report::lagMillis),
         middling(LoadShedder.Report::latencyMillis),
         Arrays.stream(reports).mapToLong(LoadShedder.Report::shed).sum(),
-        backpressure.count(),
+        backpressure.getAsLong(),
         Arrays.stream(reports).allMatch(it -> sheddable(it) == 0));
   }
 

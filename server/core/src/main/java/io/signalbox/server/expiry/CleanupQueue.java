@@ -2,12 +2,12 @@ package io.signalbox.server.expiry;
 
 import io.micrometer.core.instrument.Counter;
 import io.signalbox.server.clock.StoreClock;
+import io.signalbox.server.flow.CommitTime;
+import io.signalbox.server.flow.Lane;
 import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.ReadView;
-import io.signalbox.server.txn.CommitTime;
-import io.signalbox.server.txn.Lane;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,11 +57,11 @@ final class CleanupQueue {
 
   private enum Kind {
     /** Of the 3.5 s that are left, a late heartbeat may have had two. 24 hide the round trips. */
-    OWNER(Lane.TERMINATION, 24, Duration.ofSeconds(1)),
-    EMPTY(Lane.LEFTOVERS, 24, Duration.ofSeconds(1)),
+    OWNER(Lane.FEW_NODES, 24, Duration.ofSeconds(1)),
+    EMPTY(Lane.NO_NODES, 24, Duration.ofSeconds(1)),
 
     /** These are due 1.5 s after their session has ended, when a rack's ephemerals have gone. */
-    ONLY_WATCHES(Lane.LEFTOVERS, 4, Duration.ofSeconds(2));
+    ONLY_WATCHES(Lane.NO_NODES, 4, Duration.ofSeconds(2));
 
     private final Lane lane;
     private final int fewest;

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.signalbox.runtime.Invariant;
 import io.signalbox.server.audit.AuditEvent;
+import io.signalbox.server.flow.CommitTime;
+import io.signalbox.server.flow.Lane;
 import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.RangeRead;
@@ -11,11 +13,8 @@ import io.signalbox.server.tree.AclRaces;
 import io.signalbox.server.tree.DeleteEphemeral;
 import io.signalbox.server.tree.TreeTransaction;
 import io.signalbox.server.tree.Wants;
-import io.signalbox.server.txn.CommitTime;
-import io.signalbox.server.txn.ReadBudget;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
-import io.signalbox.server.txn.Urgency;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +35,7 @@ final class EphemeralDeleter {
 
   /**
    * A slow store gets as many more as keep up with a quick one, whose steps take 20 ms. A step of
-   * long paths has only a dozen nodes. It is the {@code ReadBudget} that bounds their memory.
+   * long paths has only a dozen nodes. It is the scheduler that bounds their memory.
    */
   private static final int STEPS_A_SECOND = 200;
 
@@ -68,7 +67,7 @@ final class EphemeralDeleter {
   private boolean listedAll;
   private int steps;
   private boolean hasConflicted;
-  private Urgency urgency = Urgency.MANY_NODES;
+  private Lane lane = Lane.MANY_NODES;
   private @Nullable String passedOver;
 
   /**
@@ -130,7 +129,7 @@ final class EphemeralDeleter {
     if (listedAll && steps == 0 && passedOver != null) {
       Step again = new Step(List.of(passedOver), false);
       passedOver = null;
-      urgency = Urgency.NO_NODES;
+      lane = Lane.NO_NODES;
       context.loop().schedule(PAUSE_FOR_ROOM, () -> begin(again));
     } else if (listedAll && steps == 0) {
       finished.accept(version);
@@ -153,8 +152,7 @@ final class EphemeralDeleter {
   }
 
   private void submit(long maxBytes, UnitOfWork work) {
-    var need = new ReadBudget.Need(urgency, listed, maxBytes);
-    context.transactionRunner().submitWithin(need, work);
+    context.transactionRunner().submitWithin(lane, listed, maxBytes, work);
   }
 
   private void onListed(List<String> paths) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.signalbox.contract.Store;
 import io.signalbox.runtime.Invariant;
 import io.signalbox.server.audit.AuditEvent;
+import io.signalbox.server.flow.Lane;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.RangeRead;
 import io.signalbox.server.schema.ReadView;
@@ -16,10 +17,8 @@ import io.signalbox.server.tree.AclRaces;
 import io.signalbox.server.tree.DeleteEphemeral;
 import io.signalbox.server.tree.TreeTransaction;
 import io.signalbox.server.tree.Wants;
-import io.signalbox.server.txn.ReadBudget;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
-import io.signalbox.server.txn.Urgency;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,7 +111,7 @@ public final class SessionTermination implements UnitOfWork {
   /** Most sessions own little, and a short look needs little of the budget for reads. */
   private int lookItems;
 
-  private Urgency urgency = Urgency.FEW_NODES;
+  private Lane lane = Lane.FEW_NODES;
 
   /** Hears once that there are many ephemerals. */
   private Runnable provedLarge = () -> {};
@@ -207,7 +206,7 @@ public final class SessionTermination implements UnitOfWork {
         rank <= MAX_WARY_RANK
             && context.transactionRunner().commitTime().nanos() > NO_TIME_TO_RETRY.toNanos();
     if (seemsEmpty) {
-      termination.urgency = Urgency.NO_NODES;
+      termination.lane = Lane.NO_NODES;
       termination.lookItems = 1;
     }
     termination.submit();
@@ -216,9 +215,9 @@ public final class SessionTermination implements UnitOfWork {
   private void submit() {
     long listBytes = (long) (lookItems + maxWatches()) * Paths.MAX_PATH_BYTES;
     long maxBytes = listBytes + EphemeralDeleter.maxNodeBytes(lookItems, context);
-    var need =
-        new ReadBudget.Need(urgency, urgency == Urgency.FEW_NODES ? rank : lookItems, maxBytes);
-    context.transactionRunner().submitWithin(need, this);
+    context
+        .transactionRunner()
+        .submitWithin(lane, lane == Lane.FEW_NODES ? rank : lookItems, maxBytes, this);
   }
 
   private int fewItems() {
@@ -354,7 +353,7 @@ public final class SessionTermination implements UnitOfWork {
   @Override
   public boolean mayGiveWay() {
     long nanos = COMMITS_AFTER_GIVING_WAY * context.transactionRunner().commitTime().nanos();
-    return cause.hasTimeFor(nanos + (urgency == Urgency.MANY_NODES ? TIME_FOR_STEPS.toNanos() : 0));
+    return cause.hasTimeFor(nanos + (lane == Lane.MANY_NODES ? TIME_FOR_STEPS.toNanos() : 0));
   }
 
   @Override
@@ -403,7 +402,7 @@ public final class SessionTermination implements UnitOfWork {
   private void lookFurther() {
     if (lookItems < fewItems()) {
       lookItems = fewItems();
-      urgency = Urgency.FEW_NODES;
+      lane = Lane.FEW_NODES;
     } else {
       lookItems = Math.min(stepItems, lookItems * LOOK_GROWTH);
       giveWay();
@@ -414,7 +413,7 @@ public final class SessionTermination implements UnitOfWork {
   }
 
   private void giveWay() {
-    urgency = Urgency.MANY_NODES;
+    lane = Lane.MANY_NODES;
     Runnable listener = provedLarge;
     provedLarge = () -> {};
     listener.run();

@@ -1,6 +1,7 @@
 package io.signalbox.server.expiry;
 
 import io.signalbox.runtime.Invariant;
+import io.signalbox.server.flow.Lane;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.RangeRead;
 import io.signalbox.server.schema.Tables;
@@ -8,10 +9,8 @@ import io.signalbox.server.schema.Watch;
 import io.signalbox.server.schema.WatchTables;
 import io.signalbox.server.tree.TreeTransaction;
 import io.signalbox.server.tree.Wants;
-import io.signalbox.server.txn.ReadBudget;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
-import io.signalbox.server.txn.Urgency;
 import java.util.List;
 
 /**
@@ -47,8 +46,9 @@ final class WatchRemoval implements UnitOfWork {
   }
 
   void submit() {
-    var need = new ReadBudget.Need(Urgency.NO_NODES, 1, (long) stepItems * Paths.MAX_PATH_BYTES);
-    context.transactionRunner().submitWithin(need, this);
+    context
+        .transactionRunner()
+        .submitWithin(Lane.NO_NODES, 1, (long) stepItems * Paths.MAX_PATH_BYTES, this);
   }
 
   /** Removes a session whose ephemerals are gone, given all the watches that it still has. */

@@ -1,33 +1,27 @@
 package io.signalbox.server.limits;
 
 import io.signalbox.server.config.MemoryShares;
+import io.signalbox.server.flow.Scheduler;
+import io.signalbox.server.read.HeavyReads;
 import io.signalbox.server.txn.StoreContext;
 
 /**
  * What all the serving loops of one server share, to keep their clients within bounds.
  *
  * @param loops how many there are
- * @param heaviestWrites the multis that each need all the room that the server has for a read
+ * @param bulk the bulk loop's scheduler, where the largest requests of all loops take turns
  */
-public record ServerLimits(
-    int loops,
-    WatchBudget watches,
-    BulkReader bulkReader,
-    SizeQueues largeWrites,
-    SizeQueues heaviestWrites,
-    Backpressure backpressure) {
+public record ServerLimits(int loops, WatchBudget watches, HeavyReads bulkReads, Scheduler bulk) {
   /**
    * The bulk loop serves no connection, so a large request that holds it up delays no small one.
    */
   public static ServerLimits of(int loops, StoreContext bulk, StoreAlarm alarm) {
     MemoryShares memory = bulk.settings().limits().memory();
-    Backpressure backpressure = new Backpressure();
+
     return new ServerLimits(
         loops,
         new WatchBudget(memory.watchBytes(), alarm, bulk.meters()),
-        new BulkReader(bulk, memory.readBytes(), backpressure),
-        ClientWork.queuesForLargeWrites(bulk.loop(), backpressure),
-        SizeQueues.oneAtATime(bulk.loop(), backpressure),
-        backpressure);
+        new HeavyReads(bulk),
+        bulk.scheduler());
   }
 }

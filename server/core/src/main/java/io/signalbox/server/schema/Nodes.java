@@ -117,7 +117,7 @@ public final class Nodes {
     return childNames(path, "", RangeRead.ALL, builtInChildren(path));
   }
 
-  static List<String> builtInChildren(String path) {
+  public static List<String> builtInChildren(String path) {
     return isBuiltIn(path) ? requireNonNull(BUILT_IN.get(path)) : List.of();
   }
 

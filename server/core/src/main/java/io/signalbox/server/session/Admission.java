@@ -2,10 +2,10 @@ package io.signalbox.server.session;
 
 import io.signalbox.protocol.Handshake;
 import io.signalbox.runtime.Link;
+import io.signalbox.server.flow.Lane;
 import io.signalbox.server.limits.ServerLimits;
 import io.signalbox.server.schema.ClusterView;
 import io.signalbox.server.schema.StoredFormat;
-import io.signalbox.server.txn.Lane;
 import io.signalbox.server.txn.ReadRunner;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.watch.FeedReader;
@@ -47,7 +47,7 @@ public final class Admission {
     this.router = router;
     this.context = context;
     this.registry = new ConnectionRegistry(context, limits);
-    this.feedReader = new FeedReader(context);
+    this.feedReader = new FeedReader(context, registry.reader());
     this.shedder = new LoadShedder(context, registry);
     this.pauseDetector = new PauseDetector(context, server);
     this.heartbeats = new Heartbeats(context, pauseDetector);

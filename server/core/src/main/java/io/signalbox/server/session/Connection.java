@@ -12,7 +12,6 @@ import io.signalbox.server.audit.AuditLog;
 import io.signalbox.server.audit.ConnectionAudit;
 import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.auth.Login;
-import io.signalbox.server.limits.ClientAccount;
 import io.signalbox.server.report.ClientStats;
 import io.signalbox.server.report.ConnectedSession;
 import io.signalbox.server.report.SessionQuery;
@@ -65,9 +64,6 @@ final class Connection extends Inbox implements Link.Receiver {
   /** Whether it is among those that the loop will flush once it has read all that has come. */
   private boolean awaitsTurn;
 
-  /** Whether its account last heard of a whole grain or more. */
-  private boolean isCharged;
-
   /** Whether its last call is a login or a list of watches, behind which even C pings. */
   private boolean isSettingUp;
 
@@ -80,7 +76,7 @@ final class Connection extends Inbox implements Link.Receiver {
 
   private final long openedNanos;
   private final BiConsumer<Connection, Handshake> greeter;
-  private final ClientAccount account;
+
   private final ClientLibrary library = new ClientLibrary();
   private final EarlyWelcome earlyWelcome = new EarlyWelcome(this);
   private @Nullable Login login;
@@ -91,7 +87,7 @@ final class Connection extends Inbox implements Link.Receiver {
   Connection(ConnectionRegistry registry, Link link, BiConsumer<Connection, Handshake> greeter) {
     super(registry, link, registry.loop().nowNanos());
     this.greeter = greeter;
-    this.account = new ClientAccount(registry.buffers(), this::evict);
+
     this.openedNanos = nowNanos();
     this.liveness = new Liveness(this, link, this, library);
     registry.add(this);
@@ -182,7 +178,7 @@ final class Connection extends Inbox implements Link.Receiver {
   public void onBuffersChanged() {
     if (state == State.NEW) {
       // It has buffered Link.GRAIN_BYTES or more, and no handshake is that long.
-      registry.buffers().noteOversizedHandshake();
+      registry.accounts().noteOversizedHandshake();
       close();
     } else {
       recount();
@@ -204,22 +200,20 @@ final class Connection extends Inbox implements Link.Receiver {
     if (session != null && (!hasHeldFrames() || !link.isWritable())) {
       queued += session.undeliveredBytes();
     }
-    boolean wasCharged = isCharged;
-    isCharged = Math.max(unfinished + waiting, queued + unsent) >= Link.GRAIN_BYTES;
-    if (isCharged || wasCharged) {
-      account.hold(unfinished, waiting, queued, unsent);
-    }
-  }
-
-  ClientAccount account() {
-    return account;
+    hold(unfinished, waiting, queued, unsent);
   }
 
   ConnectionRegistry registry() {
     return registry;
   }
 
-  private void evict() {
+  @Override
+  protected void resume() {
+    flush();
+  }
+
+  @Override
+  protected void evict() {
     link.abort();
     close();
   }
@@ -337,7 +331,7 @@ final class Connection extends Inbox implements Link.Receiver {
       audit().answered(call, zxid, reply);
     }
     registry.noteAnswered(request, reply, oldestArrivalNanos(), nowNanos);
-    account.noteReply(reply.body().length);
+    noteReply(reply.body().length);
     replyToOldest(zxid, library.adapt(request, reply), nowNanos);
   }
 
@@ -509,7 +503,7 @@ final class Connection extends Inbox implements Link.Receiver {
     while (callCount() > 0) {
       audit().abandoned(removeOldest());
     }
-    account.close();
+    closeAccount();
     if (link.unsentBytes() <= 2 * Link.MAX_UNSENT_BYTES || owesLastReply) {
       link.close();
     } else {

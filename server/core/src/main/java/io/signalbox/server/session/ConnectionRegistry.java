@@ -1,7 +1,6 @@
 package io.signalbox.server.session;
 
 import io.micrometer.core.instrument.Counter;
-import io.signalbox.protocol.Call;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.Frames;
 import io.signalbox.protocol.Reply;
@@ -11,12 +10,10 @@ import io.signalbox.runtime.Loop;
 import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.config.ClientLimits;
 import io.signalbox.server.config.ServerSettings;
-import io.signalbox.server.limits.Backpressure;
-import io.signalbox.server.limits.BufferBudget;
-import io.signalbox.server.limits.ClientWork;
-import io.signalbox.server.limits.FairShare;
+import io.signalbox.server.flow.Accounts;
 import io.signalbox.server.limits.ServerLimits;
 import io.signalbox.server.limits.WatchBudget;
+import io.signalbox.server.read.Reads;
 import io.signalbox.server.report.ClientStats;
 import io.signalbox.server.report.HotPaths;
 import io.signalbox.server.report.Latencies;
@@ -39,9 +36,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps track of all the connections of one loop. It bounds the calls that they have waiting,
- * closes them gradually when the server drains, and counts their traffic. The counts are plain
- * fields, which are added up only when an operator asks.
+ * Keeps track of all the connections of one loop. It closes them gradually when the server drains,
+ * and counts their traffic. The counts are plain fields, which are added up only when an operator
+ * asks.
  */
 public final class ConnectionRegistry {
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionRegistry.class);
@@ -56,31 +53,6 @@ public final class ConnectionRegistry {
 
   /** No other server feels a hundred arrivals a second, so a few clients need not wait long. */
   private static final int MIN_SHED_A_TICK = 2;
-
-  /**
-   * The pool for calls in inboxes. It is seconds of work, where each connection's own bound would
-   * allow gigabytes in all. A connection that is past its share has only its minimum decoded.
-   */
-  private static final int INBOX_POOL_BYTES = 20 << 20;
-
-  /**
-   * An inbox may always take calls up to this weight, and one more. That is some two dozen small
-   * ones, without which a full pool would make every pipeline pay a commit for each call.
-   */
-  private static final int MIN_INBOX_BYTES = 8 * 1024;
-
-  /**
-   * An inbox of up to this weight competes only with small calls. Every connection may have one
-   * large call decoded, so a dozen would fill the pool, and cut everybody's pipelines to the least.
-   */
-  private static final int MAX_MODEST_INBOX_BYTES = 256 * 1024;
-
-  /** Twice the deepest pipeline that known applications keep. */
-  private static final int MAX_INBOX_CALLS = 2048;
-
-  private static final int MAX_INBOX_BYTES = 4 * Call.DEFAULT_MAX_FRAME_BYTES;
-
-  private static final int MIN_HUGE_CALL_BYTES = 1 << 20;
 
   /** After so many connections' turns, other tasks have theirs. */
   private static final int MAX_TURNS_AT_ONCE = 256;
@@ -97,16 +69,15 @@ public final class ConnectionRegistry {
 
   private final Runnable giveTurns = this::giveTurns;
   private final Set<Object> drainHolds = new HashSet<>();
-  private final Backpressure backpressure;
+
   private final Set<Connection> connections = new LinkedHashSet<>();
 
   /** Those that have not sent their handshake, oldest first. */
   private final SequencedSet<Connection> silent = new LinkedHashSet<>();
 
   private final int maxSilent;
-  private final BufferBudget buffers;
-  private final ClientWork work;
-  private final DecodingTurns decoding;
+  private final Accounts accounts;
+  private final Reads reader;
   private final WatchBudget watchBudget;
   private final Counter tooLong;
   private final Counter overQuota;
@@ -115,8 +86,7 @@ public final class ConnectionRegistry {
   private final HotPaths readPaths = new HotPaths();
   private final HotPaths writtenPaths = new HotPaths();
   private Verdict lastVerdict = new Verdict(Acls.OPEN, Credentials.NONE, true);
-  private long waitingBytes;
-  private long smallCallBytes;
+
   private long nextComplaintNanos;
   private long receivedByClosed;
   private long answeredCalls;
@@ -132,16 +102,15 @@ public final class ConnectionRegistry {
     this.loop = context.loop();
     this.settings = context.settings();
     this.maxSilent = Math.ceilDiv(limits.handshakes(), server.loops());
-    this.buffers =
-        new BufferBudget(
-            loop,
+    this.accounts =
+        new Accounts(
+            context.scheduler(),
+            server.bulk(),
             limits.memory().bufferBytes() / server.loops(),
-            server.backpressure(),
             context.meters());
-    this.work = new ClientWork(context, buffers, server);
-    this.decoding = new DecodingTurns(loop, server.backpressure());
+    this.reader = new Reads(context, server.bulkReads());
     this.watchBudget = server.watches();
-    this.backpressure = server.backpressure();
+
     this.tooLong = context.meters().counter("signalbox.requests.oversized");
     this.overQuota = context.meters().counter("signalbox.quotas.exceeded");
     this.nextComplaintNanos = loop.nowNanos();
@@ -210,7 +179,7 @@ public final class ConnectionRegistry {
   void remove(Connection connection) {
     silent.remove(connection);
     connections.remove(connection);
-    decoding.leave(connection);
+
     ClientStats.Client last = connection.describe();
     receivedByClosed += last.received();
     sentByClosed += last.sent();
@@ -219,12 +188,12 @@ public final class ConnectionRegistry {
     }
   }
 
-  BufferBudget buffers() {
-    return buffers;
+  Accounts accounts() {
+    return accounts;
   }
 
-  ClientWork work() {
-    return work;
+  Reads reader() {
+    return reader;
   }
 
   WatchBudget watchBudget() {
@@ -240,29 +209,6 @@ public final class ConnectionRegistry {
       lastVerdict = new Verdict(change.acl(), watcher, change.isVisibleTo(watcher));
     }
     return lastVerdict.isVisible;
-  }
-
-  DecodingTurns decoding() {
-    return decoding;
-  }
-
-  /** Whether an inbox with so many calls, of this weight, may take another. */
-  boolean hasRoomInInbox(int calls, long weightBytes) {
-    long usedBytes = weightBytes < MAX_MODEST_INBOX_BYTES ? smallCallBytes : waitingBytes;
-    return calls < MAX_INBOX_CALLS
-        && weightBytes < MAX_INBOX_BYTES
-        && (weightBytes < MIN_INBOX_BYTES
-            || FairShare.admits(weightBytes, usedBytes, INBOX_POOL_BYTES));
-  }
-
-  /** A call has begun to wait, or with a negative weight has ceased to. */
-  void noteWaiting(long weightBytes) {
-    waitingBytes += weightBytes;
-    smallCallBytes += Math.abs(weightBytes) < MIN_INBOX_BYTES ? weightBytes : 0;
-    if (weightBytes > MIN_HUGE_CALL_BYTES && waitingBytes > INBOX_POOL_BYTES / 2) {
-      // Their decoding makes the loop lag, even if no budget is exceeded.
-      backpressure.note();
-    }
   }
 
   /** A client cannot tell why its connection has closed, so the operator must be able to. */

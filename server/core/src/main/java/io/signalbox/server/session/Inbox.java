@@ -53,16 +53,15 @@ abstract class Inbox extends Outbox {
   }
 
   private boolean hasRoom(int frameBytes) {
-    return (callCount == 0 || registry.hasRoomInInbox(callCount, waitingBytes))
-        && registry.decoding().admits(this, frameBytes);
+    return mayDecode(frameBytes, callCount, waitingBytes);
   }
 
   private void decode(byte[] bytes, int offset, int length, long heardNanos, long arrivedNanos) {
-    Call call = registry.decoding().decode(bytes, offset, length);
+    Call call = Call.decode(bytes, offset, length);
     last = registry.calls().add(last, call, heardNanos, arrivedNanos);
     first = callCount++ == 0 ? last : first;
     waitingBytes += call.weightBytes();
-    registry.noteWaiting(call.weightBytes());
+
     noteDecoded(call);
   }
 
@@ -77,7 +76,7 @@ abstract class Inbox extends Outbox {
     first = registry.calls().remove(first);
     last = --callCount == 0 ? NONE : last;
     waitingBytes -= call.weightBytes();
-    registry.noteWaiting(-call.weightBytes());
+
     return call;
   }
 

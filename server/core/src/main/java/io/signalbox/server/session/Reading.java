@@ -1,16 +1,17 @@
 package io.signalbox.server.session;
 
 import io.signalbox.protocol.Call;
-import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.Reply;
-import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.auth.Credentials;
+import io.signalbox.server.flow.Account;
+import io.signalbox.server.read.ReadStep;
 import io.signalbox.server.txn.ReadRunner;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Function;
 
 /** A step that serves reads alone. */
-final class Reading extends Step {
+final class Reading extends Step implements ReadStep {
+  private boolean isAhead;
+
   Reading(Session session, List<Call> calls) {
     super(session, calls);
   }
@@ -21,60 +22,51 @@ final class Reading extends Step {
    * @param rearms whether it only arms watches again, and so most likely follows an event
    */
   void start(long version, boolean rearms) {
-    read(batch(), version, rearms);
-  }
-
-  private void read(ReadBatch batch, long version, boolean rearms) {
+    isAhead = false;
     session.context.tail().want(version);
-    session
-        .connection
-        .registry
-        .work()
-        .read(
-            session.connection.account(),
-            batch.toWork(),
-            (look, done) -> ask(version, rearms, look, done),
-            seen -> {
-              if (!seen.isOverweight()) {
-                session.endRead(this, seen.version(), seen.result());
-              } else if (batch.calls().size() > 1) {
-                read(batch.firstAlone(), ReadRunner.FRESH, false);
-              } else {
-                session.endRead(
-                    this, seen.version(), List.of(Reply.refusal(ErrorCode.BAD_ARGUMENTS)));
-              }
-            });
+    session.connection.registry.reader().start(this, version, rearms);
   }
 
   /** Reads for the step behind the oldest, and again in its turn if the result will not do. */
   void startAhead(boolean rearms) {
-    ask(
-        ReadRunner.FRESH,
-        rearms,
-        view -> view.weigh(Session.MAX_OVERLAPPING_BYTES, batch()::execute),
-        seen ->
-            session.inTurn(
-                this,
-                () -> {
-                  if (seen.isOverweight() || seen.version() < session.cursor()) {
-                    // Either version is fresh enough, since both came after the calls did.
-                    start(Math.max(seen.version(), session.cursor()), rearms);
-                  } else {
-                    session.endRead(this, seen.version(), seen.result());
-                  }
-                }));
+    isAhead = true;
+    session.connection.registry.reader().start(this, ReadRunner.FRESH, rearms);
   }
 
-  private <T> void ask(long version, boolean rearms, Function<ReadView, T> look, Consumer<T> done) {
-    ReadRunner runner = session.context.readRunner();
-    if (rearms) {
-      runner.readAtLowPriority(version, session.connection::isOpen, look, done);
+  @Override
+  public Account account() {
+    return session.connection;
+  }
+
+  @Override
+  public List<Call> calls() {
+    return calls;
+  }
+
+  @Override
+  public long session() {
+    return session.id();
+  }
+
+  @Override
+  public Credentials credentials() {
+    return session.connection.credentials();
+  }
+
+  @Override
+  public boolean mayBeHeavy() {
+    return !isAhead;
+  }
+
+  @Override
+  public void answered(long version, List<Reply> replies) {
+    if (!session.isOldest(this)) {
+      session.inTurn(this, () -> answered(version, replies));
+    } else if (isAhead && (replies.isEmpty() || version < session.cursor())) {
+      // Either version is fresh enough, since both came after the calls did.
+      start(Math.max(version, session.cursor()), false);
     } else {
-      runner.read(version, session.connection::isOpen, look, done);
+      session.endRead(this, version, replies);
     }
-  }
-
-  private ReadBatch batch() {
-    return new ReadBatch(calls, session.id(), session.connection.credentials());
   }
 }

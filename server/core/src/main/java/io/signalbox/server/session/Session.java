@@ -166,7 +166,7 @@ final class Session extends StepQueue {
       serve(
           connection.callCount() == 1
               ? List.of(call)
-              : batching.next(connection.calls(), connection.registry.work()));
+              : batching.next(connection.calls(), connection));
     } else if (!writeGate.hold()) {
       // The refusal's zxid is from this connection, so the client's next handshake is not suspect.
       refuse(call, ErrorCode.CONNECTION_LOSS);

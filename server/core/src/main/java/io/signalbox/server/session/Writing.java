@@ -8,12 +8,11 @@ import io.signalbox.server.write.WriteBatch;
 import io.signalbox.server.write.WriteListener;
 import java.util.List;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** A step that commits a write batch. */
 class Writing extends Step implements WriteListener {
   private int parity;
-  private @Nullable Runnable release;
+  private boolean hasTurn;
 
   Writing(Session session, List<Call> calls) {
     super(session, calls);
@@ -34,18 +33,13 @@ class Writing extends Step implements WriteListener {
 
   /** Starts the oldest step, as soon as there is room for it. */
   final void start(WriteBatch.Upkeep upkeep) {
-    Connection connection = session.connection;
-    connection
-        .registry
-        .work()
-        .write(
-            connection.account(),
-            calls.size(),
-            Batching.weightBytes(calls),
-            whenOver -> {
-              release = whenOver;
-              submit(upkeep);
-            });
+    int bytes = Batching.weightBytes(calls);
+    hasTurn = true;
+    if (session.connection.tryWrite(calls.size(), bytes)) {
+      submit(upkeep);
+    } else {
+      session.connection.awaitWrite(calls.size(), bytes, () -> submit(upkeep));
+    }
   }
 
   final void submit(WriteBatch.Upkeep upkeep) {
@@ -80,8 +74,8 @@ class Writing extends Step implements WriteListener {
   @Override
   public final void executed(BatchResult.Executed result) {
     session.noteExecuted(parity, calls.size(), result.replies());
-    if (release != null) {
-      release.run();
+    if (hasTurn) {
+      session.connection.finishWrite();
     }
     end(result);
   }

@@ -22,13 +22,13 @@ record MultiRead(Request.MultiRead request) implements ReadOperation {
    * Any node may come with 80 kB of data and ACL, which shows only once it has been read. So steps
    * are taken to be large enough that a few hundred of them are not tried on a serving loop.
    */
-  private static final long GUESSED_STEP_BYTES = 1024;
+  private static final long GUESSED_STEP_BYTES = 3072;
 
   private static final int MAX_GUESSED_STEPS = 256;
 
   @Override
   public void want(Tree tree) {
-    tree.view().expect(Math.min(request.steps().size(), MAX_GUESSED_STEPS) * GUESSED_STEP_BYTES, 0);
+    tree.view().expect(Math.min(request.steps().size(), MAX_GUESSED_STEPS) * GUESSED_STEP_BYTES);
     request.steps().forEach(step -> tree.want(step.path()));
   }
 

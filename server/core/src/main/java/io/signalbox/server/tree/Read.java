@@ -1,5 +1,6 @@
 package io.signalbox.server.tree;
 
+import io.signalbox.protocol.Bytes;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
@@ -11,77 +12,107 @@ import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Nodes.Aspect;
 import io.signalbox.server.schema.Paths;
-import org.apache.zookeeper.proto.ExistsResponse;
+import io.signalbox.server.schema.Quotas;
+import io.signalbox.server.schema.ReadView;
 import org.apache.zookeeper.proto.GetACLResponse;
-import org.apache.zookeeper.proto.GetChildren2Response;
-import org.apache.zookeeper.proto.GetChildrenResponse;
-import org.apache.zookeeper.proto.GetDataResponse;
 import org.apache.zookeeper.proto.SyncResponse;
 
 /** Looks at one node. Every read is fresh already, so a sync has nothing to wait for. */
-record Read(Request.Lookup request) implements ReadOperation {
+public record Read(Request.Lookup request) implements ReadOperation {
+  /** Has what does not come with a node's Stat. */
+  public interface Source {
+    void copyBigData(String path, Node node, byte[] to, int at);
+
+    /** The node's children as a reply lists them, and so many spare bytes. */
+    byte[] listing(String path, int spareBytes);
+  }
+
+  /** To ZooKeeper's reads, the empty path is another name for the root. */
+  public String path() {
+    return request.path().isEmpty() ? Paths.ROOT : request.path();
+  }
+
+  /** If not, it may be given {@link Node#NONE}. */
+  public boolean needsNode() {
+    return !(request instanceof Request.Sync) && Paths.isValid(path());
+  }
+
+  /** Whether its node reports on a quota, and so is made from other rows than its own. */
+  public boolean needsUsage() {
+    return Quotas.reportedBy(path()).isPresent();
+  }
+
   @Override
   public void want(Tree tree) {
-    if (!(request instanceof Request.Sync)) {
+    if (needsNode()) {
       tree.want(path());
-    }
-    // Once the node has come, it tells whether the rest of the listing is needed.
-    if (request instanceof Request.GetChildren
-        && Paths.isValid(path())
-        && !tree.view().hasNode(path())) {
-      tree.view().want(tree.tables().nodes().childNames(path()));
+      // Once the node has come, it tells whether the rest of the listing is needed.
+      if (request instanceof Request.GetChildren && !tree.view().hasNode(path())) {
+        tree.wantListing(path());
+      }
     }
   }
 
   @Override
   public Reply answer(Tree tree, Caller caller) {
-    if (request instanceof Request.Sync) {
-      return Reply.of(new SyncResponse(request.path()));
+    Node node = needsNode() ? tree.node(path(), Aspect.EVERYTHING) : Node.NONE;
+    ErrorCode error = check(node, caller);
+    if (error != ErrorCode.OK) {
+      return Reply.refusal(error);
     }
-    String path = path();
-    if (request instanceof Request.Exists && path.indexOf('\0') >= 0) {
-      return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
-    }
-    Node node = tree.node(path, Aspect.EVERYTHING);
-    if (!node.exists()) {
-      return Reply.refusal(ErrorCode.NO_NODE);
-    }
-    if (!node.allows(Permission.READ, caller)
-        && !(request instanceof Request.GetAcl && node.allows(Permission.ADMIN, caller))) {
-      return Reply.refusal(ErrorCode.NO_AUTH);
-    }
-    tree.view()
-        .expect(
-            request instanceof Request.GetData ? Math.max(0, node.content().length()) : 0,
-            request instanceof Request.GetChildren ? node.children().count() : 0);
+    tree.view().expect(weightBytes(node));
     if (tree.view().isOverweight()) {
       // The look that asked is over, and its result is thrown away.
       return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
     }
-    node = QuotaLedger.shown(path, node, tree.view());
+    return reply(node.exists() ? QuotaLedger.shown(path(), node, tree.view()) : node, caller, tree);
+  }
+
+  public ErrorCode check(Node node, Caller caller) {
+    if (request instanceof Request.Sync) {
+      return ErrorCode.OK;
+    }
+    if (!node.exists()) {
+      return request instanceof Request.Exists && path().indexOf('\0') >= 0
+          ? ErrorCode.BAD_ARGUMENTS
+          : ErrorCode.NO_NODE;
+    }
+    return node.allows(Permission.READ, caller)
+            || (request instanceof Request.GetAcl && node.allows(Permission.ADMIN, caller))
+        ? ErrorCode.OK
+        : ErrorCode.NO_AUTH;
+  }
+
+  /** For a caller who has passed the {@link #check}. Only an ACL looks different to each. */
+  public Reply reply(Node node, Caller caller, Source source) {
     return switch (request) {
-      case Request.GetData _ ->
-          Reply.withStat(new GetDataResponse(tree.data(path, node), node.stat()));
+      case Request.GetData _ -> withStat(data(node, source), node);
+      case Request.Exists _ -> withStat(new byte[Reply.STAT_BYTES], node);
       case Request.GetChildren get when get.withStat() ->
-          Reply.withStat(new GetChildren2Response(tree.childNames(path), node.stat()));
-      case Request.GetChildren _ -> Reply.of(new GetChildrenResponse(tree.childNames(path)));
+          withStat(source.listing(path(), Reply.STAT_BYTES), node);
+      case Request.GetChildren _ -> Reply.of(source.listing(path(), 0));
       case Request.GetAcl _ ->
           Reply.withStat(
               new GetACLResponse(
                   Acls.shownTo(caller.credentials(), node.identity().acl()), node.stat()));
-      case Request.Exists _, Request.Sync _ -> Reply.withStat(new ExistsResponse(node.stat()));
+      case Request.Sync _ -> Reply.of(new SyncResponse(request.path()));
     };
+  }
+
+  /** What its reply is expected to weigh, by the node's Stat. */
+  public long weightBytes(Node node) {
+    return ReadView.weightOf(
+        request instanceof Request.GetData && node.exists()
+            ? Math.max(0, node.content().length())
+            : 0,
+        request instanceof Request.GetChildren ? node.children().count() : 0);
   }
 
   @Override
   public boolean hasCommonAnswer(Tree tree, Caller caller) {
-    return switch (request) {
-      case Request.Exists _, Request.GetData _, Request.GetChildren _ -> {
-        Node node = tree.node(path(), Aspect.IDENTITY);
-        yield !node.exists() || node.allows(Permission.READ, caller);
-      }
-      default -> false;
-    };
+    return needsNode()
+        && !(request instanceof Request.GetAcl)
+        && check(tree.node(path(), Aspect.IDENTITY), caller) == ErrorCode.OK;
   }
 
   @Override
@@ -90,8 +121,20 @@ record Read(Request.Lookup request) implements ReadOperation {
     return node.exists() && Nodes.isBig(node.content().length());
   }
 
-  /** To ZooKeeper's reads, the empty path is another name for the root. */
-  private String path() {
-    return request.path().isEmpty() ? Paths.ROOT : request.path();
+  private byte[] data(Node node, Source source) {
+    int length = node.content().length();
+    byte[] body = new byte[Integer.BYTES + Math.max(0, length) + Reply.STAT_BYTES];
+    Bytes.putInt(body, 0, length);
+    if (node.content().isAtHand()) {
+      node.content().copyData(body, Integer.BYTES);
+    } else {
+      source.copyBigData(path(), node, body, Integer.BYTES);
+    }
+    return body;
+  }
+
+  private static Reply withStat(byte[] body, Node node) {
+    node.putStat(body, body.length - Reply.STAT_BYTES);
+    return Reply.withStat(body);
   }
 }

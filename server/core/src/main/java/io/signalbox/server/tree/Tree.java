@@ -1,6 +1,10 @@
 package io.signalbox.server.tree;
 
+import static java.util.Objects.requireNonNull;
+
 import io.signalbox.server.schema.Node;
+import io.signalbox.server.schema.NodeRows;
+import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Nodes.Aspect;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Tables;
@@ -12,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * stored}, and a read among writes looks at their {@link TreeTransaction}. Any of these calls may
  * miss.
  */
-public abstract sealed class Tree permits TreeTransaction, Tree.Stored {
+public abstract sealed class Tree implements Read.Source permits TreeTransaction, Tree.Stored {
   /** The tree that the read view holds. It keeps nothing, so it costs a read nothing to make. */
   public static Tree of(ReadView view) {
     return new Stored(view);
@@ -34,6 +38,21 @@ public abstract sealed class Tree permits TreeTransaction, Tree.Stored {
 
   /** The children of a node of which {@linkplain Aspect#EVERYTHING everything} was looked at. */
   abstract List<String> childNames(String path);
+
+  void wantListing(String path) {
+    view().want(tables().nodes().childNames(path));
+  }
+
+  @Override
+  public byte[] listing(String path, int spareBytes) {
+    return NodeRows.listing(childNames(path), List.of(), spareBytes);
+  }
+
+  @Override
+  public final void copyBigData(String path, Node node, byte[] to, int at) {
+    byte[] data = requireNonNull(data(path, node));
+    System.arraycopy(data, 0, to, at, data.length);
+  }
 
   /** The data of a node that has been looked at. */
   final byte @Nullable [] data(String path, Node node) {
@@ -58,6 +77,17 @@ public abstract sealed class Tree permits TreeTransaction, Tree.Stored {
     @Override
     Node node(String path, Aspect aspect) {
       return view.node(path);
+    }
+
+    @Override
+    void wantListing(String path) {
+      view.want(NodeRows.children(path));
+    }
+
+    @Override
+    public byte[] listing(String path, int spareBytes) {
+      return NodeRows.listing(
+          Nodes.builtInChildren(path), view.get(NodeRows.children(path)), spareBytes);
     }
 
     @Override

@@ -11,12 +11,16 @@ import org.apache.zookeeper.proto.ErrorResponse;
  * Adds, checks or removes watches, which looks at no node. Like any read it takes its place among
  * the session's changes, and at that place the session does the rest.
  */
-record WatchRequest(Request.AboutWatches request) implements ReadOperation {
+public record WatchRequest(Request.AboutWatches request) implements ReadOperation {
   @Override
   public void want(Tree tree) {}
 
   @Override
   public Reply answer(Tree tree, Caller caller) {
+    return reply();
+  }
+
+  public Reply reply() {
     return switch (request) {
       case Request.AddWatch add when Watch.of(add).isTooDeep() ->
           Reply.refusal(ErrorCode.BAD_ARGUMENTS);

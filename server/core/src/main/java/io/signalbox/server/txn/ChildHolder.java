@@ -1,5 +1,6 @@
 package io.signalbox.server.txn;
 
+import io.signalbox.server.flow.CommitTime;
 import io.signalbox.server.schema.ChildHolds;
 import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.ReadView;

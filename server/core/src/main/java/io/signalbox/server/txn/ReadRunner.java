@@ -2,12 +2,13 @@ package io.signalbox.server.txn;
 
 import io.signalbox.contract.Store;
 import io.signalbox.runtime.Loop;
+import io.signalbox.server.flow.Lane;
+import io.signalbox.server.flow.Scheduler;
+import io.signalbox.server.flow.Turn;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.WeighedResult;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -16,59 +17,27 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs functions of a {@link ReadView} for one loop. Those that are ready in the same turn share a
- * read view: what they have in common is read once. Those that need a fresh version get it in the
- * same trip as their first rows.
+ * Runs the server's own reads for one loop, each a function of a {@link ReadView}. Those that are
+ * ready in the same turn share a read view: what they have in common is read once. Those that need
+ * a fresh version get it in the same trip as their first rows.
  */
 public final class ReadRunner {
   /** In place of a version: one that includes everything that anyone has seen by now. */
   public static final long FRESH = ReadView.FRESH;
 
-  /** Past this many reads under way, those that need a fresh version wait. */
-  private static final int MAX_UNDER_WAY = 1024;
-
-  /**
-   * The same for reads at low priority: few enough that the other reads do not feel them. A busy
-   * loop makes over a thousand a second, which must still fit when the store is 50 ms away.
-   */
-  private static final int MAX_AT_LOW_PRIORITY = 192;
-
   private final Loop loop;
   private final Store store;
   private final Tables tables;
-  private final int budgetBytes;
-  private final Pool ordinary = new Pool(MAX_UNDER_WAY);
-  private final Pool lowPriority = new Pool(MAX_AT_LOW_PRIORITY);
+  private final Scheduler scheduler;
 
-  private final Pool weighed;
-  private final List<Pool> pools;
-  private List<Reading<?>> ready = new ArrayList<>();
+  /** There are no more of them than a few for each session. */
+  private final List<Reading<?>> ready = new ArrayList<>();
+
   private long readyVersion;
-
-  private boolean startScheduled;
   private @Nullable ReadRunner forHandshakes;
 
-  /** Reads wait here for room. There are no more of them than sessions. */
-  private static final class Pool {
-    private final Deque<Reading<?>> waiting = new ArrayDeque<>();
-    private int room;
-    private boolean isHeld;
-
-    Pool(int room) {
-      this.room = room;
-    }
-
-    boolean canAdmit() {
-      return !isHeld && room > 0 && !waiting.isEmpty();
-    }
-  }
-
-  /**
-   * One caller's read. Its cost is the room that it takes in its pool, in bytes if it is weighed.
-   */
   private record Reading<T>(
-      Pool pool,
-      int cost,
+      @Nullable Turn turn,
       long version,
       BooleanSupplier wanted,
       Function<ReadView, T> look,
@@ -90,13 +59,11 @@ public final class ReadRunner {
     }
   }
 
-  ReadRunner(Loop loop, Store store, Tables tables, int budgetBytes) {
-    this.budgetBytes = budgetBytes;
-    this.weighed = new Pool(budgetBytes);
-    this.pools = List.of(ordinary, lowPriority, weighed);
+  ReadRunner(Loop loop, Store store, Tables tables, Scheduler scheduler) {
     this.loop = loop;
     this.store = store;
     this.tables = tables;
+    this.scheduler = scheduler;
   }
 
   /**
@@ -107,129 +74,85 @@ public final class ReadRunner {
    */
   public <T> void read(
       long version, BooleanSupplier wanted, Function<ReadView, T> look, Consumer<T> done) {
-    Reading<T> reading = new Reading<>(ordinary, 1, version, wanted, look, done);
-    if (version == FRESH) {
-      ordinary.waiting.add(reading);
-    } else {
-      // It finishes a step that has already had its turn, and so does not wait.
-      ordinary.room--;
-      makeReady(reading);
-    }
-    scheduleStart();
+    add(new Reading<>(null, version, wanted, look, done));
   }
 
-  /**
-   * As {@link #read}, but behind a much tighter limit. It is for the reads with which clients set a
-   * watch again, because one change can make thousands of sessions do that at once.
-   */
+  /** As {@link #read}, for what nobody waits for. */
   public <T> void readAtLowPriority(
       long version, BooleanSupplier wanted, Function<ReadView, T> look, Consumer<T> done) {
-    lowPriority.waiting.add(new Reading<>(lowPriority, 1, version, wanted, look, done));
-    scheduleStart();
+    scheduler.await(
+        Lane.UPKEEP, "", 0, 0, turn -> add(new Reading<>(turn, version, wanted, look, done)));
   }
 
-  /**
-   * As {@link #read}, for a look that is {@linkplain ReadView#weigh weighed}. Such looks take
-   * turns, so that their allowances together stay within a budget.
-   */
+  /** As {@link #read}, for a look that is {@linkplain ReadView#weigh weighed}, in its turn. */
   public <T> void readWithin(
       int allowanceBytes,
       long version,
       BooleanSupplier wanted,
       Function<ReadView, T> look,
       Consumer<WeighedResult<T>> done) {
-    weighed.waiting.add(
-        new Reading<>(
-            weighed, allowanceBytes, version, wanted, at -> at.weigh(allowanceBytes, look), done));
-    scheduleStart();
-  }
-
-  /** While they are held, reads at low priority wait, and all others go on. */
-  public void holdLowPriority(boolean isHeld) {
-    lowPriority.isHeld = isHeld;
-    scheduleStart();
+    Function<ReadView, WeighedResult<T>> weighed = at -> at.weigh(allowanceBytes, look);
+    scheduler.await(
+        Lane.PAGES,
+        "",
+        0,
+        allowanceBytes,
+        turn -> add(new Reading<>(turn, version, wanted, weighed, done)));
   }
 
   /**
-   * A reader with its own room and its own batches. A session must be able to come back even if
-   * clients' reads are stuck, on a part of the store that is out.
+   * A reader with its own batches. A session must be able to come back even if other reads are
+   * stuck, on a part of the store that is out.
    */
   public ReadRunner forHandshakes() {
     if (forHandshakes == null) {
-      forHandshakes = new ReadRunner(loop, store, tables, budgetBytes);
+      forHandshakes = new ReadRunner(loop, store, tables, scheduler);
     }
     return forHandshakes;
   }
 
-  private void makeReady(Reading<?> reading) {
+  private void add(Reading<?> reading) {
+    if (ready.isEmpty()) {
+      loop.execute(this::start);
+    }
     ready.add(reading);
     readyVersion = Math.max(readyVersion, reading.version);
   }
 
-  private void scheduleStart() {
-    if (!startScheduled
-        && (!ready.isEmpty()
-            || ordinary.canAdmit()
-            || lowPriority.canAdmit()
-            || weighed.canAdmit())) {
-      startScheduled = true;
-      loop.execute(this::start);
-    }
-  }
-
   private void start() {
-    List<Reading<?>> asking = new ArrayList<>();
-    pools.forEach(pool -> admit(pool, asking));
-    startScheduled = false;
-    askFresh(asking);
-    if (!ready.isEmpty()) {
-      List<Reading<?>> starting = ready;
-      ready = new ArrayList<>();
-      attempt(new ReadView(store, tables, readyVersion), starting);
-    }
+    List<Reading<?>> fresh = new ArrayList<>();
+    List<Reading<?>> dated = new ArrayList<>();
+    ready.forEach(reading -> (reading.version == FRESH ? fresh : dated).add(reading));
+    ready.clear();
+    start(FRESH, fresh);
+    start(readyVersion, dated);
   }
 
-  private void admit(Pool pool, List<Reading<?>> asking) {
-    while (pool.canAdmit()) {
-      Reading<?> reading = pool.waiting.remove();
-      pool.room -= reading.cost;
-      if (reading.version == FRESH) {
-        asking.add(reading);
-      } else {
-        makeReady(reading);
-      }
-    }
-  }
-
-  private void askFresh(List<Reading<?>> readings) {
+  private void start(long version, List<Reading<?>> readings) {
     if (!readings.isEmpty()) {
-      attempt(new ReadView(store, tables, FRESH), readings);
+      attempt(new ReadView(store, tables, version), readings);
     }
   }
 
   private void attempt(ReadView view, List<Reading<?>> readings) {
-    List<Reading<?>> unfinished = dropFinished(readings, reading -> reading.attempt(view));
-    if (!unfinished.isEmpty()) {
-      view.load(() -> attempt(view, unfinished), () -> retry(unfinished));
+    List<Reading<?>> left = dropFinished(readings, reading -> reading.attempt(view));
+    if (!left.isEmpty()) {
+      view.load(
+          () -> attempt(view, left),
+          () -> start(FRESH, dropFinished(left, reading -> !reading.wanted.getAsBoolean())));
     }
   }
 
-  private void retry(List<Reading<?>> readings) {
-    Predicate<Reading<?>> unwanted = reading -> !reading.wanted.getAsBoolean();
-    pools.forEach(pool -> pool.waiting.removeIf(unwanted));
-    askFresh(dropFinished(readings, unwanted));
-  }
-
-  private List<Reading<?>> dropFinished(List<Reading<?>> readings, Predicate<Reading<?>> finished) {
+  private static List<Reading<?>> dropFinished(
+      List<Reading<?>> readings, Predicate<Reading<?>> finished) {
     List<Reading<?>> unfinished = new ArrayList<>();
     for (Reading<?> reading : readings) {
-      if (finished.test(reading)) {
-        reading.pool.room += reading.cost;
-      } else {
+      if (!finished.test(reading)) {
         unfinished.add(reading);
+      } else if (reading.turn != null) {
+        reading.turn.end();
       }
     }
-    scheduleStart();
     return unfinished;
   }
 }

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.signalbox.contract.Store;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.config.ServerSettings;
+import io.signalbox.server.flow.Scheduler;
 import io.signalbox.server.schema.Tables;
 import java.time.InstantSource;
 
@@ -16,6 +17,7 @@ public record StoreContext(
     Store store,
     Tables tables,
     TailView tail,
+    Scheduler scheduler,
     ReadRunner readRunner,
     TransactionRunner transactionRunner,
     ServerSettings settings,
@@ -30,13 +32,16 @@ public record StoreContext(
     TimedStore store = new TimedStore(loop, untimed, meters);
     Tables tables = Tables.of(store.versionstamps());
     TailView tail = new TailView(loop, store, tables, tailReader);
+    var scheduler = new Scheduler(loop, store.commitTime(), settings.tuning().readBudgetBytes());
     return new StoreContext(
         loop,
         store,
         tables,
         tail,
-        new ReadRunner(loop, store, tables, settings.tuning().readBudgetBytes()),
-        new TransactionRunner(loop, store, tables, tail, wallClock, settings.tuning(), meters),
+        scheduler,
+        new ReadRunner(loop, store, tables, scheduler),
+        new TransactionRunner(
+            loop, store, tables, tail, scheduler, wallClock, settings.tuning(), meters),
         settings,
         meters);
   }

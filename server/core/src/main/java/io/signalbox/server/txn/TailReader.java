@@ -5,6 +5,8 @@ import io.signalbox.contract.Store;
 import io.signalbox.contract.Tail;
 import io.signalbox.runtime.Invariant;
 import io.signalbox.runtime.Loop;
+import io.signalbox.server.flow.CommitTime;
+import io.signalbox.server.flow.Scheduler;
 import io.signalbox.server.schema.ChangeFeeds;
 import io.signalbox.server.schema.ChangeFeeds.Fence;
 import io.signalbox.server.schema.ChangeStream;
@@ -118,7 +120,9 @@ public final class TailReader implements Tail.Listener {
     this.loop = loop;
     this.store = store;
     this.tables = Tables.of(store.versionstamps());
-    this.acls = new AclResolver(new ReadRunner(loop, store, tables, 0));
+    this.acls =
+        new AclResolver(
+            new ReadRunner(loop, store, tables, new Scheduler(loop, new CommitTime(), 0)));
     this.feed = feed;
     this.markers = decode(List.of());
     this.own = new Backlog(ChangeFeeds.log(feed));

@@ -10,6 +10,10 @@ import io.signalbox.contract.Store;
 import io.signalbox.runtime.Invariant;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.config.ServerTuning;
+import io.signalbox.server.flow.CommitTime;
+import io.signalbox.server.flow.Lane;
+import io.signalbox.server.flow.Scheduler;
+import io.signalbox.server.flow.Turn;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.tree.TreeTransaction;
@@ -37,9 +41,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Work that is unlikely to conflict with anything is grouped too, only to share a transaction's
  * cost, and only with what comes in the same turn of the loop. So it waits for nothing.
  *
- * <p>Under overload work waits here, before it has a version. Waiting in the store instead would
- * stretch the time in which each transaction can be aborted, and heartbeats would wait there too.
- * Work that decides a session's life waits behind none of that: see {@link Lane}.
+ * <p>A client's write has had its turn in the {@link Scheduler} before it comes here. Other work
+ * waits for its turn in a {@link Lane}.
  */
 public final class TransactionRunner {
   /**
@@ -66,7 +69,7 @@ public final class TransactionRunner {
 
   private final CommitTime commitTime;
   private final Scheduler scheduler;
-  private final ReadBudget budget;
+  private final List<CommitQueue> ready = new ArrayList<>();
   private final ChildHolder childHolder;
 
   TransactionRunner(
@@ -74,6 +77,7 @@ public final class TransactionRunner {
       TimedStore store,
       Tables tables,
       TailView tail,
+      Scheduler scheduler,
       InstantSource wallClock,
       ServerTuning tuning,
       MeterRegistry meters) {
@@ -82,9 +86,9 @@ public final class TransactionRunner {
         new GroupCommit.Context(loop, store, tables, tail, wallClock, tuning.fanOutLimit());
     this.tuning = tuning;
     this.commitTime = store.commitTime();
-    this.scheduler = new Scheduler(loop, commitTime);
+    this.scheduler = scheduler;
     this.childHolder = new ChildHolder(context, commitTime);
-    this.budget = new ReadBudget(tuning.readBudgetBytes());
+
     this.attempts = meters.counter("signalbox.commit.attempts");
     this.conflicted = meters.counter("signalbox.commit.conflicts");
     this.grouped = meters.counter("signalbox.commit.grouped");
@@ -95,26 +99,25 @@ public final class TransactionRunner {
 
   /** Gives the work a transaction of its own. No callback runs inside this call. */
   public void submit(UnitOfWork work) {
-    new CommitQueue(null, scheduler.ordinary()).add(work);
+    submit(Lane.UPKEEP, "", work);
+  }
+
+  /** The same for work that has had its turn. */
+  public void submitAlone(UnitOfWork work) {
+    new CommitQueue(null, null).add(work);
   }
 
   /** The same in a lane, where the named client takes turns with others. */
   public void submit(Lane lane, String client, UnitOfWork work) {
-    new CommitQueue(null, scheduler.in(lane, client)).add(work);
+    new CommitQueue(null, new Need(lane, client, 0, 0)).add(work);
   }
 
   /**
-   * Gives the work a transaction of its own, once the {@link ReadBudget} has room. It is for work
-   * that reads whatever clients have left in the store, which no request's size bounds.
+   * Gives the work a transaction of its own, once there is room for the most that it may read. It
+   * is for work that reads whatever clients have left in the store, which no request's size bounds.
    */
-  public void submitWithin(ReadBudget.Need need, UnitOfWork work) {
-    budget.reserve(
-        need,
-        reservation -> {
-          CommitQueue queue = new CommitQueue(null, scheduler.in(need.urgency().lane(), ""));
-          queue.reservation = reservation;
-          queue.add(work);
-        });
+  public void submitWithin(Lane lane, long rank, long maxBytes, UnitOfWork work) {
+    new CommitQueue(null, new Need(lane, "", rank, maxBytes)).add(work);
   }
 
   public CommitTime commitTime() {
@@ -125,24 +128,20 @@ public final class TransactionRunner {
     return childHolder;
   }
 
-  public ReadBudget budget() {
-    return budget;
-  }
-
   /** Puts the work at the end of the key's queue. No callback runs inside this call. */
   public void submit(String key, UnitOfWork work) {
-    byKey.computeIfAbsent(key, it -> new CommitQueue(it, scheduler.ordinary())).add(work);
+    byKey.computeIfAbsent(key, it -> new CommitQueue(it, null)).add(work);
   }
 
   /** The same in a lane, where the named client takes turns with others. */
   public void submit(Lane lane, String client, String key, UnitOfWork work) {
-    byKey.computeIfAbsent(key, _ -> new CommitQueue(key, scheduler.in(lane, client))).add(work);
+    byKey.computeIfAbsent(key, _ -> new CommitQueue(key, new Need(lane, client, 0, 0))).add(work);
   }
 
   /** Lets the work share a transaction with any other. No callback runs inside this call. */
   public void submitShared(UnitOfWork work) {
     if (sharedQueue == null || sharedQueue.waiting.size() == MAX_SHARING_WORKS) {
-      sharedQueue = new CommitQueue(null, scheduler.ordinary());
+      sharedQueue = new CommitQueue(null, null);
     }
     sharedQueue.add(work);
   }
@@ -199,12 +198,20 @@ public final class TransactionRunner {
         });
   }
 
+  private void startReady() {
+    List<CommitQueue> starting = List.copyOf(ready);
+    ready.clear();
+    starting.forEach(queue -> queue.start(null));
+  }
+
+  private record Need(Lane lane, String client, long rank, long bytes) {}
+
   /** Work that commits one group at a time. */
   private final class CommitQueue {
     /** Null if no later work can join it. */
     private final @Nullable String key;
 
-    private final Scheduler.Gate gate;
+    private final @Nullable Need need;
 
     /** Bounded by those who submit: a session, for one, has one piece of work here at a time. */
     private final Deque<UnitOfWork> waiting = new ArrayDeque<>(2);
@@ -220,16 +227,11 @@ public final class TransactionRunner {
     /** What the last group committed, if it did. */
     private @Nullable TreeTransaction committed;
 
-    /** Null unless its one piece of work is within the budget. */
-    private ReadBudget.@Nullable Reservation reservation;
+    private @Nullable Turn turn;
 
     private final Holds holds = new Holds(context, childHolder);
     private boolean active;
 
-    /** How much of the concurrency limit it holds. */
-    private int share;
-
-    private long startedNanos;
     private int conflicts;
     private boolean foundStoreFull;
     private boolean foundStoreOverfull;
@@ -240,24 +242,34 @@ public final class TransactionRunner {
     /** Halved when groups keep failing, since all that waits meanwhile would make them riskier. */
     private int maxWorks = Integer.MAX_VALUE;
 
-    CommitQueue(@Nullable String key, Scheduler.Gate gate) {
+    CommitQueue(@Nullable String key, @Nullable Need need) {
       this.key = key;
-      this.gate = gate;
+      this.need = need;
     }
 
     void add(UnitOfWork work) {
       waiting.add(work);
       if (!active) {
         active = true;
-        gate.await(this::start);
+        awaitTurn();
       }
     }
 
-    private void start() {
+    private void awaitTurn() {
+      if (need != null) {
+        scheduler.await(need.lane, need.client, need.rank, need.bytes, this::start);
+        return;
+      }
+      if (ready.isEmpty()) {
+        loop.execute(TransactionRunner.this::startReady);
+      }
+      ready.add(this);
+    }
+
+    private void start(@Nullable Turn begun) {
+      turn = begun;
       sharedQueue = this == sharedQueue ? null : sharedQueue;
-      share = key == null ? waiting.size() : 1;
-      gate.enter(share);
-      startedNanos = loop.nowNanos();
+
       current = nextGroup(committed, false);
     }
 
@@ -291,8 +303,8 @@ public final class TransactionRunner {
     }
 
     private void onDecided(GroupCommit group) {
-      if (reservation != null) {
-        reservation.resize(group.heldBytes());
+      if (turn != null && requireNonNull(need).bytes > 0) {
+        turn.resize(group.heldBytes());
       }
       if (group == ahead && group.transaction() != null) {
         send(group, requireNonNull(current).pending());
@@ -420,8 +432,7 @@ public final class TransactionRunner {
       ungroup();
       // Unrelated units of work are split up, so that only the one at fault is delayed again.
       while (key == null && waiting.size() > 1) {
-        share--;
-        new CommitQueue(null, gate).retryAlone(waiting.removeLast(), startedNanos);
+        new CommitQueue(null, null).retryAlone(waiting.removeLast());
       }
       if (++conflicts > MAX_CONFLICTS_IN_FULL) {
         maxWorks = isHeld ? Integer.MAX_VALUE : Math.max(1, size / 2);
@@ -433,10 +444,9 @@ public final class TransactionRunner {
       }
     }
 
-    private void retryAlone(UnitOfWork work, long sinceNanos) {
-      startedNanos = sinceNanos;
+    private void retryAlone(UnitOfWork work) {
       active = true;
-      share = 1;
+
       conflicts = 1;
       waiting.add(work);
       retry();
@@ -482,14 +492,14 @@ public final class TransactionRunner {
     /** With more to do, it goes to the back of the line. */
     private void makeRoom() {
       holds.release();
-      gate.leave(share, loop.nowNanos() - startedNanos);
+      if (turn != null) {
+        turn.end();
+      }
       if (waiting.isEmpty()) {
         byKey.remove(key);
-        if (reservation != null) {
-          reservation.release();
-        }
+
       } else {
-        gate.await(this::start);
+        awaitTurn();
       }
     }
   }

@@ -8,4 +8,5 @@
 @NullMarked
 package io.signalbox.server.txn;
 
+import io.signalbox.server.flow.Scheduler;
 import org.jspecify.annotations.NullMarked;

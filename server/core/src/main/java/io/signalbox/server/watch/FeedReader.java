@@ -1,5 +1,6 @@
 package io.signalbox.server.watch;
 
+import io.signalbox.server.read.Reads;
 import io.signalbox.server.schema.ChangeFeeds;
 import io.signalbox.server.schema.ChangeFeeds.Fence;
 import io.signalbox.server.schema.Watch;
@@ -32,6 +33,7 @@ public final class FeedReader {
 
   final ChangeQueues queues = new ChangeQueues();
   private final StoreContext context;
+  private final Reads reads;
   private final Sweep sweep;
   private final Map<Fence, Enrolled> sessions = new LinkedHashMap<>();
 
@@ -48,7 +50,8 @@ public final class FeedReader {
 
   private long sharedBytes;
 
-  public FeedReader(StoreContext context) {
+  public FeedReader(StoreContext context, Reads reads) {
+    this.reads = reads;
     this.context = context;
     this.sweep = new Sweep(context.loop());
     context.tail().onUpdate(this::handOut);
@@ -145,7 +148,7 @@ public final class FeedReader {
       watcher.isUntold = false;
       events += watcher.tellThrough(context.tail().watermark());
     }
-    context.readRunner().holdLowPriority(aheadOfReads > 0);
+    reads.holdHerd(aheadOfReads > 0);
     if (!untold.isEmpty()) {
       context.loop().execute(this::tellSome);
     }

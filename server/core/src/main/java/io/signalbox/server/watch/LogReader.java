@@ -260,7 +260,7 @@ public final class LogReader {
     for (Change change : changes) {
       if (LongAcls.isReference(change.acl())) {
         // The session is charged for each change's ACL, so a page must not have many.
-        view.expect(LongAcls.lengthOf(change.acl()), 0);
+        view.expect(ReadView.weightOf(LongAcls.lengthOf(change.acl()), 0));
         tables.longAcls().find(change, view).map(change::withAcl).ifPresent(whole::add);
       } else {
         whole.add(change);

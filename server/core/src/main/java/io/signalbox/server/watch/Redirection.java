@@ -1,9 +1,9 @@
 package io.signalbox.server.watch;
 
+import io.signalbox.server.flow.Lane;
 import io.signalbox.server.schema.LogPosition;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.schema.WatchTables;
-import io.signalbox.server.txn.Lane;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.signalbox.server.write;
 import io.signalbox.protocol.Call;
 import io.signalbox.protocol.Request;
 import io.signalbox.server.auth.Caller;
-import io.signalbox.server.limits.ClientWork;
+import io.signalbox.server.flow.Account;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Quotas;
 import io.signalbox.server.tree.ReadOperation;
@@ -73,7 +73,7 @@ public final class Batching {
    * The calls to serve next, given that the first is a read or a write: either reads alone, or
    * everything from one write to another.
    */
-  public List<Call> next(Iterator<Call> waiting, ClientWork work) {
+  public List<Call> next(Iterator<Call> waiting, Account account) {
     List<Call> batch = new ArrayList<>(1);
     int lastWrite = -1;
     int reads = 0;
@@ -96,11 +96,11 @@ public final class Batching {
       boolean fits =
           (write ? lastWrite >= 0 : request instanceof Request.Read)
               && batch.size() < (lastWrite >= 0 ? maxWriteCalls : maxCalls)
-              && reads <= Math.min(MAX_READS, work.maxReadCalls())
+              && reads <= Math.min(MAX_READS, account.maxBatchReads())
               // A listing may be of any size, and only a batch of reads alone can be done
               // elsewhere.
               && listings <= (lastWrite >= 0 ? 0 : MAX_LISTINGS)
-              && bytes <= Math.min(MAX_WRITE_BYTES, work.maxWriteBytes());
+              && bytes <= Math.min(MAX_WRITE_BYTES, account.maxBatchBytes());
       if (!fits && !batch.isEmpty()) {
         break;
       }

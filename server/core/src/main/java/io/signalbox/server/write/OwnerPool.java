@@ -2,7 +2,7 @@ package io.signalbox.server.write;
 
 import io.signalbox.runtime.BatchingExecutor;
 import io.signalbox.runtime.Loop;
-import io.signalbox.server.limits.SizeQueues;
+import io.signalbox.server.flow.Lane;
 import io.signalbox.server.schema.ClusterView;
 import io.signalbox.server.schema.Hashes;
 import io.signalbox.server.txn.StoreContext;
@@ -28,12 +28,10 @@ public final class OwnerPool {
 
   private final List<Owner> owners;
   private final Owner bulk;
-  private final SizeQueues heaviest;
 
-  public OwnerPool(Loop asker, List<StoreContext> owners, StoreContext bulk, SizeQueues heaviest) {
+  public OwnerPool(Loop asker, List<StoreContext> owners, StoreContext bulk) {
     this.owners = owners.stream().map(it -> new Owner(asker, it)).toList();
     this.bulk = new Owner(asker, bulk);
-    this.heaviest = heaviest;
   }
 
   /** The result comes on the asker's loop. */
@@ -68,12 +66,10 @@ public final class OwnerPool {
     /** Meanwhile it is in no commit queue, so the other writers of its nodes go on. */
     @Override
     public void awaitTurn(BatchExecution execution) {
-      heaviest.joinFrom(
-          owner.context.loop(),
-          end -> {
-            endTurn = end;
-            execution.submit();
-          });
+      endTurn =
+          bulk.context
+              .scheduler()
+              .awaitFrom(owner.context.loop(), Lane.HEAVIEST_WRITES, 0, execution::submit);
     }
 
     @Override

@@ -5,7 +5,6 @@ import io.signalbox.contract.Store;
 import io.signalbox.protocol.Call;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Network;
-import io.signalbox.server.limits.Backpressure;
 import io.signalbox.server.schema.ClusterView;
 import io.signalbox.server.schema.Hashes;
 import io.signalbox.server.schema.Member;
@@ -49,13 +48,10 @@ public final class Router {
   /** Less for one that has found where to go next, as any wide multi may have to a few times. */
   private static final int MAX_TICKS_OF_A_REDIRECT = MIN_TICKS_TO_REFUSE / 5;
 
-  /** For about a second after {@link Backpressure}, heavy pipelines go a few nodes at a time. */
-  private static final int TICKS_WITHOUT_LOANS = 10;
-
   private final StoreContext context;
   private final OwnerPool owners;
   private final Network network;
-  private final Backpressure backpressure;
+
   private final long self;
   private final Map<Member, Peer> peers = new LinkedHashMap<>();
   private final LinkedHashMap<NodeAccess.Kind, Route.Owned> knownRoutes =
@@ -68,23 +64,17 @@ public final class Router {
   private final Counter large;
   private ClusterView clusterView = ClusterView.NONE;
   private long ticks;
-  private long knownBackpressure;
-  private long lendsFromTick;
 
   /** False while this server drains. It then owns a routing key only if no other server answers. */
   private boolean isMember;
 
   /** {@code self} is this server's id among the members. */
-  public Router(
-      StoreContext context,
-      OwnerPool owners,
-      Network network,
-      Backpressure backpressure,
-      long self) {
+  public Router(StoreContext context, OwnerPool owners, Network network, long self) {
+
     this.context = context;
     this.owners = owners;
     this.network = network;
-    this.backpressure = backpressure;
+
     this.self = self;
     this.thisServer = (batch, route, done) -> owners.execute(batch, route, clusterView, done);
     this.forwarded = context.meters().counter("signalbox.batches.forwarded");
@@ -154,10 +144,7 @@ public final class Router {
   public void onClusterView(ClusterView latest) {
     clusterView = latest;
     ticks++;
-    if (backpressure.count() > knownBackpressure) {
-      knownBackpressure = backpressure.count();
-      lendsFromTick = ticks + TICKS_WITHOUT_LOANS;
-    }
+
     isMember = latest.members().stream().anyMatch(member -> member.id() == self);
     for (Member member : latest.members()) {
       if (member.id() != self) {
@@ -286,15 +273,6 @@ public final class Router {
     @Override
     public void sent(Store.Pending commit) {
       progress.sent(commit);
-    }
-
-    /** What is read on a loan is ahead of everybody's small reads, on a link and on this loop. */
-    @Override
-    public boolean mayBorrow(boolean isScarce) {
-      if (isScarce) {
-        backpressure.note();
-      }
-      return ticks >= lendsFromTick;
     }
 
     @Override

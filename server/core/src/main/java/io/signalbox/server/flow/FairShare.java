@@ -1,4 +1,4 @@
-package io.signalbox.server.limits;
+package io.signalbox.server.flow;
 
 /**
  * The rule by which clients share a pool. Its first half goes to whoever asks. After that, the more

@@ -1,4 +1,4 @@
-package io.signalbox.server.limits;
+package io.signalbox.server.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.signalbox.server.limits;
+package io.signalbox.server.flow;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -21,7 +21,7 @@ import java.util.Set;
  * whether it is alive. A large reply can wait instead: it is <i>granted</i> room in a second pool,
  * and only a client that does not read its reply, while others wait for room, is hung up on.
  */
-public final class BufferBudget {
+public final class Accounts {
   /** However small the heap, a few deep pipelines that are being served must fit. */
   private static final long MIN_LIMIT_BYTES = 32 << 20;
 
@@ -35,16 +35,23 @@ public final class BufferBudget {
 
   private record Waiter(long bytes, Runnable granted) {}
 
-  private final Loop loop;
+  final Loop loop;
+  final Scheduler scheduler;
+  final OrdinaryRoom reads;
+  final OrdinaryRoom writes;
+
+  /** The bulk loop's, where the large writes of all loops take turns. */
+  final Scheduler wholeServer;
+
   private final long limitBytes;
-  private final Backpressure backpressure;
+
   private final Counter evicted;
 
   /** Only those that hold enough to count. */
-  private final Set<ClientAccount> holders = new LinkedHashSet<>();
+  private final Set<Holding> holders = new LinkedHashSet<>();
 
-  private final Map<Object, Waiter> waiters = new LinkedHashMap<>();
-  private Map<ClientAccount, Long> sentAtLastTick = Map.of();
+  private final Map<Holding, Waiter> waiters = new LinkedHashMap<>();
+  private Map<Holding, Long> sentAtLastTick = Map.of();
   private long heldBytes;
   private long unfinishedBytes;
   private long grantedBytes;
@@ -52,9 +59,13 @@ public final class BufferBudget {
   private boolean isTicking;
   private boolean isGrantScheduled;
 
-  public BufferBudget(Loop loop, long limitBytes, Backpressure backpressure, MeterRegistry meters) {
-    this.backpressure = backpressure;
-    this.loop = loop;
+  public Accounts(
+      Scheduler scheduler, Scheduler wholeServer, long limitBytes, MeterRegistry meters) {
+    this.loop = scheduler.loop();
+    this.scheduler = scheduler;
+    this.reads = scheduler.reads;
+    this.writes = scheduler.writes;
+    this.wholeServer = wholeServer;
     this.limitBytes = Math.max(MIN_LIMIT_BYTES, limitBytes);
     this.evicted = meters.counter("signalbox.connections.overrun");
   }
@@ -63,13 +74,20 @@ public final class BufferBudget {
     return loop.nowNanos();
   }
 
-  void noteChange(ClientAccount account, long addedHeldBytes, long addedGrantedBytes) {
+  /** A call weighs up to twice as much decoded as in a batch. A crowded loop decodes less. */
+  long maxDecodedBytes() {
+    return 2L
+        * Math.max(reads.maxBatchBytes(), writes.maxBatchBytes())
+        / (heldBytes < FLOOD_BYTES / 2 ? 1 : 8);
+  }
+
+  void noteChange(Holding holding, long addedHeldBytes, long addedGrantedBytes) {
     heldBytes += addedHeldBytes;
     grantedBytes += addedGrantedBytes;
-    if (account.holdsAny()) {
-      holders.add(account);
+    if (holding.holdsAny()) {
+      holders.add(holding);
     } else {
-      holders.remove(account);
+      holders.remove(holding);
     }
     if (addedGrantedBytes < 0 && !waiters.isEmpty() && !isGrantScheduled) {
       isGrantScheduled = true;
@@ -82,13 +100,13 @@ public final class BufferBudget {
 
   /** Its connection is closed at once, but to discard a flood of them slows the loop too. */
   public void noteOversizedHandshake() {
-    backpressure.note();
+    scheduler.noteHeldBack();
   }
 
   void noteUnfinished(long addedBytes) {
     unfinishedBytes += addedBytes;
     if (addedBytes > 0 && unfinishedBytes > FLOOD_BYTES) {
-      backpressure.note();
+      scheduler.noteHeldBack();
     }
   }
 
@@ -96,45 +114,40 @@ public final class BufferBudget {
   private void evictWorst() {
     isEvicting = true;
     long nowNanos = loop.nowNanos();
-    List<ClientAccount> worstLast = new ArrayList<>(holders);
-    worstLast.sort(Comparator.comparingLong(account -> account.blame(nowNanos)));
+    List<Holding> worstLast = new ArrayList<>(holders);
+    worstLast.sort(Comparator.comparingLong(holding -> holding.blame(nowNanos)));
     while (heldBytes > limitBytes - limitBytes / 8) {
       evict(worstLast.removeLast());
     }
     isEvicting = false;
   }
 
-  private void evict(ClientAccount account) {
-    backpressure.note();
+  private void evict(Holding holding) {
+    scheduler.noteHeldBack();
     evicted.increment();
-    account.evict();
+    holding.evict();
   }
 
   boolean hasRoomForReply(long bytes) {
     return FairShare.admits(bytes, grantedBytes, limitBytes / 2);
   }
 
-  /** Runs the task, in which a reply of that size is to be granted, once there is room. */
-  void whenRoomForReply(Object asker, long bytes, Runnable granted) {
-    if (hasRoomForReply(bytes)) {
-      granted.run();
-      return;
-    }
-    backpressure.note();
+  void awaitRoomForReply(Holding asker, long bytes, Runnable granted) {
+    scheduler.noteHeldBack();
     waiters.put(asker, new Waiter(bytes, granted));
     if (!isTicking) {
       tick();
     }
   }
 
-  void stopWaiting(Object asker) {
+  void stopAwaiting(Holding asker) {
     waiters.remove(asker);
   }
 
   private void grantWaiting() {
     isGrantScheduled = false;
-    for (Object asker : List.copyOf(waiters.keySet())) {
-      if (waiters.get(asker) instanceof Waiter waiter && hasRoomForReply(waiter.bytes)) {
+    for (Holding asker : List.copyOf(waiters.keySet())) {
+      if (waiters.get(asker) instanceof Waiter waiter && asker.tryReserve(waiter.bytes)) {
         waiters.remove(asker);
         waiter.granted.run();
       }
@@ -143,19 +156,19 @@ public final class BufferBudget {
 
   private void tick() {
     isTicking = !waiters.isEmpty();
-    Map<ClientAccount, Long> before = sentAtLastTick;
+    Map<Holding, Long> before = sentAtLastTick;
     sentAtLastTick = new LinkedHashMap<>();
     if (!isTicking) {
       return;
     }
-    for (ClientAccount account : List.copyOf(holders)) {
-      boolean isItsTurn = account.hasGrantedReplyInLink();
+    for (Holding holding : List.copyOf(holders)) {
+      boolean isItsTurn = holding.hasGrantedReplyInLink();
       if (isItsTurn
-          && before.containsKey(account)
-          && account.sentBytes() - before.get(account) < MIN_BYTES_A_TICK) {
-        evict(account);
+          && before.containsKey(holding)
+          && holding.sentBytes() - before.get(holding) < MIN_BYTES_A_TICK) {
+        evict(holding);
       } else if (isItsTurn) {
-        sentAtLastTick.put(account, account.sentBytes());
+        sentAtLastTick.put(holding, holding.sentBytes());
       }
     }
     loop.schedule(TICK, this::tick);

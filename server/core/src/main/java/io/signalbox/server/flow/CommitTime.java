@@ -1,4 +1,4 @@
-package io.signalbox.server.txn;
+package io.signalbox.server.flow;
 
 import io.signalbox.contract.Limits;
 import io.signalbox.contract.Outcome;
@@ -24,7 +24,7 @@ public final class CommitTime {
   private long waitingSinceNanos;
   private long lastOutcomeNanos;
 
-  void noteSent(long nowNanos) {
+  public void noteSent(long nowNanos) {
     if (!isTrying(nowNanos)) {
       isWaiting = true;
       waitingSinceNanos = nowNanos;
@@ -32,7 +32,7 @@ public final class CommitTime {
     underWay++;
   }
 
-  void noteOutcome(Outcome outcome, long sentNanos, long nowNanos) {
+  public void noteOutcome(Outcome outcome, long sentNanos, long nowNanos) {
     underWay--;
     lastOutcomeNanos = nowNanos;
     // A refusal waits for no disk.

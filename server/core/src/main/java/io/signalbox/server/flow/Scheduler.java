@@ -1,0 +1,191 @@
+package io.signalbox.server.flow;
+
+import static java.util.Objects.requireNonNull;
+
+import io.signalbox.runtime.Loop;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when each piece of one loop's work may begin, as the {@linkplain io.signalbox.server.flow
+ * package} describes. A session asks through its {@link Account}, and all other work asks here.
+ */
+public final class Scheduler {
+  /** Leaves each of the most pieces that a lane allows some bytes to be charged. */
+  private static final long MIN_BUDGET_BYTES = 1 << 20;
+
+  private record Client(Lane lane, String name) {}
+
+  private final Loop loop;
+  private final CommitTime commitTime;
+  private final long budgetBytes;
+  private final Room deadline;
+  final OrdinaryRoom reads;
+  final OrdinaryRoom writes;
+
+  /** Its lanes' shares bound it. A large write waits in one while it holds its turn in another. */
+  private final Room bulk;
+
+  /** Of those that have work here, which the connections and the expirer bound. */
+  private final Map<Client, Share> shares = new HashMap<>();
+
+  private final AtomicLong timesHeldBack = new AtomicLong();
+
+  public Scheduler(Loop loop, CommitTime commitTime, long budgetBytes) {
+    this.loop = loop;
+    this.commitTime = commitTime;
+    this.budgetBytes = Math.max(MIN_BUDGET_BYTES, budgetBytes);
+    // No one client can fill it.
+    this.deadline = new Room(loop, this.budgetBytes * 9 / 8);
+    this.reads = new OrdinaryRoom(loop);
+    this.writes = new OrdinaryRoom(loop);
+    this.bulk = new Room(loop, Long.MAX_VALUE);
+  }
+
+  /**
+   * Starts some work once there is room, and never inside this call. It must end its turn.
+   *
+   * @param client takes turns with the lane's others. It is a host, or empty
+   * @param rank of one client's work that waits, the lowest goes first
+   */
+  public Turn await(Lane lane, String client, long rank, long bytes, Consumer<Turn> start) {
+    Share share = shareOf(lane, client);
+    Turn turn = new Turn(share.room, share, bytes, start);
+    turn.order = rank;
+    share.waiting.add(turn);
+    share.admit();
+    if (lane.isForLargeRequests() && !share.waiting.isEmpty()) {
+      noteHeldBack();
+    }
+    return turn;
+  }
+
+  /**
+   * As {@link #await}, for work that another loop does. Only that loop may call this.
+   *
+   * @return a task that ends the turn, or gives up waiting. The work may start all the same
+   */
+  public Runnable awaitFrom(Loop worker, Lane lane, long bytes, Runnable start) {
+    var visit =
+        new Runnable() {
+          private @Nullable Turn turn;
+
+          @Override
+          public void run() {
+            loop.execute(() -> requireNonNull(turn).end());
+          }
+        };
+    loop.execute(() -> visit.turn = await(lane, "", 0, bytes, _ -> worker.execute(start)));
+    return visit;
+  }
+
+  /**
+   * Begins at once a turn of up to so many bytes, and perhaps of none, for work that can be cut
+   * short. A loan takes half of what is left, so those who keep borrowing come to have equal
+   * shares. Its rows travel ahead of everybody's, so less is lent as writes get slow.
+   */
+  public Turn borrow(long maxBytes) {
+    Share loans = shareOf(Lane.LOANS, "");
+    long spareBytes = writes.inProportion(loans.shareBytes) - loans.takenBytes;
+    Turn loan = new Turn(bulk, loans, Math.clamp(spareBytes / 2, 0, maxBytes), _ -> {});
+    // No two loans can take so much.
+    if (loans.takenBytes > loans.shareBytes * 3 / 4) {
+      noteHeldBack();
+    }
+    loans.take(loan);
+    bulk.enter(loan.bytes());
+    loan.begin();
+    return loan;
+  }
+
+  /** Gives back what so many sessions {@linkplain Account#tryRead took} for their reads. */
+  public void finishReads(int batches, int calls, long tookNanos) {
+    long bytes = Account.readBytes(batches, calls);
+    reads.noteTime(bytes, tookNanos);
+    reads.leave(batches, bytes);
+  }
+
+  /** Whether so little is under way that extra commits may be spent on lowering latency. */
+  public boolean isSlack() {
+    return writes.isSlack();
+  }
+
+  /** Whether ordinary writes wait for room. */
+  public boolean hasBacklog() {
+    return writes.hasWaiting();
+  }
+
+  /**
+   * How often clients have asked for more memory, or more large requests, than there is room for.
+   * Any loop may ask.
+   */
+  public long timesHeldBack() {
+    return timesHeldBack.get();
+  }
+
+  public void noteHeldBack() {
+    timesHeldBack.incrementAndGet();
+  }
+
+  Loop loop() {
+    return loop;
+  }
+
+  private Share shareOf(Lane lane, String client) {
+    return shares.computeIfAbsent(new Client(lane, client), Share::new);
+  }
+
+  /** One client's work in a lane. What is past its share waits here, and so delays nobody else. */
+  final class Share {
+    private final Client client;
+    private final Room room;
+    private final long shareBytes;
+    private final Queue<Turn> waiting = new PriorityQueue<>(1, Turn.ORDER);
+    private long takenBytes;
+    private int takenTurns;
+    private long due;
+
+    private Share(Client client) {
+      this.client = client;
+      this.room = client.lane.hasDeadline() ? deadline : bulk;
+      this.shareBytes = client.lane.shareBytes(budgetBytes);
+    }
+
+    long chargeFor(long bytes) {
+      return Math.clamp(bytes, shareBytes / client.lane.room(commitTime), shareBytes);
+    }
+
+    void giveBack(int turns, long bytes) {
+      takenTurns -= turns;
+      takenBytes -= bytes;
+      admit();
+    }
+
+    private void take(Turn turn) {
+      takenTurns++;
+      takenBytes += turn.bytes();
+      turn.noteInShare();
+    }
+
+    /** A turn waits for half of the share at most, or it would wait for all that is under way. */
+    private void admit() {
+      while (waiting.peek() instanceof Turn turn
+          && (!turn.isWanted()
+              || takenBytes + Math.min(turn.bytes(), shareBytes / 2) <= shareBytes)) {
+        if (waiting.remove().isWanted()) {
+          take(turn);
+          room.await(turn, room.dueAfter(due));
+          due = turn.order + turn.bytes();
+        }
+      }
+      if (takenTurns == 0) {
+        shares.remove(client);
+      }
+    }
+  }
+}

@@ -1,0 +1,31 @@
+/**
+ * Flow control: how clients share a server's memory and time. All of it is explained here.
+ *
+ * <p><b>Memory.</b> A server never stops reading a socket, since only its frames show that a client
+ * is alive. So it counts them instead. Each connection has one {@link Account} of the bytes that it
+ * holds, in and out. When a loop's {@link Accounts} add up to too much, the worst holder loses its
+ * connection. A large reply can wait, so it is made only when there is room for it.
+ *
+ * <p><b>Time.</b> Work waits in its loop's {@link Scheduler} before it has a read version, where
+ * waiting costs nothing. In the store it would conflict more, and heartbeats would wait behind it.
+ * Work is measured in bytes, and is of three classes. None waits for another.
+ *
+ * <ul>
+ *   <li><i>Deadline</i> work decides a session's life: handshakes, and the cleanup of locks. The
+ *       slower the store, the more of it may be under way.
+ *   <li><i>Ordinary</i> work is a session's batch of reads or of writes. The slower the store, the
+ *       less of it may be under way, and the shorter a batch. Reads have room apart from writes, so
+ *       that they go on while nothing commits.
+ *   <li><i>Bulk</i> work is whatever is large. A few pieces of each size run at a time, the largest
+ *       on a loop that serves no connection.
+ * </ul>
+ *
+ * <p>While a class has {@link Room}, to begin is an addition and a comparison. Otherwise clients
+ * take turns, byte for byte, so one that asks for little goes first. A client is a session, or a
+ * {@link Lane}: a kind of work, which may take only its share of its class. Heartbeats and ticks
+ * wait nowhere.
+ */
+@NullMarked
+package io.signalbox.server.flow;
+
+import org.jspecify.annotations.NullMarked;

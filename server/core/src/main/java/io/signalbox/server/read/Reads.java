@@ -1,0 +1,155 @@
+package io.signalbox.server.read;
+
+import io.signalbox.contract.ReadResult;
+import io.signalbox.protocol.Reply;
+import io.signalbox.server.flow.Account;
+import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.txn.StoreContext;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers the reads of one loop's sessions. All that begin in the same turn share a trip to the
+ * store, and are tried again for as long as their connections last.
+ */
+public final class Reads {
+  /**
+   * One change can make thousands of sessions read in order to set a watch again. So many go at a
+   * time, which the other reads do not feel, and which is enough when the store is 50 ms away.
+   */
+  private static final int MAX_REARMING = 192;
+
+  /** With more steps under way, a step's first trip has room only for nodes of the usual size. */
+  private static final int MAX_GENEROUS_STEPS = 512;
+
+  /** A read view weighs each byte of a row so many times. */
+  private static final int WEIGHT_OF_A_BYTE = 3;
+
+  private final StoreContext context;
+  private final HeavyRead.Places heavy;
+  private final int lightBytes;
+  private final int usualBytes;
+  private final int[] recent = new int[ReadBatch.RECENT_PATHS];
+  private final Deque<ReadStep> herd = new ArrayDeque<>();
+  private final Runnable send = this::send;
+
+  /** What this turn has gathered for a fresh version, and for a given one. */
+  private @Nullable ReadBatch fresh;
+
+  private @Nullable ReadBatch dated;
+  private long datedVersion;
+  private int underWay;
+  private int rearming;
+  private boolean isHerdHeld;
+
+  public Reads(StoreContext context, HeavyReads onBulkLoop) {
+    this.context = context;
+    this.heavy = new HeavyRead.Places(new HeavyReads(context), onBulkLoop);
+    this.lightBytes = context.settings().tuning().lightReadBytes() / WEIGHT_OF_A_BYTE;
+    this.usualBytes = context.settings().tuning().usualNodeBytes() / WEIGHT_OF_A_BYTE;
+  }
+
+  /**
+   * No callback runs inside this call.
+   *
+   * @param version the oldest that will do, or {@link ReadView#FRESH}
+   * @param rearms whether it only sets watches again, and so most likely follows an event
+   */
+  public void start(ReadStep step, long version, boolean rearms) {
+    if (rearms && (isHerdHeld || rearming >= MAX_REARMING)) {
+      herd.add(step);
+    } else {
+      admit(step, version, rearms);
+    }
+  }
+
+  /** While they are held, reads that set watches again wait, and all others go on. */
+  public void holdHerd(boolean isHeld) {
+    isHerdHeld = isHeld;
+    admitHerd();
+  }
+
+  private void admitHerd() {
+    while (!isHerdHeld && rearming < MAX_REARMING && herd.poll() instanceof ReadStep step) {
+      admit(step, ReadView.FRESH, true);
+    }
+  }
+
+  private void admit(ReadStep step, long version, boolean rearms) {
+    Account account = step.account();
+    if (account.isAccountClosed()) {
+      return;
+    }
+    if (account.tryRead(step.calls().size())) {
+      gather(step, version, rearms);
+    } else {
+      account.awaitRead(step.calls().size(), () -> gather(step, ReadView.FRESH, rearms));
+    }
+  }
+
+  private void gather(ReadStep step, long version, boolean rearms) {
+    if (fresh == null && dated == null) {
+      context.loop().execute(send);
+    }
+    ReadBatch batch = version == ReadView.FRESH ? fresh : dated;
+    if (batch == null) {
+      batch = new ReadBatch(context.tables().nodes(), recent);
+      fresh = version == ReadView.FRESH ? batch : fresh;
+      dated = version == ReadView.FRESH ? dated : batch;
+    }
+    datedVersion = Math.max(datedVersion, version);
+    rearming += rearms ? 1 : 0;
+    int spareBytes = underWay++ < MAX_GENEROUS_STEPS ? lightBytes - usualBytes : 0;
+    batch.add(step, rearms, Math.max(1, usualBytes + spareBytes / step.calls().size()));
+  }
+
+  private void send() {
+    long sentNanos = context.loop().nowNanos();
+    if (fresh instanceof ReadBatch batch) {
+      context.store().readFresh(batch.queries(), result -> take(batch, sentNanos, result));
+    }
+    if (dated instanceof ReadBatch batch) {
+      context.store().read(datedVersion, batch.queries(), result -> take(batch, sentNanos, result));
+    }
+    fresh = null;
+    dated = null;
+  }
+
+  private void take(ReadBatch batch, long sentNanos, ReadResult result) {
+    List<ReadStep> steps = batch.steps();
+    underWay -= steps.size();
+    rearming -= batch.rearming();
+    long tookNanos = context.loop().nowNanos() - sentNanos;
+    context.scheduler().finishReads(steps.size(), batch.calls(), tookNanos);
+    if (result instanceof ReadResult.Found found) {
+      admitHerd();
+      int firstCall = 0;
+      for (int i = 0; i < steps.size(); i++) {
+        ReadStep step = steps.get(i);
+        int calls = step.calls().size();
+        if (!step.account().isAccountClosed()) {
+          answer(step, batch, firstCall, found);
+        }
+        firstCall += calls;
+      }
+    } else {
+      herd.removeIf(step -> step.account().isAccountClosed());
+      steps.forEach(step -> admit(step, ReadView.FRESH, false));
+      admitHerd();
+    }
+  }
+
+  private void answer(ReadStep step, ReadBatch batch, int firstCall, ReadResult.Found found) {
+    List<Reply> replies = batch.answer(step, firstCall, found.pages());
+    long bytes = HeavyRead.sizeBytes(replies);
+    if (!step.mayBeHeavy()) {
+      step.answered(found.version(), bytes <= usualBytes ? replies : List.of());
+    } else if (!replies.isEmpty() && step.account().tryReply(bytes)) {
+      step.answered(found.version(), replies);
+    } else {
+      new HeavyRead(heavy, step).start(batch.weightBytes(step, firstCall, found.pages()));
+    }
+  }
+}
