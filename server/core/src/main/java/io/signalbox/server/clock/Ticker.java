@@ -1,7 +1,5 @@
 package io.signalbox.server.clock;
 
-import static java.util.Objects.requireNonNull;
-
 import io.signalbox.contract.Outcome;
 import io.signalbox.server.schema.ExpiryIndex.Membership;
 import io.signalbox.server.schema.ReadView;
@@ -11,7 +9,7 @@ import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +26,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A store may also fail some calls at random, and be slow to say so. That is no outage, since a
  * heartbeat gets through in a few attempts. So while most attempts succeed, a tick that has failed
- * or been overtaken is sent again at every interval, without waiting for its outcome.
+ * or been overtaken is {@linkplain Hedging hedged}. One that has not succeeded by then has met an
+ * outage.
  */
 public final class Ticker {
   /** How often the clock moves, and so how late an expiry may begin. */
-  private static final Duration INTERVAL = Duration.ofMillis(100);
+  public static final Duration INTERVAL = Duration.ofMillis(100);
 
   private static final long MAX_UNDER_WAY = StoreClock.MAX_SLOW_STEP.dividedBy(INTERVAL);
 
@@ -41,9 +40,6 @@ public final class Ticker {
 
   /** Past this a handshake, which makes its attempts in a row, may not get through in time. */
   private static final double MAX_FAILURE_RATE = 0.55;
-
-  /** What has not succeeded by then has met a part of the store that is out. */
-  private static final int MAX_HURRIED_ATTEMPTS = 10;
 
   /**
    * Some ticks that were confirmed together, as the newest of them saw the store.
@@ -64,6 +60,7 @@ public final class Ticker {
   private final RandomGenerator random;
   private final Consumer<TransactionBuilder> payload;
   private final Consumer<Confirmed> listener;
+  private final Hedging hedging;
   private final Deque<Tick> underWay = new ArrayDeque<>();
   private long begun;
   private long confirmedVersion;
@@ -81,17 +78,17 @@ public final class Ticker {
     this.random = random;
     this.payload = payload;
     this.listener = listener;
+    this.hedging = new Hedging(context.loop(), 0);
   }
 
   /** Goes on for as long as the loop runs. */
   public void start() {
     boolean failing = !underWay.isEmpty() && underWay.getFirst().metFailure;
     if (mostlyWorks()) {
-      hurryStragglers();
+      hedgeStragglers();
     }
     if ((!failing || mostlyWorks()) && underWay.size() < MAX_UNDER_WAY) {
       underWay.add(new Tick(new StoreProbe(begun++, random)));
-      underWay.getLast().commit();
     }
     context.loop().schedule(INTERVAL, this::start);
   }
@@ -100,13 +97,14 @@ public final class Ticker {
     return failureRate < MAX_FAILURE_RATE;
   }
 
-  private void hurryStragglers() {
+  private void hedgeStragglers() {
     boolean isOvertaken = false;
-    for (Tick tick : List.copyOf(underWay).reversed()) {
-      if (tick.membership != null) {
+    for (Tick tick : underWay.reversed()) {
+      if (tick.seen != null) {
         isOvertaken = true;
-      } else if ((isOvertaken || tick.metFailure) && tick.attempts < MAX_HURRIED_ATTEMPTS) {
-        tick.commit();
+      } else if ((isOvertaken || tick.metFailure) && !tick.wasHedged) {
+        tick.wasHedged = true;
+        tick.call.hedge(0);
       }
     }
   }
@@ -116,14 +114,13 @@ public final class Ticker {
   }
 
   private void confirmInOrder() {
-    Tick newest = null;
+    Seen newest = null;
     int count = 0;
     boolean metFailure = false;
-    while (!underWay.isEmpty() && underWay.getFirst().membership != null) {
-      Tick tick = underWay.remove();
+    while (!underWay.isEmpty() && underWay.getFirst().seen instanceof Seen seen) {
       count++;
-      metFailure |= tick.metFailure;
-      newest = newest == null || tick.version >= newest.version ? tick : newest;
+      metFailure |= underWay.remove().metFailure;
+      newest = newest == null || seen.version >= newest.version ? seen : newest;
     }
     if (newest != null && newest.version > confirmedVersion) {
       confirmedVersion = newest.version;
@@ -131,34 +128,41 @@ public final class Ticker {
           new Confirmed(
               count,
               newest.version,
-              requireNonNull(newest.membership),
+              newest.membership,
               newest.sentNanos,
               metFailure,
               mostlyWorks()));
     }
   }
 
+  private record Seen(long version, Membership membership, long sentNanos, boolean isFirst) {}
+
   private final class Tick {
     private final StoreProbe probe;
-    private long sentNanos;
-    private long version;
+    private Hedging.Call<Optional<Seen>> call;
+    private boolean wasSent;
+    private boolean wasHedged;
     private boolean metFailure;
-    private int attempts;
-    private int attemptsUnderWay;
 
     /** Null until it has succeeded. */
-    private @Nullable Membership membership;
+    private @Nullable Seen seen;
 
     Tick(StoreProbe probe) {
       this.probe = probe;
+      this.call = call();
     }
 
-    void commit() {
+    private Hedging.Call<Optional<Seen>> call() {
+      return hedging.call(this::commit, Optional::isEmpty, this::onResult);
+    }
+
+    private void commit(Consumer<Optional<Seen>> done) {
       TransactionBuilder builder = new TransactionBuilder();
       payload.accept(builder);
       probe.write(builder);
-      Attempt attempt = new Attempt(attempts++ == 0, context.loop().nowNanos());
-      attemptsUnderWay++;
+      Consumer<Optional<Seen>> noted = result -> noteOutcome(result.isEmpty());
+      Attempt attempt = new Attempt(!wasSent, context.loop().nowNanos(), noted.andThen(done));
+      wasSent = true;
       context.store().commit(builder.toTransaction(0, 1), outcome -> onOutcome(attempt, outcome));
     }
 
@@ -166,43 +170,35 @@ public final class Ticker {
       if (outcome instanceof Outcome.Committed committed) {
         read(attempt, new ReadView(context.store(), context.tables(), committed.version()));
       } else {
-        onFailure();
+        attempt.fail();
       }
     }
 
     private void read(Attempt attempt, ReadView view) {
       long misses = view.misses();
       probe.want(view);
-      Membership seen = view.get(context.tables().expiry().membership());
+      Membership membership = view.get(context.tables().expiry().membership());
       if (view.misses() != misses) {
-        view.load(() -> read(attempt, view), this::onFailure);
-        return;
-      }
-      noteOutcome(false);
-      if (membership == null) {
-        membership = seen;
-        version = view.version();
-        sentNanos = attempt.sentNanos;
-        metFailure = !attempt.isFirst;
-        confirmInOrder();
+        view.load(() -> read(attempt, view), attempt::fail);
+      } else {
+        attempt.done.accept(
+            Optional.of(new Seen(view.version(), membership, attempt.sentNanos, attempt.isFirst)));
       }
     }
 
-    private void onFailure() {
-      noteOutcome(true);
-      attemptsUnderWay--;
-      if (membership == null) {
-        metFailure = true;
-        context.loop().schedule(INTERVAL, this::retry);
+    private void onResult(Optional<Seen> result) {
+      seen = result.orElse(null);
+      metFailure = seen == null || !seen.isFirst;
+      if (seen == null) {
+        call = call();
       }
-    }
-
-    private void retry() {
-      if (membership == null && attemptsUnderWay == 0) {
-        commit();
-      }
+      confirmInOrder();
     }
   }
 
-  private record Attempt(boolean isFirst, long sentNanos) {}
+  private record Attempt(boolean isFirst, long sentNanos, Consumer<Optional<Seen>> done) {
+    void fail() {
+      done.accept(Optional.empty());
+    }
+  }
 }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -56,6 +57,11 @@ public final class ExpiryIndex {
   /** Since 0.3, the flag of a tick whose load is followed by a wall clock. */
   private static final int HAS_WALL_CLOCK = 2;
 
+  private static final int MAX_PERIODS_ONE_BY_ONE = 64;
+
+  private static final List<Key> SLICE_KEYS =
+      IntStream.range(0, SLICES).mapToObj(Keyspace::heartbeats).toList();
+
   private final Versionstamps versionstamps;
 
   ExpiryIndex(Versionstamps versionstamps) {
@@ -64,7 +70,7 @@ public final class ExpiryIndex {
 
   /** How long after its last heartbeat a session expires. */
   public static long lifetimeNanos(int timeoutMillis) {
-    return SLACK.plusMillis(timeoutMillis).toNanos();
+    return SLACK.toNanos() + nanos(timeoutMillis);
   }
 
   /**
@@ -213,27 +219,33 @@ public final class ExpiryIndex {
       long received,
       Optional<HeartbeatDate> date,
       TransactionBuilder into) {
-    byte[] dateBytes = date.map(HeartbeatDate::encode).orElseGet(() -> new byte[0]);
-    ByteBuffer value = ByteBuffer.allocate(Integer.BYTES + Long.BYTES + dateBytes.length);
-    value.putInt(timeoutMillis).putLong(received).put(dateBytes);
+    int dateBytes = date.isPresent() ? date.get().bytes() : 0;
+    ByteBuffer value = ByteBuffer.allocate(Integer.BYTES + Long.BYTES + dateBytes);
+    value.putInt(timeoutMillis).putLong(received);
+    if (date.isPresent()) {
+      date.get().encode(value);
+    }
     into.add(new Mutation.SetVersionstampedValue(heartbeatKey(session, row), 0, value.array()));
   }
 
-  /** Lets {@link #abortBatch} abort this batch of the heartbeats of one loop. */
-  public void dependOnBatch(long server, int feed, long batch, TransactionBuilder into) {
-    into.dependOn(batchKey(server, feed, batch));
+  /** Lets {@link #abortPeriods} abort the heartbeats that a loop has sent in this period. */
+  public void dependOnPeriod(long server, long period, TransactionBuilder into) {
+    into.dependOn(periodKey(server, period));
   }
 
-  /** Keeps that batch from committing after this transaction. */
-  public void abortBatch(long server, int feed, long batch, TransactionBuilder into) {
-    into.add(new Mutation.Clear(batchKey(server, feed, batch)));
-  }
-
-  /** The same for all earlier ones. It may also abort whatever else that server has under way. */
-  public void abortBatchesBefore(long server, int feed, long batch, TransactionBuilder into) {
-    into.add(
-        new Mutation.ClearRange(
-            new Range(batchKey(server, feed, 0), batchKey(server, feed, batch))));
+  /**
+   * Keeps them from committing after this transaction. If the periods are very many, it may also
+   * abort whatever else that server has under way.
+   */
+  public void abortPeriods(long server, long from, long until, TransactionBuilder into) {
+    if (until - from > MAX_PERIODS_ONE_BY_ONE) {
+      Range all = new Range(periodKey(server, from), periodKey(server, until));
+      into.add(new Mutation.ClearRange(all));
+      return;
+    }
+    for (long period = from; period < until; period++) {
+      into.add(new Mutation.Clear(periodKey(server, period)));
+    }
   }
 
   /** Keeps an ended session in the index, so that an expirer comes back for its watches. */
@@ -428,15 +440,15 @@ public final class ExpiryIndex {
   }
 
   static Key heartbeatKey(long session) {
-    return Keyspace.withId(Keyspace.heartbeats(Math.floorMod(session, SLICES)), session);
+    return Keyspace.withId(SLICE_KEYS.get(Math.floorMod(session, SLICES)), session);
   }
 
   private static Key evictionKey(long server) {
     return Keyspace.turn("server " + Long.toHexString(server));
   }
 
-  private static Key batchKey(long server, int feed, long batch) {
-    return Keyspace.withId(Keyspace.withId(evictionKey(server), feed), batch);
+  private static Key periodKey(long server, long period) {
+    return Keyspace.withId(evictionKey(server), period);
   }
 
   private static Key tickKey(Member member) {

@@ -39,11 +39,15 @@ public record HeartbeatDate(long epoch, long tickVersion, int afterMillis, long 
         Math.max(leastVersionstamp, other.leastVersionstamp));
   }
 
-  byte[] encode() {
-    int longs = leastVersionstamp == 0 ? 2 : 3;
-    ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES + longs * Long.BYTES);
-    bytes.putLong(epoch).putLong(tickVersion).putInt(afterMillis);
-    return (bytes.hasRemaining() ? bytes.putLong(leastVersionstamp) : bytes).array();
+  int bytes() {
+    return Integer.BYTES + (isOfHandshake() ? 3 : 2) * Long.BYTES;
+  }
+
+  void encode(ByteBuffer into) {
+    into.putLong(epoch).putLong(tickVersion).putInt(afterMillis);
+    if (isOfHandshake()) {
+      into.putLong(leastVersionstamp);
+    }
   }
 
   static HeartbeatDate decode(ByteBuffer bytes) {

@@ -50,7 +50,7 @@ public final class Admission {
     this.feedReader = new FeedReader(context, registry.reader());
     this.shedder = new LoadShedder(context, registry);
     this.pauseDetector = new PauseDetector(context, server);
-    this.heartbeats = new Heartbeats(context, pauseDetector);
+    this.heartbeats = new Heartbeats(context, pauseDetector, random);
     this.random = random;
   }
 
@@ -98,7 +98,7 @@ public final class Admission {
   }
 
   public Link.Receiver accept(Link link) {
-    return new Connection(registry, link, this::greet);
+    return new Connection(registry, heartbeats, link, this::greet);
   }
 
   private void greet(Connection connection, Handshake handshake) {
@@ -137,8 +137,7 @@ public final class Admission {
 
   /** A client with many addresses may give each handshake less time than one takes. */
   private boolean isSignOfLife(Handshake handshake, long readNanos) {
-    return handshake.sessionId() != 0
-        && context.loop().nowNanos() - readNanos < PauseDetector.MAX_HANDSHAKE_DELAY.toNanos();
+    return handshake.sessionId() != 0 && context.loop().nowNanos() - readNanos < Deadlines.COVER;
   }
 
   private void attach(
@@ -178,10 +177,9 @@ public final class Admission {
 
           @Override
           public void attached(SessionAttach.Grant grant, long version) {
-            Lease lease = new Lease(heartbeats, connection, id, timeoutMillis, grant);
+            connection.liveness().admit(id, timeoutMillis, grant);
             Session session =
-                new Session(
-                    context, router, feedReader, connection, lease, handshake, grant.isSuspect());
+                new Session(context, router, feedReader, connection, handshake, grant.isSuspect());
             if (!early.wasSent()) {
               connection.audit().admitted(id, isNew);
             }

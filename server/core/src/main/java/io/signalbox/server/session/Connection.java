@@ -25,9 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One client's link, from its handshake to its close. It answers pings itself, in their turn unless
- * the client is out of {@link Patience}, and leaves all calls to its {@link Session}. The session
- * takes no step while anything is unsent, so a client that never reads gets no service and in the
- * end expires.
+ * the client cannot wait, and leaves all calls to its {@link Session}. The session takes no step
+ * while anything is unsent, so a client that never reads gets no service and in the end expires.
  *
  * <p>A loop has thousands of connections, and each has left the processor's caches when its next
  * request comes. So its {@link Inbox} and {@link Outbox} are its superclasses and not objects of
@@ -67,6 +66,9 @@ final class Connection extends Inbox implements Link.Receiver {
   /** Whether its last call is a login or a list of watches, behind which even C pings. */
   private boolean isSettingUp;
 
+  /** Whether its last call was a step of SASL. */
+  private boolean isLoggingIn;
+
   private boolean hasShortHandshake;
   private boolean hasXidOfC;
   private boolean retiring;
@@ -84,12 +86,16 @@ final class Connection extends Inbox implements Link.Receiver {
   private HeldWatches watches = HeldWatches.NONE;
   private OptionalLong outputEndedNanos = OptionalLong.empty();
 
-  Connection(ConnectionRegistry registry, Link link, BiConsumer<Connection, Handshake> greeter) {
+  Connection(
+      ConnectionRegistry registry,
+      Heartbeats heartbeats,
+      Link link,
+      BiConsumer<Connection, Handshake> greeter) {
     super(registry, link, registry.loop().nowNanos());
     this.greeter = greeter;
 
     this.openedNanos = nowNanos();
-    this.liveness = new Liveness(this, link, this, library);
+    this.liveness = new Liveness(heartbeats, this, link);
     registry.add(this);
   }
 
@@ -105,7 +111,7 @@ final class Connection extends Inbox implements Link.Receiver {
       receive(bytes, offset, length);
       return;
     }
-    liveness.noteFrame();
+    liveness.noteFrame(nowNanos());
     if (state == State.NEW) {
       state = State.ATTACHING;
       login = new Login(registry.settings().secrets(), link);
@@ -125,12 +131,12 @@ final class Connection extends Inbox implements Link.Receiver {
   private void receive(byte[] bytes, int offset, int length) {
     int opCode = Call.opCode(bytes, offset, length);
     if (opCode == OpCode.PING) {
-      liveness.notePing(hasCalls() && !isSettingUp);
+      liveness.notePing(nowNanos(), hasCalls() && !isSettingUp);
       hasPinged = true;
       pingedNanos = heardNanos();
       owePong(receivedCalls, pingedNanos);
     } else {
-      liveness.noteFrame();
+      liveness.noteCall(nowNanos());
       receivedCalls++;
       isSettingUp = opCode == OpCode.AUTH || OpCode.isWatchList(opCode);
       if (retiring) {
@@ -151,9 +157,9 @@ final class Connection extends Inbox implements Link.Receiver {
 
   @Override
   void noteDecoded(Call call) {
-    liveness.noteCall(call);
+    isLoggingIn = call.request() instanceof Request.Sasl;
     hasXidOfC |= ClientLibrary.mayBeXidOfC(call.xid());
-    if (call.request() instanceof Request.Sasl) {
+    if (isLoggingIn) {
       library.noteSaslStep(call.xid());
     }
   }
@@ -162,7 +168,6 @@ final class Connection extends Inbox implements Link.Receiver {
   void takeTurn() {
     awaitsTurn = false;
     if (state == State.SERVING) {
-      lease().renewIfDue();
       flush();
     } else if (state == State.ATTACHING) {
       earlyWelcome.answerLogins();
@@ -233,12 +238,10 @@ final class Connection extends Inbox implements Link.Receiver {
     state = State.SERVING;
     session = attached;
     showWatches(attached.watcher().held());
-    liveness.admit(lease());
     notedReplies = sentReplies();
     if (!earlyWelcome.wasSent()) {
       addWelcome(answer);
     }
-    lease().renewIfDue();
     flush();
   }
 
@@ -264,6 +267,18 @@ final class Connection extends Inbox implements Link.Receiver {
   /** Whether no frame is held, and the client is keeping up. */
   boolean isReady() {
     return state == State.SERVING && !hasHeldFrames() && link.isWritable();
+  }
+
+  boolean isLoggingIn() {
+    return isLoggingIn;
+  }
+
+  boolean isInKazoosLogin() {
+    return isLoggingIn && library.mayBeKazoo();
+  }
+
+  boolean mayBeGo() {
+    return library.mayBeGo();
   }
 
   Liveness liveness() {
@@ -305,10 +320,6 @@ final class Connection extends Inbox implements Link.Receiver {
     return requireNonNull(session, "it has no session yet");
   }
 
-  private Lease lease() {
-    return session().lease();
-  }
-
   /** When its last ping came. */
   OptionalLong pingedNanos() {
     return hasPinged ? OptionalLong.of(pingedNanos) : OptionalLong.empty();
@@ -348,12 +359,12 @@ final class Connection extends Inbox implements Link.Receiver {
 
   @Override
   boolean maySend(long nowNanos) {
-    return state == State.SERVING && !awaitsClientsClose && liveness.allowsFrame();
+    return state == State.SERVING && !awaitsClientsClose && liveness.maySend(nowNanos);
   }
 
   @Override
   boolean covers(long requestNanos) {
-    return lease().coversRequestAt(requestNanos);
+    return liveness.mayAnswer(requestNanos);
   }
 
   /** Sends what the lease now allows, and lets the session go on. */
@@ -362,11 +373,10 @@ final class Connection extends Inbox implements Link.Receiver {
     if (state != State.SERVING) {
       return;
     }
-    liveness.noteFlushing();
     boolean hasEnded = hasHeldFrames() && sendHeld(nowNanos());
     if (sentReplies() > notedReplies) {
       notedReplies = sentReplies();
-      liveness.noteServed();
+      liveness.noteReplied();
     }
     // Events that wait for a silent client's lease are no reason to stay: its next server has them.
     if (hasEnded || (retiring && callCount() == 0 && !hasHeldReply())) {
@@ -388,11 +398,11 @@ final class Connection extends Inbox implements Link.Receiver {
    * nothing and tries another server.
    */
   private void answerPings(long nowNanos) {
-    if (maySend(nowNanos) && !session().delaysEventsThrough(lease().heartbeatVersion())) {
+    if (maySend(nowNanos) && !session().delaysEventsThrough(liveness.heartbeatVersion())) {
       sendPongs(false, nowNanos);
       // One that goes ahead is to keep the client here, where no event may be stuck.
       if (owesPong()
-          && liveness.cannotWaitForPong()
+          && liveness.cannotWaitForPong(nowNanos)
           && !session().delaysEventsThrough(Long.MAX_VALUE)) {
         sendPongs(true, nowNanos);
       }
@@ -419,14 +429,14 @@ final class Connection extends Inbox implements Link.Receiver {
 
   boolean matches(SessionQuery query) {
     return isServing()
-        && (query.ids().contains(lease().session())
+        && (query.ids().contains(liveness.session())
             || query.watches().stream().anyMatch(watches::holds));
   }
 
   ConnectedSession describeSession(SessionQuery query) {
     return new ConnectedSession(
-        lease().session(),
-        lease().epoch(),
+        liveness.session(),
+        liveness.epoch(),
         link.peer().toString(),
         credentials.provenNames(),
         (nowNanos() - openedNanos) / 1_000_000,
@@ -497,7 +507,7 @@ final class Connection extends Inbox implements Link.Receiver {
     }
     boolean owesLastReply = !awaitsClientsClose && (retiring || state == State.CLOSING);
     state = State.CLOSED;
-    liveness.close();
+    liveness.noteClosed();
     dropBacklog();
     registry.remove(this);
     while (callCount() > 0) {

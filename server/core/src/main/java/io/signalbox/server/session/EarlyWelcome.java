@@ -52,7 +52,7 @@ final class EarlyWelcome {
    * would take a hang-up during SASL for a refusal, so it is left to time out.
    */
   void turnAway() {
-    if (!wasSent || !connection.liveness().isInKazoosLogin()) {
+    if (!wasSent || !connection.isInKazoosLogin()) {
       connection.close();
     }
   }

@@ -1,5 +1,10 @@
 package io.signalbox.server.session;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.signalbox.server.clock.Ticker;
 import io.signalbox.server.schema.ClusterView;
 import io.signalbox.server.schema.HeartbeatDate;
 import io.signalbox.server.schema.TransactionBuilder;
@@ -26,31 +31,13 @@ final class PauseDetector {
    * A heartbeat may be this late. Ephemerals are promised to go within 5 s of the timeout, and an
    * expiry begins 1.5 s after it, so this leaves 1.5 s for the cleanup.
    */
-  private static final Duration MAX_DELAY = Duration.ofSeconds(2);
+  private static final long MAX_DELAY_NANOS = SECONDS.toNanos(2);
 
-  /** After an absence, what waited in sockets and in the queue of new links comes in this long. */
-  private static final Duration QUARANTINE = Duration.ofSeconds(1);
+  /** Long enough for the next ping of a client with a short timeout, which then stays connected. */
+  static final long MAX_STALE_NANOS = SECONDS.toNanos(5);
 
-  /** An older tick says too little about how far sessions have aged by now. */
-  private static final Duration RECENT = Duration.ofSeconds(1);
-
-  /** With no tick for this long, the loop asks the store itself whether it is in touch. */
-  private static final Duration CHECK = Duration.ofMillis(250);
-
-  /** A shorter absence is a lapse, if it is this long. It adds to any later delay of a frame. */
-  private static final Duration MIN_LAPSE = Duration.ofMillis(500);
-
-  /** After a lapse, what waited in sockets comes in this long. */
-  private static final Duration LAPSE_QUARANTINE = Duration.ofMillis(100);
-
-  /** A handshake counts as a heartbeat from no later than this after its arrival. */
-  static final Duration MAX_HANDSHAKE_DELAY = Duration.ofMillis(1500);
-
-  /** A date is this much too late, so that a heartbeat which is on time counts from its commit. */
-  private static final Duration TOLERANCE = Duration.ofMillis(250);
-
-  /** A handshake's date leaves it this long to be answered, or a commit's time and a half. */
-  private static final Duration LEAST_ANSWER_TIME = Duration.ofSeconds(2);
+  /** A sound store is heard from this often. After that the loop asks it whether it is in touch. */
+  private static final long CHECK_NANOS = MILLISECONDS.toNanos(250);
 
   enum Verdict {
     FRESH,
@@ -61,18 +48,16 @@ final class PauseDetector {
 
   private record Contact(long nanos, long version) {}
 
-  private record Lapse(long fromNanos, long toNanos) {}
-
-  /** The loop was running, and so cut off, for {@code cutNanos} of it. */
-  private record Absence(long fromNanos, long toNanos, long cutNanos) {
-    boolean quarantines(long arrivedNanos) {
-      return arrivedNanos - toNanos < QUARANTINE.toNanos();
-    }
-
-    /** TCP doubles its pauses, so a frame from a cut can come as long after it as it lasted. */
+  /**
+   * A time without contact. What it held up in sockets and in the queue of new links has come by
+   * the end of its quarantine.
+   *
+   * @param heldNanos by then so have the frames that TCP had to send again
+   */
+  private record Gap(long fromNanos, long toNanos, long quarantineNanos, long heldNanos) {
     boolean mayHaveHeldUp(long arrivedNanos) {
       return arrivedNanos - fromNanos > 0
-          && (quarantines(arrivedNanos) || arrivedNanos - toNanos < cutNanos);
+          && arrivedNanos - toNanos < Math.max(quarantineNanos, heldNanos);
     }
   }
 
@@ -84,8 +69,8 @@ final class PauseDetector {
 
   private final RecentTicks recentTicks = new RecentTicks();
 
-  /** Those that ended within {@link #MAX_DELAY} of the last, oldest first. */
-  private final Deque<Lapse> lapses = new ArrayDeque<>();
+  /** The latest short gaps, oldest first. Each adds to any later delay of a frame. */
+  private final Deque<Gap> lapses = new ArrayDeque<>();
 
   /** Bounded by the connections: each has one heartbeat or handshake under way. */
   private List<Runnable> waiters = new ArrayList<>();
@@ -95,8 +80,8 @@ final class PauseDetector {
   private long checksSinceContact;
   private boolean asking;
 
-  /** The last absence during which sessions may have aged, or null. */
-  private @Nullable Absence absence;
+  /** The last gap that alone makes a frame stale, if sessions may have aged in it. */
+  private @Nullable Gap absence;
 
   PauseDetector(StoreContext context, long server) {
     this.context = context;
@@ -128,27 +113,30 @@ final class PauseDetector {
   }
 
   /** Judges a frame of a connection that was admitted at the given time. */
-  Verdict ofFrame(long admittedNanos, long arrivedNanos) {
-    if (arrivedNanos - last.nanos > MIN_LAPSE.toNanos()) {
-      return ofSignFrom(last.nanos);
+  Verdict ofFrame(long admittedNanos, long arrivedNanos, long nowNanos) {
+    return ofSignFrom(earliestSending(admittedNanos, arrivedNanos), nowNanos);
+  }
+
+  private long earliestSending(long admittedNanos, long arrivedNanos) {
+    if (hasLapsedAt(arrivedNanos)) {
+      return last.nanos;
     }
     if (absence != null
         && admittedNanos - absence.toNanos < 0
         && absence.mayHaveHeldUp(arrivedNanos)) {
-      return ofSignFrom(absence.fromNanos);
+      return absence.fromNanos;
     }
-    for (Lapse lapse : lapses) {
-      if (arrivedNanos - lapse.fromNanos > 0
-          && arrivedNanos - lapse.toNanos < LAPSE_QUARANTINE.toNanos()) {
-        return ofSignFrom(lapse.fromNanos);
+    for (Gap lapse : lapses) {
+      if (lapse.mayHaveHeldUp(arrivedNanos)) {
+        return lapse.fromNanos;
       }
     }
-    return ofSignFrom(arrivedNanos);
+    return arrivedNanos;
   }
 
   /** How long a commit has taken at least, from shortly before that time on. No stall raises it. */
   long leastCommitNanosSince(long nanos) {
-    return recentTicks.quickestNanosSince(nanos - MAX_DELAY.toNanos());
+    return recentTicks.quickestNanosSince(nanos - MAX_DELAY_NANOS);
   }
 
   /** How old the version is at most, by any server's store clock. */
@@ -156,16 +144,18 @@ final class PauseDetector {
     return recentTicks.nanosSinceAtMost(version, context.loop().nowNanos());
   }
 
-  /** That time as the store can keep it, if it can. */
+  /**
+   * That time as the store can keep it, if it can. It is a little late, so that a heartbeat which
+   * is on time counts from its commit.
+   */
   Optional<HeartbeatDate> date(long nanos, long epoch, long leastVersionstamp) {
-    return recentTicks
-        .lastSentBy(nanos)
-        .map(
-            tick -> {
-              long afterMillis = TOLERANCE.plusNanos(nanos - tick.sentNanos()).toMillis();
-              int kept = Math.clamp(afterMillis, 0, Integer.MAX_VALUE);
-              return new HeartbeatDate(epoch, tick.version(), kept, leastVersionstamp);
-            });
+    ClusterView.Tick tick = recentTicks.lastSentBy(nanos);
+    if (tick == null) {
+      return Optional.empty();
+    }
+    long afterMillis = NANOSECONDS.toMillis(nanos - tick.sentNanos() + CHECK_NANOS);
+    int kept = Math.clamp(afterMillis, 0, Integer.MAX_VALUE);
+    return Optional.of(new HeartbeatDate(epoch, tick.version(), kept, leastVersionstamp));
   }
 
   /**
@@ -177,12 +167,14 @@ final class PauseDetector {
     long nowNanos = context.loop().nowNanos();
     Optional<ClusterView.Tick> next = recentTicks.firstSentFrom(arrivedNanos);
     long commitNanos = context.transactionRunner().commitTime().nanos();
-    boolean mayBeUnderWay = nowNanos - arrivedNanos < MAX_HANDSHAKE_DELAY.toNanos();
+    // Where even the quickest tick is slow, a late one is no sign of an outage.
+    long tickNanos = Deadlines.COVER + 2 * leastCommitNanosSince(arrivedNanos);
+    boolean mayBeUnderWay = nowNanos - arrivedNanos < tickNanos;
     long fromNanos =
         next.map(ClusterView.Tick::sentNanos).orElse(mayBeUnderWay ? arrivedNanos : nowNanos);
-    long answerNanos = nowNanos + Math.max(LEAST_ANSWER_TIME.toNanos(), commitNanos * 3 / 2);
-    long neededNanos = answerNanos - Lease.lengthNanos(timeoutMillis) - fromNanos;
-    long mostNanos = Math.min(nowNanos - fromNanos, MAX_HANDSHAKE_DELAY.toNanos());
+    long answerNanos = nowNanos + Math.max(MAX_DELAY_NANOS, commitNanos * 3 / 2);
+    long neededNanos = answerNanos - Deadlines.lease(timeoutMillis) - fromNanos;
+    long mostNanos = Math.min(nowNanos - fromNanos, Deadlines.COVER);
     return fromNanos + Math.clamp(neededNanos, 0, mostNanos);
   }
 
@@ -191,11 +183,12 @@ final class PauseDetector {
    * has {@linkplain #timeOfHandshake a date} instead.
    */
   Verdict ofHandshake(long arrivedNanos) {
-    if (isAwayAt(context.loop().nowNanos())) {
+    long nowNanos = context.loop().nowNanos();
+    if (isAwayAt(nowNanos)) {
       return Verdict.UNKNOWN;
     }
-    return absence != null && absence.quarantines(arrivedNanos)
-        ? ofSignFrom(absence.fromNanos)
+    return absence != null && arrivedNanos - absence.toNanos < absence.quarantineNanos
+        ? ofSignFrom(absence.fromNanos, nowNanos)
         : Verdict.FRESH;
   }
 
@@ -212,31 +205,35 @@ final class PauseDetector {
     while (youngTicks.size() > 1 && youngTicks.getFirst().version <= tick.agedThrough()) {
       youngTicks.remove();
     }
-    if (absence != null && ofSignFrom(absence.fromNanos) == Verdict.FRESH) {
+    if (absence != null && ofSignFrom(absence.fromNanos, last.nanos) == Verdict.FRESH) {
       absence = null;
     }
     wakeWaiters();
   }
 
   private boolean isAwayAt(long nanos) {
-    return nanos - last.nanos > MAX_DELAY.toNanos();
+    return nanos - last.nanos > MAX_DELAY_NANOS;
   }
 
-  Verdict ofSignFrom(long sentNanos) {
-    long nowNanos = context.loop().nowNanos();
-    if (nowNanos - sentNanos <= MAX_DELAY.toNanos()) {
+  private boolean hasLapsedAt(long nanos) {
+    return nanos - last.nanos > 2 * CHECK_NANOS;
+  }
+
+  Verdict ofSignFrom(long sentNanos, long nowNanos) {
+    if (nowNanos - sentNanos <= MAX_DELAY_NANOS) {
       return Verdict.FRESH;
     } else if (youngTicks.isEmpty()) {
       return Verdict.UNKNOWN;
     } else if (sentNanos - youngTicks.getFirst().nanos < 0) {
       return Verdict.STALE;
     }
-    return nowNanos - tickSentNanos <= RECENT.toNanos() ? Verdict.FRESH : Verdict.UNKNOWN;
+    // An older tick says too little about how far sessions have aged by now.
+    return nowNanos - tickSentNanos <= MAX_DELAY_NANOS / 2 ? Verdict.FRESH : Verdict.UNKNOWN;
   }
 
   private void check() {
     checksSinceContact++;
-    if (!asking && context.loop().nowNanos() - last.nanos >= CHECK.toNanos()) {
+    if (!asking && context.loop().nowNanos() - last.nanos >= CHECK_NANOS) {
       asking = true;
       context
           .store()
@@ -249,18 +246,20 @@ final class PauseDetector {
                 }
               });
     }
-    context.loop().schedule(CHECK, this::check);
+    context.loop().schedule(Duration.ofNanos(CHECK_NANOS), this::check);
   }
 
   private void noteContact(long version) {
     long nowNanos = context.loop().nowNanos();
     // A server that has only just found its store has no clients from before.
     if (isAwayAt(nowNanos) && last.version > 0) {
-      absence = new Absence(last.nanos, nowNanos, checksSinceContact * CHECK.toNanos());
+      // TCP doubles its pauses, so a frame from a cut can come as long after it as it lasted.
+      absence =
+          new Gap(last.nanos, nowNanos, MAX_DELAY_NANOS / 2, checksSinceContact * CHECK_NANOS);
       context.meters().counter("signalbox.absences").increment();
-    } else if (nowNanos - last.nanos > MIN_LAPSE.toNanos()) {
-      lapses.removeIf(lapse -> nowNanos - lapse.toNanos > MAX_DELAY.toNanos());
-      lapses.add(new Lapse(last.nanos, nowNanos));
+    } else if (hasLapsedAt(nowNanos)) {
+      lapses.removeIf(lapse -> nowNanos - lapse.toNanos > MAX_DELAY_NANOS);
+      lapses.add(new Gap(last.nanos, nowNanos, Ticker.INTERVAL.toNanos(), 0));
     }
     checksSinceContact = 0;
     last = new Contact(nowNanos, Math.max(last.version, version));

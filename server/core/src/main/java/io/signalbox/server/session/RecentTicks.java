@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** This server's last ticks, which tie the times of one loop to the store's versions. */
 final class RecentTicks {
@@ -24,13 +25,13 @@ final class RecentTicks {
     }
   }
 
-  Optional<Tick> lastSentBy(long nanos) {
+  @Nullable Tick lastSentBy(long nanos) {
     for (Seen seen : ticks.reversed()) {
       if (seen.tick.sentNanos() - nanos <= 0) {
-        return Optional.of(seen.tick);
+        return seen.tick;
       }
     }
-    return Optional.empty();
+    return null;
   }
 
   /** That of the last tick that was known to have committed by then, or zero. */

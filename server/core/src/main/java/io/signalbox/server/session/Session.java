@@ -73,15 +73,14 @@ final class Session extends StepQueue {
       Router router,
       FeedReader feedReader,
       Connection connection,
-      Lease lease,
       Handshake handshake,
       boolean isSuspect) {
     super(context, connection);
     this.router = router;
-    this.lease = lease;
+    this.lease = connection.liveness();
     this.id = lease.session();
     this.epoch = lease.epoch();
-    this.writeGate = isSuspect ? new WriteGate(context.loop(), connection.liveness()) : null;
+    this.writeGate = isSuspect ? new WriteGate(context.loop(), connection) : null;
     this.bigReceipts = handshake.sessionId() == 0 ? 0 : 0b11;
     this.batching =
         new Batching(
@@ -100,15 +99,11 @@ final class Session extends StepQueue {
 
   /** Picks up where earlier connections left off, at a version that shows this one attached. */
   void start(long version) {
-    watcher.start(version, lease::enrolled);
+    watcher.start(version, connection.liveness()::enrolled);
   }
 
   long id() {
     return id;
-  }
-
-  Lease lease() {
-    return lease;
   }
 
   Router router() {

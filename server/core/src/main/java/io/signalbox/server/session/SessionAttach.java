@@ -65,9 +65,8 @@ final class SessionAttach implements UnitOfWork {
    * An attach is a heartbeat.
    *
    * @param row where in the {@link ExpiryIndex} its connection's heartbeats go
-   * @param earlierRows those that the next heartbeat makes needless
    */
-  record FirstBeat(long dateNanos, long received, long row, List<Long> earlierRows) {}
+  record FirstBeat(long dateNanos, long received, long row) {}
 
   interface Listener {
     /**
@@ -217,13 +216,12 @@ final class SessionAttach implements UnitOfWork {
     }
     if (!hasOwnRow) {
       expiry.writeHeartbeat(claim.session, claim.timeoutMillis, received, txn.builder());
-      return new FirstBeat(context.loop().nowNanos(), received, ExpiryIndex.SHARED_ROW, List.of());
+      return new FirstBeat(context.loop().nowNanos(), received, ExpiryIndex.SHARED_ROW);
     }
     long dateNanos = date(claim.timeoutMillis);
     var date = pauseDetector.date(dateNanos, epoch, replacedVersionstamp);
     expiry.writeHeartbeat(claim.session, epoch, claim.timeoutMillis, received, date, txn.builder());
-    return new FirstBeat(
-        dateNanos, received, epoch, List.of(ExpiryIndex.SHARED_ROW, before.epoch()));
+    return new FirstBeat(dateNanos, received, epoch);
   }
 
   /**
@@ -235,7 +233,7 @@ final class SessionAttach implements UnitOfWork {
     ExpiryIndex expiry = txn.tables().expiry();
     long nowNanos = context.loop().nowNanos();
     long ageNanos = nowNanos - claim.arrival.nanos;
-    long maxDelayNanos = PauseDetector.MAX_HANDSHAKE_DELAY.toNanos();
+    long maxDelayNanos = Deadlines.COVER;
     if (nowNanos - claim.arrival.readNanos >= maxDelayNanos) {
       return;
     }
@@ -281,7 +279,7 @@ final class SessionAttach implements UnitOfWork {
    * not end a {@link Lease} in versions.
    */
   private boolean hasOutlivedItsHeartbeats(SessionState state, List<Heartbeat> heartbeat) {
-    long length = Lease.lengthInVersions(state.timeoutMillis(), context.store().versionstamps());
+    long length = Deadlines.leaseInVersions(state.timeoutMillis(), context.store().versionstamps());
     return context.tail().format() >= Release.FORMAT_0_4
         && claim.lastZxidSeen > 0
         && heartbeat.stream().anyMatch(last -> claim.lastZxidSeen - last.versionstamp() > length);
@@ -345,7 +343,7 @@ final class SessionAttach implements UnitOfWork {
     }
     LongSupplier leftNanos = assuredNanos;
     BooleanSupplier isCovered =
-        () -> !isDone && leftNanos.getAsLong() >= Lease.trustNanos(claim.timeoutMillis);
+        () -> !isDone && leftNanos.getAsLong() >= Deadlines.trust(claim.timeoutMillis);
     long waitNanos = claim.arrival.nanos + WORTH_WAITING.toNanos() - context.loop().nowNanos();
     context
         .loop()

@@ -18,11 +18,13 @@ final class WriteGate {
 
   private final Loop loop;
   private final Liveness liveness;
+  private final boolean mayBeGo;
   private OptionalLong heldSinceNanos = OptionalLong.empty();
 
-  WriteGate(Loop loop, Liveness liveness) {
+  WriteGate(Loop loop, Connection connection) {
     this.loop = loop;
-    this.liveness = liveness;
+    this.liveness = connection.liveness();
+    this.mayBeGo = connection.mayBeGo();
   }
 
   boolean isOpen() {
@@ -43,8 +45,13 @@ final class WriteGate {
     if (heldSinceNanos.isEmpty()) {
       heldSinceNanos = OptionalLong.of(loop.nowNanos());
     }
-    return !liveness.hasMissedPing()
+    return !liveness.hasMissedPing(loop.nowNanos())
         && (liveness.heardNanos() - heldSinceNanos.getAsLong() < BUSY_AFTER.toNanos()
-            || liveness.mayYetPingThoughBusy());
+            || mayYetPingThoughBusy());
+  }
+
+  /** Whether the client may be Go's, and the time for its first ping has not passed. */
+  private boolean mayYetPingThoughBusy() {
+    return mayBeGo && loop.nowNanos() - liveness.grantedNanos() < liveness.timeoutNanos() / 2;
   }
 }

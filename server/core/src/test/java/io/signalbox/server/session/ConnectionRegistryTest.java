@@ -22,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -55,7 +56,8 @@ class ConnectionRegistryTest {
   }
 
   private Connection accept(Link link) {
-    Connection connection = new Connection(registry, link, (_, _) -> {});
+    var heartbeats = new Heartbeats(context, new PauseDetector(context, 1), new Random(1));
+    Connection connection = new Connection(registry, heartbeats, link, (_, _) -> {});
     connection.showWatches(new TooManyToWalk());
     return connection;
   }
