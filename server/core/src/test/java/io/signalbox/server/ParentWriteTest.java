@@ -132,7 +132,7 @@ class ParentWriteTest {
   }
 
   @Test
-  void theHoldOfAServerThatHasDiedIsRemovedByACleanup() {
+  void theHoldOfAServerThatHasDiedKeepsNoCleanupWaitingForLong() {
     List<Client> owners = owners();
     rig.store.setSyncTime(SYNC);
     client.send(set("/p", "v"));
@@ -187,6 +187,6 @@ class ParentWriteTest {
   }
 
   private List<String> childHolds() {
-    return rig.keys(key -> key.equals("n/p\\x00j"));
+    return rig.keys(key -> key.startsWith("h\\x00b"));
   }
 }

@@ -4,7 +4,7 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongUnaryOperator;
+import java.util.function.LongBinaryOperator;
 import org.apache.jute.Record;
 
 /**
@@ -50,7 +50,10 @@ public record Reply(ErrorCode error, byte[] body, int[] statOffsets) {
 
   /** The answer to a multi whose steps all succeeded. */
   public static Reply ofMulti(List<Request.Step> steps, List<Reply> results) {
-    int bodyBytes = results.stream().mapToInt(result -> result.body.length).sum();
+    int bodyBytes = 0;
+    for (Reply result : results) {
+      bodyBytes += result.body.length;
+    }
     ByteBuffer body = ByteBuffer.allocate((steps.size() + 1) * STEP_HEADER_BYTES + bodyBytes);
     int[] offsets = new int[steps.size()];
     int stats = 0;
@@ -143,26 +146,25 @@ public record Reply(ErrorCode error, byte[] body, int[] statOffsets) {
 
   /** The czxid in the Stat with this index. */
   public long czxid(int stat) {
-    return ByteBuffer.wrap(body).getLong(statOffsets[stat]);
+    return Bytes.getLong(body, statOffsets[stat]);
   }
 
-  /**
-   * This reply with its Stats completed.
-   *
-   * @param zxids is applied to each zxid of each Stat
-   * @param versions says by how much to raise the version of each Stat
-   */
-  public Reply resolved(LongUnaryOperator zxids, int[] versions) {
-    ByteBuffer resolved = ByteBuffer.wrap(body.clone());
-    for (int stat = 0; stat < statOffsets.length; stat++) {
-      int offset = statOffsets[stat];
+  /** Replaces each zxid of each Stat, in place, by a function of it and the operand. */
+  public void resolveZxids(LongBinaryOperator function, long operand) {
+    for (int offset : statOffsets) {
       for (int field : ZXID_OFFSETS) {
-        resolved.putLong(offset + field, zxids.applyAsLong(resolved.getLong(offset + field)));
+        Bytes.putLong(
+            body,
+            offset + field,
+            function.applyAsLong(Bytes.getLong(body, offset + field), operand));
       }
-      int version = offset + VERSION_OFFSET;
-      resolved.putInt(version, resolved.getInt(version) + versions[stat]);
     }
-    return new Reply(error, resolved.array(), statOffsets);
+  }
+
+  /** Raises, in place, the version in the Stat with this index. */
+  public void raiseVersion(int stat, int by) {
+    int at = statOffsets[stat] + VERSION_OFFSET;
+    Bytes.putInt(body, at, Bytes.getInt(body, at) + by);
   }
 
   /** How much {@link #writeTo} writes. */

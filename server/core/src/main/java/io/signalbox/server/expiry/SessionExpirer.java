@@ -8,9 +8,9 @@ import io.signalbox.server.maintenance.Trimmer;
 import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
 import io.signalbox.server.schema.ExpiryIndex.Membership;
+import io.signalbox.server.schema.Holds;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.TransactionBuilder;
-import io.signalbox.server.txn.AclHolder;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -161,8 +161,8 @@ final class SessionExpirer {
     var lapsed =
         context
             .tables()
-            .aclHolds()
-            .removal(MAX_HOLDS_AT_ONCE, it -> clock.nanosSince(it) >= AclHolder.LIFETIME.toNanos());
+            .holds()
+            .removal(MAX_HOLDS_AT_ONCE, it -> clock.nanosSince(it) >= Holds.LIFETIME.toNanos());
     context
         .readRunner()
         .read(

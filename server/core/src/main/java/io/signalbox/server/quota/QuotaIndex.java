@@ -2,6 +2,7 @@ package io.signalbox.server.quota;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,7 @@ public final class QuotaIndex {
   /** The quotas on the path and on its ancestors. It costs a hash lookup for each, at most. */
   List<Quota> over(String path) {
     return byPath.isEmpty()
-        ? List.of()
+        ? Collections.emptyList() // Unlike List.of(), it makes no iterator.
         : pathsOver(path, longestPath).stream().map(byPath::get).filter(Objects::nonNull).toList();
   }
 

@@ -36,14 +36,16 @@ public final class QuotaLedger {
   private final QuotaCache cache;
   private final Quotas table;
 
-  /** By the path of the quota. */
-  private final Map<String, Usage> changes = new LinkedHashMap<>(0);
-
-  /** The top levels of the paths whose changes were held against the quotas. */
-  private final Set<String> topLevels = new LinkedHashSet<>(0);
+  /** By the path of the quota. Like the two sets, it is immutable while it is empty. */
+  private Map<String, Usage> changes = Map.of();
 
   /** The paths of the quotas whose usage decided something. */
-  private final Set<String> consulted = new LinkedHashSet<>(0);
+  private Set<String> consulted = Set.of();
+
+  /** The top level of the first path whose change was held against the quotas, and any others. */
+  private @Nullable String topLevel;
+
+  private Set<String> otherTopLevels = Set.of();
 
   private String lastPath = "";
   private int newQuotas;
@@ -107,6 +109,7 @@ public final class QuotaLedger {
       newQuotas += after.exists() ? 1 : -1;
     }
     for (Quota quota : over(path)) {
+      changes = changes.isEmpty() ? new LinkedHashMap<>() : changes;
       changes.merge(quota.path(), Usage.of(after).minus(Usage.of(before)), Usage::plus);
       lastPath = path;
     }
@@ -144,22 +147,35 @@ public final class QuotaLedger {
   }
 
   public void finish(TransactionBuilder into) {
-    changes.forEach((path, change) -> table.add(path, change, lastPath.hashCode(), into));
-    if (!view.isFresh()) {
-      topLevels.forEach(topLevel -> table.dependOnLimits(topLevel, into));
+    if (!changes.isEmpty()) {
+      changes.forEach((path, change) -> table.add(path, change, lastPath.hashCode(), into));
+    }
+    if (topLevel != null) {
+      table.dependOnLimits(topLevel, into);
+    }
+    if (!view.isFresh() && otherTopLevels.size() + consulted.size() > 0) {
+      otherTopLevels.forEach(other -> table.dependOnLimits(other, into));
       consulted.forEach(path -> table.dependOnUsage(path, into));
     }
   }
 
   private List<Quota> over(String path) {
-    if (!view.isFresh()) {
-      topLevels.add(Paths.topLevel(path));
+    if (!view.isFresh() && topLevel == null) {
+      topLevel = Paths.topLevel(path);
+    } else if (topLevel != null && !Paths.isAtOrUnder(path, topLevel)) {
+      otherTopLevels = with(otherTopLevels, Paths.topLevel(path));
     }
     return cache.over(path, view);
   }
 
   private Usage usage(String path) {
-    consulted.add(path);
+    consulted = with(consulted, path);
     return table.usage(path, view).plus(changes.getOrDefault(path, Usage.ZERO));
+  }
+
+  private static Set<String> with(Set<String> paths, String path) {
+    Set<String> grown = paths.isEmpty() ? new LinkedHashSet<>() : paths;
+    grown.add(path);
+    return grown;
   }
 }

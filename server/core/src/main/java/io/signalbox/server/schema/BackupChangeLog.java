@@ -78,12 +78,12 @@ public final class BackupChangeLog {
    * @param isRunning as of its read version or any later one, since a change between aborts it
    */
   public void note(boolean isRunning, TransactionBuilder builder) {
-    List<ItemId> changed = builder.changed();
-    if (changed.isEmpty()) {
+    if (!builder.changesItems()) {
       return;
     }
     builder.dependOn(backupKey);
     if (isRunning) {
+      List<ItemId> changed = builder.changed();
       Key stripe = Keyspace.changeLog(Math.floorMod(changed.getFirst().hashCode(), STRIPES));
       int number = 0;
       for (byte[] piece : encode(changed)) {

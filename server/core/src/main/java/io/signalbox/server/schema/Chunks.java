@@ -15,17 +15,20 @@ final class Chunks {
 
   private Chunks() {}
 
-  /** At least one row, even for an empty value. */
+  /** For a value that is not empty. */
   static List<Row> split(Key prefix, byte[] value) {
-    if (value.length <= CHUNK_BYTES) {
-      return List.of(new Row(key(prefix, 0), value));
-    }
-    List<Row> rows = new ArrayList<>();
-    for (int from = 0; from < value.length; from += CHUNK_BYTES) {
-      int to = Math.min(value.length, from + CHUNK_BYTES);
-      rows.add(new Row(key(prefix, rows.size()), Arrays.copyOfRange(value, from, to)));
+    List<Row> rows = new ArrayList<>(count(value.length));
+    for (int number = 0; number < count(value.length); number++) {
+      rows.add(new Row(key(prefix, number), part(value, number)));
     }
     return rows;
+  }
+
+  static byte[] part(byte[] value, int number) {
+    int from = number * CHUNK_BYTES;
+    return value.length <= CHUNK_BYTES
+        ? value
+        : Arrays.copyOfRange(value, from, Math.min(value.length, from + CHUNK_BYTES));
   }
 
   static int count(int valueBytes) {

@@ -23,7 +23,7 @@ import java.util.HexFormat;
  *                 g               its version: how often it was set
  *                 h               more children ever created: see SequenceReservation
  *                 i               (never there: only a delete clears it)
- *                 j               (its children are held)                  ChildHolds
+ *                 j               (left by 0.3, and means nothing)
  *                 k               mzxid, the store time of that set        StoreTime
  *                 x number        a chunk of data too big for b            Nodes
  * c     path      a name          (a child)
@@ -69,7 +69,7 @@ import java.util.HexFormat;
  * A     hash      a               a long ACL that the shared feed names    LongAcls
  *                 b, c            vs of the last change that names it, or borrows it
  * I               a               vs of the last change in no history      ChangeFeeds
- * h               a hash vs       (the ACL of that path is held)           AclHolds
+ * h               a, b hash vs    when a hold on that path is due          Holds
  * T     name                      (never there: only conflicted on)
  * x     slice     a session       last heartbeat, timeout, received, date  ExpiryIndex
  *                 a session epoch the same, of a resumed connection
@@ -107,7 +107,6 @@ final class Keyspace {
   static final char VERSION = 'g';
   static final char CHILDREN_RESERVED = 'h';
   static final char EXISTENCE = 'i';
-  static final char CHILDREN_HELD = 'j';
   static final char LAST_SET = 'k';
   static final char CHUNK = 'x';
 
@@ -245,8 +244,8 @@ final class Keyspace {
         : key((char) Key.BROADCAST, "z" + feed, item);
   }
 
-  static Key aclHolds() {
-    return key('h', "", MEMBER);
+  static Key holds(char item) {
+    return key('h', "", item);
   }
 
   static Key unindexed() {

@@ -67,7 +67,15 @@ public final class Nodes {
     /** Which children it has. */
     CHILDREN,
     /** Anything at all, the list of its children included. */
-    EVERYTHING
+    EVERYTHING;
+
+    private static final List<Aspect> ALL = List.of(values());
+
+    /** Stands for it in a set of aspects. */
+    @SuppressWarnings("EnumOrdinal") // No such set is stored.
+    public int bit() {
+      return 1 << ordinal();
+    }
   }
 
   private final Versionstamps versionstamps;
@@ -174,6 +182,14 @@ public final class Nodes {
       }
       case CHILDREN -> into.dependOn(Keyspace.node(path, LAST_CHILD_CHANGE));
       case EVERYTHING -> into.dependOn(node(path).range());
+    }
+  }
+
+  /** The same for a set of {@linkplain Aspect#bit aspects}. */
+  public void dependOn(String path, int aspects, TransactionBuilder into) {
+    int left = (aspects & Aspect.EVERYTHING.bit()) == 0 ? aspects : Aspect.EVERYTHING.bit();
+    for (; left != 0; left &= left - 1) {
+      dependOn(path, Aspect.ALL.get(Integer.numberOfTrailingZeros(left)), into);
     }
   }
 
@@ -309,10 +325,9 @@ public final class Nodes {
       content.copyData(value, CONTENT_BYTES);
     }
     into.add(versionstamps.set(Keyspace.node(path, CONTENT), content.mzxid(), value));
-    if (big) {
-      for (Row chunk : Chunks.split(Keyspace.node(path, CHUNK), requireNonNull(content.data()))) {
-        into.add(new Mutation.Set(chunk.key(), chunk.value()));
-      }
+    for (int number = 0; number < chunkCount(content); number++) {
+      byte[] chunk = Chunks.part(requireNonNull(content.data()), number);
+      into.add(new Mutation.Set(Chunks.key(Keyspace.node(path, CHUNK), number), chunk));
     }
   }
 

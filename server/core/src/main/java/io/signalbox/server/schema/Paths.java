@@ -125,6 +125,12 @@ public final class Paths {
     return to - from > 2 || !path.regionMatches(from, "..", 0, to - from);
   }
 
+  /** Whether it is the other path or lies under it. Nothing is taken to lie under the root. */
+  public static boolean isAtOrUnder(String path, String other) {
+    return path.startsWith(other)
+        && (path.length() == other.length() || path.charAt(other.length()) == '/');
+  }
+
   /** The child of the root that a valid path is, or lies under. The root gives itself. */
   public static String topLevel(String path) {
     int end = path.indexOf('/', 1);

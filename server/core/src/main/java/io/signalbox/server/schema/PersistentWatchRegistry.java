@@ -89,13 +89,14 @@ public final class PersistentWatchRegistry {
   /**
    * Makes a transaction fail if a registration is made for a watch that one of its changes fires.
    */
-  public void dependOnThoseOf(Collection<Change> changes, Copy copy, TransactionBuilder into) {
-    if (copy.expectsMore) {
-      ancestry(changes)
-          .forEach(hash -> into.dependOn(Range.startingWith(Keyspace.conflictKey(hash))));
-    } else if (!changes.isEmpty()) {
-      into.dependOn(commonConflictKey);
-    }
+  public void dependOnThoseOf(Collection<Change> changes, TransactionBuilder into) {
+    ancestry(changes)
+        .forEach(hash -> into.dependOn(Range.startingWith(Keyspace.conflictKey(hash))));
+  }
+
+  /** The same for any registration at all. */
+  public void dependOnAll(TransactionBuilder into) {
+    into.dependOn(commonConflictKey);
   }
 
   /** The hashes of the paths at which a watch could be fired by the changes. */

@@ -100,13 +100,13 @@ public final class Sessions {
     byte[] bytes = value.array();
     bytes = compress && bytes.length > SMALL_RECEIPT_BYTES ? compressed(bytes) : bytes;
     into.leave(Math.max(0, bytes.length - SMALL_RECEIPT_BYTES));
-    List<Row> chunks = Chunks.split(receiptPrefix(batch), bytes);
-    Row first = chunks.getFirst();
+    Key first = Keyspace.receipt(batch.session(), batch.parity());
     into.dependOn(Keyspace.session(batch.session(), STATE));
-    into.dependOn(first.key());
-    into.add(new Mutation.SetVersionstampedValue(first.key(), 0, first.value()));
-    for (Row chunk : chunks.subList(1, chunks.size())) {
-      into.add(new Mutation.Set(chunk.key(), chunk.value()));
+    into.dependOn(first);
+    into.add(new Mutation.SetVersionstampedValue(first, 0, Chunks.part(bytes, 0)));
+    for (int number = 1; number < Chunks.count(bytes.length); number++) {
+      into.add(
+          new Mutation.Set(Chunks.key(receiptPrefix(batch), number), Chunks.part(bytes, number)));
     }
   }
 
@@ -138,8 +138,8 @@ public final class Sessions {
 
   private static int sizeBytes(List<Reply> replies) {
     int bytes = RECEIPT_HEADER_BYTES;
-    for (Reply reply : replies) {
-      bytes += reply.writtenBytes();
+    for (int i = 0; i < replies.size(); i++) {
+      bytes += replies.get(i).writtenBytes();
     }
     return bytes;
   }

@@ -1,20 +1,27 @@
 package io.signalbox.server.schema;
 
+import static java.util.Objects.requireNonNull;
+
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Limits;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Range;
 import io.signalbox.contract.Transaction;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /** Collects one transaction's mutations, and the keys and ranges on which it must conflict. */
 public final class TransactionBuilder {
   private final List<Key> keys = new ArrayList<>();
   private final List<Range> ranges = new ArrayList<>();
   private final List<Mutation> mutations = new ArrayList<>();
-  private final List<ItemId> changed = new ArrayList<>();
+
+  /** Null if no backup will want to know. */
+  private final @Nullable List<ItemId> changed;
+
+  private boolean changesItems;
   private long sizeBytes;
   private long writtenBytes;
   private boolean grows;
@@ -25,8 +32,16 @@ public final class TransactionBuilder {
 
   private long freedBytes;
 
-  /** Where among the mutations the change to the {@link NodeCounts} is, if there is one. */
-  private OptionalInt nodeCountAt = OptionalInt.empty();
+  /** Where among the mutations the change to the {@link NodeCounts} is, or -1. */
+  private int nodeCountAt = -1;
+
+  public TransactionBuilder() {
+    this(true);
+  }
+
+  public TransactionBuilder(boolean listsChanges) {
+    changed = listsChanges ? new ArrayList<>() : null;
+  }
 
   /** A transaction that changes nothing that matters, and that a full store refuses. */
   public static TransactionBuilder probeForRoom() {
@@ -98,27 +113,50 @@ public final class TransactionBuilder {
 
   /** Any stripe will do, so all of a transaction's changes go to the first that it names. */
   void countNodes(Key stripe, long change) {
-    if (nodeCountAt.isPresent()) {
-      var earlier = (Mutation.Add) mutations.get(nodeCountAt.getAsInt());
-      mutations.set(
-          nodeCountAt.getAsInt(), new Mutation.Add(earlier.key(), earlier.delta() + change));
+    if (nodeCountAt >= 0) {
+      var earlier = (Mutation.Add) mutations.get(nodeCountAt);
+      mutations.set(nodeCountAt, new Mutation.Add(earlier.key(), earlier.delta() + change));
     } else {
-      nodeCountAt = OptionalInt.of(mutations.size());
+      nodeCountAt = mutations.size();
       add(new Mutation.Add(stripe, change));
     }
   }
 
   /** Whatever changes what a backup holds says so here, for the {@link BackupChangeLog}. */
   void change(ItemId itemId) {
-    changed.add(itemId);
+    changesItems = true;
+    if (changed != null) {
+      changed.add(itemId);
+    }
   }
 
   void change(String path) {
-    change(new ItemId.Path(path));
+    changesItems = true;
+    if (changed != null) {
+      changed.add(new ItemId.Path(path));
+    }
+  }
+
+  boolean changesItems() {
+    return changesItems;
+  }
+
+  public boolean listsChanges() {
+    return changed != null;
   }
 
   List<ItemId> changed() {
-    return changed;
+    return requireNonNull(changed);
+  }
+
+  public int mutationCount() {
+    return mutations.size();
+  }
+
+  /** Moves so many of its first mutations behind the others. */
+  public void putLast(int count) {
+    Collections.rotate(mutations, -count);
+    nodeCountAt = -1;
   }
 
   /** Adds the other's conflicts and mutations after these. */
@@ -126,7 +164,7 @@ public final class TransactionBuilder {
     keys.addAll(other.keys);
     ranges.addAll(other.ranges);
     mutations.addAll(other.mutations);
-    changed.addAll(other.changed);
+    other.changed().forEach(this::change);
     sizeBytes += other.sizeBytes;
     writtenBytes += other.writtenBytes;
     grows |= other.grows;

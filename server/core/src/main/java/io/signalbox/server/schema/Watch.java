@@ -2,7 +2,6 @@ package io.signalbox.server.schema;
 
 import io.signalbox.protocol.EventType;
 import io.signalbox.protocol.Request;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -143,18 +142,6 @@ public record Watch(Kind kind, String path) implements Comparable<Watch> {
 
   /** The persistent watches that an event fires. */
   public static List<Watch> persistentFiredBy(EventType type, String path) {
-    List<Watch> watches = new ArrayList<>();
-    watches.add(persistent(path));
-    if (type != EventType.CHILDREN_CHANGED) {
-      watches.add(recursive(Paths.ROOT));
-      for (int end = 0, depth = 1;
-          end < path.length() && path.length() > 1 && depth <= MAX_RECURSIVE_DEPTH;
-          depth++) {
-        int slash = path.indexOf('/', end + 1);
-        end = slash < 0 ? path.length() : slash;
-        watches.add(recursive(path.substring(0, end)));
-      }
-    }
-    return watches;
+    return WatchFilter.saturated().firedBy(type, path);
   }
 }

@@ -1,5 +1,8 @@
 package io.signalbox.server.schema;
 
+import io.signalbox.protocol.EventType;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +31,11 @@ public final class WatchFilter {
 
   /** All that a filter needs to know of a watch. */
   static long fingerprint(Watch watch) {
-    return Hashes.mix(Hashes.of(watch.path()) + watch.kind().code());
+    return fingerprint(Hashes.of(watch.path()), watch.kind());
+  }
+
+  private static long fingerprint(long pathHash, Watch.Kind kind) {
+    return Hashes.mix(pathHash + kind.code());
   }
 
   public void add(long fingerprint) {
@@ -49,11 +56,35 @@ public final class WatchFilter {
     return words == null && !isSaturated;
   }
 
+  /** The persistent watches that an event fires, and that it may contain. */
+  public List<Watch> firedBy(EventType type, String path) {
+    if (isEmpty()) {
+      return List.of();
+    }
+    List<Watch> found = new ArrayList<>(0);
+    int levels = type == EventType.CHILDREN_CHANGED ? 0 : 1 + Watch.MAX_RECURSIVE_DEPTH;
+    long hash = 0;
+    for (int end = 1; end <= path.length(); end++) {
+      hash = Hashes.extend(hash, path.charAt(end - 1));
+      boolean endsAncestor = end == 1 || end == path.length() || path.charAt(end) == '/';
+      if (endsAncestor && levels-- > 0 && mayContain(fingerprint(hash, Watch.Kind.RECURSIVE))) {
+        found.add(Watch.recursive(path.substring(0, end)));
+      }
+    }
+    if (mayContain(fingerprint(hash, Watch.Kind.PERSISTENT))) {
+      found.addFirst(Watch.persistent(path));
+    }
+    return found;
+  }
+
   public boolean mayContain(Watch watch) {
+    return mayContain(fingerprint(watch));
+  }
+
+  private boolean mayContain(long fingerprint) {
     if (isSaturated || words == null) {
       return isSaturated;
     }
-    long fingerprint = fingerprint(watch);
     for (int probe = 0; probe < PROBES; probe++) {
       int bit = bit(fingerprint, probe);
       if ((words[bit / Long.SIZE] & 1L << bit) == 0) {

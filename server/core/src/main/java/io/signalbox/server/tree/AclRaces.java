@@ -1,12 +1,13 @@
 package io.signalbox.server.tree;
 
+import io.signalbox.server.schema.Holds;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
  * Notices when new ACLs abort a cleanup or a reaping, which depends on those by which its events
  * go. Whoever may set one could keep a dead client's locks for ever, by setting it again and again.
- * So after one lost race the work places {@code AclHolds}.
+ * So after one lost race the work places {@code Holds}.
  *
  * <p>Each unit of work has one, which compares the ACLs that its attempts have read.
  */
@@ -15,7 +16,7 @@ public final class AclRaces {
   private final AclRaces firstStep;
 
   private final Map<String, Integer> aversions = new HashMap<>();
-  private boolean hasLost;
+  private long lostAtVersion = Holds.NEVER;
   private boolean isUrgent;
 
   public AclRaces() {
@@ -30,11 +31,11 @@ public final class AclRaces {
     return new AclRaces(firstStep);
   }
 
-  /** An attempt changes a node that has had so many ACLs. */
-  void note(String path, int aversion) {
+  /** The attempt at this read version changes a node that has had so many ACLs. */
+  void note(String path, int aversion, long version) {
     Integer before = aversions.put(path, aversion);
     if (before != null && before != aversion) {
-      firstStep.hasLost = true;
+      firstStep.lostAtVersion = Math.min(firstStep.lostAtVersion, version);
     }
   }
 
@@ -43,7 +44,12 @@ public final class AclRaces {
     isUrgent = true;
   }
 
-  boolean needsHolds() {
-    return isUrgent || firstStep.hasLost;
+  public boolean needsHolds() {
+    return due() != Holds.NEVER;
+  }
+
+  /** That of its holds. */
+  public long due() {
+    return isUrgent ? Holds.AT_ONCE : firstStep.lostAtVersion;
   }
 }

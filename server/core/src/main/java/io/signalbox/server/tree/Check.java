@@ -23,12 +23,9 @@ record Check(Request.Check request) implements Operation {
 
   static Reply examine(
       TreeTransaction txn, String path, int version, Permission needed, Caller caller) {
-    if (!Paths.isValid(path)) {
-      return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
-    }
     Node node = txn.node(path, Aspect.IDENTITY);
     if (!node.exists()) {
-      return Reply.refusal(ErrorCode.NO_NODE);
+      return Reply.refusal(Paths.isValid(path) ? ErrorCode.NO_NODE : ErrorCode.BAD_ARGUMENTS);
     }
     if (!node.allows(needed, caller)) {
       return Reply.refusal(ErrorCode.NO_AUTH);

@@ -12,12 +12,12 @@ import io.signalbox.server.schema.Nodes.Aspect;
 import io.signalbox.server.schema.Paths;
 
 /** Deletes a node that has no children. */
-record Delete(Request.Delete request) implements Operation {
+record Delete(Request.Delete request, String parentPath) implements Operation {
   @Override
   public void prefetch(Wants wants) {
     wants.limits(request.path());
     wants.change(request.path(), EventType.DELETED);
-    wants.change(Paths.parent(request.path()), EventType.CHILDREN_CHANGED);
+    wants.change(parentPath, EventType.CHILDREN_CHANGED);
   }
 
   @Override
@@ -26,7 +26,7 @@ record Delete(Request.Delete request) implements Operation {
     if (!Paths.hasParent(path) || Nodes.isBuiltIn(path)) {
       return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
     }
-    Node parent = txn.node(Paths.parent(path), Aspect.IDENTITY);
+    Node parent = txn.node(parentPath, Aspect.IDENTITY);
     if (!parent.exists()) {
       return Reply.refusal(ErrorCode.NO_NODE);
     }
@@ -45,7 +45,7 @@ record Delete(Request.Delete request) implements Operation {
     if (!ephemeral && txn.node(path, Aspect.EVERYTHING).children().count() > 0) {
       return Reply.refusal(ErrorCode.NOT_EMPTY);
     }
-    txn.putChild(path, Node.NONE);
+    txn.putChild(parentPath, path, Node.NONE);
     return Reply.EMPTY;
   }
 }

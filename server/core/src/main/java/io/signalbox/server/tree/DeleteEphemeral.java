@@ -1,7 +1,7 @@
 package io.signalbox.server.tree;
 
 import io.signalbox.protocol.Request;
-import io.signalbox.server.schema.ChildHolds;
+import io.signalbox.server.schema.Holds;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Nodes.Aspect;
 import io.signalbox.server.schema.Paths;
@@ -12,15 +12,16 @@ import io.signalbox.server.schema.Paths;
  */
 public record DeleteEphemeral(String path) {
   public void prefetch(Wants wants) {
-    new Delete(new Request.Delete(path, Request.ANY_VERSION)).prefetch(wants);
-    wants.view().want(ChildHolds.isHeld(Paths.parent(path)));
+    String parent = Paths.parent(path);
+    new Delete(new Request.Delete(path, Request.ANY_VERSION), parent).prefetch(wants);
+    wants.view().want(wants.tables().holds().earliest(Holds.Side.REQUEST, parent));
   }
 
   /** Whether a store that is far past full would refuse this delete alone. It may miss. */
   public boolean isDeferrable(TreeTransaction txn, long session) {
     TreeTransaction alone = txn.scratch();
     alone.nextSlot();
-    return apply(alone, session) && alone.finish(false, false).isDeferrable();
+    return apply(alone, session) && alone.finish(false).isDeferrable();
   }
 
   /** Tells whether it deleted the node. */
@@ -28,7 +29,7 @@ public record DeleteEphemeral(String path) {
     Node node = txn.node(path, Aspect.EXISTENCE);
     boolean owned = node.exists() && node.identity().owner() == session;
     if (owned) {
-      txn.putChild(path, Node.NONE);
+      txn.putChild(Paths.parent(path), path, Node.NONE);
     }
     return owned;
   }

@@ -1,19 +1,29 @@
 package io.signalbox.server.tree;
 
+import io.signalbox.server.schema.Chain;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Nodes.Aspect;
-import java.util.EnumSet;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What a {@link TreeTransaction} has seen of one path, and made of it. */
-final class Entry {
+final class Entry extends Chain.Link<Entry> {
   final Node stored;
-  final boolean isReserved;
-  final Set<Aspect> used = EnumSet.noneOf(Aspect.class);
-  Set<String> touchedChildren = Set.of();
   Node node;
+
+  /** The {@linkplain Aspect#bit bits} of what has been looked at. */
+  int used;
+
+  /**
+   * The one-shot watches that a change has fired since they were armed: see {@link EventFanOut}.
+   */
+  int spent;
+
   boolean wasSet;
+
+  /** Whether the transaction numbers its children, and whether it does so under a reservation. */
+  boolean isNumbering;
+
+  boolean isReserved;
 
   /** Ruled out by {@link NumberedNames}, so that its parent's conflicts stand for its own. */
   boolean wasVacant;
@@ -21,26 +31,34 @@ final class Entry {
   /** The same for the subscribers of its data. */
   boolean hasNoSubscribers;
 
-  Entry(Node stored, boolean isReserved) {
-    this.isReserved = isReserved;
+  /** Whether it is the parent of such a node. */
+  boolean coversSubscribers;
+
+  /** Whether a plain create took it, though a sequential one could have. */
+  boolean isNamedLikeNumbered;
+
+  /** The children that have been created or deleted, as a list from the last one back. */
+  @Nullable Entry lastChild;
+
+  @Nullable Entry previousSibling;
+  private boolean isListed;
+
+  Entry(String path, Node stored) {
+    super(path);
     this.stored = stored;
     this.node = stored;
   }
 
-  static Entry vacant(boolean hasNoSubscribers) {
-    Entry entry = new Entry(Node.NONE, false);
-    entry.wasVacant = true;
-    entry.hasNoSubscribers = hasNoSubscribers;
-    return entry;
+  String path() {
+    return (String) name();
   }
 
-  /** Whether a transaction like this one would not conflict with it. */
-  boolean onlyNumbers() {
-    return isReserved && !dependsOnChildren();
+  boolean uses(Aspect aspect) {
+    return (used & aspect.bit()) != 0;
   }
 
   boolean dependsOnChildren() {
-    return used.contains(Aspect.CHILDREN) || used.contains(Aspect.EVERYTHING);
+    return uses(Aspect.CHILDREN) || uses(Aspect.EVERYTHING);
   }
 
   /** Whether the node still has the ACL that it has in the store. */
@@ -48,10 +66,11 @@ final class Entry {
     return stored.exists() && node.sharesIdentityWith(stored);
   }
 
-  void touch(String child) {
-    if (touchedChildren.isEmpty()) {
-      touchedChildren = new LinkedHashSet<>();
+  void touch(Entry child) {
+    if (!child.isListed) {
+      child.isListed = true;
+      child.previousSibling = lastChild;
+      lastChild = child;
     }
-    touchedChildren.add(child);
   }
 }

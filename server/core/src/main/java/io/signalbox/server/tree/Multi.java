@@ -8,28 +8,38 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Applies all its steps under one zxid, or none of them. Each step sees those before it. */
-record Multi(Request.Multi request) implements Operation {
+record Multi(Request.Multi request, List<Operation> steps) implements Operation {
+  static Multi of(Request.Multi request) {
+    List<Operation> steps = new ArrayList<>(request.steps().size());
+    for (Request.Step step : request.steps()) {
+      steps.add(Operation.of(step));
+    }
+    return new Multi(request, steps);
+  }
+
   @Override
   public void prefetch(Wants wants) {
-    request.steps().forEach(step -> Operation.of(step).prefetch(wants));
+    for (Operation step : steps) {
+      step.prefetch(wants);
+    }
   }
 
   @Override
   public Reply apply(TreeTransaction txn, Caller caller) {
-    List<Request.Step> steps = request.steps();
+    txn.keepUndoLog();
     List<Reply> results = new ArrayList<>(steps.size());
     long maxEffort = caller.effort() + Caller.MAX_EFFORT;
-    for (Request.Step step : steps) {
+    for (Operation step : steps) {
       Reply result =
           caller.effort() > maxEffort
               ? Reply.refusal(ErrorCode.BAD_ARGUMENTS)
-              : Operation.of(step).apply(txn, caller);
+              : step.apply(txn, caller);
       if (!result.isOk()) {
         txn.rollBack();
         return Reply.ofFailedMulti(steps.size(), results.size(), result.error());
       }
       results.add(result);
     }
-    return Reply.ofMulti(steps, results);
+    return Reply.ofMulti(request.steps(), results);
   }
 }

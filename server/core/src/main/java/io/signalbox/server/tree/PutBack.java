@@ -15,6 +15,7 @@ import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.schema.WatchFilter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,13 +50,15 @@ public record PutBack(
     }
     var anyWatch = new PersistentWatchRegistry.Copy(WatchFilter.saturated(), true);
     int fanOutLimit = ServerSettings.DEFAULTS.tuning().fanOutLimit();
-    var txn = new TreeTransaction(view, nowMillis, fanOutLimit, anyWatch, quotas);
+    var wants = new Wants(view, fanOutLimit, anyWatch, quotas, Map.of());
+    boolean isBackingUp = view.tables().changeLog().isRunning(markers);
+    var txn = new TreeTransaction(wants, anyWatch, nowMillis, StoreRoom.AMPLE, isBackingUp);
     if (ChangeStream.mode(markers) == ChangeStream.Mode.ON) {
       txn.recordChangesOf(author);
     }
     txn.nextSlot();
     nodes.forEach(node -> node.apply(txn));
-    return txn.finish(false, view.tables().changeLog().isRunning(markers));
+    return txn.finish(false);
   }
 
   /** About what it adds to a transaction. */
@@ -83,6 +86,7 @@ public record PutBack(
   private void create(TreeTransaction txn) {
     if (txn.node(Paths.parent(path), Aspect.IDENTITY).exists()) {
       txn.putChild(
+          Paths.parent(path),
           path,
           new Node(
               new Node.Identity(txn.zxid(), txn.nowMillis(), 0, lifespan, aversion, acl),

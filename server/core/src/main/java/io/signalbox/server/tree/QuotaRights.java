@@ -8,6 +8,7 @@ import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Nodes.Aspect;
 import io.signalbox.server.schema.Paths;
+import io.signalbox.server.schema.Quotas;
 import io.signalbox.server.schema.ReadView;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -37,12 +38,17 @@ final class QuotaRights {
 
   /** Asks for what {@link #allow} may look at, so that it is weighed with the request's reads. */
   static void want(ReadView view, String path, byte @Nullable [] data) {
-    QuotaLedger.hardLimitedBy(path, data)
-        .ifPresent(subtree -> lookThrough(view, subtree, view.isAging(), _ -> false));
+    if (path.startsWith(Quotas.TREE)) {
+      QuotaLedger.hardLimitedBy(path, data)
+          .ifPresent(subtree -> lookThrough(view, subtree, view.isAging(), _ -> false));
+    }
   }
 
   /** Whether the caller may put this node at a path, as far as quotas go. It may miss. */
   static boolean allow(TreeTransaction txn, String path, Node node, Caller caller) {
+    if (!path.startsWith(Quotas.TREE)) {
+      return true;
+    }
     Node before = txn.node(path, Aspect.IDENTITY);
     return QuotaLedger.restrictedBy(path, before, node)
         .map(

@@ -1,7 +1,7 @@
 package io.signalbox.server.tree;
 
 import io.signalbox.protocol.EventType;
-import io.signalbox.server.schema.ChildHolds;
+import io.signalbox.server.schema.Holds;
 import io.signalbox.server.schema.Lifespan;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Nodes.Aspect;
@@ -14,7 +14,7 @@ public record Reap(String path) {
   public void prefetch(Wants wants) {
     wants.change(path, EventType.DELETED);
     wants.change(Paths.parent(path), EventType.CHILDREN_CHANGED);
-    wants.view().want(ChildHolds.isHeld(Paths.parent(path)));
+    wants.view().want(wants.tables().holds().earliest(Holds.Side.REQUEST, Paths.parent(path)));
   }
 
   /**
@@ -38,7 +38,7 @@ public record Reap(String path) {
   public void apply(TreeTransaction txn) {
     txn.nextSlot();
     txn.node(path, Aspect.EVERYTHING);
-    txn.putChild(path, Node.NONE);
+    txn.putChild(Paths.parent(path), path, Node.NONE);
     Node parent = txn.stored(Paths.parent(path));
     if (parent.exists() && parent.identity().lifespan().isLimited()) {
       // A chain of containers has had its grace once, and does not get it again at each level.

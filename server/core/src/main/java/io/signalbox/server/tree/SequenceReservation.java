@@ -16,7 +16,7 @@ import io.signalbox.server.schema.Node;
  * @param common the common count as the first transaction left it
  * @param created both counts together, once the latest transaction has committed
  */
-record SequenceReservation(long czxid, long common, long created) {
+public record SequenceReservation(long czxid, long common, long created) {
   static SequenceReservation leftAt(Node parent) {
     Node.Children children = parent.children();
     return new SequenceReservation(

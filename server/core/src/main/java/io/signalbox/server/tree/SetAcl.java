@@ -6,18 +6,18 @@ import io.signalbox.protocol.Request;
 import io.signalbox.server.auth.Caller;
 import io.signalbox.server.auth.Permission;
 import io.signalbox.server.schema.Acls;
+import io.signalbox.server.schema.Holds;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Nodes.Aspect;
 import io.signalbox.server.schema.Paths;
 import java.util.Optional;
-import org.apache.zookeeper.proto.SetACLResponse;
 
 /** Replaces a node's ACL, which fires no watch. */
 record SetAcl(Request.SetAcl request) implements Operation {
   @Override
   public void prefetch(Wants wants) {
     wants.node(request.path());
-    wants.view().want(wants.tables().aclHolds().isHeld(request.path()));
+    wants.view().want(wants.tables().holds().earliest(Holds.Side.CLEANUP, request.path()));
   }
 
   @Override
@@ -49,14 +49,14 @@ record SetAcl(Request.SetAcl request) implements Operation {
                 old.lifespan(),
                 Node.nextVersion(old.aversion()),
                 acl.get()));
-    ErrorCode room = txn.checkRoomFor(request.path(), changed);
+    ErrorCode room = txn.checkRoomFor(request.path(), node, changed);
     if (room != ErrorCode.OK) {
       return Reply.refusal(room);
     }
     // Only for the Stat, so a refusal does not wait for a busy node.
     txn.node(request.path(), Aspect.EVERYTHING);
-    txn.tables().aclHolds().dependOn(request.path(), txn.builder());
+    txn.tables().holds().dependOn(request.path(), txn.builder());
     txn.putAcl(request.path(), changed);
-    return Reply.withStat(new SetACLResponse(changed.stat()));
+    return SetData.statOf(changed);
   }
 }

@@ -8,7 +8,6 @@ import io.signalbox.server.auth.Caller;
 import io.signalbox.server.auth.Permission;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Nodes.Aspect;
-import org.apache.zookeeper.proto.SetDataResponse;
 
 /**
  * Replaces a node's data. Unless it names a version it does not depend on the old data, so sets of
@@ -37,7 +36,7 @@ record SetData(Request.SetData request) implements Operation {
     }
     int version = Node.nextVersion(node.content().version());
     Node changed = node.with(Node.Content.of(txn.zxid(), txn.nowMillis(), version, request.data()));
-    ErrorCode room = txn.checkRoomFor(path, changed);
+    ErrorCode room = txn.checkRoomFor(path, node, changed);
     if (room != ErrorCode.OK) {
       return Reply.refusal(room);
     }
@@ -45,6 +44,12 @@ record SetData(Request.SetData request) implements Operation {
       return Reply.refusal(ErrorCode.NO_AUTH);
     }
     txn.putData(path, changed);
-    return Reply.withStat(new SetDataResponse(changed.stat()));
+    return statOf(changed);
+  }
+
+  static Reply statOf(Node node) {
+    byte[] body = new byte[Reply.STAT_BYTES];
+    node.putStat(body, 0);
+    return Reply.withStat(body);
   }
 }

@@ -2,37 +2,44 @@ package io.signalbox.server.tree;
 
 import io.signalbox.protocol.EventType;
 import io.signalbox.server.quota.QuotaCache;
-import io.signalbox.server.schema.Paths;
+import io.signalbox.server.schema.Chain;
 import io.signalbox.server.schema.PersistentWatchRegistry;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.Watch;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a transaction is likely to read. Each piece of work says that from its arguments, before
- * anything is decided, so that it all comes in one trip. To say too little costs only another trip.
+ * What an attempt at a transaction is likely to read, and what it knows without reading. Each piece
+ * of work says the former from its arguments, before anything is decided, so that it all comes in
+ * one trip. To say too little costs only another trip.
  */
 public final class Wants {
   private final ReadView view;
-  private final int fanOutLimit;
+  final int fanOutLimit;
+  final QuotaCache quotas;
+  final Map<String, SequenceReservation> reservations;
   private final PersistentWatchRegistry.Copy registrations;
-  private final QuotaCache quotas;
-  private @Nullable Numbering numbering;
+  private @Nullable Chain<NumberedNames> names;
   private boolean needsFreshVersion;
 
-  /** The arguments are those that the {@link TreeTransaction} will have. */
+  /**
+   * @param fanOutLimit how many subscribers of a watch get entries of their own
+   * @param reservations by parent, those of a transaction that must commit before this one can
+   */
   public Wants(
       ReadView view,
       int fanOutLimit,
       PersistentWatchRegistry.Copy registrations,
-      QuotaCache quotas) {
+      QuotaCache quotas,
+      Map<String, SequenceReservation> reservations) {
     this.view = view;
     this.fanOutLimit = fanOutLimit;
     this.registrations = registrations;
     this.quotas = quotas;
+    this.reservations = reservations;
   }
 
   public ReadView view() {
@@ -41,14 +48,6 @@ public final class Wants {
 
   public Tables tables() {
     return view.tables();
-  }
-
-  /** As {@link TreeTransaction#comeAfter}. */
-  public void comeAfter(@Nullable TreeTransaction previous) {
-    numbering = previous == null ? null : previous.numberingOfNext(view);
-    if (numbering != null) {
-      numbering.reservedParents().forEach(this::parent);
-    }
   }
 
   /** Whether a quota's usage will be read, since no conflict would show that it was out of date. */
@@ -63,20 +62,46 @@ public final class Wants {
 
   /** A node, and the subscribers of a change that may be made to it. */
   void change(String path, EventType type) {
-    if (Paths.isValid(path)) {
-      view.wantNode(path);
-      subscribers(Watch.firedBy(type, path));
+    if (view.wantNode(path)) {
+      int oneShots = EventFanOut.oneShotsOf(type);
+      if ((oneShots & EventFanOut.DATA) != 0) {
+        subscribers(Watch.data(path));
+      }
+      if ((oneShots & EventFanOut.CHILDREN) != 0) {
+        subscribers(Watch.children(path));
+      }
       persistentSubscribers(type, path);
     }
   }
 
   /** All that a sequential create with this prefix will read. */
   void numbered(String parent, String prefix) {
-    numbering = numbering == null ? new Numbering(view) : numbering;
-    if (!numbering.knowsNamesUnder(parent)) {
-      parent(parent);
+    if (view.wantNode(parent)) {
+      change(parent, EventType.CHILDREN_CHANGED);
+      persistentSubscribers(EventType.CREATED, parent);
+      namesWith(parent, prefix).want(view);
     }
-    numbering.namesUnder(parent).want(prefix);
+  }
+
+  private void persistentSubscribers(EventType type, String path) {
+    List<Watch> watches = registrations.watches().firedBy(type, path);
+    for (int i = 0; i < watches.size(); i++) {
+      subscribers(watches.get(i));
+    }
+  }
+
+  private void subscribers(Watch watch) {
+    view.subscribers(watch, fanOutLimit + 1);
+  }
+
+  NumberedNames namesWith(String parent, String prefix) {
+    names = names == null ? new Chain<>() : names;
+    NumberedNames found = names.find(prefix);
+    if (found == null) {
+      found = new NumberedNames(tables(), prefix, reservations.get(parent));
+      names.add(found);
+    }
+    return found;
   }
 
   /** The quotas that a change to the path counts against. */
@@ -89,22 +114,5 @@ public final class Wants {
     limits(path);
     needsFreshVersion |= quotas.wantUsage(path, view);
     QuotaRights.want(view, path, data);
-  }
-
-  private void parent(String path) {
-    if (Paths.isValid(path)) {
-      change(path, EventType.CHILDREN_CHANGED);
-      persistentSubscribers(EventType.CREATED, path);
-    }
-  }
-
-  private void persistentSubscribers(EventType type, String path) {
-    subscribers(EventFanOut.persistentFiredBy(type, path, registrations, Set.of()));
-  }
-
-  private void subscribers(List<Watch> watches) {
-    for (Watch watch : watches) {
-      view.subscribers(watch, fanOutLimit + 1);
-    }
   }
 }

@@ -9,24 +9,24 @@ import org.jspecify.annotations.Nullable;
  * read and decide at once. It may be sent once it is sure to take effect later than this request,
  * and only if this request does.
  */
-public final class Predecessor {
+public class Predecessor {
   private Store.@Nullable Pending inFlight;
   private boolean isFinished;
   private @Nullable Consumer<Store.@Nullable Pending> successor;
 
   /** A transaction that executes the request is on its way to the store. */
-  public void sent(Store.Pending commit) {
+  public final void sent(Store.Pending commit) {
     inFlight = commit;
     release();
   }
 
   /** That transaction has failed, or may have, so to depend on it would be in vain. */
-  public void retrying() {
+  public final void retrying() {
     inFlight = null;
   }
 
   /** The request has taken effect, so whatever is sent from now on comes later. */
-  public void finished() {
+  public final void finished() {
     isFinished = true;
     inFlight = null;
     release();

@@ -8,7 +8,6 @@ import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Quotas;
 import io.signalbox.server.tree.ReadOperation;
 import io.signalbox.server.tree.TreeTransaction;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -20,7 +19,8 @@ import java.util.List;
  *
  * <ul>
  *   <li>It is {@linkplain #next taken} within limits of size, and not much longer than the last.
- *   <li>It is {@linkplain #afterSetbacks halved} if it is too large, or keeps meeting rivals.
+ *   <li>It is {@linkplain WriteBatch#afterSetback halved} if it is too large, or keeps meeting
+ *       rivals.
  *   <li>It {@linkplain #endsAfter ends} once its replies are large, or its ACLs have been costly.
  *   <li>It ends before a read {@linkplain #endsBeforeRead of a busy node}, or {@linkplain
  *       #endsBefore of large data or of usage, or in a full store}, or {@linkplain
@@ -30,9 +30,6 @@ import java.util.List;
  * </ul>
  */
 public final class Batching {
-  /** How soon a call that {@linkplain #isHeld is held} is tried again. */
-  static final Duration HOLD_POLL = Duration.ofMillis(20);
-
   /** The weight of a batch that is committed. It must leave room in a transaction for others. */
   private static final int MAX_WRITE_BYTES = 512 * 1024;
 
@@ -47,9 +44,6 @@ public final class Batching {
 
   /** The same for the reads of a batch that has changed nothing, which anybody may send. */
   private static final int MAX_UNEARNED_REPLY_BYTES = 2048;
-
-  /** A long batch may meet new rivals at every attempt. From this setback on, each halves it. */
-  private static final int SETBACKS_TO_HALVE = 3;
 
   /**
    * A pipeline this deep loses more by a round trip for each call than others lose by colocation.
@@ -115,15 +109,6 @@ public final class Batching {
     maxWriteCalls = Math.min(maxCalls, 2 * (executed < offered ? executed : maxWriteCalls));
   }
 
-  /** The batch to try next, after so many aborts or redirections in a row. */
-  static WriteBatch afterSetbacks(WriteBatch batch, int setbacks) {
-    return setbacks < SETBACKS_TO_HALVE ? batch : halved(batch);
-  }
-
-  static WriteBatch halved(WriteBatch batch) {
-    return batch.calls().size() < 2 ? batch : batch.first(batch.calls().size() / 2);
-  }
-
   /** Just the first call. It may have room for its watch even if the calls together have none. */
   public static List<Call> firstAlone(List<Call> calls) {
     return calls.subList(0, 1);
@@ -172,8 +157,8 @@ public final class Batching {
   /** A guess at what the calls add to a transaction. */
   public static int weightBytes(List<Call> calls) {
     int bytes = 0;
-    for (Call call : calls) {
-      bytes += weightBytes(call);
+    for (int i = 0; i < calls.size(); i++) {
+      bytes += weightBytes(calls.get(i));
     }
     return bytes;
   }
@@ -182,17 +167,14 @@ public final class Batching {
     return call.sizeBytes()
         + switch (call.request()) {
           case Request.Step step -> TreeTransaction.weightBytes(step.path());
-          case Request.Multi multi ->
-              multi.steps().stream()
-                  .mapToInt(step -> TreeTransaction.weightBytes(step.path()))
-                  .sum();
+          case Request.Multi multi -> {
+            int bytes = 0;
+            for (Request.Step step : multi.steps()) {
+              bytes += TreeTransaction.weightBytes(step.path());
+            }
+            yield bytes;
+          }
           default -> 3 * call.sizeBytes();
         };
-  }
-
-  /** Whether the call must wait for a cleanup, and so must all behind it. It may miss. */
-  static boolean isHeld(Call call, TreeTransaction txn) {
-    return call.request() instanceof Request.SetAcl set
-        && txn.view().get(txn.tables().aclHolds().isHeld(set.path()));
   }
 }

@@ -8,8 +8,8 @@ import io.signalbox.server.txn.TailView;
  * passes that knowledge to whichever loop executes the batch.
  *
  * <p>It stays true until the session is fenced, or another copy of the batch commits. Either leaves
- * a <i>revocation</i> in a feed that the executing loop tails. Only a batch's first copy bears a
- * hint, and only that copy's first attempt trusts it.
+ * a <i>revocation</i> in a feed that the executing loop tails. Only a batch's first attempt bears a
+ * hint.
  */
 public sealed interface LivenessHint {
   /** The session was live through this version. */

@@ -16,6 +16,7 @@ import java.util.Set;
  * conflict. Routing and grouping are decided from these, without reading the store.
  *
  * @param call the index of the call that does so
+ * @param path need not be valid
  * @param version that it expects the node to have, if it expects one
  */
 record NodeAccess(int call, String path, Role role, int version) {
@@ -53,7 +54,6 @@ record NodeAccess(int call, String path, Role role, int version) {
     for (int call = 0; call < calls.size(); call++) {
       collect(call, calls.get(call).request(), accesses);
     }
-    accesses.removeIf(access -> !Paths.isValid(access.path));
     return accesses;
   }
 
@@ -73,7 +73,11 @@ record NodeAccess(int call, String path, Role role, int version) {
           into.add(new NodeAccess(call, set.path(), Role.DATA, set.version()));
       case Request.Check check ->
           into.add(new NodeAccess(call, check.path(), Role.DATA, check.version()));
-      case Request.Multi multi -> multi.steps().forEach(step -> collect(call, step, into));
+      case Request.Multi multi -> {
+        for (Request.Step step : multi.steps()) {
+          collect(call, step, into);
+        }
+      }
       case Request.SetAcl set -> into.add(of(call, set.path(), Role.WHOLE));
       case Request.Sync _, Request.AboutWatches _ -> {}
       case Request.Read read -> into.add(of(call, read.path(), Role.READS));
@@ -102,30 +106,36 @@ record NodeAccess(int call, String path, Role role, int version) {
 
   /** Whether they may set a hard limit, which reads the nodes that it covers round by round. */
   static boolean concernQuotas(List<NodeAccess> accesses) {
-    for (NodeAccess access : accesses) {
-      if (access.path.startsWith(Quotas.TREE)) {
+    for (int i = 0; i < accesses.size(); i++) {
+      if (accesses.get(i).path.startsWith(Quotas.TREE)) {
         return true;
       }
     }
     return false;
   }
 
-  /** Whether they hardly ever conflict, however busy their nodes are. */
+  /** Whether others like them do not keep aborting them, however busy their nodes are. */
   static boolean areCompatible(List<NodeAccess> accesses) {
-    for (NodeAccess access : accesses) {
-      if (!access.isCompatible()) {
+    for (int i = 0; i < accesses.size(); i++) {
+      Role role = accesses.get(i).role;
+      if (role == Role.WHOLE || role == Role.NUMBERS_CHILD || role == Role.READS) {
         return false;
       }
     }
     return true;
   }
 
-  private boolean isCompatible() {
-    return switch (role) {
-      case DATA -> version == Request.ANY_VERSION;
-      case REMOVES, ADDS_CHILD, REMOVES_CHILD -> true;
-      case WHOLE, NUMBERS_CHILD, READS -> false;
-    };
+  /**
+   * The node at which compatible accesses are aborted now and then, or the empty string. A lock's
+   * release races with the next waiter's watch.
+   */
+  static String riskOf(List<NodeAccess> accesses) {
+    for (int i = 1; i < accesses.size(); i++) {
+      if (accesses.get(i).role == Role.REMOVES && Paths.looksNumbered(accesses.get(i).path)) {
+        return accesses.get(i - 1).path;
+      }
+    }
+    return "";
   }
 
   /** Whether it must go where the mark says. */

@@ -38,44 +38,56 @@ public final class OwnerPool {
   void execute(
       WriteBatch batch, Route.Owned route, ClusterView clusterView, Consumer<BatchResult> done) {
     Owner owner = owners.get(Math.floorMod(Hashes.mix(route.key().hashCode()), owners.size()));
-    new Visit(owner, done).begin(batch, route, clusterView);
+    owner.there.execute(new Visit(owner, batch, route, clusterView, done)::submit);
   }
 
   /** As {@link #execute}, for a batch that has no routing key. */
   void executeInBulk(WriteBatch batch, ClusterView clusterView, Consumer<BatchResult> done) {
-    new Visit(bulk, done).begin(batch, Route.ANYWHERE, clusterView);
+    bulk.there.execute(new Visit(bulk, batch, Route.ANYWHERE, clusterView, done)::submit);
   }
 
   /** One batch's stay on another loop. */
-  private final class Visit implements BatchExecution.Listener {
-    private final Owner owner;
+  private final class Visit extends BatchExecution {
+    /**
+     * Heavy batches share a commit queue, so that only one group of them is in memory at a time.
+     */
+    private static final String BULK_QUEUE = "bulk";
+
+    private final Executor back;
     private final Consumer<BatchResult> done;
     private Runnable endTurn = () -> {};
 
-    Visit(Owner owner, Consumer<BatchResult> done) {
-      this.owner = owner;
+    Visit(
+        Owner owner,
+        WriteBatch batch,
+        Route route,
+        ClusterView clusterView,
+        Consumer<BatchResult> done) {
+      super(owner.context, batch, Plan.of(batch.calls()), route, clusterView);
+      this.back = owner.back;
       this.done = done;
     }
 
-    void begin(WriteBatch batch, Route route, ClusterView clusterView) {
-      List<NodeAccess> accesses = NodeAccess.of(batch.calls());
-      var execution = new BatchExecution(owner.context, batch, accesses, route, clusterView, this);
-      owner.there.execute(execution::submit);
+    @Override
+    void submit() {
+      context
+          .transactionRunner()
+          .submit(route instanceof Route.Owned owned ? owned.key() : BULK_QUEUE, this);
     }
 
     /** Meanwhile it is in no commit queue, so the other writers of its nodes go on. */
     @Override
-    public void awaitTurn(BatchExecution execution) {
+    void tooHeavy() {
       endTurn =
           bulk.context
               .scheduler()
-              .awaitFrom(owner.context.loop(), Lane.HEAVIEST_WRITES, 0, execution::submit);
+              .awaitFrom(context.loop(), Lane.HEAVIEST_WRITES, 0, this::readAlone);
     }
 
     @Override
-    public void ended(BatchResult result) {
+    void ended(BatchResult result) {
       endTurn.run();
-      owner.back.execute(() -> done.accept(result));
+      back.execute(() -> done.accept(result));
     }
   }
 }

@@ -93,8 +93,8 @@ final class ReceiptRecovery {
     } else if (unasked.isEmpty()) {
       context.meters().counter("signalbox.replies.recovered").increment();
       Receipt receipt = found().receipt();
-      List<Reply> replies =
-          Resolution.resolve(batch.calls(), receipt, found().firstVersionstamp(), counted);
+      List<Reply> replies = List.copyOf(receipt.replies());
+      Resolution.resolve(batch.calls(), replies, found().firstVersionstamp(), counted);
       long firstZxid = found().firstVersionstamp() + receipt.firstSlot();
       listener.executed(new BatchResult.Executed(version, firstZxid, replies, Route.ANYWHERE));
     }

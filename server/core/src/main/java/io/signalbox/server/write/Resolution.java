@@ -7,7 +7,6 @@ import io.signalbox.protocol.Request;
 import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Receipt;
 import io.signalbox.server.schema.Versionstamps;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,27 +23,22 @@ final class Resolution {
   private Resolution() {}
 
   /**
-   * The receipt's replies, ready to send.
+   * Makes drafted replies ready to send, in place.
    *
    * @param counted the sum of each of the {@link #countedKeys}, unless it is zero
    */
-  static List<Reply> resolve(
-      List<Call> calls, Receipt receipt, long firstVersionstamp, Map<Key, Long> counted) {
-    List<Reply> resolved = new ArrayList<>(receipt.replies().size());
-    for (Reply reply : receipt.replies()) {
-      int[] missed = new int[reply.statOffsets().length];
+  static void resolve(
+      List<Call> calls, List<Reply> replies, long firstVersionstamp, Map<Key, Long> counted) {
+    for (int call = 0; call < replies.size(); call++) {
+      Reply reply = replies.get(call);
+      reply.resolveZxids(Versionstamps::resolve, firstVersionstamp);
       if (!counted.isEmpty()) {
         forEachCountedSet(
-            calls.get(resolved.size()),
+            calls.get(call),
             reply,
-            (key, stat) -> missed[stat] = counted.getOrDefault(key, 0L).intValue());
+            (key, stat) -> reply.raiseVersion(stat, counted.getOrDefault(key, 0L).intValue()));
       }
-      resolved.add(
-          missed.length == 0
-              ? reply
-              : reply.resolved(zxid -> Versionstamps.resolve(zxid, firstVersionstamp), missed));
     }
-    return resolved;
   }
 
   /** The keys whose counts the receipt's replies depend on. */

@@ -1,7 +1,6 @@
 package io.signalbox.server.write;
 
 import io.micrometer.core.instrument.Counter;
-import io.signalbox.contract.Store;
 import io.signalbox.protocol.Call;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Network;
@@ -12,15 +11,16 @@ import io.signalbox.server.txn.Predecessor;
 import io.signalbox.server.txn.StoreContext;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the loop that executes each batch of one loop's sessions, and sees the batch through. A
- * batch runs here unless it is known to have a routing key, and then at the routing key's owner:
- * the live server that ranks highest for it by rendezvous hashing. When in doubt it is simply sent
- * again, since no {@link BatchExecution} can make it take effect twice.
+ * Chooses the loop that executes each batch of one loop's sessions. A batch runs here unless it is
+ * known to have a routing key, and then at the routing key's owner: the live server that ranks
+ * highest for it by rendezvous hashing. A batch that is not simply executed here gets a {@link
+ * Detour}, which sees it through.
  */
 public final class Router {
   /** How many routing keys are remembered. A forgotten one costs a read of its contention mark. */
@@ -29,39 +29,18 @@ public final class Router {
   /** Clients choose how long paths are, so the key of a longer one is never remembered. */
   private static final int MAX_KNOWN_PATH_CHARS = 256;
 
-  /**
-   * An owner gives up on a batch after two seconds. If the store clock ticked fewer times than this
-   * meanwhile, the store was out and the owner is not to blame.
-   */
-  private static final int MIN_TICKS_TO_BLAME_OWNER = 4;
+  final StoreContext context;
+  final OwnerPool owners;
+  final BatchExecutor thisServer;
+  final Counter forwarded;
+  final Counter redirected;
+  final Counter abandoned;
+  final Counter large;
 
-  /**
-   * A wide multi that has been tried in vain for so many ticks of a working store is refused. It
-   * loses to what no mark can route, such as cleanups and the store's false conflicts, or it cannot
-   * be read while a version lasts.
-   */
-  private static final int MIN_TICKS_TO_REFUSE = 200;
-
-  /** No execution counts for more, since it may have spent its time in a queue. */
-  private static final int MAX_TICKS_OF_A_FAILURE = MIN_TICKS_TO_REFUSE / 2;
-
-  /** Less for one that has found where to go next, as any wide multi may have to a few times. */
-  private static final int MAX_TICKS_OF_A_REDIRECT = MIN_TICKS_TO_REFUSE / 5;
-
-  private final StoreContext context;
-  private final OwnerPool owners;
   private final Network network;
-
   private final long self;
-  private final Map<Member, Peer> peers = new LinkedHashMap<>();
-  private final LinkedHashMap<NodeAccess.Kind, Route.Owned> knownRoutes =
-      new LinkedHashMap<>(16, 0.75f, true);
-
-  private final BatchExecutor thisServer;
-  private final Counter forwarded;
-  private final Counter redirected;
-  private final Counter abandoned;
-  private final Counter large;
+  private final List<Peer> peers = new ArrayList<>();
+  private final LinkedHashMap<NodeAccess.Kind, Route.Owned> knownRoutes = new LinkedHashMap<>();
   private ClusterView clusterView = ClusterView.NONE;
   private long ticks;
 
@@ -70,11 +49,9 @@ public final class Router {
 
   /** {@code self} is this server's id among the members. */
   public Router(StoreContext context, OwnerPool owners, Network network, long self) {
-
     this.context = context;
     this.owners = owners;
     this.network = network;
-
     this.self = self;
     this.thisServer = (batch, route, done) -> owners.execute(batch, route, clusterView, done);
     this.forwarded = context.meters().counter("signalbox.batches.forwarded");
@@ -90,8 +67,33 @@ public final class Router {
    * @param progress is told of each transaction that this loop sends for the batch
    */
   public void submit(WriteBatch batch, Predecessor progress, WriteListener listener) {
-    PendingWrite write = new PendingWrite(batch, progress, listener);
-    write.sendTo(guessRoute(write.accesses));
+    Plan plan = Plan.of(batch.calls());
+    Route route = guessRoute(plan.accesses());
+    boolean isHeavy = plan.isHeavy(context.settings().tuning());
+    if (route instanceof Route.Owned || isHeavy) {
+      new Detour(this, batch, plan, progress, listener, ticks).begin(route, isHeavy);
+      return;
+    }
+    long sentAtTick = ticks;
+    new LocalExecution(this, batch, plan, progress) {
+      @Override
+      void ended(BatchResult result) {
+        if (result instanceof BatchResult.Executed executed) {
+          listener.executed(executed);
+        } else {
+          detour().accept(result);
+        }
+      }
+
+      @Override
+      void tooHeavy() {
+        detour().onTooHeavy();
+      }
+
+      private Detour detour() {
+        return new Detour(Router.this, batch, plan, progress(), listener, sentAtTick);
+      }
+    }.submit();
   }
 
   /**
@@ -117,19 +119,24 @@ public final class Router {
       Predecessor progress,
       WriteListener listener,
       Runnable failed) {
-    PendingWrite write =
-        new PendingWrite(batch, progress, listener) {
+    var once =
+        new LocalExecution(this, batch, Plan.of(batch.calls()), progress) {
           @Override
-          public void ended(BatchResult result) {
-            if (result instanceof BatchResult.Executed) {
-              super.ended(result);
+          void ended(BatchResult result) {
+            if (result instanceof BatchResult.Executed executed) {
+              listener.executed(executed);
             } else {
-              retrying();
+              progress().retrying();
               failed.run();
             }
           }
+
+          @Override
+          void tooHeavy() {
+            ended(new BatchResult.Abandoned());
+          }
         };
-    context.transactionRunner().attemptAfter(predecessor, write.executionHere());
+    context.transactionRunner().attemptAfter(predecessor, once);
   }
 
   /** Takes a link from another server, which must belong to this loop. */
@@ -144,19 +151,19 @@ public final class Router {
   public void onClusterView(ClusterView latest) {
     clusterView = latest;
     ticks++;
-
     isMember = latest.members().stream().anyMatch(member -> member.id() == self);
-    for (Member member : latest.members()) {
+    Set<Member> strangers = new LinkedHashSet<>(latest.members());
+    peers.forEach(peer -> strangers.remove(peer.member()));
+    for (Member member : strangers) {
       if (member.id() != self) {
-        peers.computeIfAbsent(
-            member, _ -> new Peer(context.loop(), network, member, context.tail()::format));
+        peers.add(new Peer(context.loop(), network, member, context.tail()::format));
       }
     }
-    for (Peer peer : new ArrayList<>(peers.values())) {
+    for (Peer peer : List.copyOf(peers)) {
       if (latest.members().contains(peer.member())) {
         peer.onTick();
       } else {
-        peers.remove(peer.member());
+        peers.remove(peer);
         peer.hangUp();
       }
     }
@@ -166,9 +173,18 @@ public final class Router {
     return clusterView;
   }
 
+  long ticks() {
+    return ticks;
+  }
+
+  List<Peer> peers() {
+    return peers;
+  }
+
   private Route guessRoute(List<NodeAccess> accesses) {
     Route route = Route.ANYWHERE;
-    for (NodeAccess access : accesses) {
+    for (int i = 0; i < accesses.size() && !knownRoutes.isEmpty(); i++) {
+      NodeAccess access = accesses.get(i);
       Route known = knownRoutes.get(access.kind());
       if (known != null && route instanceof Route.Anywhere) {
         route = known;
@@ -179,13 +195,33 @@ public final class Router {
     return route;
   }
 
+  /** Only a batch that accesses one node in one way tells which node the routing key belongs to. */
+  void remember(List<NodeAccess> accesses, Route found) {
+    if (accesses.isEmpty() || accesses.getFirst().path().length() > MAX_KNOWN_PATH_CHARS) {
+      return;
+    }
+    NodeAccess.Kind kind = accesses.getFirst().kind();
+    if (accesses.size() > 1 && !accesses.stream().map(NodeAccess::kind).allMatch(kind::equals)) {
+      return;
+    }
+    if (!(found instanceof Route.Owned owned)) {
+      knownRoutes.remove(kind);
+    } else if (!owned.equals(knownRoutes.get(kind))) {
+      knownRoutes.put(kind, owned);
+      if (knownRoutes.size() > MAX_KNOWN_ROUTES) {
+        knownRoutes.pollFirstEntry();
+      }
+    }
+  }
+
   /** The highest in rank that is not to be avoided. This server is the last resort. */
-  private BatchExecutor ownerOf(
+  BatchExecutor ownerOf(
       Route.Owned route, boolean avoidsThisServer, @Nullable BatchExecutor avoided) {
     BatchExecutor owner = thisServer;
     long best =
         isMember && !avoidsThisServer ? Hashes.mix(self ^ route.key().hashCode()) : Long.MIN_VALUE;
-    for (Peer peer : peers.values()) {
+    for (int i = 0; i < peers.size(); i++) {
+      Peer peer = peers.get(i);
       long rank = Hashes.mix(peer.member().id() ^ route.key().hashCode());
       if (rank > best && peer.isAnswering() && peer != avoided) {
         best = rank;
@@ -193,174 +229,5 @@ public final class Router {
       }
     }
     return owner;
-  }
-
-  /** One batch, from its submission until its session has its replies. */
-  private class PendingWrite implements BatchExecution.Listener {
-    /** As it was submitted. An earlier copy may have executed more than the current one has. */
-    private final WriteBatch whole;
-
-    private final List<NodeAccess> accesses;
-    private final Predecessor progress;
-    private final WriteListener listener;
-    private WriteBatch batch;
-    private Route route = Route.ANYWHERE;
-    private @Nullable BatchExecutor owner;
-    private @Nullable BatchExecutor avoided;
-    private long sentAtTick;
-    private int timesOutrunHere;
-    private int redirects;
-    private int failures;
-    private long fruitlessTicks;
-    private boolean isHeavy;
-
-    PendingWrite(WriteBatch batch, Predecessor progress, WriteListener listener) {
-      this.whole = batch;
-      this.batch = batch;
-      this.accesses = NodeAccess.of(batch.calls());
-      this.isHeavy =
-          accesses.size() > context.settings().tuning().lightAccesses()
-              || BatchExecution.couldBeHeavyAlone(batch, accesses);
-      this.progress = progress;
-      this.listener = listener;
-    }
-
-    void sendTo(Route destination) {
-      route = isHopeless() ? Route.ANYWHERE : destination;
-      sentAtTick = ticks;
-      if (isHopeless()) {
-        // The refusal has a receipt, so it cannot commit as well as an earlier attempt.
-        BatchExecution refusal = executionHere();
-        refusal.refuse();
-        refusal.submit();
-      } else if (route instanceof Route.Owned owned) {
-        owner = ownerOf(owned, timesOutrunHere > 0, avoided);
-        if (owner != thisServer) {
-          forwarded.increment();
-        }
-        owner.execute(batch, owned, this::ended);
-      } else if (isHeavy) {
-        large.increment();
-        // The bulk loop does not tail the revocations.
-        batch = batch.with(batch.hint().next(true));
-        owners.executeInBulk(batch, clusterView, this::ended);
-      } else {
-        executionHere().submit();
-      }
-    }
-
-    private boolean isHopeless() {
-      if (fruitlessTicks < MIN_TICKS_TO_REFUSE) {
-        return false;
-      }
-      // A heavy pipeline may have been cut down to a call that is light.
-      return whole.calls().size() == 1
-          ? isHeavy
-          : BatchExecution.couldBeHeavyAlone(batch, NodeAccess.of(batch.calls()));
-    }
-
-    private void noteFailure(int maxTicks) {
-      failures++;
-      fruitlessTicks += Math.min(ticks - sentAtTick, maxTicks);
-    }
-
-    BatchExecution executionHere() {
-      List<NodeAccess> left =
-          batch.calls() == whole.calls() ? accesses : NodeAccess.of(batch.calls());
-      return new BatchExecution(context, batch, left, Route.ANYWHERE, clusterView, this);
-    }
-
-    @Override
-    public void sent(Store.Pending commit) {
-      progress.sent(commit);
-    }
-
-    @Override
-    public boolean isOnServingLoop() {
-      return true;
-    }
-
-    @Override
-    public void tooHeavy() {
-      isHeavy = true;
-      sendAgain(Route.ANYWHERE, true);
-    }
-
-    @Override
-    public void retrying() {
-      progress.retrying();
-    }
-
-    @Override
-    public void ended(BatchResult result) {
-      switch (result) {
-        case BatchResult.Executed executed -> {
-          remember(executed.route());
-          listener.executed(executed);
-        }
-        case BatchResult.Settled(long version, Route found) -> {
-          remember(found);
-          new ReceiptRecovery(context, whole, listener).start(version);
-        }
-        case BatchResult.Redirected(long version, Route found) -> {
-          remember(found);
-          redirected.increment();
-          noteFailure(MAX_TICKS_OF_A_REDIRECT);
-          batch = Batching.afterSetbacks(batch, ++redirects).from(version);
-          sendAgain(found, true);
-        }
-        case BatchResult.Abandoned(boolean wasTried) -> {
-          abandoned.increment();
-          noteFailure(wasTried ? MAX_TICKS_OF_A_FAILURE : 0);
-          batch = isHeavy ? Batching.afterSetbacks(batch, failures) : batch;
-          onAbandoned();
-        }
-      }
-    }
-
-    /**
-     * An owner that fails while the store commits is losing to a rival, which other servers have
-     * put in its place. That rival is the next in rank. If this server keeps losing and cannot
-     * reach it, the client must go elsewhere, since its events wait behind this batch.
-     */
-    private void onAbandoned() {
-      boolean wasOutrun =
-          route instanceof Route.Owned && ticks - sentAtTick >= MIN_TICKS_TO_BLAME_OWNER;
-      timesOutrunHere += wasOutrun && owner == thisServer ? 1 : 0;
-      avoided = wasOutrun ? owner : null;
-      if (timesOutrunHere > 0
-          && !peers.isEmpty()
-          && (timesOutrunHere > 1 || peers.values().stream().noneMatch(Peer::isAnswering))) {
-        listener.lost();
-      } else {
-        sendAgain(route, route instanceof Route.Anywhere);
-      }
-    }
-
-    private void sendAgain(Route destination, boolean isLastCopyOver) {
-      if (listener.isAwaitingResult()) {
-        retrying();
-        batch = batch.with(batch.hint().next(isLastCopyOver));
-        sendTo(destination);
-      }
-    }
-
-    /**
-     * Only a batch that accesses one node in one way tells which node the routing key belongs to.
-     */
-    private void remember(Route found) {
-      if (accesses.isEmpty() || accesses.getFirst().path().length() > MAX_KNOWN_PATH_CHARS) {
-        return;
-      }
-      NodeAccess.Kind kind = accesses.getFirst().kind();
-      if (accesses.size() > 1 && !accesses.stream().map(NodeAccess::kind).allMatch(kind::equals)) {
-        return;
-      }
-      if (!(found instanceof Route.Owned owned)) {
-        knownRoutes.remove(kind);
-      } else if (knownRoutes.put(kind, owned) == null && knownRoutes.size() > MAX_KNOWN_ROUTES) {
-        knownRoutes.pollFirstEntry();
-      }
-    }
   }
 }

@@ -8,6 +8,7 @@ import io.signalbox.server.tree.TreeTransaction;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a batch should be executed, going by the contention marks on its nodes and by what has just
@@ -20,6 +21,8 @@ import java.util.Map;
  * <p>Only a single request forces that. Calls that merely follow each other are cut apart instead.
  * Otherwise a backlog would colocate all that is hot, and their one owner would be too busy ever to
  * clear it.
+ *
+ * <p>A mark that only sequential creates need is renewed only while they keep meeting at the owner.
  *
  * <p>A mark follows each abort, and for two kinds of request that never ends. A wide multi meets a
  * new rival at each attempt, so once colocation has not been enough it marks all its nodes. And a
@@ -36,7 +39,15 @@ record RoutingDecision(
     Map<String, ContentionMark> moves,
     Map<String, ContentionMark> renewals) {
 
-  static final long NEVER_ABORTED = Long.MAX_VALUE;
+  /** For all the calls of a batch that needs no owner. */
+  static final RoutingDecision ANYWHERE =
+      new RoutingDecision(Integer.MAX_VALUE, Route.ANYWHERE, Map.of(), Map.of());
+
+  /**
+   * Two contenders for a lock meet now and then, however quiet it is. To try again costs the loser
+   * two trips, and a mark would cost it five, and each loop's next contender two more.
+   */
+  private static final int CONFLICTS_TO_MARK_SEQUENCE = 2;
 
   /**
    * To lose a race for a name once is usual, and new watchers can abort two attempts. The third no
@@ -48,55 +59,64 @@ record RoutingDecision(
   private static final int MAX_STEPS_UP = 128;
 
   /**
-   * What has befallen one execution of a batch so far.
-   *
-   * @param abortedVersion at which its last attempt read, or {@link #NEVER_ABORTED}
+   * @param sentTo the route by which the batch came to this loop
+   * @param history null at its first attempt there
    */
-  record History(Route sentTo, long abortedVersion, AclVersions abortedAcls, int conflicts) {}
-
   static RoutingDecision of(
       WriteBatch batch,
       List<NodeAccess> accesses,
-      History history,
+      Route sentTo,
+      @Nullable History history,
       ClusterView clusterView,
       TreeTransaction txn) {
+    long abortedVersion = history == null ? History.NEVER_ABORTED : history.abortedVersion();
     // What has changed since the session last looked is being written by someone else.
-    long quietSince = Math.min(batch.minVersion(), history.abortedVersion);
-    Map<String, ContentionMark> needed = new LinkedHashMap<>(2);
+    long quietSince = Math.min(batch.minVersion(), abortedVersion);
+    Map<String, ContentionMark> needed = Map.of();
     boolean metRival = false;
-    for (NodeAccess access : accesses) {
+    for (int i = 0; i < accesses.size(); i++) {
+      NodeAccess access = accesses.get(i);
       Node node = txn.stored(access.path());
       if (access.role() == NodeAccess.Role.READS) {
         if (Batching.endsBeforeRead(access, node, quietSince)) {
-          return of(access.call(), needed, clusterView, txn);
+          return of(batch, access.call(), needed, clusterView, txn);
         }
         continue;
       }
       ContentionMark mark = node.liveMark(clusterView);
+      boolean newAcl = false;
+      boolean disturbed = false;
       // A node that is new may be gone again before it can be marked.
-      boolean canMark = hasStayed(node, history.abortedVersion);
-      boolean newAcl = canMark && history.abortedAcls.isOutdated(access.path(), node);
-      boolean disturbed = newAcl || (canMark && access.wasDisturbed(node, history.abortedVersion));
+      if (history != null && hasStayed(node, abortedVersion)) {
+        boolean isChance =
+            accesses.size() == 1
+                && access.role() == NodeAccess.Role.NUMBERS_CHILD
+                && history.conflicts() < CONFLICTS_TO_MARK_SEQUENCE;
+        newAcl = history.hasNewAcl(access.path(), node);
+        disturbed = newAcl || (!isChance && access.wasDisturbed(node, abortedVersion));
+      }
       metRival |= disturbed;
       if (disturbed || (mark != null && access.honours(mark))) {
         boolean isSecond = !needed.isEmpty() && !needed.containsKey(access.path());
         if (isSecond && Batching.endsBeforeSecondOwner(batch, access.call())) {
-          return of(access.call(), needed, clusterView, txn);
+          return of(batch, access.call(), needed, clusterView, txn);
         }
+        needed = needed.isEmpty() ? new LinkedHashMap<>(2) : needed;
         need(access.path(), newAcl || (disturbed && access.role().concernsData()), needed);
       }
     }
-    if (batch.calls().size() == 1 && history.abortedVersion != NEVER_ABORTED) {
-      if (!metRival && history.conflicts >= CONFLICTS_TO_MARK_PARENT) {
-        needParentsOfFleeting(accesses, history.abortedVersion, needed, txn);
+    if (history != null && batch.calls().size() == 1 && abortedVersion != History.NEVER_ABORTED) {
+      needed = new LinkedHashMap<>(needed);
+      if (!metRival && history.conflicts() >= CONFLICTS_TO_MARK_PARENT) {
+        needParentsOfFleeting(accesses, abortedVersion, needed, txn);
       }
-      if (history.sentTo.equals(Route.COLOCATED)
+      if (sentTo.equals(Route.COLOCATED)
           && needed.size() > 1
-          && !of(1, needed, clusterView, txn).moves.isEmpty()) {
+          && !of(batch, 1, needed, clusterView, txn).moves.isEmpty()) {
         needAll(accesses, needed, txn);
       }
     }
-    return of(batch.calls().size(), needed, clusterView, txn);
+    return needed.isEmpty() ? ANYWHERE : of(batch, batch.calls().size(), needed, clusterView, txn);
   }
 
   /** Only the nearest ancestor that has stayed shows that a node has come and gone. */
@@ -151,32 +171,46 @@ record RoutingDecision(
   }
 
   private static RoutingDecision of(
-      int calls, Map<String, ContentionMark> needed, ClusterView clusterView, TreeTransaction txn) {
-    if (needed.isEmpty()) {
-      return new RoutingDecision(calls, Route.ANYWHERE, Map.of(), Map.of());
-    }
-
+      WriteBatch batch,
+      int calls,
+      Map<String, ContentionMark> needed,
+      ClusterView clusterView,
+      TreeTransaction txn) {
     boolean colocates = needed.size() > 1;
-    Map<String, ContentionMark> moves = new LinkedHashMap<>(2);
-    Map<String, ContentionMark> renewals = new LinkedHashMap<>(2);
-    needed.forEach(
-        (path, need) -> {
-          ContentionMark mark = txn.stored(path).liveMark(clusterView);
-          ContentionMark wanted = need.with(ContentionMark.drafted(colocates, false));
-          wanted = mark == null ? wanted : wanted.with(mark);
-          if (mark == null || !mark.includes(wanted)) {
-            moves.put(path, wanted);
-          } else if (mark.versionstamp() <= clusterView.agingThrough()
-              && colocates == mark.colocated()) {
-            renewals.put(path, wanted);
-          }
-        });
-    String first = needed.keySet().iterator().next();
-    ContentionMark mark = txn.stored(first).liveMark(clusterView);
-    return new RoutingDecision(
-        calls,
-        colocates || (mark != null && mark.colocated()) ? Route.COLOCATED : new Route.OfNode(first),
-        moves,
-        renewals);
+    Route route = Route.ANYWHERE;
+    Map<String, ContentionMark> moves = Map.of();
+    Map<String, ContentionMark> renewals = Map.of();
+    for (Map.Entry<String, ContentionMark> need : needed.entrySet()) {
+      String path = need.getKey();
+      Node node = txn.stored(path);
+      ContentionMark mark = node.liveMark(clusterView);
+      ContentionMark wanted = ContentionMark.drafted(colocates, need.getValue().whole());
+      wanted = mark == null ? wanted : wanted.with(mark);
+      route = wanted.colocated() ? Route.COLOCATED : new Route.OfNode(path);
+      if (mark == null || !mark.includes(wanted)) {
+        moves = with(moves, path, wanted);
+      } else if (mark.versionstamp() <= clusterView.agingThrough()
+          && colocates == mark.colocated()
+          && (colocates || mark.whole() || hasCompany(batch, node, txn))) {
+        renewals = with(renewals, path, wanted);
+      }
+    }
+    return new RoutingDecision(calls, route, moves, renewals);
+  }
+
+  /**
+   * Whether another batch is in its group, or has changed the node's children since it was made.
+   */
+  private static boolean hasCompany(WriteBatch batch, Node node, TreeTransaction txn) {
+    return txn.slots() > 0
+        || !(batch.hint() instanceof LivenessHint.Through(long version))
+        || node.pzxid() > version;
+  }
+
+  private static Map<String, ContentionMark> with(
+      Map<String, ContentionMark> marks, String path, ContentionMark mark) {
+    Map<String, ContentionMark> grown = marks.isEmpty() ? new LinkedHashMap<>() : marks;
+    grown.put(path, mark);
+    return grown;
   }
 }

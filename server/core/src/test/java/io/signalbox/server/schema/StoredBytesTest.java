@@ -357,7 +357,12 @@ class StoredBytesTest {
     show(
         "The store time of a set",
         into -> tables.storeTime().write("/a", new StoreTime.LastSet(OLD_ZXID, 7000), into));
-    show("A hold on a node's children", into -> ChildHolds.place("/a", into));
+    show(
+        "A request's hold",
+        into -> tables.holds().place(Holds.Side.REQUEST, List.of("/a"), OLD_ZXID, into));
+    show(
+        "An urgent cleanup's hold",
+        into -> tables.holds().place(Holds.Side.CLEANUP, List.of("/a"), Holds.AT_ONCE, into));
     show("A claim", into -> expiry.claim(7, into));
     show("What a heartbeat reads of its server", into -> expiry.dependOnMembership(SESSION, into));
   }

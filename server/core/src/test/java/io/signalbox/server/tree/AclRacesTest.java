@@ -9,11 +9,11 @@ class AclRacesTest {
   void aRaceThatOneStepLosesMakesTheOthersHoldToo() {
     AclRaces cleanup = new AclRaces();
     AclRaces step = cleanup.forNextStep();
-    step.note("/locks", 0);
-    step.note("/locks", 0);
+    step.note("/locks", 0, 10);
+    step.note("/locks", 0, 10);
     assertThat(step.needsHolds()).isFalse();
 
-    step.note("/locks", 1);
+    step.note("/locks", 1, 20);
     assertThat(cleanup.forNextStep().needsHolds()).isTrue();
   }
 }

@@ -1,0 +1,273 @@
+package io.signalbox.server.txn;
+
+import static java.util.Objects.requireNonNull;
+
+import io.signalbox.contract.Outcome;
+import io.signalbox.contract.Store;
+import io.signalbox.server.flow.Lane;
+import io.signalbox.server.flow.Turn;
+import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.tree.SequenceReservation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Work that commits in order, a group at a time. All that gathers while one group is under way goes
+ * into the next. No outcome leaves a group before it commits, since later work may rest on earlier
+ * work. What to do about an attempt that fails is up to {@link Setbacks}.
+ *
+ * <p>Only groups of sequential creates overlap: see {@link SequenceReservation}. The next is then
+ * begun as soon as the last has been sent, and is sent as a dependent commit.
+ */
+final class CommitQueue implements GroupCommit.Listener {
+  /** A store that takes dependent commits one by one would carry less with more, smaller groups. */
+  private static final int MAX_GROUPS = 3;
+
+  /** What each group must get from the {@link Scheduler}. */
+  record Need(Lane lane, String client, long rank, long bytes) {}
+
+  private final TransactionRunner runner;
+
+  /** Null if no work joins it once it has started. */
+  private final @Nullable String key;
+
+  /** Null if its work has had its turn. */
+  private final @Nullable Need need;
+
+  /** Bounded by those who submit: a session, for one, has one piece of work here at a time. */
+  private List<UnitOfWork> waiting = new ArrayList<>(4);
+
+  /** The oldest of the groups under way, which the others follow. */
+  private @Nullable GroupCommit first;
+
+  /** Those that the last group to be sent leaves, unless it has failed. */
+  private Map<String, SequenceReservation> reservations = Map.of();
+
+  private boolean isActive;
+  private @Nullable Turn turn;
+  private @Nullable Setbacks setbacks;
+
+  CommitQueue(TransactionRunner runner, @Nullable String key, @Nullable Need need) {
+    this.runner = runner;
+    this.key = key;
+    this.need = need;
+  }
+
+  int size() {
+    return waiting.size();
+  }
+
+  void add(UnitOfWork work) {
+    waiting.add(work);
+    if (!isActive) {
+      isActive = true;
+      awaitTurn();
+    } else if (first != null
+        && need == null
+        && waiting.size() == runner.tuning.decideAheadWorks()) {
+      runner.loop.execute(this::runAhead);
+    }
+  }
+
+  private void awaitTurn() {
+    if (need == null) {
+      runner.startSoon(this);
+    } else {
+      runner.scheduler.await(need.lane, need.client, need.rank, need.bytes, this::start);
+    }
+  }
+
+  void start(@Nullable Turn begun) {
+    turn = begun;
+    beginFirst(false);
+  }
+
+  private void beginFirst(boolean mustBeFresh) {
+    first = nextGroup(mustBeFresh);
+    first.begin();
+  }
+
+  private GroupCommit nextGroup(boolean mustBeFresh) {
+    int maxWorks =
+        Math.min(waiting.size(), setbacks == null ? Integer.MAX_VALUE : setbacks.maxWorks());
+    int maxSlots = runner.store.versionstamps().maxSlots();
+    int count = 0;
+    int slots = 0;
+    long bytes = 0;
+    long minVersion = 0;
+    for (; count < maxWorks; count++) {
+      UnitOfWork work = waiting.get(count);
+      slots += work.slots();
+      bytes += work.weightBytes();
+      if (count > 0 && (slots > maxSlots || bytes > runner.tuning.groupCommitBytes())) {
+        break;
+      }
+      minVersion = Math.max(minVersion, work.minVersion());
+    }
+    List<UnitOfWork> works = waiting;
+    if (count == waiting.size()) {
+      waiting = new ArrayList<>(0);
+    } else {
+      works = new ArrayList<>(waiting.subList(0, count));
+      waiting.subList(0, count).clear();
+    }
+    long version = mustBeFresh ? ReadView.FRESH : runner.tail.startVersion(minVersion);
+    return new GroupCommit(runner, works, version, reservations, setbacks, this);
+  }
+
+  /** Begins another group behind those under way, if that is likely to pay. */
+  private void runAhead() {
+    GroupCommit last = first;
+    int groups = 1;
+    for (; last != null && last.follower != null; last = last.follower) {
+      groups++;
+    }
+    if (last != null
+        && last.pending() != null
+        && groups < MAX_GROUPS
+        && waiting.size() >= runner.tuning.decideAheadWorks()
+        && last.txn().mayBeFollowed()) {
+      runner.meters.ahead().increment();
+      last.follower = nextGroup(false);
+      last.follower.begin();
+    }
+  }
+
+  @Override
+  public void decided(GroupCommit group) {
+    if (turn != null && requireNonNull(need).bytes > 0) {
+      turn.resize(group.heldBytes());
+    }
+    if (group == first) {
+      advance();
+    } else if (group.hasTransaction()) {
+      GroupCommit before = requireNonNull(first);
+      while (before.follower != group) {
+        before = requireNonNull(before.follower);
+      }
+      send(group, before.pending());
+    }
+  }
+
+  /** Outcomes come in any order, and are acted on in that of their groups. */
+  @Override
+  public void ended(GroupCommit group) {
+    if (group == first) {
+      advance();
+    }
+  }
+
+  /** Takes the first group as far as it can go now. */
+  private void advance() {
+    GroupCommit group = requireNonNull(first);
+    if (group.hasCommitted() || (group.isDecided() && group.txn().builder().changeNothing())) {
+      finish(group);
+    } else if (group.outcome() instanceof Outcome failure) {
+      fail(group, failure);
+    } else if (group.isDecided() && !group.hasTransaction()) {
+      fail(group, Outcome.Aborted.TOO_LARGE);
+    } else if (group.isDecided() && group.pending() == null && !givesWay(group)) {
+      if (key == null && group.works().size() == 1) {
+        group.works().getFirst().whenDue(() -> send(group, null));
+      } else {
+        send(group, null);
+      }
+    }
+  }
+
+  /** A cleanup may meet a hold, or need one, before it has failed. */
+  private boolean givesWay(GroupCommit group) {
+    return (setbacks != null || group.txn().aclRaces() != null)
+        && !setbacks().clearToSend(group, () -> retry(true));
+  }
+
+  private void send(GroupCommit group, Store.@Nullable Pending earlier) {
+    group.commit(earlier);
+    if (key != null) {
+      reservations = group.txn().reservations();
+      runAheadSoon();
+    }
+  }
+
+  /** In a later task, so that what is ready leaves first. */
+  private void runAheadSoon() {
+    if (waiting.size() >= runner.tuning.decideAheadWorks()) {
+      runner.loop.execute(this::runAhead);
+    }
+  }
+
+  private void finish(GroupCommit group) {
+    setbacks = setbacks == null ? null : setbacks.afterSuccess(waiting.size());
+    first = group.follower;
+    group.follower = null;
+    group.report();
+    if (first == null) {
+      makeRoom();
+    } else {
+      runAheadSoon();
+      advance();
+    }
+  }
+
+  private void fail(GroupCommit group, Outcome failure) {
+    reservations = Map.of();
+    setbacks().note(group, failure);
+    ungroup();
+    if (failure == Outcome.Aborted.TOO_LARGE) {
+      beginFirst(false);
+      return;
+    }
+    // Unrelated units of work are split up, so that only the one at fault is delayed again.
+    while (key == null && failure == Outcome.Aborted.CONFLICT && waiting.size() > 1) {
+      CommitQueue own = new CommitQueue(runner, null, null);
+      own.setbacks = Setbacks.afterSharedConflict(runner);
+      own.waiting.add(waiting.removeLast());
+      own.retry(true);
+    }
+    retry(failure != Outcome.Aborted.CONFLICT || !setbacks().isAboutToWin());
+  }
+
+  private Setbacks setbacks() {
+    setbacks = setbacks == null ? new Setbacks(runner) : setbacks;
+    return setbacks;
+  }
+
+  /** A fresh version is sure to show whatever aborted the last attempt. */
+  private void retry(boolean mayGiveUp) {
+    ungroup();
+    if (mayGiveUp) {
+      List<UnitOfWork> givenUp = new ArrayList<>();
+      waiting.removeIf(work -> !work.shouldRetry() && givenUp.add(work));
+      givenUp.forEach(UnitOfWork::dropped);
+    }
+    if (waiting.isEmpty()) {
+      setbacks().release();
+      makeRoom();
+    } else {
+      beginFirst(true);
+    }
+  }
+
+  /** Puts the work of all groups under way back at the head of the queue. */
+  private void ungroup() {
+    for (int at = 0; first != null; first = first.follower) {
+      first.abandon();
+      waiting.addAll(at, first.works());
+      at += first.works().size();
+    }
+  }
+
+  /** With more to do, it goes to the back of the line. */
+  private void makeRoom() {
+    if (turn != null) {
+      turn.end();
+    }
+    if (!waiting.isEmpty()) {
+      awaitTurn();
+    } else if (key != null) {
+      runner.forget(key);
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package io.signalbox.server.write;
+
+import io.signalbox.contract.Store;
+import io.signalbox.server.txn.Predecessor;
+import io.signalbox.server.txn.TransactionRunner;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An execution on the loop that has the batch's connection. */
+abstract class LocalExecution extends BatchExecution {
+  private final Predecessor progress;
+
+  LocalExecution(Router router, WriteBatch batch, Plan plan, Predecessor progress) {
+    super(router.context, batch, plan, Route.ANYWHERE, router.clusterView());
+    this.progress = progress;
+  }
+
+  final Predecessor progress() {
+    return progress;
+  }
+
+  @Override
+  void submit() {
+    TransactionRunner runner = context.transactionRunner();
+    List<NodeAccess> accesses = plan().accesses();
+    if (NodeAccess.areCompatible(accesses)) {
+      runner.submitShared(NodeAccess.riskOf(accesses), this);
+    } else if (accesses.size() == 1) {
+      // Even at its origin, it would only conflict with other batches like it.
+      runner.submit(accesses.getFirst().path(), this);
+    } else {
+      runner.submitAlone(this);
+    }
+  }
+
+  @Override
+  final void onCommit(Store.@Nullable Pending commit) {
+    if (commit == null) {
+      progress.retrying();
+    } else {
+      progress.sent(commit);
+    }
+  }
+}
