@@ -139,6 +139,7 @@ The new store is among [the shaping decisions](#the-decisions-that-shaped-the-sy
 - [Two trips for a write, and one for a read](two-trips.md), measured in virtual time
 - [A session's requests overlap](overlapping-requests.md), and so do a storm's groups
 - [One write path, in five stages](write-path.md): which fast paths earn their place
+- [One kind of hold](one-kind-of-hold.md) between requests and cleanups, earliest due first
 - [Catching up 10,000 watches](many-watches.md) without a look at each
 - [The second round on one machine](second-round-on-one-machine.md): what became slower, and the goals missed
 - [The results of version 0.2](results-of-version-0.2.md), on one machine and on many

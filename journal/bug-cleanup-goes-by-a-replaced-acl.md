@@ -1,6 +1,6 @@
 # A cleanup's events went by an ACL that had been replaced
 
-2027-01-06 · current
+2027-01-06 · current, but its holds were replaced by [one kind for both sides](one-kind-of-hold.md)
 
 **How it showed.** A cleanup had conflicted once. Before its next attempt committed, the lock's ACL was opened and a waiter set a watch. The delete was logged with the old ACL, so the waiter never heard. The reverse showed an event to a client that had been shut out.
 

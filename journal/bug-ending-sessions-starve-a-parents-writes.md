@@ -1,6 +1,6 @@
 # Sessions that keep ending starve the writes to their nodes' parent
 
-2027-01-06 · current
+2027-01-06 · current, but its holds were replaced by [one kind for both sides](one-kind-of-hold.md)
 
 **How it showed.** In virtual time, sessions that each owned a child of one node were closed at a steady rate. With syncs of 50 ms and 33 closes a second, or 5 ms and 330, a `setACL` of the parent got no answer for as long as
 that went on, and its client was hung up on. With 10 and 100 closes a second it took a commit or two. Whoever may create there can thus keep an administrator from taking that right away, and a `setData` of the parent starves likewise.
