@@ -23,7 +23,7 @@ abstract class LocalExecution extends BatchExecution {
   void submit() {
     TransactionRunner runner = context.transactionRunner();
     List<NodeAccess> accesses = plan().accesses();
-    if (NodeAccess.areCompatible(accesses)) {
+    if (plan().isSmall() && NodeAccess.areCompatible(accesses)) {
       runner.submitShared(NodeAccess.riskOf(accesses), this);
     } else if (accesses.size() == 1) {
       // Even at its origin, it would only conflict with other batches like it.

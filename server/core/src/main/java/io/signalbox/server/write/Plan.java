@@ -26,6 +26,9 @@ record Plan(
   /** A batch with no more accesses than this reads no more than a read may. */
   private static final int MAX_UNWEIGHED_ACCESSES = 2;
 
+  /** A batch with more gains little by sharing a transaction, and would keep the others waiting. */
+  private static final int MAX_SHARING_ACCESSES = 32;
+
   /** So many nodes with the longest ACLs weigh as much as a serving loop may read. */
   private static final int MAX_SERVING_NODES = 160;
 
@@ -57,6 +60,10 @@ record Plan(
     for (int i = 0; i < operations.size(); i++) {
       operations.get(i).prefetch(wants);
     }
+  }
+
+  boolean isSmall() {
+    return accesses.size() <= MAX_SHARING_ACCESSES;
   }
 
   boolean mustBeWeighed() {
