@@ -99,7 +99,7 @@ public record PutBack(
   }
 
   private void overwrite(TreeTransaction txn) {
-    Node node = txn.node(path, Aspect.CONTENT);
+    Node node = txn.node(path, Aspect.IDENTITY);
     // The ACL goes first, so that only those who could read the old data hear of them.
     if (!Arrays.equals(node.identity().acl(), acl)) {
       Node.Identity old = node.identity();

@@ -101,7 +101,7 @@ public final class PeerFrames {
       for (int left = frame.getInt(); left > 0; left--) {
         subscribe.add(new Watch(Watch.Kind.ofCode(frame.get()), text(frame)));
       }
-      var upkeep = new WriteBatch.Upkeep(feed, subscribe, List.of(), 0, 0, frame.get() == 1);
+      var upkeep = new WriteBatch.Upkeep(feed, subscribe, frame.get() == 1);
       List<Id> ids = new ArrayList<>(1);
       for (int left = frame.getInt(); left > 0; left--) {
         ids.add(new Id(text(frame), text(frame)));

@@ -3,8 +3,6 @@ package io.signalbox.server.write;
 import io.signalbox.protocol.Call;
 import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.schema.BatchId;
-import io.signalbox.server.schema.Tables;
-import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.schema.WatchTables;
 import io.signalbox.server.tree.TreeTransaction;
@@ -43,45 +41,26 @@ public record WriteBatch(
    * What the session wants done to its own records.
    *
    * @param feed through which it wants to hear of the watches that it subscribes to
-   * @param trimThrough how far to trim its log; a zero trims nothing
-   * @param dropCopiesThrough the same for the copies of its events
    * @param clearsReceipt whether the receipt that this batch's replaces may be a big one
    */
-  public record Upkeep(
-      int feed,
-      List<Watch> subscribe,
-      List<Watch> unsubscribe,
-      long trimThrough,
-      long dropCopiesThrough,
-      boolean clearsReceipt) {
-    public static final Upkeep NONE = new Upkeep(0, List.of(), List.of(), 0, 0, false);
+  public record Upkeep(int feed, List<Watch> subscribe, boolean clearsReceipt) {
+    private static final Upkeep NONE = new Upkeep(0, List.of(), false);
 
     public static Upkeep subscribing(int feed, List<Watch> watches) {
-      return watches.isEmpty() ? NONE : new Upkeep(feed, watches, List.of(), 0, 0, false);
-    }
-
-    void apply(BatchId batch, TreeTransaction txn) {
-      if (this == NONE) {
-        return;
-      }
-      long session = batch.session();
-      Tables tables = txn.tables();
-      TransactionBuilder into = txn.builder();
-      subscribe.forEach(watch -> txn.subscribe(new WatchTables.Subscriber(session, feed), watch));
-      unsubscribe.forEach(watch -> tables.watchTables().unsubscribe(session, watch, into));
-      if (clearsReceipt) {
-        tables.sessions().clearReceipt(batch, into);
-      }
-      if (trimThrough > 0) {
-        tables.watchTables().trim(session, trimThrough, into);
-      }
-      if (dropCopiesThrough > 0) {
-        tables.unconfirmed().dropFolded(session, dropCopiesThrough, into);
-      }
+      return watches.isEmpty() ? NONE : new Upkeep(feed, watches, false);
     }
 
     public Upkeep clearingReceipt() {
-      return new Upkeep(feed, subscribe, unsubscribe, trimThrough, dropCopiesThrough, true);
+      return new Upkeep(feed, subscribe, true);
+    }
+
+    void apply(BatchId batch, TreeTransaction txn) {
+      for (int i = 0; i < subscribe.size(); i++) {
+        txn.subscribe(new WatchTables.Subscriber(batch.session(), feed), subscribe.get(i));
+      }
+      if (clearsReceipt) {
+        txn.tables().sessions().clearReceipt(batch, txn.builder());
+      }
     }
   }
 
