@@ -93,8 +93,8 @@ public final class Scheduler {
     Share loans = shareOf(Lane.LOANS, "");
     long spareBytes = writes.inProportion(loans.shareBytes) - loans.takenBytes;
     Turn loan = new Turn(bulk, loans, Math.clamp(spareBytes / 2, 0, maxBytes), _ -> {});
-    // No two loans can take so much.
-    if (loans.takenBytes > loans.shareBytes * 3 / 4) {
+    // One or two clients must not be able to hide that a server is starved.
+    if (loans.takenTurns > 2) {
       noteHeldBack();
     }
     loans.take(loan);
