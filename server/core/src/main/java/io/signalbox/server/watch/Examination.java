@@ -47,6 +47,7 @@ final class Examination {
       long trimmedZxid,
       LogPosition arrivedThrough,
       List<@Nullable Change> evident,
+      int nodesRead,
       boolean hasLostTrack) {}
 
   private final StoreContext context;
@@ -56,28 +57,24 @@ final class Examination {
   private final long receivedZxid;
   private final boolean isLong;
   private final PageSize pageSize;
-  private final List<LocalSubscription> listed;
-
-  /** Those of them between these places are for nodes that did not exist. */
-  private final long firstMissing;
-
-  private final long endOfMissing;
+  private final List<Listed> listed;
 
   /** Those whose changes were not asked for when the session's subscriptions were restored. */
   private final List<Watch> unexpected = new ArrayList<>();
 
   private long sinceZxid;
   private int examined;
+  private boolean hasReadNodes;
   private boolean hasLostTrack;
 
   /**
-   * @param named the {@linkplain #watchesOf watches of the piece}, which the session subscribes to
+   * @param listed the watches of the piece, which the session subscribes to
    */
   Examination(
       Watcher watcher,
       Restoration restoration,
       SetWatches piece,
-      List<Watch> named,
+      List<Listed> listed,
       boolean isLong) {
     this.context = watcher.context;
     this.watches = watcher.watches;
@@ -87,21 +84,7 @@ final class Examination {
     this.sinceZxid = Math.max(0, piece.relativeZxid());
     this.pageSize = new PageSize(context.settings().tuning().catchUpRows());
     this.isLong = isLong;
-    this.listed = named.stream().map(watch -> requireNonNull(watcher.watches.find(watch))).toList();
-    this.firstMissing =
-        piece.exist().isEmpty() ? 0 : piece.data().stream().filter(Paths::isValid).count();
-    this.endOfMissing = firstMissing + piece.exist().stream().filter(Paths::isValid).count();
-  }
-
-  static List<Watch> watchesOf(SetWatches piece) {
-    List<Watch> named = new ArrayList<>();
-    piece.data().forEach(path -> named.add(Watch.data(path)));
-    piece.exist().forEach(path -> named.add(Watch.data(path)));
-    piece.child().forEach(path -> named.add(Watch.children(path)));
-    piece.persistent().forEach(path -> named.add(Watch.persistent(path)));
-    piece.recursive().forEach(path -> named.add(Watch.recursive(path)));
-    named.removeIf(watch -> !watch.canFire());
-    return named;
+    this.listed = listed;
   }
 
   /** Examines the next page, and gives the fresh version at which it did. */
@@ -128,6 +111,11 @@ final class Examination {
     return examined == listed.size();
   }
 
+  /** Whether it has only armed watches whose changes the session was being offered anyway. */
+  boolean wasForeseen() {
+    return isLong && !hasReadNodes && unexpected.isEmpty();
+  }
+
   /** Whether a watch may be owed an event of which nothing is left. */
   boolean hasLostTrack() {
     return hasLostTrack;
@@ -135,6 +123,7 @@ final class Examination {
 
   private Findings examine(ReadView view) {
     Tables tables = view.tables();
+    long misses = view.misses();
     long trimmed = view.get(tables.watchTables().trimmedThrough(session));
     long sharedTrimmed = view.get(tables.feeds().trimmedThrough(ChangeFeeds.SHARED));
     long had = Math.max(sinceZxid, receivedZxid);
@@ -146,12 +135,17 @@ final class Examination {
         canTell
             && (view.get(marks).mustHaveSeen() > sinceZxid
                 || sharedTrimmed > Math.max(had, trimmed));
+    LogPosition arrived = canTell ? view.get(marks).arrivedThrough() : new LogPosition.EndOf(0);
     List<@Nullable Change> evident = new ArrayList<>();
+    if (isLong && view.misses() != misses) {
+      // Those rows will tell whether any node need be read.
+      return new Findings(trimmed, arrived, evident, 0, false);
+    }
     boolean isLost = false;
     int nodes = 0;
-    for (int i = examined; i < listed.size(); i++) {
-      LocalSubscription each = listed.get(i);
-      boolean wasMissing = i >= firstMissing && i < endOfMissing;
+    for (Listed named : listed.subList(examined, listed.size())) {
+      LocalSubscription each = localOf(named);
+      boolean wasMissing = named.wasMissing();
       if (each.watch.isPersistent()) {
         evident.add(null);
         isLost |= canTell && lacksEvents(view.get(marks), sharedTrimmed > Math.max(had, trimmed));
@@ -168,8 +162,7 @@ final class Examination {
         break;
       }
     }
-    LogPosition arrived = canTell ? view.get(marks).arrivedThrough() : new LogPosition.EndOf(0);
-    return new Findings(trimmed, arrived, evident, isLost);
+    return new Findings(trimmed, arrived, evident, nodes, isLost);
   }
 
   /** For a persistent watch. What is known to have arrived need not have been kept. */
@@ -177,6 +170,10 @@ final class Examination {
     return lacksSharedFeed
         || marks.mustHaveSeen() > sinceZxid
         || marks.shedThrough() > Math.max(sinceZxid, marks.arrivedThrough().zxid());
+  }
+
+  private LocalSubscription localOf(Listed named) {
+    return requireNonNull(named.known() == null ? watches.find(named.watch()) : named.known());
   }
 
   private boolean mayHaveComeAndGone(String path, ReadView view) {
@@ -213,9 +210,10 @@ final class Examination {
     if (hasLostTrack) {
       return;
     }
+    hasReadNodes |= findings.nodesRead > 0;
     sinceZxid = Math.min(sinceZxid, version);
     for (Change evident : findings.evident) {
-      LocalSubscription local = listed.get(examined++);
+      LocalSubscription local = localOf(listed.get(examined++));
       long since = evident == null ? sinceZxid : Math.min(sinceZxid, evident.zxid() - 1);
       boolean restored = local.isRestoredSince(sinceZxid);
       if (local.isRestored()) {

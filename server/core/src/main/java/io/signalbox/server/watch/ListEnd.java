@@ -135,7 +135,7 @@ final class ListEnd {
   }
 
   /** The connection's oldest call is a piece, and is about to be examined. */
-  void noteTurn(Call piece, List<Watch> listed) {
+  void noteTurn(Call piece, List<Listed> listed) {
     if (seenAhead == 0) {
       note(piece, listed);
     } else {
@@ -185,7 +185,7 @@ final class ListEnd {
     List<Call> pieces = client.waitingPieces(seenAhead);
     for (Call piece : pieces) {
       seenAhead++;
-      note(piece, Examination.watchesOf((Request.SetWatches) piece.request()));
+      note(piece, Listed.in((Request.SetWatches) piece.request(), watches));
       // Only a client that does all that Go does is taken to match replies by their xids.
       if (mayListLate && rest == Rest.LIKELY) {
         awaitingAnswer.add(piece);
@@ -203,7 +203,7 @@ final class ListEnd {
     return answerAhead() || !pieces.isEmpty() || (isOverdue && endWithoutAPiece());
   }
 
-  private void note(Call piece, List<Watch> listed) {
+  private void note(Call piece, List<Listed> listed) {
     mayListLate &= piece.xid() != XID_OF_A_LIST_SENT_FIRST;
     var list = (Request.SetWatches) piece.request();
     idleTurns = noteListed(listed) ? 0 : idleTurns + 1;
@@ -234,11 +234,11 @@ final class ListEnd {
   }
 
   /** Tells whether that is news of any watch of an earlier connection. */
-  private boolean noteListed(List<Watch> listed) {
+  private boolean noteListed(List<Listed> listed) {
     List<LocalSubscription> named = new ArrayList<>(listed.size());
     boolean isNews = false;
-    for (Watch watch : listed) {
-      if (watches.find(watch) instanceof LocalSubscription local) {
+    for (Listed each : listed) {
+      if (each.known() instanceof LocalSubscription local) {
         named.add(local);
         isNews |= local.isUnnamed();
         hasRepeats |= local.wasListed;

@@ -211,7 +211,7 @@ final class Restoration {
   }
 
   /** Serves the oldest call. There must be room for its watches. */
-  void serve(Request.SetWatches piece, List<Watch> listed) {
+  void serve(Request.SetWatches piece, List<Listed> listed) {
     if (listEnd != null) {
       listEnd.noteTurn(requireNonNull(client.nextCall()), listed);
     }
@@ -219,8 +219,8 @@ final class Restoration {
     subscribe(piece, listed);
   }
 
-  private void subscribe(Request.SetWatches piece, List<Watch> listed) {
-    List<Watch> unknown = watches.subscribe(listed, Watcher.MAX_UPKEEP_PATH_CHARS);
+  private void subscribe(Request.SetWatches piece, List<Listed> listed) {
+    List<Watch> unknown = watches.subscribe(Listed.unready(listed), Watcher.MAX_UPKEEP_PATH_CHARS);
     if (unknown.isEmpty()) {
       examine(new Examination(watcher, this, piece, listed, catchUp.isMany(listed.size())));
       return;
@@ -243,7 +243,8 @@ final class Restoration {
             lostTrackAt = version;
             client.wake();
           } else if (examination.isFinished()) {
-            watcher.endStep(version, this::noteExamined);
+            watcher.endStep(
+                examination.wasForeseen() ? client.cursor() : version, this::noteExamined);
           } else {
             client.wake();
             examine(examination);

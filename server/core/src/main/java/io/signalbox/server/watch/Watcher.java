@@ -307,8 +307,8 @@ public final class Watcher {
    * and the session must hang up: no client heeds that error, and it must not wait for events.
    */
   public boolean serve(Request.SetWatches piece) {
-    List<Watch> listed = Examination.watchesOf(piece);
-    if (checkRoomFor(listed) != ErrorCode.OK) {
+    List<Listed> listed = Listed.in(piece, watches);
+    if (checkRoomFor(Listed.unready(listed)) != ErrorCode.OK) {
       answerPiece(Reply.refusal(ErrorCode.BAD_ARGUMENTS));
       return false;
     }
