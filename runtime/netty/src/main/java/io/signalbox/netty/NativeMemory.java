@@ -1,7 +1,6 @@
 package io.signalbox.netty;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.signalbox.runtime.Memory;
@@ -14,9 +13,9 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 
 /**
- * Memory outside the heap, on huge pages where the kernel gives them: those halve the time of a
- * cache miss. A thread that touches memory for the first time stalls, on a virtual machine for
- * seconds a GB, so one of its own does that a few regions ahead.
+ * Memory outside the heap, on {@link HugePages} where the kernel gives them. A thread that touches
+ * memory for the first time stalls, on a virtual machine for seconds a GB, so one of its own does
+ * that a few regions ahead.
  */
 @SuppressWarnings("restricted") // An arena would touch its memory before the kernel is advised.
 public final class NativeMemory implements Memory {
@@ -26,13 +25,11 @@ public final class NativeMemory implements Memory {
   private static final int LEAST_REGIONS = 128;
   private static final int REGIONS_AHEAD = 2;
 
-  /** Linux's. Any other kernel refuses it, which does no harm. */
-  private static final int MADV_HUGEPAGE = 14;
-
   private static final MethodHandle ALIGNED_ALLOC =
-      function("aligned_alloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
-  private static final MethodHandle MADVISE =
-      function("madvise", FunctionDescriptor.ofVoid(ADDRESS, JAVA_LONG, JAVA_INT));
+      Linker.nativeLinker()
+          .downcallHandle(
+              Linker.nativeLinker().defaultLookup().findOrThrow("aligned_alloc"),
+              FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
 
   private final int regionBytes;
   private final BlockingQueue<ByteBuffer> touched = new ArrayBlockingQueue<>(REGIONS_AHEAD);
@@ -78,18 +75,13 @@ public final class NativeMemory implements Memory {
     try {
       region =
           (MemorySegment) ALIGNED_ALLOC.invokeExact((long) HUGE_PAGE_BYTES, (long) regionBytes);
-      MADVISE.invokeExact(region, (long) regionBytes, MADV_HUGEPAGE);
     } catch (Throwable impossible) {
       throw new IllegalStateException(impossible);
     }
     if (region.address() == 0) {
       throw new OutOfMemoryError("the system has no more memory for the store's data");
     }
+    HugePages.askFor(region.address(), regionBytes);
     return region.reinterpret(regionBytes).asByteBuffer();
-  }
-
-  private static MethodHandle function(String name, FunctionDescriptor descriptor) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
   }
 }

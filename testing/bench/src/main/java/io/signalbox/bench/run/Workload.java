@@ -2,6 +2,7 @@ package io.signalbox.bench.run;
 
 import io.signalbox.bench.net.LeanRuntime;
 import io.signalbox.bench.report.Report;
+import io.signalbox.netty.HugePages;
 import io.signalbox.netty.NettyNetwork;
 import io.signalbox.netty.NettyRuntime;
 import io.signalbox.netty.Tls;
@@ -196,6 +197,7 @@ public abstract class Workload implements Callable<Integer> {
     if (options.simulate != null) {
       return new SimulatedTestbed(options.simulatedLatencies(), party.seed());
     }
+    HugePages.askForHeap();
     Optional<String> source = sourceAddress(party);
     if (options.tls == null && LeanRuntime.isAvailable()) {
       LeanRuntime lean = new LeanRuntime(source);
