@@ -63,6 +63,11 @@ public abstract class ForwardingStore implements Store {
   }
 
   @Override
+  public boolean needsSignals() {
+    return store.needsSignals();
+  }
+
+  @Override
   public VersionstampFormat versionstamps() {
     return store.versionstamps();
   }

@@ -99,6 +99,13 @@ public interface Store {
    */
   Tail tail(List<Tail.Log> logs, long afterVersion, Tail.Listener listener);
 
+  /**
+   * If not, every entry comes to a {@link Tail} unasked, and writers may leave signal keys alone.
+   */
+  default boolean needsSignals() {
+    return true;
+  }
+
   /** How this store writes versionstamps into keys and values. */
   VersionstampFormat versionstamps();
 

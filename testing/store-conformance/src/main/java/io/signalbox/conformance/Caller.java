@@ -49,6 +49,10 @@ public final class Caller {
     return client.store().versionstamps();
   }
 
+  boolean needsSignals() {
+    return client.store().needsSignals();
+  }
+
   /** Makes a call on the handle's loop. The result fails if it is answered inside the call. */
   <T> CompletableFuture<T> start(BiConsumer<Store, Consumer<T>> call) {
     CompletableFuture<T> answer = new CompletableFuture<>();

@@ -64,6 +64,20 @@ public interface TailContract extends Fixture {
   }
 
   @Test
+  default void anEntryComesUnaskedWithNoMoreSignalThanTheStoreSaysThatItNeeds() {
+    String marker = alice().needsSignals() ? ":s" : "-another-group:s";
+    Subscriber tail = follow(0).await(0);
+    for (Duration silence : List.of(Duration.ZERO, Limits.VERSION_LIFETIME.plusSeconds(2))) {
+      alice().letPass(silence);
+      tail.await(bob().write(entry("own", "x"), versionstamp("own" + marker)).firstVersionstamp());
+      tail.await(bob().write(entry("~a", "y"), versionstamp("~a" + marker)).firstVersionstamp());
+    }
+
+    assertThat(tail.values(0)).containsExactly("x", "x");
+    assertThat(tail.values(1)).containsExactly("y", "y");
+  }
+
+  @Test
   default void aWantedVersionIsReachedWithoutAnySignalEvenIfItHasExpired() {
     Tail.Log silent = new Tail.Log(key("own:e"), Optional.empty());
     Subscriber tail = new Subscriber(alice(), 0, silent).await(0);
