@@ -70,6 +70,16 @@ public final class Key implements Comparable<Key> {
     return new Key(joined);
   }
 
+  /** This key with another last byte. */
+  public Key withLastByte(int last) {
+    Key sibling = new Key(bytes.clone());
+    sibling.bytes[bytes.length - 1] = (byte) last;
+    if (groupLength() < bytes.length - 1) {
+      sibling.groupLengthPlusOne = groupLengthPlusOne;
+    }
+    return sibling;
+  }
+
   /** The least key that is greater than this one. */
   public Key successor() {
     return append((byte) 0);

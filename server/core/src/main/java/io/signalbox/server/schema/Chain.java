@@ -34,6 +34,10 @@ public final class Chain<T extends Chain.Link<T>> {
   private @Nullable T first;
   private @Nullable Link<T> last;
   private int size;
+
+  /** The last that was found or added, which is most often the next to be asked for. */
+  private @Nullable T recent;
+
   private @Nullable Map<Object, T> index;
 
   public @Nullable T first() {
@@ -41,9 +45,13 @@ public final class Chain<T extends Chain.Link<T>> {
   }
 
   public @Nullable T find(Object name) {
-    if (index != null) {
-      return index.get(name);
+    if (recent == null || !name.equals(recent.name())) {
+      recent = index == null ? search(name) : index.get(name);
     }
+    return recent;
+  }
+
+  private @Nullable T search(Object name) {
     T link = first;
     while (link != null && !name.equals(link.name())) {
       link = link.next();
@@ -59,10 +67,11 @@ public final class Chain<T extends Chain.Link<T>> {
       last.next = link;
     }
     last = link;
+    recent = link;
     if (index != null) {
       index.put(link.name(), link);
     } else if (++size > MAX_UNINDEXED) {
-      index = new HashMap<>(4 * MAX_UNINDEXED);
+      index = HashMap.newHashMap(8 * MAX_UNINDEXED);
       for (T each = first; each != null; each = each.next()) {
         index.put(each.name(), each);
       }

@@ -6,7 +6,6 @@ import io.signalbox.contract.Key;
 import io.signalbox.contract.Range;
 import io.signalbox.contract.Row;
 import java.nio.ByteBuffer;
-import java.util.HexFormat;
 
 /**
  * Names every key that a server uses. A key is a space, a group, a zero byte, an item and perhaps a
@@ -350,9 +349,7 @@ final class Keyspace {
 
   /** From an item of a group through a later one, tails included. */
   static Range through(Key first, char lastItem) {
-    byte[] end = first.bytes().clone();
-    end[end.length - 1] = (byte) (lastItem + 1);
-    return new Range(first, new Key(end));
+    return new Range(first, first.withLastByte(lastItem + 1));
   }
 
   static char item(Key key) {
@@ -397,7 +394,7 @@ final class Keyspace {
   private static byte[] ofSession(char space, long id, char item, int tailBytes) {
     byte[] key = framed(space, SESSION_DIGITS, item, tailBytes);
     for (int at = SESSION_DIGITS; at > 0; at--, id >>>= 4) {
-      key[at] = (byte) HexFormat.of().toLowHexDigit((int) id);
+      key[at] = (byte) "0123456789abcdef".charAt((int) id & 15);
     }
     return key;
   }

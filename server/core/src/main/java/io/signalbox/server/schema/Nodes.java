@@ -170,27 +170,32 @@ public final class Nodes {
   }
 
   /** Adds to {@code into} what a transaction must conflict on if it used that much of a node. */
-  public void dependOn(String path, Aspect aspect, TransactionBuilder into) {
+  public void dependOn(Key node, Aspect aspect, TransactionBuilder into) {
     switch (aspect) {
-      case EXISTENCE -> into.dependOn(Keyspace.node(path, Keyspace.EXISTENCE));
-      case IDENTITY -> into.dependOn(Keyspace.node(path, IDENTITY));
-      case CONTENT -> into.dependOn(Keyspace.node(path, CONTENT));
-      case COMMON_SEQUENCE -> into.dependOn(Keyspace.node(path, CHILDREN_CREATED));
+      case EXISTENCE -> into.dependOn(node.withLastByte(Keyspace.EXISTENCE));
+      case IDENTITY -> into.dependOn(node);
+      case CONTENT -> into.dependOn(node.withLastByte(CONTENT));
+      case COMMON_SEQUENCE -> into.dependOn(node.withLastByte(CHILDREN_CREATED));
       case SEQUENCE -> {
-        into.dependOn(Keyspace.node(path, CHILDREN_CREATED));
-        into.dependOn(Keyspace.node(path, CHILDREN_RESERVED));
+        into.dependOn(node.withLastByte(CHILDREN_CREATED));
+        into.dependOn(node.withLastByte(CHILDREN_RESERVED));
       }
-      case CHILDREN -> into.dependOn(Keyspace.node(path, LAST_CHILD_CHANGE));
-      case EVERYTHING -> into.dependOn(node(path).range());
+      case CHILDREN -> into.dependOn(node.withLastByte(LAST_CHILD_CHANGE));
+      case EVERYTHING -> into.dependOn(Keyspace.through(node, CHILDREN_RESERVED));
     }
   }
 
   /** The same for a set of {@linkplain Aspect#bit aspects}. */
-  public void dependOn(String path, int aspects, TransactionBuilder into) {
+  public void dependOn(Key node, int aspects, TransactionBuilder into) {
     int left = (aspects & Aspect.EVERYTHING.bit()) == 0 ? aspects : Aspect.EVERYTHING.bit();
     for (; left != 0; left &= left - 1) {
-      dependOn(path, Aspect.ALL.get(Integer.numberOfTrailingZeros(left)), into);
+      dependOn(node, Aspect.ALL.get(Integer.numberOfTrailingZeros(left)), into);
     }
+  }
+
+  /** A node's first key, which stands for it. The others differ from it in their last byte. */
+  public static Key key(String path) {
+    return Keyspace.node(path, IDENTITY);
   }
 
   /** The key that counts how often a node was set, which is its version. */
@@ -202,24 +207,31 @@ public final class Nodes {
    * As {@link #write}, for a stored node whose data a client has set. The transaction's outcome
    * says how often others set it meanwhile, even if this transaction goes on to delete it.
    */
-  public void writeCountingSets(String path, Node before, Node after, TransactionBuilder into) {
+  public void writeCountingSets(
+      String path, Key key, Node before, Node after, TransactionBuilder into) {
     Content old = before.content();
     int version = before.isSameNodeAs(after) ? after.content().version() : old.version();
-    into.add(new Mutation.Count(versionKey(path), version - old.version()));
-    write(path, before, after, version, into);
+    into.add(new Mutation.Count(key.withLastByte(VERSION), version - old.version()));
+    write(path, key, before, after, version, into);
   }
 
   /** Adds to {@code into} the mutations that turn one state of a path into another. */
   public void write(String path, Node before, Node after, TransactionBuilder into) {
-    write(path, before, after, before.exists() ? before.content().version() : 0, into);
+    write(path, key(path), before, after, into);
+  }
+
+  /** The same, given the path's {@link #key}. */
+  public void write(String path, Key key, Node before, Node after, TransactionBuilder into) {
+    write(path, key, before, after, before.exists() ? before.content().version() : 0, into);
   }
 
   /** The stored node's counter of sets has been brought to {@code version} already. */
-  private void write(String path, Node before, Node after, int version, TransactionBuilder into) {
+  private void write(
+      String path, Key key, Node before, Node after, int version, TransactionBuilder into) {
     into.change(path);
     boolean sameNode = before.isSameNodeAs(after);
     if (before.exists() && !sameNode) {
-      into.add(new Mutation.ClearRange(Keyspace.through(Keyspace.node(path, IDENTITY), CHUNK)));
+      into.add(new Mutation.ClearRange(Keyspace.through(key, CHUNK)));
       into.add(new Mutation.Clear(Keyspace.child(path)));
       if (before.identity().owner() != 0) {
         into.add(new Mutation.Clear(Keyspace.ephemeral(before.identity().owner(), path)));
@@ -232,7 +244,7 @@ public final class Nodes {
           into.add(new Mutation.Set(Keyspace.ephemeral(after.identity().owner(), path), PRESENT));
         }
       }
-      update(path, sameNode ? before : Node.NONE, after, sameNode ? version : 0, into);
+      update(key, sameNode ? before : Node.NONE, after, sameNode ? version : 0, into);
       candidates.noteChange(path, sameNode ? before : Node.NONE, after, into);
     }
     if (after.outgrows(before)) {
@@ -263,7 +275,7 @@ public final class Nodes {
         + dataBytes;
   }
 
-  private void update(String path, Node before, Node after, int version, TransactionBuilder into) {
+  private void update(Key key, Node before, Node after, int version, TransactionBuilder into) {
     if (!after.sharesIdentityWith(before)) {
       Identity identity = after.identity();
       byte[] value = new byte[IDENTITY_BYTES + identity.acl().length];
@@ -272,33 +284,33 @@ public final class Nodes {
       at = Bytes.putLong(value, at, identity.lifespan().code());
       at = Bytes.putInt(value, at, identity.aversion());
       Bytes.put(value, at, identity.acl());
-      into.add(versionstamps.set(Keyspace.node(path, IDENTITY), identity.czxid(), value));
+      into.add(versionstamps.set(key, identity.czxid(), value));
     }
     if (!after.sharesContentWith(before)) {
       if (before.exists()) {
-        clearSpareChunks(path, before.content(), after.content(), into);
+        clearSpareChunks(key, before.content(), after.content(), into);
       }
-      writeContent(path, after.content(), into);
-      add(path, VERSION, after.content().version() - version, into);
+      writeContent(key, after.content(), into);
+      add(key, VERSION, after.content().version() - version, into);
     }
     if (after.children() != before.children()) {
       Children old = before.children();
-      add(path, CHILDREN_CREATED, after.children().common() - old.common(), into);
-      add(path, CHILDREN_RESERVED, after.children().reserved() - old.reserved(), into);
-      add(path, CHILDREN_DELETED, after.children().deleted() - old.deleted(), into);
+      add(key, CHILDREN_CREATED, after.children().common() - old.common(), into);
+      add(key, CHILDREN_RESERVED, after.children().reserved() - old.reserved(), into);
+      add(key, CHILDREN_DELETED, after.children().deleted() - old.deleted(), into);
 
-      into.add(versionstamps.set(Keyspace.node(path, LAST_CHILD_CHANGE), after.pzxid(), PRESENT));
+      into.add(versionstamps.set(key.withLastByte(LAST_CHILD_CHANGE), after.pzxid(), PRESENT));
     }
     if (after.mark() != before.mark()) {
       ContentionMark mark = requireNonNull(after.mark());
       byte[] flags = {(byte) (mark.colocated() ? 1 : 0), (byte) (mark.whole() ? 1 : 0)};
-      into.add(versionstamps.set(Keyspace.node(path, MARK), mark.versionstamp(), flags));
+      into.add(versionstamps.set(key.withLastByte(MARK), mark.versionstamp(), flags));
     }
   }
 
-  private static void add(String path, char counter, long amount, TransactionBuilder into) {
+  private static void add(Key key, char counter, long amount, TransactionBuilder into) {
     if (amount != 0) {
-      into.add(new Mutation.Add(Keyspace.node(path, counter), amount));
+      into.add(new Mutation.Add(key.withLastByte(counter), amount));
     }
   }
 
@@ -307,9 +319,9 @@ public final class Nodes {
    * set may have come since the read, so this may miss some. They go with the node.
    */
   private static void clearSpareChunks(
-      String path, Content before, Content after, TransactionBuilder into) {
+      Key key, Content before, Content after, TransactionBuilder into) {
     for (int number = chunkCount(after); number < chunkCount(before); number++) {
-      into.add(new Mutation.Clear(Chunks.key(Keyspace.node(path, CHUNK), number)));
+      into.add(new Mutation.Clear(Chunks.key(key.withLastByte(CHUNK), number)));
     }
   }
 
@@ -317,17 +329,17 @@ public final class Nodes {
     return isBig(content.length()) ? Chunks.count(content.length()) : 0;
   }
 
-  private void writeContent(String path, Content content, TransactionBuilder into) {
+  private void writeContent(Key key, Content content, TransactionBuilder into) {
     boolean big = isBig(content.length());
     byte[] value = new byte[CONTENT_BYTES + (big ? 0 : Math.max(0, content.length()))];
     Bytes.putInt(value, Bytes.putLong(value, 0, content.mtime()), content.length());
     if (!big) {
       content.copyData(value, CONTENT_BYTES);
     }
-    into.add(versionstamps.set(Keyspace.node(path, CONTENT), content.mzxid(), value));
+    into.add(versionstamps.set(key.withLastByte(CONTENT), content.mzxid(), value));
     for (int number = 0; number < chunkCount(content); number++) {
       byte[] chunk = Chunks.part(requireNonNull(content.data()), number);
-      into.add(new Mutation.Set(Chunks.key(Keyspace.node(path, CHUNK), number), chunk));
+      into.add(new Mutation.Set(Chunks.key(key.withLastByte(CHUNK), number), chunk));
     }
   }
 

@@ -56,7 +56,7 @@ record Create(Request.Create request, String parentPath) implements Operation {
       }
     }
 
-    if (!Paths.isValid(path)) {
+    if (!txn.isValid(path)) {
       return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
     }
     if (txn.node(path, Aspect.IDENTITY).exists()) {

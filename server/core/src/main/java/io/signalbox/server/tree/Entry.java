@@ -1,5 +1,6 @@
 package io.signalbox.server.tree;
 
+import io.signalbox.contract.Key;
 import io.signalbox.server.schema.Chain;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Nodes.Aspect;
@@ -7,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a {@link TreeTransaction} has seen of one path, and made of it. */
 final class Entry extends Chain.Link<Entry> {
+  final Key key;
   final Node stored;
   Node node;
 
@@ -19,6 +21,9 @@ final class Entry extends Chain.Link<Entry> {
   int spent;
 
   boolean wasSet;
+
+  /** Once the transaction has committed: how often others set the node after it was read. */
+  int missedSets;
 
   /** Whether the transaction numbers its children, and whether it does so under a reservation. */
   boolean isNumbering;
@@ -43,14 +48,19 @@ final class Entry extends Chain.Link<Entry> {
   @Nullable Entry previousSibling;
   private boolean isListed;
 
-  Entry(String path, Node stored) {
+  Entry(String path, Key key, Node stored) {
     super(path);
+    this.key = key;
     this.stored = stored;
     this.node = stored;
   }
 
   String path() {
     return (String) name();
+  }
+
+  boolean countsSets() {
+    return wasSet && stored.exists();
   }
 
   boolean uses(Aspect aspect) {

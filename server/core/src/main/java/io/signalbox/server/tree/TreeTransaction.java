@@ -2,8 +2,10 @@ package io.signalbox.server.tree;
 
 import static java.util.Objects.requireNonNull;
 
+import io.signalbox.contract.Key;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.EventType;
+import io.signalbox.runtime.Invariant;
 import io.signalbox.server.auth.Caller;
 import io.signalbox.server.quota.QuotaLedger;
 import io.signalbox.server.schema.Author;
@@ -260,15 +262,15 @@ public final class TreeTransaction extends Tree {
     for (Entry entry = entries.first(); entry != null; entry = entry.next()) {
       String path = entry.path();
       if (!entry.wasVacant || entry.uses(Aspect.EVERYTHING)) {
-        nodes.dependOn(path, entry.used, builder);
+        nodes.dependOn(entry.key, entry.used, builder);
       }
       if (entry.coversSubscribers) {
         tables().watchTables().dependOnSubscriptionsToNumbered(path, builder);
       }
-      if (entry.wasSet && entry.stored.exists()) {
-        nodes.writeCountingSets(path, entry.stored, entry.node, builder);
+      if (entry.countsSets()) {
+        nodes.writeCountingSets(path, entry.key, entry.stored, entry.node, builder);
       } else if (entry.node != entry.stored) {
-        nodes.write(path, entry.stored, entry.node, builder);
+        nodes.write(path, entry.key, entry.stored, entry.node, builder);
       }
       quotas.startIfNew(path, entry.stored, entry.node, builder);
       if (!entry.keepsAcl() && entry.stored.children().deleted() > 0) {
@@ -296,6 +298,26 @@ public final class TreeTransaction extends Tree {
     return builder;
   }
 
+  /**
+   * Takes what its commit has counted, and tells whether others have set any of its nodes since it
+   * read them.
+   */
+  public boolean noteCounted(List<Long> sums) {
+    boolean any = false;
+    int next = 0;
+    for (Entry entry = entries.first(); entry != null; entry = entry.next()) {
+      entry.missedSets = entry.countsSets() ? sums.get(next++).intValue() : 0;
+      any |= entry.missedSets != 0;
+    }
+    Invariant.check(next == sums.size(), "an outcome has one sum for each count");
+    return any;
+  }
+
+  /** How often that was, for a node that it has set. */
+  public int missedSets(String path) {
+    return touched(path).missedSets;
+  }
+
   /** The current request's zxid, which is pending. */
   long zxid() {
     return Versionstamps.pending(slots - 1);
@@ -307,15 +329,19 @@ public final class TreeTransaction extends Tree {
 
   @Override
   Node node(String path, Aspect aspect) {
-    Entry entry = entries.find(path);
-    if (entry == null && !view.isValid(path)) {
+    Entry entry = entry(path);
+    if (entry == null) {
       return Node.NONE;
     }
-    entry = entry == null ? load(path) : entry;
     // A create would not disturb the key that stands for existence.
     entry.used |=
         (aspect == Aspect.EXISTENCE && !entry.stored.exists() ? Aspect.IDENTITY : aspect).bit();
     return entry.node;
+  }
+
+  /** As {@link Paths#isValid}, for a node that is about to be looked at. */
+  boolean isValid(String path) {
+    return entry(path) != null;
   }
 
   /** The prefix, and after it how many children its existing parent has ever had. */
@@ -327,7 +353,7 @@ public final class TreeTransaction extends Tree {
     String path = Paths.numbered(prefix, number);
     NumberedNames names = wants.namesWith(parentPath, prefix);
     if (names.ruleOut(view, number, path) && entries.find(path) == null) {
-      Entry vacant = new Entry(path, Node.NONE);
+      Entry vacant = new Entry(path, Nodes.key(path), Node.NONE);
       vacant.wasVacant = true;
       vacant.hasNoSubscribers = names.coverSubscribers(view);
       parent.coversSubscribers |= vacant.hasNoSubscribers;
@@ -345,17 +371,25 @@ public final class TreeTransaction extends Tree {
     return requireNonNull(entries.find(path), "the path has not been looked at");
   }
 
-  private Entry load(String path) {
+  /** Null if no node can have the path. */
+  private @Nullable Entry entry(String path) {
+    if (entries.find(path) instanceof Entry known) {
+      return known;
+    }
+    Key key = view.keyOf(path);
+    if (key == null) {
+      return null;
+    }
     Node node = view.node(path);
     Entry entry;
     if (wants.reservations.get(path) instanceof SequenceReservation reservation
         && reservation.holds(node)) {
-      entry = new Entry(path, reservation.bringUpToDate(node));
+      entry = new Entry(path, key, reservation.bringUpToDate(node));
       entry.isNumbering = true;
       entry.isReserved = true;
       entry.used = Aspect.COMMON_SEQUENCE.bit();
     } else {
-      entry = new Entry(path, node);
+      entry = new Entry(path, key, node);
     }
     entries.add(entry);
     return entry;
@@ -390,7 +424,7 @@ public final class TreeTransaction extends Tree {
   /** Creates a node, or deletes it if given none, with all that this means for its parent. */
   void putChild(String parentPath, String path, Node node) {
     // A create has looked at the parent. For a delete, the child shows that the parent is there.
-    Entry parent = entries.find(parentPath) instanceof Entry known ? known : load(parentPath);
+    Entry parent = requireNonNull(entry(parentPath));
     Entry child = touched(path);
     fanOut.add(
         zxid(),

@@ -220,15 +220,22 @@ public final class PeerFrames {
   }
 
   private static String text(ByteBuffer frame) {
-    return UTF_8.decode(slice(frame)).toString();
+    byte[] bytes = new byte[length(frame)];
+    frame.get(bytes);
+    return new String(bytes, UTF_8);
   }
 
-  /** Takes a length, and that many bytes. */
-  private static ByteBuffer slice(ByteBuffer frame) {
+  private static int length(ByteBuffer frame) {
     int length = frame.getInt();
     if (length < 0 || length > frame.remaining()) {
       throw new BufferUnderflowException();
     }
+    return length;
+  }
+
+  /** Takes a length, and that many bytes. */
+  private static ByteBuffer slice(ByteBuffer frame) {
+    int length = length(frame);
     frame.position(frame.position() + length);
     return frame.slice(frame.position() - length, length);
   }

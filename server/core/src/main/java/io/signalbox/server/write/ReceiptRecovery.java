@@ -3,9 +3,9 @@ package io.signalbox.server.write;
 import static java.util.Objects.requireNonNull;
 
 import io.signalbox.contract.CountResult;
-import io.signalbox.contract.Key;
 import io.signalbox.protocol.Reply;
 import io.signalbox.runtime.Invariant;
+import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Receipt;
 import io.signalbox.server.schema.Sessions;
 import io.signalbox.server.txn.StoreContext;
@@ -31,8 +31,8 @@ final class ReceiptRecovery {
   private final StoreContext context;
   private final WriteBatch batch;
   private final WriteListener listener;
-  private final Deque<Key> unasked = new ArrayDeque<>();
-  private final Map<Key, Long> counted = new HashMap<>();
+  private final Deque<String> unasked = new ArrayDeque<>();
+  private final Map<String, Integer> counted = new HashMap<>();
   private long version;
   private Sessions.@Nullable Versionstamped found;
   private int asking;
@@ -68,7 +68,7 @@ final class ReceiptRecovery {
     Invariant.check(
         found().receipt().sequence() == batch.id().sequence(),
         "a receipt stays until its batch has been answered");
-    unasked.addAll(Resolution.countedKeys(batch.calls(), found().receipt()));
+    unasked.addAll(Resolution.countedPaths(batch.calls(), found().receipt()));
     advance();
   }
 
@@ -94,25 +94,29 @@ final class ReceiptRecovery {
       context.meters().counter("signalbox.replies.recovered").increment();
       Receipt receipt = found().receipt();
       List<Reply> replies = List.copyOf(receipt.replies());
-      Resolution.resolve(batch.calls(), replies, found().firstVersionstamp(), counted);
+      Resolution.resolve(
+          batch.calls(),
+          replies,
+          found().firstVersionstamp(),
+          path -> requireNonNull(counted.get(path)));
       long firstZxid = found().firstVersionstamp() + receipt.firstSlot();
       listener.executed(new BatchResult.Executed(version, firstZxid, replies, Route.ANYWHERE));
     }
   }
 
-  private void ask(Key key) {
+  private void ask(String path) {
     asking++;
     context
         .store()
         .counted(
-            key,
+            Nodes.versionKey(path),
             found().receipt().readVersion(),
             found().firstVersionstamp(),
             result -> {
               asking--;
               switch (result) {
-                case CountResult.Found(long sum) -> counted.put(key, sum);
-                case CountResult.Failed.UNAVAILABLE -> unasked.add(key);
+                case CountResult.Found(long sum) -> counted.put(path, (int) sum);
+                case CountResult.Failed.UNAVAILABLE -> unasked.add(path);
                 case CountResult.Failed.FORGOTTEN -> isForgotten = true;
               }
               advance();

@@ -1,17 +1,16 @@
 package io.signalbox.server.write;
 
-import io.signalbox.contract.Key;
 import io.signalbox.protocol.Call;
 import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
-import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Receipt;
 import io.signalbox.server.schema.Versionstamps;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.ObjIntConsumer;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Completes a batch's replies once it has committed. A reply is drafted before its transaction
@@ -25,33 +24,36 @@ final class Resolution {
   /**
    * Makes drafted replies ready to send, in place.
    *
-   * @param counted the sum of each of the {@link #countedKeys}, unless it is zero
+   * @param missedSets the count of each of the {@link #countedPaths}, or null if all are zero
    */
   static void resolve(
-      List<Call> calls, List<Reply> replies, long firstVersionstamp, Map<Key, Long> counted) {
+      List<Call> calls,
+      List<Reply> replies,
+      long firstVersionstamp,
+      @Nullable ToIntFunction<String> missedSets) {
     for (int call = 0; call < replies.size(); call++) {
       Reply reply = replies.get(call);
       reply.resolveZxids(Versionstamps::resolve, firstVersionstamp);
-      if (!counted.isEmpty()) {
+      if (missedSets != null) {
         forEachCountedSet(
             calls.get(call),
             reply,
-            (key, stat) -> reply.raiseVersion(stat, counted.getOrDefault(key, 0L).intValue()));
+            (path, stat) -> reply.raiseVersion(stat, missedSets.applyAsInt(path)));
       }
     }
   }
 
-  /** The keys whose counts the receipt's replies depend on. */
-  static Set<Key> countedKeys(List<Call> calls, Receipt receipt) {
-    Set<Key> keys = new LinkedHashSet<>();
+  /** The nodes whose counts the receipt's replies depend on. */
+  static Set<String> countedPaths(List<Call> calls, Receipt receipt) {
+    Set<String> paths = new LinkedHashSet<>();
     for (int call = 0; call < receipt.replies().size(); call++) {
-      forEachCountedSet(calls.get(call), receipt.replies().get(call), (key, _) -> keys.add(key));
+      forEachCountedSet(calls.get(call), receipt.replies().get(call), (path, _) -> paths.add(path));
     }
-    return keys;
+    return paths;
   }
 
-  /** Names each set that may have had rivals: its node's counter, and its Stat in the reply. */
-  private static void forEachCountedSet(Call call, Reply reply, ObjIntConsumer<Key> action) {
+  /** Names each set that may have had rivals: its node, and its Stat in the reply. */
+  private static void forEachCountedSet(Call call, Reply reply, ObjIntConsumer<String> action) {
     List<Request.Step> steps =
         switch (call.request()) {
           case Request.Multi multi -> multi.steps();
@@ -63,7 +65,7 @@ final class Resolution {
       Request.Step step = steps.get(i);
       // A node whose czxid is pending was created by this transaction, and has no other writer.
       if (isUnconditionalSet(step) && reply.czxid(stat) >= 0) {
-        action.accept(Nodes.versionKey(step.path()), stat);
+        action.accept(step.path(), stat);
       }
       stat += hasStat(step) ? 1 : 0;
     }

@@ -160,12 +160,14 @@ class StoredBytesTest {
           "A contended parent with a lifespan", into -> nodes.write("/p", Node.NONE, parent, into));
     }
     Node big = plain.with(Node.Content.of(pending, 2000, 1, new byte[250_000]));
-    show("A set of much data", into -> nodes.writeCountingSets("/a", plain, big, into));
+    show(
+        "A set of much data",
+        into -> nodes.writeCountingSets("/a", Nodes.key("/a"), plain, big, into));
     show(
         "What is read of a node",
         into ->
             Arrays.stream(Nodes.Aspect.values())
-                .forEach(aspect -> nodes.dependOn("/a", aspect, into)));
+                .forEach(aspect -> nodes.dependOn(Nodes.key("/a"), aspect, into)));
   }
 
   private void showQuotas() {
