@@ -310,6 +310,21 @@ class ContentionTest {
     assertThat(setThatIsOvertakenBy(delete("/a")).error()).isEqualTo(ErrorCode.NO_NODE);
   }
 
+  @Test
+  void aSetOfANodeThatItsMultiHasReplacedCountsNoSetOfTheOldOne() {
+    admin.must(create("/e", EPHEMERAL));
+    Client client = rig.connect(1);
+    ModelStore.Hold write = rig.store.holdNext(Rig.touching("/e"));
+    int xid = client.send(multi(set("/e", "old"), delete("/e"), create("/e", 0), set("/e", "new")));
+    rig.await(write::hasCaught);
+    admin.must(set("/e", "between its read and its commit"));
+    write.release();
+
+    ByteBuffer body = client.reply(xid).body();
+    assertThat(body.getInt(body.position() + 9 + 32)).isEqualTo(2);
+    assertThat(body.getInt(body.limit() - 9 - 36)).isEqualTo(1);
+  }
+
   private Frame setThatIsOvertakenBy(Op rival) {
     Client client = rig.connect(1);
     ModelStore.Hold write = rig.store.holdNext(Rig.touching("/a"));

@@ -33,13 +33,14 @@ final class Resolution {
       @Nullable ToIntFunction<String> missedSets) {
     for (int call = 0; call < replies.size(); call++) {
       Reply reply = replies.get(call);
-      reply.resolveZxids(Versionstamps::resolve, firstVersionstamp);
       if (missedSets != null) {
         forEachCountedSet(
             calls.get(call),
             reply,
             (path, stat) -> reply.raiseVersion(stat, missedSets.applyAsInt(path)));
       }
+      // Only now, since a pending czxid is what tells that a set was not counted.
+      reply.resolveZxids(Versionstamps::resolve, firstVersionstamp);
     }
   }
 
