@@ -5,6 +5,7 @@ import io.signalbox.runtime.Loop;
 import io.signalbox.store.layout.Layout;
 import io.signalbox.store.layout.Member;
 import io.signalbox.store.order.OrderNode;
+import io.signalbox.store.protocol.ByteWriter;
 import io.signalbox.store.protocol.Codec;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.OrderMessage;
@@ -33,6 +34,7 @@ final class Frontend {
   private static final Duration WARNING_PAUSE = Duration.ofSeconds(10);
 
   private final Loop loop;
+  private final ByteWriter scratch = new ByteWriter(1024);
   private final Control control;
   private final String cluster;
   private final RandomGenerator random;
@@ -176,7 +178,7 @@ final class Frontend {
     }
 
     private void welcome() {
-      client = Optional.of(new ClientLink(loop, link, published.orElseThrow().components));
+      client = Optional.of(new ClientLink(loop, scratch, link, published.orElseThrow().components));
       clients.add(client.get());
       tell(client.get(), true);
     }

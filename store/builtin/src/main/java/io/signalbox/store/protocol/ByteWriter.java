@@ -100,6 +100,11 @@ public final class ByteWriter {
     INTS.set(array, offset, value);
   }
 
+  /** Its own array, which begins with what was written. */
+  public byte[] array() {
+    return array;
+  }
+
   /** Starts again, over whatever {@link #finish} gave. */
   public void clear() {
     size = 0;

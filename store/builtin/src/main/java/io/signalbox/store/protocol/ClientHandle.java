@@ -4,6 +4,11 @@ package io.signalbox.store.protocol;
 public interface ClientHandle {
   void send(Message.ToClient message);
 
+  /** Runs the task, on any loop, if it turns out to need the message's buffers no more. */
+  default void send(Message.ToClient message, Runnable onCopied) {
+    send(message);
+  }
+
   /**
    * Says that work of this cost has ended. A link whose unsettled work costs too much is not read
    * from, and that is what bounds the queues between loops.

@@ -69,8 +69,12 @@ public final class RecordCodec<T> {
 
   public ByteBuffer encode(T value) {
     ByteWriter out = new ByteWriter(96);
-    format.put(out, value);
+    encode(value, out);
     return out.finish();
+  }
+
+  public void encode(T value, ByteWriter out) {
+    format.put(out, value);
   }
 
   /** Leaves the input's position alone. Buffers in the result share its bytes. */

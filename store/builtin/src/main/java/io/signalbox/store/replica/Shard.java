@@ -22,9 +22,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,6 +41,9 @@ final class Shard {
 
   /** Small calls can have large answers. Past this, the rest of a frame's calls are sent back. */
   private static final int MAX_ANSWER_BYTES = 4 << 20;
+
+  private static final int MAX_SPARES = 32;
+  private static final int MAX_SPARE_BYTES = 64 << 10;
 
   private final Loop loop;
   private final KeyHasher hasher;
@@ -58,15 +62,22 @@ final class Shard {
   private int runCount;
   private final ShardWatches watches = new ShardWatches();
 
-  /** Where answers are put together, since nobody can tell their size beforehand. */
-  private final ByteWriter scratch = new ByteWriter(1024);
+  /** Buffers for answers, which the links give back from their own loops. */
+  private final Queue<ByteWriter> spares = new ConcurrentLinkedQueue<>();
 
   private List<Waiting> waiting = new ArrayList<>();
   private boolean timerIsSet;
+  private Loaded loaded = new Loaded(Map.of(), List.of());
   private Position applied = Position.START;
 
   /** Any loop may read it. */
   private volatile long usedBytes;
+
+  /**
+   * Where each checkpoint is from. A damaged one is from the start, and stays on disk: it may be
+   * the only copy, and need not be beyond repair.
+   */
+  record Loaded(Map<Integer, Position> files, List<CorruptionException> damage) {}
 
   /** Lookups of one frame whose versions have not been reached. */
   private record Waiting(ClientHandle caller, List<Lookup> lookups, long sinceNanos) {}
@@ -129,31 +140,30 @@ final class Shard {
     usedBytes = pages.usedBytes();
   }
 
-  /**
-   * Replaces its partitions with their checkpoints, and tells where each of those is from. A
-   * damaged one is from the start, and stays on disk: it may be the only copy, and need not be
-   * beyond repair.
-   */
-  Map<Integer, Position> load(Disk disk, Consumer<CorruptionException> onDamage) {
+  Loaded loaded() {
+    return loaded;
+  }
+
+  /** Replaces its partitions with their checkpoints. */
+  void load(Disk disk) {
     IntStream.range(0, partitions.length).forEach(this::drop);
     pages.tidy(Long.MAX_VALUE);
     applied = Position.START;
-    Map<Integer, Position> files = new TreeMap<>();
+    loaded = new Loaded(new TreeMap<>(), new ArrayList<>());
     Set<String> names = Set.copyOf(disk.list());
     for (int number = 0; number < partitions.length; number++) {
       if (isOwn[number] && names.contains(PartitionFile.name(number))) {
         try {
-          Partition loaded = PartitionFile.load(disk, number, pages, hasher);
-          partitions[number] = loaded;
-          files.put(number, loaded.first);
+          Partition partition = PartitionFile.load(disk, number, pages, hasher);
+          partitions[number] = partition;
+          loaded.files.put(number, partition.first);
         } catch (CorruptionException damage) {
-          onDamage.accept(damage);
-          files.put(number, Position.START);
+          loaded.damage.add(damage);
+          loaded.files.put(number, Position.START);
         }
       }
     }
     tidy();
-    return files;
   }
 
   /** Of each partition that it owns, loaded or not. */
@@ -220,8 +230,23 @@ final class Shard {
   }
 
   /** Gives the answers that it has now. The others, and watches, go straight to the caller. */
-  ByteBuffer serve(ClientHandle caller, List<Lookup> lookups) {
+  ByteWriter serve(ClientHandle caller, List<Lookup> lookups) {
     return serve(new Waiting(caller, lookups, loop.nowNanos()));
+  }
+
+  /** Any loop may call this. */
+  void send(ClientHandle caller, ByteWriter answers) {
+    if (answers.size() == 0) {
+      recycle(answers);
+    } else {
+      caller.send(new Message.Answers(answers.finish()), () -> recycle(answers));
+    }
+  }
+
+  private void recycle(ByteWriter answers) {
+    if (answers.array().length <= MAX_SPARE_BYTES && spares.size() < MAX_SPARES) {
+      spares.add(answers);
+    }
   }
 
   void forget(ClientHandle caller) {
@@ -271,9 +296,9 @@ final class Shard {
     }
   }
 
-  private ByteBuffer serve(Waiting calls) {
+  private ByteWriter serve(Waiting calls) {
     boolean mayWait = Math.abs(loop.nowNanos() - calls.sinceNanos) < MAX_WAIT.toNanos();
-    ByteWriter out = scratch;
+    ByteWriter out = spares.poll() instanceof ByteWriter spare ? spare : new ByteWriter(1024);
     out.clear();
     List<Lookup> early = new ArrayList<>();
     List<Lookup> lookups = calls.lookups;
@@ -299,7 +324,7 @@ final class Shard {
       waiting.add(new Waiting(calls.caller, early, calls.sinceNanos));
       setTimer();
     }
-    return out.copy();
+    return out;
   }
 
   /** A watch may be cancelled while it still waits for its version. */
@@ -317,10 +342,7 @@ final class Shard {
       List<Waiting> before = waiting;
       waiting = new ArrayList<>();
       for (Waiting calls : before) {
-        ByteBuffer answers = serve(calls);
-        if (answers.hasRemaining()) {
-          calls.caller.send(new Message.Answers(answers));
-        }
+        send(calls.caller, serve(calls));
       }
     }
   }
