@@ -81,7 +81,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The data of {{ $labels.instance }} nears the size at which the store refuses to grow."
-          description: "Delete nodes, give it more heap, or add store nodes."
+          description: "Delete nodes, give it more memory, or add store nodes."
 
       - alert: SignalboxStoreDiskFull
         expr: signalbox_store_disk_full == 1

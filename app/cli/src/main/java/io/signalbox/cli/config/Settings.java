@@ -221,7 +221,7 @@ public final class Settings {
           Values.optional(Values::memoryBytes),
           "",
           "The most memory that a store node's data and heap take together, such as 24g. Empty means"
-              + " what -Xmx says, or else its share of three quarters of the machine's or container's.");
+              + " what -Xmx says, or else its share of 80% of the machine's or container's.");
 
   /**
    * Saves running store nodes. Off, since the built-in store needs nothing installed. Set it if you

@@ -69,7 +69,7 @@ public record Capacities(Map<Integer, Message.Capacity> byNode) {
           && planned > share(node, layout::replicas, sizes)) {
         return Optional.of(
             ("node %d would have to hold %d MB, and has room for %d MB: add a node, delete data,"
-                    + " or give it a larger heap or disk")
+                    + " or give it more memory or disk")
                 .formatted(node + 1, Math.ceilDiv(planned, 1 << 20), it.dataBytes() >> 20));
       }
     }

@@ -51,7 +51,7 @@ public record StoreTuning(
 
   /**
    * Up to a quarter of the memory is the heap's, for logs and for what is on its way in. Data may
-   * grow to two thirds of the rest, which leaves room for deletes, moves and repairs.
+   * grow to 70% of the rest, which leaves room for deletes, moves and repairs.
    */
   public static StoreTuning forMemory(long memoryBytes, long mostHeapBytes) {
     long heapBytes = Math.min(mostHeapBytes, memoryBytes / 4);
@@ -63,7 +63,7 @@ public record StoreTuning(
         Math.min(2L << 30, 4 * heapBytes),
         Math.min(64L << 20, heapBytes / 8),
         256 << 10,
-        Math.min(MAX_DATA_BYTES, (memoryBytes - heapBytes) / 3 * 2),
+        Math.min(MAX_DATA_BYTES, (memoryBytes - heapBytes) / 10 * 7),
         512L << 20);
   }
 

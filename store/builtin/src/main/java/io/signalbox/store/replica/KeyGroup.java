@@ -18,9 +18,7 @@ final class KeyGroup {
   /** Comes after every key of a group. */
   static final byte[] END = {1};
 
-  /** A record with one large field stays whole, and so needs no tree: up to these bounds. */
-  private static final int MAX_RECORD_ROWS = 6;
-
+  /** A record with one large field stays whole, and so needs no tree: up to this size. */
   private static final int MAX_RECORD_BYTES = 8 * Page.FULL_BYTES;
 
   final KeyBytes name = new KeyBytes();
@@ -130,7 +128,7 @@ final class KeyGroup {
   void clear(long round, @Nullable ShardWatches watches) {
     if (exists) {
       clear(0, round, watches);
-      for (Page root = path[0]; root.isBranch() && !root.hasMoreThan(1); ) {
+      for (Page root = path[0]; root.isBranch() && root.next(root.start) == root.end; ) {
         Page only = descend(1, root.link(root.start));
         only.moveRows(only.start, root, round);
       }
@@ -203,7 +201,7 @@ final class KeyGroup {
     int others = page.size() - (page.to - page.from);
     return others + bytes <= Page.FULL_BYTES
         || others == 0
-        || (others + bytes <= MAX_RECORD_BYTES && !page.hasMoreThan(MAX_RECORD_ROWS));
+        || (others + bytes <= MAX_RECORD_BYTES && page.isRecord());
   }
 
   /** Takes one step towards room in a page of the path, which may be to make room above it. */
@@ -217,14 +215,14 @@ final class KeyGroup {
       return;
     }
     Page above = path[level - 1];
-    if (above.size() > Page.FULL_BYTES && above.hasMoreThan(MAX_RECORD_ROWS)) {
+    if (above.size() > Page.FULL_BYTES && !above.isRecord()) {
       split(level - 1, bytes, round);
       return;
     }
     if (level == depth && isAppend(page)) {
       // Logs leave full pages behind them, and one that has filled a page will fill the next.
       separator.set(key.array, 0, key.length);
-      int leastBytes = page.hasMoreThan(MAX_RECORD_ROWS) ? Page.FULL_BYTES : 0;
+      int leastBytes = page.isRecord() ? 0 : Page.FULL_BYTES;
       moveToFresh(page, page.from, Math.max(bytes, leastBytes), round);
     } else {
       int middle = page.start;

@@ -16,6 +16,7 @@ sealed class PackedRows permits Page {
 
   static final int LINK = 1 << 17;
   private static final int KEY_SHIFT = 18;
+  private static final int MAX_RECORD_ROWS = 6;
 
   ByteBuffer bytes = ByteBuffer.allocate(0);
   int start;
@@ -109,12 +110,13 @@ sealed class PackedRows permits Page {
     return row + HEADER_BYTES + key.length;
   }
 
-  final boolean hasMoreThan(int rows) {
+  /** Whether it has only as many rows as a record has fields. */
+  final boolean isRecord() {
     int row = start;
-    for (int passed = 0; passed < rows && row < end; passed++) {
+    for (int passed = 0; passed < MAX_RECORD_ROWS && row < end; passed++) {
       row = next(row);
     }
-    return row < end;
+    return row == end;
   }
 
   private int nearest(KeyBytes key) {

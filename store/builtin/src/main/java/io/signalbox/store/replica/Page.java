@@ -147,7 +147,9 @@ final class Page extends PackedRows {
     int used = end + growth - base;
     int spare = capacity() - used;
     if (spare < 0 || (growth < 0 && spare > Math.max(MAX_SPARE_BYTES, used / 4))) {
-      moveTo(pages.blocksFor(used + Math.min(used, FULL_BYTES) / 4), growth);
+      // A list is likely to go on growing, and a record is not.
+      int room = isRecord() ? 0 : Math.min(used, FULL_BYTES) / 4;
+      moveTo(pages.blocksFor(used + room), growth);
     } else {
       bytes.put(to + growth, bytes, to, end - to);
     }

@@ -35,7 +35,7 @@ final class Room {
   private static final double MOST_HEAP_IN_A_MOVE = 4.0 / 3;
 
   /** A replica that has lost its data takes it back for as long as it can live with it. */
-  private static final double MOST_HEAP_IN_A_REPAIR = 1.42;
+  private static final double MOST_HEAP_IN_A_REPAIR = 1.36;
 
   private final Disk disk;
   private final StoreTuning tuning;
