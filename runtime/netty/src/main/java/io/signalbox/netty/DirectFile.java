@@ -253,7 +253,8 @@ final class DirectFile implements Disk.File {
     if (offset + length <= at) {
       throw new EOFException("it ends before byte " + at);
     }
-    readAhead = ByteBuffer.allocate(length).put(0, buffer, 0, length);
+    readAhead = readAhead.capacity() < length ? ByteBuffer.allocate(length) : readAhead;
+    readAhead.limit(length).put(0, buffer, 0, length);
     readAheadOffset = offset;
   }
 

@@ -2,6 +2,7 @@ package io.signalbox.store.replica;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's blocks of one size, which lie end to end in slabs. A freed block is a hole, and is the
@@ -19,6 +20,7 @@ final class Blocks {
 
   private final Slabs slabs;
   private final int perSlab;
+  private final @Nullable Mover mover;
   private final ArrayDeque<Integer> own = new ArrayDeque<>(0);
   private int[] holes = {};
   private int holeCount;
@@ -31,7 +33,9 @@ final class Blocks {
     void onMoved(int from, int to);
   }
 
-  Blocks(Slabs slabs, int blockBytes) {
+  /** Without a mover its blocks never move, and so it keeps its slabs. */
+  Blocks(Slabs slabs, int blockBytes, @Nullable Mover mover) {
+    this.mover = mover;
     this.slabs = slabs;
     this.blockBytes = blockBytes;
     this.perSlab = slabs.slabBytes / blockBytes;
@@ -52,14 +56,12 @@ final class Blocks {
       holes = Arrays.copyOf(holes, 2 * holeCount + 1);
     }
     putHole(holeCount++, block);
+    while (mover != null && holeCount > perSlab / 4 + count / BLOCKS_PER_HOLE) {
+      closeHole(mover);
+    }
   }
 
-  boolean isSparse() {
-    return holeCount > perSlab / 4 + count / BLOCKS_PER_HOLE;
-  }
-
-  /** Does away with one hole. */
-  void shrink(Mover mover) {
+  private void closeHole(Mover listener) {
     int last = last();
     int hole = holes[--holeCount];
     int offset = slabs.offsetOf(last);
@@ -68,7 +70,7 @@ final class Blocks {
       putHole(~head, hole);
     } else {
       slabs.regionOf(hole).put(slabs.offsetOf(hole), slabs.regionOf(last), offset, blockBytes);
-      mover.onMoved(last, hole);
+      listener.onMoved(last, hole);
     }
     if (--count % perSlab == 0) {
       slabs.giveBack(own.pop());

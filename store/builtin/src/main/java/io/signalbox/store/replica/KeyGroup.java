@@ -135,6 +135,13 @@ final class KeyGroup {
     }
   }
 
+  void onMoved(int from, int to) {
+    fresh.follow(from, to);
+    for (Page page : path) {
+      page.follow(from, to);
+    }
+  }
+
   private boolean scan(Page page, long round, Predicate<PackedRows> visitor) {
     page.choose(key, limit);
     if (!page.isBranch()) {
@@ -157,20 +164,22 @@ final class KeyGroup {
   private void clear(int level, long round, @Nullable ShardWatches watches) {
     Page page = path[level];
     page.choose(key, limit);
-    boolean isBranch = page.isBranch();
-    for (int row = page.from;
-        (isBranch || watches != null) && row < page.to;
-        row = page.next(row)) {
-      if (isBranch) {
-        Page below = descend(level + 1, page.link(row));
+    if (page.isBranch()) {
+      // The page may move meanwhile, so the next link is found from the end of those chosen.
+      for (int left = page.to - page.from; left > 0; ) {
+        Page below = descend(level + 1, page.link(page.to - left));
         clear(level + 1, round, watches);
+        int link = page.to - left;
+        left = page.to - page.next(link);
         // Only the first and the last can have rows left, and then they keep their links.
-        if (below.size() > 0 && row == page.from) {
-          page.from = page.next(row);
+        if (below.size() > 0 && link == page.from) {
+          page.from = page.next(link);
         } else if (below.size() > 0) {
-          page.to = row;
+          page.to = link;
         }
-      } else if (watches != null) {
+      }
+    } else if (watches != null) {
+      for (int row = page.from; row < page.to; row = page.next(row)) {
         watches.onChange(wholeKey(page, row));
       }
     }

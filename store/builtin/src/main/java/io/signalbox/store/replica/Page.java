@@ -116,20 +116,25 @@ final class Page extends PackedRows {
     return from;
   }
 
-  /** Puts other rows in place of the chosen ones. */
-  void put(ByteBuffer source, int offset, int length, long round) {
-    int gap = splice(length, round);
-    bytes.put(gap, source, offset, length);
-  }
-
   /** Moves the rows from one on to another page, in place of all that it has. */
   void moveRows(int first, Page other, long round) {
     other.from = other.start;
     other.to = other.end;
-    other.put(bytes, first, end - first, round);
     from = first;
     to = end;
+    int gap = other.splice(to - from, round);
+    other.bytes.put(gap, bytes, from, to - from);
     splice(0, round);
+  }
+
+  /** Stays on its page, with the same rows chosen, if that is the one that has moved. */
+  void follow(int oldAddress, int newAddress) {
+    if (address == oldAddress) {
+      int shift = slabs.offsetOf(newAddress) - base;
+      open(newAddress);
+      from += shift;
+      to += shift;
+    }
   }
 
   void free() {
@@ -146,9 +151,11 @@ final class Page extends PackedRows {
     bytes.putInt(base + SIZE, size() + growth).putChar(base + HINT, (char) hintOffset);
     int used = end + growth - base;
     int spare = capacity() - used;
-    if (spare < 0 || (growth < 0 && spare > Math.max(MAX_SPARE_BYTES, used / 4))) {
+    int mostSpare =
+        size() + growth == 0 ? 2 * Slabs.LINE_BYTES : Math.max(MAX_SPARE_BYTES, used / 4);
+    if (spare < 0 || (growth < 0 && spare > mostSpare)) {
       // A list is likely to go on growing, and a record is not.
-      int room = isRecord() ? 0 : Math.min(used, FULL_BYTES) / 4;
+      int room = size() + growth == 0 || isRecord() ? 0 : Math.min(used, FULL_BYTES) / 4;
       moveTo(pages.blocksFor(used + room), growth);
     } else {
       bytes.put(to + growth, bytes, to, end - to);
@@ -167,8 +174,9 @@ final class Page extends PackedRows {
     region.put(to + growth + shift, bytes, to, end - to);
     region.putChar(base + shift + LINES, (char) (blocks.blockBytes / Slabs.LINE_BYTES));
     owner().index.replace(tag(), address, block);
-    free();
-    address = block;
-    from += shift;
+    int old = address;
+    Blocks oldBlocks = pages.blocksFor(capacity());
+    follow(old, block);
+    owner().free(oldBlocks, old);
   }
 }

@@ -6,14 +6,12 @@ import io.signalbox.runtime.Memory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The memory that a shard's partitions share: the blocks of their pages and indexes, and their
- * past. Pages move or go only in {@link #tidy}, or when they are changed themselves.
+ * past. Any page may move when another is freed, and the windows of the {@link #group} follow it.
  */
 final class Pages {
   /** The least slab holds the largest row, and each size of block is an eighth above the last. */
@@ -25,11 +23,15 @@ final class Pages {
   private static final int NOTE_BYTES = Long.BYTES + 2 * Integer.BYTES;
 
   /** A period's worth of versions expire at once, so tidying is spread over many calls. */
-  private static final int LEAST_TIDIED_BYTES = 64 << 10;
+  private static final int LEAST_TIDIED = 64;
+
+  /** No page has this address, not even one that moves to where a freed page was. */
+  private static final int FREED = Slabs.NOWHERE + 1;
 
   final Slabs slabs;
   final UndoLog undoLog;
   final KeyGroup group;
+  final Partition.Answer answer = new Partition.Answer();
 
   /** These never move. A partition that is dropped leaves them to the others. */
   final Blocks indexBlocks;
@@ -41,7 +43,6 @@ final class Pages {
   private final List<@Nullable Partition> owners = new ArrayList<>();
 
   private final Blocks[] byLines = new Blocks[MAX_BLOCK_LINES + 1];
-  private final SequencedSet<Blocks> sparse = new LinkedHashSet<>();
   private final Page page;
 
   /** An empty page must stay for as long as versions see it as it was. */
@@ -50,21 +51,21 @@ final class Pages {
   private long nextNote;
   private long blockBytes;
 
-  /** What has been allocated or emptied since it last tidied, which that must outpace. */
-  private long untidyBytes;
+  /** How many pages have been emptied since it last tidied, which that must outpace. */
+  private long newNotes;
 
   Pages(Slabs slabs) {
     this.slabs = slabs;
     this.undoLog = new UndoLog(slabs);
     this.emptied = new Tape(slabs);
-    this.indexBlocks = new Blocks(slabs, PageIndex.TABLE_BYTES);
+    this.indexBlocks = new Blocks(slabs, PageIndex.TABLE_BYTES, null);
     this.page = new Page(this);
     this.group = new KeyGroup(this);
     int slabLines = slabs.slabBytes / Slabs.LINE_BYTES;
     for (int lines = 1; lines <= MAX_BLOCK_LINES; ) {
       int wanted = Math.min(MAX_BLOCK_LINES, lines + (lines - 1) / SIZES_PER_DOUBLING);
       int fitted = slabLines / (slabLines / wanted);
-      Blocks blocks = new Blocks(slabs, fitted * Slabs.LINE_BYTES);
+      Blocks blocks = new Blocks(slabs, fitted * Slabs.LINE_BYTES, this::onMoved);
       while (lines <= fitted) {
         byLines[lines++] = blocks;
       }
@@ -91,7 +92,11 @@ final class Pages {
   }
 
   void remove(Partition partition) {
-    partition.index.forEach(address -> page.open(address).free());
+    partition.index.forEach(
+        address -> {
+          partition.index.replace(page.open(address).tag(), address, FREED);
+          page.free();
+        });
     partition.index.free();
     owners.set(partition.id, null);
   }
@@ -104,48 +109,31 @@ final class Pages {
     blockBytes += bytes;
   }
 
-  void free(Blocks blocks, int address) {
-    blocks.free(address);
-    if (blocks.isSparse()) {
-      sparse.add(blocks);
-    }
-  }
-
-  int allocate(Blocks blocks) {
-    untidyBytes += blocks.blockBytes;
-    return blocks.allocate();
-  }
-
   void onEmptied(Page empty, long round) {
     long place = emptied.append(NOTE_BYTES, round);
     int note = emptied.offsetOf(place);
     ByteBuffer notes = emptied.regionOf(place).putLong(note, round);
     notes.putInt(note + Long.BYTES, empty.owner().id);
     notes.putInt(note + Long.BYTES + Integer.BYTES, empty.tag());
-    untidyBytes += Page.FULL_BYTES;
+    newNotes++;
   }
 
-  /** Frees what no round from the given one on can see, or a good part of it, and closes holes. */
+  /** Frees what no round from the given one on can see, or a good part of it. */
   void tidy(long aliveRound) {
     long oldest =
         pinnedRounds.isEmpty() ? aliveRound : Math.min(aliveRound, Collections.min(pinnedRounds));
-    long budget = LEAST_TIDIED_BYTES + 2 * untidyBytes;
-    untidyBytes = 0;
     undoLog.tape.expire(oldest, Long.MAX_VALUE);
-    for (long left = budget; left > 0 && removeEmptied(oldest); left -= Page.FULL_BYTES) {
+    for (long left = LEAST_TIDIED + 2 * newNotes; left > 0 && removeEmptied(oldest); left--) {
       nextNote += NOTE_BYTES;
     }
     emptied.expire(oldest, nextNote);
     nextNote = Math.max(nextNote, emptied.start());
-    while (budget > 0 && !sparse.isEmpty()) {
-      Blocks blocks = sparse.getFirst();
-      if (blocks.isSparse()) {
-        blocks.shrink((from, to) -> page.open(to).owner().index.replace(page.tag(), from, to));
-        budget -= blocks.blockBytes;
-      } else {
-        sparse.removeFirst();
-      }
-    }
+    newNotes = 0;
+  }
+
+  private void onMoved(int from, int to) {
+    page.open(to).owner().index.replace(page.tag(), from, to);
+    group.onMoved(from, to);
   }
 
   /** Tells whether the next note was due. Its page may have been filled or dropped meanwhile. */

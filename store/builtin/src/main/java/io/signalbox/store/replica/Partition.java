@@ -66,12 +66,12 @@ final class Partition {
 
   int allocate(Blocks blocks) {
     count(blocks.blockBytes);
-    return pages.allocate(blocks);
+    return blocks.allocate();
   }
 
   void free(Blocks blocks, int address) {
     count(-blocks.blockBytes);
-    pages.free(blocks, address);
+    blocks.free(address);
   }
 
   /** For a page that is not a root. */
@@ -127,7 +127,7 @@ final class Partition {
    * client, which has the other partitions' rows.
    */
   boolean scan(Lookup scan, long round, ByteWriter out) {
-    Answer answer = new Answer(out, scan);
+    Answer answer = pages.answer.begin(out, scan);
     if (scan.isWide) {
       Range range = new Range(scan.wholeKey(), scan.wholeLimit());
       for (Row row : scanWide(range, answer.limit + 1, round)) {
@@ -166,11 +166,18 @@ final class Partition {
 
   private TreeSet<Row> scanWide(Range range, int limit, long round) {
     TreeSet<Row> found = new TreeSet<>(Comparator.comparing(Row::key));
+    long[] bytes = {0};
     Predicate<PackedRows> visitor =
         rows -> {
           for (int at = rows.from; at < rows.to; at = rows.next(at)) {
             Row row = new Row(pages.group.wholeKey(rows, at), valueOf(rows, at));
-            if (found.add(row) && found.size() > limit && found.pollLast() == row) {
+            found.add(row);
+            bytes[0] += row.sizeBytes();
+            // An answer ends more than a row before twice its bound.
+            while (found.size() > limit || bytes[0] > 2 * MAX_SCAN_BYTES) {
+              bytes[0] -= found.removeLast().sizeBytes();
+            }
+            if (!found.contains(row)) {
               return false;
             }
           }
@@ -205,23 +212,27 @@ final class Partition {
     pages.count(bytes);
   }
 
-  /** The answer to a scan, while its rows are written. */
-  private static final class Answer implements Predicate<PackedRows> {
-    final ByteWriter out;
-    final int limit;
-    final int nameBytes;
-    final int start;
+  /** The answer to one scan after another, while its rows are written. */
+  static final class Answer implements Predicate<PackedRows> {
+    ByteWriter out = new ByteWriter(0);
+    int limit;
+    int nameBytes;
+    int start;
     int count;
     int bytesLeft;
     int nextRowBytes;
     boolean more;
 
-    Answer(ByteWriter out, Lookup scan) {
+    Answer begin(ByteWriter out, Lookup scan) {
       this.bytesLeft = scan.maxBytes;
       this.out = out;
       this.limit = Math.min(scan.limit, MAX_SCAN_ROWS);
       this.nameBytes = scan.nameBytes;
       this.start = out.reserveInt();
+      count = 0;
+      nextRowBytes = 0;
+      more = false;
+      return this;
     }
 
     boolean takesRow(int rowBytes) {

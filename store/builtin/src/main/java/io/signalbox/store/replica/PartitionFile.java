@@ -82,7 +82,9 @@ final class PartitionFile {
       rows.show(in, in.position() - size, size, 0);
       rows.copyKey(rows.start, group.key);
       group.seek(0);
-      group.makeRoom(size, 0, 0).put(in, rows.start, size, 0);
+      Page page = group.makeRoom(size, 0, 0);
+      int gap = page.splice(size, 0);
+      page.bytes.put(gap, in, rows.start, size);
     }
     partition.savedBytes = partition.size().dataBytes();
   }

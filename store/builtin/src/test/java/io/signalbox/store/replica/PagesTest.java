@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Pages that split, move, expire and are used again, in memory that was full of junk. */
 class PagesTest {
@@ -131,23 +132,35 @@ class PagesTest {
     assertThat(memory.takenBytes).isLessThan(mostUsed * 5 / 4);
   }
 
+  /** Its old version takes as much again, which must come from what it frees on the way. */
+  @ParameterizedTest
+  @ValueSource(strings = {"k", "k\0"})
+  void clearingEverythingAtOnceTakesLittleMoreMemory(String prefix) {
+    Partition partition = filled(pages, prefix, 500);
+    long takenBytes = memory.takenBytes;
+
+    Range range = Range.startingWith(new Key(prefix.getBytes(UTF_8)));
+    WholeKeys.apply(partition, new Mutation.ClearRange(range), Rounds.versionstamp(2, 0));
+
+    assertThat(memory.takenBytes).isLessThan(takenBytes * 5 / 4);
+    assertThat(WholeKeys.scan(partition, ALL, 10, 1)).hasSize(10);
+    assertThat(WholeKeys.scan(partition, ALL, 10, 2)).isEmpty();
+  }
+
   @Test
   void whatOneShardHasFreedServesAnother() {
-    Partition first = filled(pages, 100);
+    Partition first = filled(pages, "k", 100);
     long takenBytes = memory.takenBytes;
     first.release();
-    for (int i = 0; i < 1000; i++) {
-      pages.tidy(Long.MAX_VALUE);
-    }
 
-    filled(new Pages(slabs), 5000);
+    filled(new Pages(slabs), "k", 5000);
 
     assertThat(memory.takenBytes).isEqualTo(takenBytes);
   }
 
   @Test
   void aPartitionThatIsDroppedLastsUntilItsCheckpointEnds() {
-    Partition partition = filled(pages, 5000);
+    Partition partition = filled(pages, "k", 5000);
     long dataBytes = partition.size().dataBytes();
     PartitionFile source = new PartitionFile(partition, new Position(1, 1), 1 << 20);
     Partition copy = new Partition(pages, PartitionFile.positionIn(source.next()));
@@ -161,10 +174,10 @@ class PagesTest {
     assertThat(pages.usedBytes()).isEqualTo(copy.size().dataBytes()).isEqualTo(dataBytes);
   }
 
-  private static Partition filled(Pages pages, int valueBytes) {
+  private static Partition filled(Pages pages, String prefix, int valueBytes) {
     Partition partition = new Partition(pages, Position.START);
     for (int i = 0; i < (8 << 20) / valueBytes; i++) {
-      var set = new Mutation.Set(new Key(("k" + i).getBytes(UTF_8)), new byte[valueBytes]);
+      var set = new Mutation.Set(new Key((prefix + i).getBytes(UTF_8)), new byte[valueBytes]);
       WholeKeys.apply(partition, set, Rounds.versionstamp(1, 0));
     }
     return partition;
