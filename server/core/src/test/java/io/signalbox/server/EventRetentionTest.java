@@ -22,6 +22,8 @@ import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Store;
 import io.signalbox.contract.Transaction;
 import io.signalbox.fakes.ModelStore;
+import io.signalbox.protocol.OpCode;
+import io.signalbox.wireclient.Op;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.apache.zookeeper.proto.SetWatches2;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,6 +60,17 @@ class EventRetentionTest extends MovingWatcher {
     watcher.must(watcher.setWatches(List.of("/a"), List.of("/x"), NONE));
 
     assertThat(watcher.events()).containsExactly("DELETED /a", "CREATED /x", "DATA_CHANGED /b");
+  }
+
+  /** The one-shot watch's change is found twice: in the log, and by a look at its node. */
+  @Test
+  void aMissedChangeThatFiresBothKindsOfWatchIsOneEvent() {
+    watcher.must(get("/a", true), addWatch("/", true));
+    watcher.cut();
+    writer.must(set("/a", "v"));
+    var both = new SetWatches2(watcher.lastZxid, List.of("/a"), NONE, NONE, NONE, List.of("/"));
+    moveWith(new Op(OpCode.SET_WATCHES2, both));
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
   }
 
   @Test

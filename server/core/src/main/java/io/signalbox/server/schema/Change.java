@@ -98,8 +98,11 @@ public final class Change implements LogPosition {
     return known;
   }
 
-  /** Those, and then the persistent ones. */
+  /** Those, and then the persistent ones, which go only by the logs. */
   public List<Watch> allWatches() {
+    if (ordinal == INFERRED) {
+      return watches();
+    }
     List<Watch> known = allWatches;
     if (known == null) {
       List<Watch> all = new ArrayList<>(watches());
