@@ -1,5 +1,8 @@
 package io.signalbox.contract;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -20,6 +23,9 @@ public final class Key implements Comparable<Key> {
 
   /** The keys from this one up are the store's own. Callers neither read nor write them. */
   public static final Key RESERVED = new Key(new byte[] {(byte) 0xff, (byte) 0xff, (byte) 0xff});
+
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final byte[] bytes;
   private int hash;
@@ -45,12 +51,26 @@ public final class Key implements Comparable<Key> {
   public int groupLength() {
     int length = groupLengthPlusOne - 1;
     if (length < 0) {
-      do {
-        length++;
-      } while (length < bytes.length && bytes[length] != 0);
+      length = firstZero(bytes);
       groupLengthPlusOne = length + 1;
     }
     return length;
+  }
+
+  /** Eight bytes at a time, since a group may be a path of kilobytes. */
+  private static int firstZero(byte[] bytes) {
+    int at = 0;
+    for (; at + Long.BYTES <= bytes.length; at += Long.BYTES) {
+      long word = (long) WORDS.get(bytes, at);
+      long zeros = (word - 0x0101010101010101L) & ~word & 0x8080808080808080L;
+      if (zeros != 0) {
+        return at + Long.numberOfTrailingZeros(zeros) / Byte.SIZE;
+      }
+    }
+    while (at < bytes.length && bytes[at] != 0) {
+      at++;
+    }
+    return at;
   }
 
   /** This key's group. */

@@ -16,6 +16,9 @@ public final class Paths {
   /** Clients rely on the width of a suffix, so a parent that has used up ten digits is full. */
   public static final int SUFFIX_DIGITS = 10;
 
+  /** To encode a longer text is far quicker than to go through it, though that makes a copy. */
+  private static final int MAX_COUNTED_CHARS = 128;
+
   private static final List<String> ZEROS =
       IntStream.range(0, SUFFIX_DIGITS).mapToObj("0"::repeat).toList();
 
@@ -55,12 +58,11 @@ public final class Paths {
   }
 
   static int sizeBytes(String path, int from, int to) {
-    for (int i = from; i < to; i++) {
-      if (path.charAt(i) > Byte.MAX_VALUE) {
-        return path.substring(from, to).getBytes(UTF_8).length;
-      }
+    boolean isShortAscii = to - from <= MAX_COUNTED_CHARS;
+    for (int i = from; isShortAscii && i < to; i++) {
+      isShortAscii = path.charAt(i) <= Byte.MAX_VALUE;
     }
-    return to - from;
+    return isShortAscii ? to - from : path.substring(from, to).getBytes(UTF_8).length;
   }
 
   /** Writes a part of a path, given its {@link #sizeBytes}, and returns where that ends. */
