@@ -399,6 +399,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 **Measuring and speed**
 - [Finding the rate that holds](finding-the-rate.md), [a cheaper load generator](a-cheaper-generator.md), and [counting what a request costs](counting-costs.md)
 - [The first cuts in the request path](first-cuts-in-the-request-path.md), and what each gained
+- [A lease is a few numbers](a-lease-of-numbers.md), [fewer scans of the heartbeats](fewer-scans-of-the-heartbeats.md), [a rack at an even pace](a-rack-at-an-even-pace.md), and [why long paths went late](bug-long-paths-were-walked-by-the-character.md)
 - [A flat connection](a-flat-connection.md), and [an ACL that is judged in its stored bytes](judging-an-acl-in-place.md)
 - [A server's turns, threads and collector](turns-threads-and-collectors.md): what to change next, and why not yet
 - [A mirror of the tree in each server](a-mirror-of-the-tree.md), a path not taken

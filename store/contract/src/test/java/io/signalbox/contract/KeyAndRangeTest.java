@@ -26,6 +26,11 @@ class KeyAndRangeTest {
     assertThat(key("ab\0c\0").groupLength()).isEqualTo(2);
     assertThat(key("abc").groupLength()).isEqualTo(3);
     assertThat(key("\0a").groupLength()).isZero();
+    for (int length = 0; length < 30; length++) {
+      Key group = key("\1".repeat(length)).append((byte) 0x80, (byte) 0xff);
+      assertThat(group.groupLength()).isEqualTo(length + 2);
+      assertThat(group.append(new byte[9]).groupLength()).isEqualTo(length + 2);
+    }
   }
 
   @Test

@@ -2,7 +2,6 @@ package io.signalbox.server.clock;
 
 import io.signalbox.server.schema.ExpiryIndex.Age;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
@@ -116,12 +115,16 @@ final class Observations {
   }
 
   private Observation firstThatIncludes(long versionstamp) {
-    int found =
-        Collections.binarySearch(
-            all,
-            new Observation(versionstamp, 0, 0),
-            Comparator.comparingLong(Observation::version));
-    return all.get(found >= 0 ? found : -found - 1);
+    int low = 0;
+    for (int high = all.size() - 1; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (all.get(middle).version < versionstamp) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return all.get(low);
   }
 
   private void keepThoseThatTell() {

@@ -1,5 +1,8 @@
 package io.signalbox.server.expiry;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.micrometer.core.instrument.Counter;
 import io.signalbox.server.clock.StoreClock;
 import io.signalbox.server.flow.CommitTime;
@@ -9,92 +12,83 @@ import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.txn.StoreContext;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The sessions that one server is about to clear up after. It decides who goes first, and how many
- * go at once. None of that bears on safety.
+ * The sessions that one server is about to clear up after. It decides who goes first, and at what
+ * pace. None of that bears on safety.
  *
  * <p>A heartbeat does not say whether its session owns a node, so that is read before the session
- * is due. Owners, empty sessions and leftover watches then wait in separate lines, and the slices
- * take turns in each. Anybody can leave a million empty sessions behind, and no lock waits for
- * them. Whoever may create can leave as many owners. So those that are overdue take turns by the
- * host that they came from, and within that by where their first node lies.
+ * is due. Owners, empty sessions and leftover watches then wait in separate lines. Anybody can
+ * leave a million empty sessions behind, and no lock waits for them. Whoever may create can leave
+ * as many owners. So those that are overdue take turns by the host that they came from, and within
+ * that by where their first node lies.
  *
- * <p>Each line starts as few at once as will be done by its deadline, at the measured time of a
- * commit. So on a quick store other clients hardly feel a lost rack, and on a slow one all of it
+ * <p>A line ends a few sessions at a time, and more only to keep the even pace that meets its
+ * deadline. So on a quick store other clients hardly feel a lost rack, and on a slow one all of it
  * goes in one round of commits.
  */
 final class CleanupQueue {
   private static final Logger LOG = LoggerFactory.getLogger(CleanupQueue.class);
 
-  /** Sessions of one slice that are looked into in one trip, at one path each. */
+  /** Sessions that are looked into in one trip, at one path each. */
   private static final int SORTED_AT_ONCE = 256;
+
+  /** So many hide the round trips. */
+  private static final int FEW = 4;
+
+  /** On a slower store, a line has as many under way as keep up this rate, up to a crowd. */
+  private static final int LEAST_A_SECOND = 200;
+
+  private static final int CROWD = 24;
 
   /** A session that is due this soon is past its timeout, and so hardly ever comes back. */
   private static final long EARLY_NANOS = ExpiryIndex.SLACK.toNanos();
 
+  /** Of the 3.5 s that are left when a session is due, a late heartbeat may have had two. */
+  private static final long DEADLINE_NANOS = MILLISECONDS.toNanos(1500);
+
+  /** The last session begins this many commits before the deadline. */
+  private static final int COMMITS_TO_END = 3;
+
   /** From a crowd's timeout until its nodes must have gone. */
-  private static final long ALONE_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long ALONE_NANOS = SECONDS.toNanos(5);
 
   private static final Comparator<Entry> SOONEST_FIRST =
-      Comparator.comparingLong(Entry::leftNanos).thenComparingLong(it -> it.heartbeat.session());
-
-  private enum Kind {
-    /** Of the 3.5 s that are left, a late heartbeat may have had two. 24 hide the round trips. */
-    OWNER(Lane.FEW_NODES, 24, Duration.ofSeconds(1)),
-    EMPTY(Lane.NO_NODES, 24, Duration.ofSeconds(1)),
-
-    /** These are due 1.5 s after their session has ended, when a rack's ephemerals have gone. */
-    ONLY_WATCHES(Lane.NO_NODES, 4, Duration.ofSeconds(2));
-
-    private final Lane lane;
-    private final int fewest;
-    private final long deadlineNanos;
-
-    Kind(Lane lane, int fewest, Duration deadline) {
-      this.lane = lane;
-      this.fewest = fewest;
-      this.deadlineNanos = deadline.toNanos();
-    }
-  }
-
-  /** A session, and how long it had left at its slice's scan. */
-  private record Entry(Heartbeat heartbeat, long leftNanos) {}
-
-  /** What a look at a session has shown: its line, and the groups that it takes turns in. */
-  private record Sort(Kind kind, List<Integer> groups) {
-    static final Sort EMPTY = new Sort(Kind.EMPTY, List.of());
-    static final Sort ONLY_WATCHES = new Sort(Kind.ONLY_WATCHES, List.of());
-  }
-
-  private record Sorted(Entry entry, Sort sort) {}
+      (one, other) -> Long.signum(one.dueNanos - other.dueNanos);
 
   private final StoreContext context;
   private final StoreClock clock;
   private final CommitTime commitTime;
   private final Counter expirations;
-  private final Map<Kind, Line> lines = new EnumMap<>(Kind.class);
-  private final List<Slice> slices =
-      IntStream.range(0, ExpiryIndex.SLICES).mapToObj(_ -> new Slice()).toList();
+  private final List<Slice> slices = Stream.generate(Slice::new).limit(ExpiryIndex.SLICES).toList();
+  private final Queue<Entry> unsorted = new PriorityQueue<>(SOONEST_FIRST);
+  private final Line owners = new Line(Lane.FEW_NODES);
+  private final Line empties = new Line(Lane.NO_NODES);
 
-  /** Terminations that were decided before they were due. The budget for reads bounds them. */
+  /** These are due 1.5 s after their session has ended, when a rack's ephemerals have gone. */
+  private final Line watches = new Line(Lane.NO_NODES);
+
+  /** Terminations that were decided before they were due. The scheduler bounds them. */
   private List<Runnable> awaitingTick = new ArrayList<>();
+
+  private int sortsUnderWay;
+
+  /** It shows every scan, and every step in removing watches. */
+  private long version;
 
   /** When the other lines last began to give way to owners. */
   private long crowdNanos;
@@ -107,25 +101,44 @@ final class CleanupQueue {
     this.expirations = context.meters().counter("signalbox.sessions.expired");
   }
 
-  /** Takes a scan of the slice in place of the last, and keeps those that are due so soon. */
-  void replace(int slice, List<Heartbeat> heartbeats, long withinNanos, long version) {
-    slices.get(slice).replace(heartbeats, withinNanos, version);
+  /** Takes the sessions that a scan of the slice has found silent, in place of the last scan's. */
+  void replace(int number, List<Heartbeat> silent, long scanVersion) {
+    version = Math.max(version, scanVersion);
+    Slice slice = slices.get(number);
+    Map<Long, Entry> kept = new HashMap<>();
+    for (Heartbeat heartbeat : silent) {
+      if (slice.waiting.get(heartbeat.session()) instanceof Entry known
+          && known.heartbeat.equals(heartbeat)) {
+        kept.put(heartbeat.session(), known);
+      } else if (!slice.begun.contains(heartbeat.session())) {
+        Entry entry = new Entry(slice, heartbeat);
+        kept.put(heartbeat.session(), entry);
+        if (heartbeat.hasOnlyWatches()) {
+          watches.add(entry);
+        } else {
+          unsorted.add(entry);
+        }
+      }
+    }
+    slice.waiting = kept;
+    sort();
     startDue();
   }
 
   /** Leaves to another server what has not been begun. */
-  void drop(int slice) {
-    slices.get(slice).clear();
+  void drop(int number) {
+    slices.get(number).waiting.clear();
   }
 
   /** Whether another server would have to repeat work if it took the slice now. */
-  boolean isBusyWith(int slice) {
-    return slices.get(slice).isBusy();
+  boolean isBusyWith(int number) {
+    Slice slice = slices.get(number);
+    return !slice.begun.isEmpty()
+        || (!slice.waiting.isEmpty() && (!unsorted.isEmpty() || hasCrowd()));
   }
 
-  /** Whether as many owners are being ended as a quick store gets at once. */
   boolean hasCrowd() {
-    return line(Kind.OWNER).underWay >= Kind.OWNER.fewest;
+    return owners.underWay + owners.overdue.size() >= CROWD;
   }
 
   /** The clock has moved. */
@@ -137,296 +150,249 @@ final class CleanupQueue {
   }
 
   private void startDue() {
-    for (Kind kind : Kind.values()) {
-      line(kind).startDue();
-    }
+    owners.startDue(false);
+    boolean givesWay = ownersGoAlone();
+    empties.startDue(givesWay);
+    watches.startDue(givesWay);
   }
 
   /**
    * A crowd has the store almost to itself, but no longer than a rack needs, nor twice in a row.
    */
   private boolean ownersGoAlone() {
-    if (!hasCrowd()) {
-      return false;
-    }
     long nowNanos = context.loop().nowNanos();
-    if (nowNanos - crowdNanos >= 2 * ALONE_NANOS) {
+    if (hasCrowd() && nowNanos - crowdNanos >= 2 * ALONE_NANOS) {
       crowdNanos = nowNanos;
     }
-    return nowNanos - crowdNanos < ALONE_NANOS;
+    return hasCrowd() && nowNanos - crowdNanos < ALONE_NANOS;
   }
 
-  private Line line(Kind kind) {
-    return lines.computeIfAbsent(kind, Line::new);
-  }
-
-  private long nanosLeft(Heartbeat heartbeat) {
-    return heartbeat.nanosLeft(clock::nanosSince);
-  }
-
-  /** The sessions of one kind, in all slices. */
-  private final class Line {
-    private final Kind kind;
-    private int waiting;
-    private int underWay;
-    private int turn;
-
-    /** How many are under way in each group, which is named from the outermost in. */
-    private final Map<List<Integer>, Integer> underWayIn = new HashMap<>();
-
-    Line(Kind kind) {
-      this.kind = kind;
-    }
-
-    void startDue() {
-      for (int passed = 0; passed < slices.size() && waiting > 0; ) {
-        Slice slice = slices.get(turn);
-        turn = (turn + 1) % slices.size();
-        Entry first = slice.waiting(kind).soonest();
-        if (first != null && mayStart(first.heartbeat)) {
-          passed = 0;
-          waiting--;
-          slice.start(slice.waiting(kind).remove());
-        } else {
-          passed++;
-        }
-      }
-    }
-
-    /** Reading a rack's nodes takes seconds, which a slow store's commits do not leave. */
-    private boolean mayStart(Heartbeat heartbeat) {
-      long leftNanos = nanosLeft(heartbeat);
-      int room = room(Math.max(0, -leftNanos));
-      // A session with no timeout has ended, and another server is at work on it.
-      boolean mayBeEarly =
-          kind == Kind.OWNER && room > kind.fewest && heartbeat.timeoutMillis() > 0;
-      return underWay < room && leftNanos <= (mayBeEarly ? EARLY_NANOS : 0);
-    }
-
-    boolean isFull() {
-      return underWay >= kind.lane.room(commitTime);
-    }
-
-    private int room(long overdueNanos) {
-      if (kind != Kind.OWNER && ownersGoAlone()) {
-        return 1;
-      }
-      long rounds = (kind.deadlineNanos - overdueNanos) / Math.max(1, commitTime.nanos());
-      int needed = Math.ceilDiv(waiting + underWay, Math.clamp(rounds, 1, Integer.MAX_VALUE));
-      return Math.clamp(needed, kind.fewest, kind.lane.room(commitTime));
-    }
-  }
-
-  /** The sessions of one kind in one slice. */
-  private final class Waiting {
-    private final Queue<Sorted> notDue =
-        new PriorityQueue<>(Comparator.comparing(Sorted::entry, SOONEST_FIRST));
-    private final FairQueue<Sorted> overdue = new FairQueue<>();
-
-    /** The first to fall due since none was overdue, whose deadline stands for theirs. */
-    private @Nullable Entry oldest;
-
-    private int size;
-
-    void add(Sorted sorted) {
-      notDue.add(sorted);
-      size++;
-    }
-
-    @Nullable Entry soonest() {
-      while (notDue.peek() instanceof Sorted first && nanosLeft(first.entry.heartbeat) <= 0) {
-        oldest = overdue.isEmpty() ? first.entry : oldest;
-        overdue.add(first.sort.groups, notDue.remove());
-      }
-      return !overdue.isEmpty() ? oldest : notDue.isEmpty() ? null : notDue.element().entry;
-    }
-
-    Sorted remove() {
-      size--;
-      return overdue.isEmpty() ? notDue.remove() : overdue.remove();
-    }
-  }
-
-  private final class Slice {
-    private final Map<Kind, Waiting> waiting = new EnumMap<>(Kind.class);
-    private final Queue<Entry> unsorted = new PriorityQueue<>(SOONEST_FIRST);
-    private final Set<Long> sessionsBeingEnded = new HashSet<>();
-
-    /** What is known of the last scan's sessions. A new heartbeat makes it unknown again. */
-    private Map<Heartbeat, Sort> sorts = new HashMap<>();
-
-    private boolean isSorting;
-    private long version;
-
-    Waiting waiting(Kind kind) {
-      return waiting.computeIfAbsent(kind, _ -> new Waiting());
-    }
-
-    boolean isBusy() {
-      return !sessionsBeingEnded.isEmpty() || unsorted.size() > SORTED_AT_ONCE;
-    }
-
-    void clear() {
-      unsorted.clear();
-      waiting.forEach((kind, entries) -> line(kind).waiting -= entries.size);
-      waiting.clear();
-    }
-
-    void replace(List<Heartbeat> heartbeats, long withinNanos, long scanVersion) {
-      clear();
-      version = scanVersion;
-      Map<Heartbeat, Sort> known = sorts;
-      sorts = new HashMap<>();
-      for (Heartbeat heartbeat : heartbeats) {
-        long leftNanos = nanosLeft(heartbeat);
-        if (leftNanos <= withinNanos && !sessionsBeingEnded.contains(heartbeat.session())) {
-          Sort sort = heartbeat.hasOnlyWatches() ? Sort.ONLY_WATCHES : known.get(heartbeat);
-          if (sort == null) {
-            unsorted.add(new Entry(heartbeat, leftNanos));
-          } else {
-            sorts.put(heartbeat, sort);
-            add(sort, new Entry(heartbeat, leftNanos));
-          }
-        }
-      }
-      sort();
-    }
-
-    private void add(Sort sort, Entry entry) {
-      waiting(sort.kind).add(new Sorted(entry, sort));
-      line(sort.kind).waiting++;
-    }
-
-    private void sort() {
-      if (isSorting || unsorted.isEmpty()) {
-        return;
-      }
-      isSorting = true;
+  private void sort() {
+    while (sortsUnderWay < ExpiryIndex.SLICES && !unsorted.isEmpty()) {
+      sortsUnderWay++;
       List<Entry> batch =
           Stream.generate(unsorted::remove)
               .limit(Math.min(SORTED_AT_ONCE, unsorted.size()))
+              .filter(Entry::isWaiting)
               .toList();
-      // They stay in the queue, which a scan may replace before the answer comes.
-      unsorted.addAll(batch);
       context
           .readRunner()
           .read(
               Math.max(version, context.tail().watermark()),
               () -> true,
-              view -> sortsOf(batch, view),
-              this::onSorted);
-    }
-
-    private Map<Heartbeat, Sort> sortsOf(List<Entry> batch, ReadView view) {
-      Map<Heartbeat, Sort> found = new HashMap<>();
-      batch.forEach(entry -> found.put(entry.heartbeat, sortOf(entry.heartbeat.session(), view)));
-      return found;
-    }
-
-    private static Sort sortOf(long session, ReadView view) {
-      List<String> first = view.get(view.tables().nodes().ephemerals(session, "", 1));
-      if (first.isEmpty()) {
-        return Sort.EMPTY;
-      }
-      int origin = view.get(view.tables().sessions().state(session)).origin();
-      String parent = Paths.parent(first.getFirst());
-      String top = Paths.ancestor(parent, Math.min(1, Paths.depth(parent)));
-      return new Sort(Kind.OWNER, List.of(origin, top.hashCode(), parent.hashCode()));
-    }
-
-    private void onSorted(Map<Heartbeat, Sort> found) {
-      isSorting = false;
-      sorts.putAll(found);
-      while (unsorted.peek() instanceof Entry first
-          && sorts.get(first.heartbeat) instanceof Sort sort) {
-        add(sort, unsorted.remove());
-      }
-      sort();
-      startDue();
-    }
-
-    void start(Sorted sorted) {
-      Entry entry = sorted.entry;
-      Kind kind = sorted.sort.kind;
-      if (sessionsBeingEnded.add(entry.heartbeat.session())) {
-        Place place = new Place(line(kind), sorted.sort.groups);
-        if (kind == Kind.ONLY_WATCHES) {
-          removeWatches(entry, place);
-        } else {
-          expire(entry.heartbeat.session(), kind, place);
-        }
-      }
-    }
-
-    private void expire(long session, Kind kind, Place place) {
-      long earlyNanos = kind == Kind.OWNER ? EARLY_NANOS : 0;
-      SessionTermination.expire(
-          context,
-          new Silence(
-              session, clock, earlyNanos, task -> awaitingTick.add(task), line(kind)::isFull),
-          version,
-          kind == Kind.EMPTY,
-          place.rank,
-          place::leave,
-          gone -> {
-            if (gone.isPresent()) {
-              LOG.debug("Session 0x{} has expired", Long.toHexString(session));
-              expirations.increment();
-            }
-            sessionsBeingEnded.remove(session);
-            place.leave();
-          });
-    }
-
-    private void removeWatches(Entry entry, Place place) {
-      long session = entry.heartbeat.session();
-      WatchRemoval.Listener listener =
-          (stepped, finished) -> {
-            sessionsBeingEnded.remove(session);
-            version = Math.max(version, stepped);
-            if (!finished) {
-              add(Sort.ONLY_WATCHES, entry);
-            }
-            place.leave();
-          };
-      new WatchRemoval(context, session, version, listener).submit();
+              view -> batch.stream().map(it -> groupsOf(it.heartbeat.session(), view)).toList(),
+              groups -> onSorted(batch, groups));
     }
   }
 
-  /** A large cleanup leaves its place early, and is then bounded only by what it reads. */
-  private final class Place {
-    private final Line line;
-    private final List<Integer> groups;
-
-    /** How crowded its groups were. Thousands may have a place, and still wait to read. */
-    private final int rank;
-
-    private boolean isTaken = true;
-
-    Place(Line line, List<Integer> groups) {
-      this.line = line;
-      this.groups = groups;
-      this.rank = count(1);
+  /** Those that it takes turns in, from the outermost in. Without a node it has none. */
+  private static List<Integer> groupsOf(long session, ReadView view) {
+    List<String> first = view.get(view.tables().nodes().ephemerals(session, "", 1));
+    if (first.isEmpty()) {
+      return List.of();
     }
+    int origin = view.get(view.tables().sessions().state(session)).origin();
+    String parent = Paths.parent(first.getFirst());
+    return List.of(origin, Paths.topLevel(parent).hashCode(), parent.hashCode());
+  }
 
-    void leave() {
-      if (isTaken) {
-        isTaken = false;
-        count(-1);
+  private void onSorted(List<Entry> batch, List<List<Integer>> groups) {
+    sortsUnderWay--;
+    for (int i = 0; i < batch.size(); i++) {
+      Entry entry = batch.get(i);
+      if (entry.isWaiting()) {
+        entry.groups = groups.get(i);
+        (entry.groups.isEmpty() ? empties : owners).add(entry);
       }
-      startDue();
+    }
+    sort();
+    startDue();
+  }
+
+  private static final class Slice {
+    private Map<Long, Entry> waiting = new HashMap<>();
+    private final Set<Long> begun = new HashSet<>();
+  }
+
+  private final class Line {
+    private final Lane lane;
+
+    /** An entry goes through these three. One that waits no more is dropped on the way. */
+    private final Queue<Entry> distant = new PriorityQueue<>(SOONEST_FIRST);
+
+    private final Queue<Entry> nearlyDue = new PriorityQueue<>(SOONEST_FIRST);
+    private final FairQueue<Entry> overdue = new FairQueue<>();
+
+    /** How many are under way in each group. */
+    private final Map<List<Integer>, Integer> underWayIn = new HashMap<>();
+
+    private int underWay;
+
+    /** That of the first to fall due since none was overdue, which stands for them all. */
+    private long deadlineNanos;
+
+    /** How many more should have been begun by {@link #pacedNanos}. */
+    private double behind;
+
+    private long pacedNanos;
+
+    Line(Lane lane) {
+      this.lane = lane;
     }
 
-    /** Gives the sum of its groups' counts. */
-    private int count(int change) {
-      line.underWay += change;
+    void add(Entry entry) {
+      distant.add(entry);
+    }
+
+    void startDue(boolean givesWay) {
+      long nowNanos = context.loop().nowNanos();
+      while (take(distant, EARLY_NANOS, nowNanos) instanceof Entry entry) {
+        nearlyDue.add(entry);
+      }
+      while (take(nearlyDue, 0, nowNanos) instanceof Entry entry) {
+        if (overdue.isEmpty()) {
+          deadlineNanos = nowNanos + entry.leftNanos() + DEADLINE_NANOS;
+          pacedNanos = nowNanos;
+        }
+        overdue.add(entry.groups, entry);
+      }
+      long leftNanos = deadlineNanos - COMMITS_TO_END * commitTime.nanos() - nowNanos;
+      long passedNanos = nowNanos - pacedNanos;
+      double part = leftNanos <= 0 ? 1 : passedNanos / (double) (passedNanos + leftNanos);
+      behind += (overdue.size() - behind) * part;
+      pacedNanos = nowNanos;
+      int room = givesWay ? 1 : lane.room(commitTime);
+      int round = round();
+      int few = commitTime.roomFor(LEAST_A_SECOND, FEW, CROWD);
+      while (!overdue.isEmpty() && underWay < room && (underWay < few + round || behind >= 1)) {
+        behind = Math.max(0, behind - 1);
+        overdue.remove().start(this);
+      }
+      // Reading a rack's nodes takes seconds, which a slow store's commits do not leave.
+      // One with no timeout has ended, and another server is at work on it.
+      while (this == owners
+          && underWay < Math.min(round, room)
+          && nearlyDue.peek() instanceof Entry first
+          && first.heartbeat.timeoutMillis() > 0) {
+        nearlyDue.remove().start(this);
+      }
+    }
+
+    /** How many must share a round of commits, if the store is so slow that they are a crowd. */
+    private int round() {
+      long rounds = DEADLINE_NANOS / Math.max(1, 2 * commitTime.nanos());
+      int all = nearlyDue.size() + overdue.size() + underWay;
+      int sessions = Math.ceilDiv(all, Math.clamp(rounds, 1, Integer.MAX_VALUE));
+      return sessions > CROWD ? sessions : 0;
+    }
+
+    /** The first, if it is due so soon. */
+    private static @Nullable Entry take(Queue<Entry> queue, long withinNanos, long nowNanos) {
+      while (queue.peek() instanceof Entry first) {
+        long leftNanos = first.leftNanos();
+        if (!first.isWaiting()) {
+          queue.remove();
+        } else if (leftNanos <= withinNanos) {
+          return queue.remove();
+        } else if (first.dueNanos - nowNanos <= withinNanos) {
+          // The store's clock has stood still.
+          queue.remove().dueNanos = nowNanos + leftNanos;
+          queue.add(first);
+        } else {
+          break;
+        }
+      }
+      return null;
+    }
+
+    /** Gives the sum of the groups' counts. */
+    int count(List<Integer> groups, int change) {
+      underWay += change;
       int sum = 0;
       for (int depth = 1; depth <= groups.size(); depth++) {
         List<Integer> group = groups.subList(0, depth);
-        sum += line.underWayIn.merge(group, change, Integer::sum);
-        line.underWayIn.remove(group, 0);
+        sum += underWayIn.merge(group, change, Integer::sum);
+        underWayIn.remove(group, 0);
       }
       return sum;
+    }
+  }
+
+  private final class Entry {
+    private final Slice slice;
+    private final Heartbeat heartbeat;
+
+    /** By this loop's clock, if the store's goes on. It decides only the order. */
+    private long dueNanos;
+
+    private List<Integer> groups = List.of();
+
+    /** The line in which it is under way. */
+    private @Nullable Line place;
+
+    Entry(Slice slice, Heartbeat heartbeat) {
+      this.slice = slice;
+      this.heartbeat = heartbeat;
+      this.dueNanos = context.loop().nowNanos() + leftNanos();
+    }
+
+    long leftNanos() {
+      return heartbeat.nanosLeft(clock::nanosSince);
+    }
+
+    boolean isWaiting() {
+      return slice.waiting.get(heartbeat.session()) == this;
+    }
+
+    void start(Line in) {
+      if (!isWaiting()) {
+        return;
+      }
+      slice.waiting.remove(heartbeat.session());
+      slice.begun.add(heartbeat.session());
+      place = in;
+      int rank = in.count(groups, 1);
+      if (in == watches) {
+        new WatchRemoval(context, heartbeat.session(), version, this::onWatchesRemoved).submit();
+        return;
+      }
+      Silence silence =
+          new Silence(
+              heartbeat.session(),
+              clock,
+              in == owners ? EARLY_NANOS : 0,
+              task -> awaitingTick.add(task),
+              () -> in.underWay >= in.lane.room(commitTime));
+      SessionTermination.expire(
+          context, silence, version, in == empties, rank, this::leavePlace, this::onEnded);
+    }
+
+    private void onWatchesRemoved(long stepVersion, boolean finished) {
+      version = Math.max(version, stepVersion);
+      if (!finished) {
+        Entry rest = new Entry(slice, heartbeat);
+        slice.waiting.put(heartbeat.session(), rest);
+        watches.add(rest);
+      }
+      onEnded(OptionalLong.empty());
+    }
+
+    private void onEnded(OptionalLong expired) {
+      if (expired.isPresent()) {
+        LOG.debug("Session 0x{} has expired", Long.toHexString(heartbeat.session()));
+        expirations.increment();
+      }
+      slice.begun.remove(heartbeat.session());
+      leavePlace();
+    }
+
+    /** A large cleanup does so early, and is then bounded only by what it reads. */
+    private void leavePlace() {
+      if (place != null) {
+        place.count(groups, -1);
+        place = null;
+      }
+      startDue();
     }
   }
 }

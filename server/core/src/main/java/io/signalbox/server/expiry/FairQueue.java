@@ -16,21 +16,29 @@ import java.util.SequencedMap;
 final class FairQueue<T> {
   private final Deque<T> items = new ArrayDeque<>(1);
   private final SequencedMap<Object, FairQueue<T>> groups = new LinkedHashMap<>();
+  private int size;
 
   /** The groups are named from the outermost in, and every item has as many. */
   void add(List<?> names, T item) {
     FairQueue<T> group = this;
+    size++;
     for (Object name : names) {
       group = group.groups.computeIfAbsent(name, _ -> new FairQueue<>());
+      group.size++;
     }
     group.items.add(item);
   }
 
   boolean isEmpty() {
-    return items.isEmpty() && groups.isEmpty();
+    return size == 0;
+  }
+
+  int size() {
+    return size;
   }
 
   T remove() {
+    size--;
     if (!items.isEmpty()) {
       return items.remove();
     }

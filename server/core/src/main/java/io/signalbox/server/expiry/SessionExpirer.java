@@ -3,6 +3,8 @@ package io.signalbox.server.expiry;
 import io.signalbox.contract.Outcome;
 import io.signalbox.server.clock.ClockPublisher;
 import io.signalbox.server.clock.StoreClock;
+import io.signalbox.server.clock.Ticker;
+import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.maintenance.NodeReaper;
 import io.signalbox.server.maintenance.Trimmer;
 import io.signalbox.server.schema.ExpiryIndex;
@@ -29,6 +31,9 @@ import java.util.stream.IntStream;
  * Trimmer} their turn at the slice. Whoever holds the first slice publishes its {@link StoreClock},
  * for servers that start later.
  *
+ * <p>An expirer that keeps a slice does not scan it again while nobody can be due whom its last
+ * scan passed over, not even a new session with the shortest timeout.
+ *
  * <p>An expirer that has just started cannot tell whether the servers that hold the claims are
  * alive. It treats the claims as its own until they are renewed, so that a restart delays no
  * expiry.
@@ -37,11 +42,8 @@ final class SessionExpirer {
   /** How long a claim lasts, and so about how long a slice waits when its expirer has died. */
   private static final Duration CLAIM = Duration.ofSeconds(1);
 
-  /** One tick, which is how far apart two servers may find the same slice free. */
-  private static final Duration MIN_HEAD_START = Duration.ofMillis(100);
-
   /** How long after all others an expirer that gives way finds a slice free. */
-  private static final Duration WAY_GIVEN = MIN_HEAD_START.multipliedBy(3);
+  private static final Duration WAY_GIVEN = Ticker.INTERVAL.multipliedBy(3);
 
   /** Whoever is due this soon after a scan is remembered. It outlasts a missed claim. */
   private static final Duration LOOK_AHEAD = Duration.ofMillis(2500);
@@ -66,8 +68,7 @@ final class SessionExpirer {
   private final NodeReaper reaper;
   private final Trimmer trimmer;
 
-  private final List<Slice> slices =
-      IntStream.range(0, ExpiryIndex.SLICES).mapToObj(Slice::new).toList();
+  private final List<Slice> slices;
   private final CleanupQueue queue;
 
   private boolean hasStarted;
@@ -83,6 +84,7 @@ final class SessionExpirer {
     this.reaper = reaper;
     this.trimmer = new Trimmer(context, clock);
     this.queue = new CleanupQueue(context, clock);
+    this.slices = IntStream.range(0, ExpiryIndex.SLICES).mapToObj(Slice::new).toList();
   }
 
   boolean hasCrowd() {
@@ -106,7 +108,9 @@ final class SessionExpirer {
   void consult(Membership membership, long version, int ticks, Shares shares) {
     if (!hasStarted) {
       hasStarted = true;
-      slices.forEach(slice -> slice.take(membership.claims()[slice.number], version));
+      slices.forEach(
+          slice ->
+              slice.take(membership.claims()[slice.number], version, context.loop().nowNanos()));
     }
     publisher.onTick(membership, version, membership.claims()[0] <= slices.getFirst().ownClaim);
     // On a slow store all servers' ticks come in the same bursts, and a claim is heard of late. In
@@ -114,7 +118,7 @@ final class SessionExpirer {
     long headStartNanos =
         Math.clamp(
             context.transactionRunner().commitTime().nanos(),
-            MIN_HEAD_START.toNanos(),
+            Ticker.INTERVAL.toNanos(),
             CLAIM.toNanos());
     List<Slice> free = new ArrayList<>();
     for (Slice slice : slices) {
@@ -124,6 +128,7 @@ final class SessionExpirer {
         continue;
       }
       if (claim > slice.ownClaim) {
+        slice.clearNanos = 0;
         queue.drop(slice.number);
       }
       if (isGivingWay) {
@@ -178,10 +183,16 @@ final class SessionExpirer {
 
   private final class Slice {
     private final int number;
-    private long scanVersion;
     private long ownClaim;
     private boolean claiming;
     private long lookAheadNanos = LOOK_AHEAD.toNanos();
+
+    /**
+     * When the last scan began, and for how long after that only the queue's sessions can be due.
+     */
+    private long scannedNanos = context.loop().nowNanos();
+
+    private long clearNanos;
 
     Slice(int number) {
       this.number = number;
@@ -200,7 +211,7 @@ final class SessionExpirer {
                 if (outcome instanceof Outcome.Committed(long versionstamp, long version, _)) {
                   long commitNanos = context.loop().nowNanos() - sentNanos;
                   lookAheadNanos = LOOK_AHEAD.toNanos() + COMMITS_BETWEEN_SCANS * commitNanos;
-                  take(versionstamp, version);
+                  take(versionstamp, version, sentNanos);
                   if (number == 0) {
                     trimmer.trimShared(version);
                     removeLapsedHolds(version);
@@ -223,24 +234,45 @@ final class SessionExpirer {
               version,
               () -> claiming && ownClaim == claimBefore,
               this::scan,
-              heartbeats -> queue.replace(number, heartbeats, lookAheadNanos, version));
+              heartbeats -> queueSilent(heartbeats, version, 0));
     }
 
-    void take(long claim, long version) {
-      claiming = true;
+    void take(long claim, long version, long sentNanos) {
       ownClaim = claim;
-      scanVersion = version;
-      context.readRunner().read(version, () -> true, this::scan, this::remember);
+      claiming = context.loop().nowNanos() - scannedNanos + lookAheadNanos >= clearNanos;
+      if (claiming) {
+        scannedNanos = sentNanos;
+        context.readRunner().read(version, () -> true, this::scan, all -> remember(all, version));
+      }
     }
 
     private List<Heartbeat> scan(ReadView view) {
       return view.get(expiry.slice(number));
     }
 
-    private void remember(List<Heartbeat> heartbeats) {
+    private void remember(List<Heartbeat> heartbeats, long version) {
       claiming = false;
-      publisher.onScan(number, heartbeats, scanVersion);
-      queue.replace(number, heartbeats, lookAheadNanos, scanVersion);
+      publisher.onScan(number, heartbeats, version);
+      // Other servers may grant shorter timeouts than this one.
+      int leastMillis =
+          Math.min(context.settings().negotiate(0), ServerSettings.DEFAULTS.negotiate(0));
+      queueSilent(heartbeats, version, ExpiryIndex.lifetimeNanos(leastMillis));
+    }
+
+    /** A session that has missed its pings is remembered sooner, so that it calls for no scan. */
+    private void queueSilent(List<Heartbeat> heartbeats, long version, long mostClearNanos) {
+      List<Heartbeat> silent = new ArrayList<>();
+      clearNanos = mostClearNanos;
+      for (Heartbeat heartbeat : heartbeats) {
+        long leftNanos = heartbeat.nanosLeft(clock::nanosSince);
+        long halfNanos = ExpiryIndex.lifetimeNanos(heartbeat.timeoutMillis()) / 2;
+        if (leftNanos <= Math.max(lookAheadNanos, Math.min(halfNanos, mostClearNanos))) {
+          silent.add(heartbeat);
+        } else {
+          clearNanos = Math.min(clearNanos, leftNanos);
+        }
+      }
+      queue.replace(number, silent, version);
     }
   }
 }

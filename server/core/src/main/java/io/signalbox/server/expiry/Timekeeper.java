@@ -47,9 +47,6 @@ public final class Timekeeper {
 
   private final LoadExchange loadExchange;
 
-  /** As often as a quick store moves the clock. */
-  private static final Duration COAST_INTERVAL = Duration.ofMillis(100);
-
   /** With slower commits, ticks show a death too late for the locks that are due just then. */
   private static final Duration SLOW_COMMIT = Duration.ofMillis(400);
 
@@ -145,11 +142,11 @@ public final class Timekeeper {
    */
   private void coast() {
     long nowNanos = context.loop().nowNanos();
-    if (nowNanos - tickedNanos >= COAST_INTERVAL.toNanos() && clock.coast(nowNanos) && !wasLast) {
+    if (nowNanos - tickedNanos >= Ticker.INTERVAL.toNanos() && clock.coast(nowNanos) && !wasLast) {
       expirer.expireDue();
     }
     probePeers();
-    context.loop().schedule(COAST_INTERVAL, this::coast);
+    context.loop().schedule(Ticker.INTERVAL, this::coast);
   }
 
   private void probePeers() {

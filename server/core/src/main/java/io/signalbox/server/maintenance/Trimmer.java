@@ -6,11 +6,9 @@ import io.signalbox.server.schema.ChangeFeeds;
 import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
 import io.signalbox.server.schema.ReadView;
-import io.signalbox.server.schema.Tables;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.util.Iterator;
-import java.util.function.LongConsumer;
 
 /**
  * Decides how much of the change feeds and of the persistent watch registry is no longer needed,
@@ -45,6 +43,9 @@ public final class Trimmer {
 
   private final boolean[] isCompactionPaused = new boolean[ExpiryIndex.SLICES];
   private boolean trimmingShared;
+
+  /** No client lacks an entry of the shared feed through this zxid. */
+  private long received;
 
   public Trimmer(StoreContext context, StoreClock clock) {
     this.context = context;
@@ -112,29 +113,38 @@ public final class Trimmer {
     trimmingShared = true;
     long aged = clock.versionAged(sharedRetention);
     long overdue = clock.versionAged(longestRetention(context.settings()));
-    LongConsumer trimThrough =
-        zxid ->
-            new SharedFeedTrimming(context, zxid, version, () -> trimmingShared = false).advance();
+    // Looking a little ahead spares reading every session's heartbeat each second.
+    long soonAged = clock.versionAged(sharedRetention.multipliedBy(7).dividedBy(8));
     context
         .readRunner()
         .read(
             version,
             () -> true,
-            view -> receivedByAll(aged, view),
-            received -> trimThrough.accept(Math.max(received, overdue)));
+            view ->
+                needsHeartbeats(aged, view)
+                    ? receivedByAll(soonAged, view)
+                    : Math.max(aged, received),
+            found -> {
+              received = found;
+              long through = Math.max(Math.min(found, aged), overdue);
+              new SharedFeedTrimming(context, through, version, () -> trimmingShared = false)
+                  .advance();
+            });
+  }
+
+  private boolean needsHeartbeats(long aged, ReadView view) {
+    return aged > received
+        && !view.get(view.tables().feeds().oldest(ChangeFeeds.SHARED, aged, 1)).entries().isEmpty();
   }
 
   /** How far every session's client has had its events, up to the given zxid. */
   private static long receivedByAll(long atMost, ReadView view) {
-    Tables tables = view.tables();
-    long received = atMost;
-    if (!view.get(tables.feeds().oldest(ChangeFeeds.SHARED, atMost, 1)).entries().isEmpty()) {
-      for (int slice = 0; slice < ExpiryIndex.SLICES; slice++) {
-        for (Heartbeat heartbeat : view.get(tables.expiry().slice(slice))) {
-          received = Math.min(received, heartbeat.received());
-        }
+    long least = atMost;
+    for (int slice = 0; slice < ExpiryIndex.SLICES; slice++) {
+      for (Heartbeat heartbeat : view.get(view.tables().expiry().slice(slice))) {
+        least = Math.min(least, heartbeat.received());
       }
     }
-    return received;
+    return least;
   }
 }

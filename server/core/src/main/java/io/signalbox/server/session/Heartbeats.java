@@ -45,7 +45,7 @@ final class Heartbeats {
   private final StoreContext context;
   private final ExpiryIndex expiry;
   private final PauseDetector pauseDetector;
-  private final Watchdog watchdog;
+  private final Sweep sweep;
   private final Hedging hedging;
   private List<Liveness> due = new ArrayList<>();
   private boolean isHurrying;
@@ -58,7 +58,7 @@ final class Heartbeats {
     this.context = context;
     this.expiry = context.tables().expiry();
     this.pauseDetector = pauseDetector;
-    this.watchdog = new Watchdog(context.loop());
+    this.sweep = new Sweep(context.loop());
     this.hedging = new Hedging(context.loop(), 2 * MAX_BATCH);
     this.sentNanos = nowNanos();
     // A server's loops number their periods far apart, and so leave each other's alone.
@@ -70,8 +70,8 @@ final class Heartbeats {
     return pauseDetector;
   }
 
-  Watchdog watchdog() {
-    return watchdog;
+  Sweep sweep() {
+    return sweep;
   }
 
   long nowNanos() {
@@ -99,7 +99,7 @@ final class Heartbeats {
     if (isHurrying || isGathering) {
       return;
     }
-    long waitNanos = sentNanos + Watchdog.GRAIN_NANOS - nowNanos();
+    long waitNanos = sentNanos + Sweep.GRAIN_NANOS - nowNanos();
     if (waitNanos <= 0) {
       hurry();
     } else {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Looks at each of one loop's connections at the time that it has asked for. It has one timer for
  * them all, and sweeps a flat array of those times, so it touches no connection that is not due.
  */
-final class Watchdog {
+final class Sweep {
   static final int UNWATCHED = -1;
 
   /** Sweeps are at least this far apart, so a look may be this late. */
@@ -26,7 +26,7 @@ final class Watchdog {
   private long timerNanos;
   private long sweptNanos;
 
-  Watchdog(Loop loop) {
+  Sweep(Loop loop) {
     this.loop = loop;
     this.sweptNanos = loop.nowNanos();
   }
@@ -43,7 +43,7 @@ final class Watchdog {
       return;
     }
     dueNanos[liveness.place] = nanos;
-    sweepBy(nanos);
+    runBy(nanos);
   }
 
   void forget(Liveness liveness) {
@@ -57,7 +57,7 @@ final class Watchdog {
     }
   }
 
-  private void sweepBy(long nanos) {
+  private void runBy(long nanos) {
     long atNanos = sweptNanos + Math.max(GRAIN_NANOS, nanos - sweptNanos);
     if (timer != null) {
       if (timerNanos - atNanos <= 0) {
@@ -66,10 +66,10 @@ final class Watchdog {
       timer.cancel();
     }
     timerNanos = atNanos;
-    timer = loop.schedule(Duration.ofNanos(Math.max(0, atNanos - loop.nowNanos())), this::sweep);
+    timer = loop.schedule(Duration.ofNanos(Math.max(0, atNanos - loop.nowNanos())), this::run);
   }
 
-  private void sweep() {
+  private void run() {
     timer = null;
     sweptNanos = loop.nowNanos();
     List<Liveness> due = new ArrayList<>();
@@ -82,7 +82,7 @@ final class Watchdog {
       }
     }
     if (due.size() < watched.size()) {
-      sweepBy(sweptNanos + waitNanos);
+      runBy(sweptNanos + waitNanos);
     }
     for (Liveness liveness : due) {
       forget(liveness);
