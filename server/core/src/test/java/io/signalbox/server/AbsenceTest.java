@@ -123,6 +123,26 @@ class AbsenceTest {
     assertLockGoesInTime();
   }
 
+  /** Whatever its date, it would last three seconds from its commit. */
+  @Test
+  void aHeartbeatDoesNotLandAfterItsServersEviction() {
+    Client holder = new Client(rig, 4000);
+    holder.connect(0);
+    holder.must(create("/short", EPHEMERAL));
+    holder.pinging = false;
+    rig.runFor(ofMillis(400));
+    ModelStore.Hold heartbeat = rig.store.holdNext(Rig.heartbeatOf(holder));
+    holder.ping();
+    rig.await(heartbeat::hasCaught);
+    rig.server(0).setCut(true);
+    rig.runFor(ofSeconds(4));
+    heartbeat.release();
+
+    rig.runFor(ofSeconds(2));
+
+    assertThat(rig.connect(1).call(exists("/short", false)).error()).isEqualTo(ErrorCode.NO_NODE);
+  }
+
   @Test
   void aHeartbeatThatIsHeldUpWhileItsServerGoesOnCountsFromWhenItWasSent() {
     ModelStore.Hold heartbeat = rig.store.holdNext(Rig.heartbeatOf(owner));
