@@ -389,6 +389,8 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [A rehearsal must say that it is one](rehearsals-say-so.md)
 - [Restoring above what was lost](restoring-above-what-was-lost.md): the jump in zxids and in counters
 - [One ceiling for all restores](one-ceiling-for-all-restores.md): why no order of restores takes a zxid back
+- [A stream of changes](a-stream-of-changes.md): what it costs on and off, its backlog, and an archive's files
+- [Undoing a mistake](undoing-a-mistake.md): which deletions come back, and why a restore keeps no record of its progress
 - [A second look at the operator's commands](testing-the-operators-commands.md): old backups, two restores, and shared files
 - [The id of an imported session is its key](session-ids-are-keys.md)
 - [Files as people type them, and settings that do nothing](files-as-people-type-them.md)

@@ -75,6 +75,13 @@ groups:
           summary: "The store of {{ $labels.cluster }} is full, and refuses to grow."
           description: "Delete nodes, or give the store more memory, disk or machines."
 
+      - alert: SignalboxArchiveBehind
+        expr: max by (cluster) (signalbox_archive_lag_seconds) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive of {{ $labels.cluster }} is {{ $value | humanizeDuration }} behind."
+          description: "Start 'signalbox archive' again before the store drops its backlog, or end archiving with 'signalbox archive --off'."
+
       - alert: SignalboxStoreHeapHigh
         expr: signalbox_store_data_bytes / signalbox_store_data_limit_bytes > 0.8
         for: 15m

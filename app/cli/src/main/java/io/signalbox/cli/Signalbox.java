@@ -16,7 +16,9 @@ import io.signalbox.cli.node.ServerCommand;
 import io.signalbox.cli.node.StatusCommand;
 import io.signalbox.cli.node.StoreCommand;
 import io.signalbox.cli.tls.CertificatesCommand;
+import io.signalbox.cli.transfer.ArchiveCommand;
 import io.signalbox.cli.transfer.BackupCommand;
+import io.signalbox.cli.transfer.HistoryCommand;
 import io.signalbox.cli.transfer.RestoreCommand;
 import io.signalbox.foundationdb.FoundationDbException;
 import io.signalbox.netty.NameCache;
@@ -58,6 +60,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ForceRejoinCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      ArchiveCommand.class,
+      HistoryCommand.class,
       ConfigCommand.class,
       CertificatesCommand.class
     })

@@ -26,7 +26,7 @@ public final class CommandFailure extends RuntimeException {
     this(attempt, requireNonNull(failure.getCause()));
   }
 
-  private static String reason(IOException cause) {
+  public static String reason(IOException cause) {
     return switch (cause) {
       case NoSuchFileException _ -> "no such file";
       case AccessDeniedException _ -> "permission denied";

@@ -2,15 +2,19 @@ package io.signalbox.cli.inspect;
 
 import static io.signalbox.server.auth.PasswordCheck.OPERATOR;
 
+import io.signalbox.cli.archive.OpenArchive;
 import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.common.Json;
 import io.signalbox.cli.store.ClusterOptions;
 import io.signalbox.server.inspect.Answers;
 import io.signalbox.server.inspect.Inspector;
 import io.signalbox.server.inspect.Overview;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -55,7 +59,15 @@ public final class InspectCommand {
   }
 
   @Command(name = "lock", description = "Shows who holds a lock or an election, and who waits.")
-  int lock(@Mixin Asking asking, @Parameters(paramLabel = "PATH") String path) {
+  int lock(
+      @Mixin Asking asking,
+      @Parameters(paramLabel = "PATH") String path,
+      @ArgGroup(exclusive = false) @Nullable Past past) {
+    if (past != null) {
+      ArchivedLock lock = ArchivedLock.read(past.archive, path, past.at);
+      System.out.println(asking.json ? Json.of(lock) : lock.text().stripTrailing());
+      return 0;
+    }
     return asking.print(it -> it.lock(OPERATOR, path), TextOutput::of, Answers.Lock::unanswered);
   }
 
@@ -69,6 +81,19 @@ public final class InspectCommand {
   int watchers(@Mixin Asking asking, @Parameters(paramLabel = "PATH") String path) {
     return asking.print(
         it -> it.watchers(OPERATOR, path), TextOutput::of, Answers.Watchers::unanswered);
+  }
+
+  /** The options that put a question to an archive, and not to the cluster. */
+  static final class Past {
+    @Option(
+        names = "--archive",
+        paramLabel = "DIR",
+        required = true,
+        description = "Ask what 'signalbox archive' wrote who held it at T.")
+    private Path archive;
+
+    @Option(names = "--at", paramLabel = "T", required = true, description = OpenArchive.MOMENTS)
+    private String at;
   }
 
   /** The options that all the questions share, and the way to ask one. */

@@ -1,6 +1,7 @@
 package io.signalbox.cli.inspect;
 
 import io.signalbox.cli.common.Json;
+import io.signalbox.cli.common.Table;
 import io.signalbox.cli.store.ClusterOptions;
 import io.signalbox.server.inspect.Rebalancing;
 import io.signalbox.server.inspect.Rebalancing.Progress;

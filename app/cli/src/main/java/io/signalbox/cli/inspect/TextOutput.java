@@ -1,5 +1,6 @@
 package io.signalbox.cli.inspect;
 
+import io.signalbox.cli.common.Table;
 import io.signalbox.server.inspect.Answers;
 import io.signalbox.server.inspect.Overview;
 import io.signalbox.server.inspect.ServerReport;

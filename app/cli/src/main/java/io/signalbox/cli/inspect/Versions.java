@@ -1,5 +1,6 @@
 package io.signalbox.cli.inspect;
 
+import io.signalbox.cli.common.Table;
 import io.signalbox.runtime.Release;
 import io.signalbox.server.inspect.ServerUpgrade;
 import io.signalbox.store.layout.Member;

@@ -1,6 +1,7 @@
 package io.signalbox.cli.transfer;
 
 import io.signalbox.server.transfer.Progress;
+import java.io.PrintStream;
 import java.time.Duration;
 import java.util.function.Consumer;
 
@@ -9,11 +10,25 @@ public final class Report implements Consumer<Progress> {
   private static final Duration INTERVAL = Duration.ofSeconds(1);
 
   private final long startNanos = System.nanoTime();
+  private final PrintStream out;
   private String stage = "";
   private long toldNanos;
 
+  public Report() {
+    this(System.out);
+  }
+
+  private Report(PrintStream out) {
+    this.out = out;
+  }
+
+  /** One for a command whose standard output is its answer. */
+  public static Report aside() {
+    return new Report(System.err);
+  }
+
   @Override
-  public void accept(Progress progress) {
+  public synchronized void accept(Progress progress) {
     if (!progress.stage().equals(stage) || System.nanoTime() - toldNanos > INTERVAL.toNanos()) {
       stage = progress.stage();
       String total = progress.total() == 0 ? "" : " of %,d".formatted(progress.total());
@@ -25,8 +40,8 @@ public final class Report implements Consumer<Progress> {
     System.err.println("signalbox: warning: " + warning);
   }
 
-  public void say(String line) {
+  public synchronized void say(String line) {
     toldNanos = System.nanoTime();
-    System.out.printf("%6.1f s  %s%n", (toldNanos - startNanos) / 1e9, line);
+    out.printf("%6.1f s  %s%n", (toldNanos - startNanos) / 1e9, line);
   }
 }

@@ -1,44 +1,145 @@
 package io.signalbox.cli.transfer;
 
+import static java.util.Objects.requireNonNull;
+
+import io.signalbox.cli.archive.OpenArchive;
+import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.store.ClusterOptions;
+import io.signalbox.server.archive.Archive;
+import io.signalbox.server.archive.Gap;
+import io.signalbox.server.archive.Moment;
+import io.signalbox.server.archive.PastTree;
+import io.signalbox.server.archive.When;
 import io.signalbox.server.transfer.BackupNote;
 import io.signalbox.server.transfer.BackupReader;
 import io.signalbox.server.transfer.Inventory;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code signalbox restore}. */
 @Command(
     name = "restore",
+    customSynopsis = {
+      "signalbox restore [OPTIONS] FILE",
+      "       signalbox restore [OPTIONS] --archive DIR --at T",
+      "       signalbox restore [OPTIONS] --archive DIR --at T --path P [--to Q]"
+    },
     description = {
-      "Fills an empty store from a backup, which it checks first.",
-      "Zxids and sequential names go on above those that a lost cluster may have given out.",
-      "No client is served until all is there. If it is interrupted, run it again."
+      "Fills an empty store from a backup, or from an archive as of T. Zxids and sequential names"
+          + " go on above those that a lost cluster may have given out. No client is served until"
+          + " all is there.",
+      "With --path, puts one subtree back into a serving cluster. In place, it undoes only the"
+          + " deletions that you choose, and without a choice it lists who deleted how many.",
+      "It checks the files first. If it is interrupted, run it again.",
+      OpenArchive.MOMENTS
     })
 public final class RestoreCommand implements Runnable {
+  @Spec private CommandSpec spec;
   @Mixin private ClusterOptions cluster;
   @Mixin private Recovery recovery;
+  @Mixin private SubtreeRestore subtree;
 
-  @Parameters(paramLabel = "FILE", description = "What 'signalbox backup' wrote.")
-  private Path file;
+  @Parameters(paramLabel = "FILE", arity = "0..1", description = "What 'signalbox backup' wrote.")
+  private @Nullable Path file;
+
+  @Option(names = "--archive", paramLabel = "DIR", description = "What 'signalbox archive' writes.")
+  private @Nullable Path archive;
+
+  @Option(names = "--at", paramLabel = "T", description = "The moment to take from the archive.")
+  private @Nullable String at;
+
+  /**
+   * Gets at the nodes from before a gap. It is off because nobody knows which of them were consumed
+   * in the gap, or how high their versions went. Give it if you will check that yourself. Nothing
+   * was measured. See journal/undoing-a-mistake.md.
+   */
+  @Option(
+      names = "--across-gap",
+      description = "Fill an empty store, or make a copy with --to, though a gap follows T.")
+  private boolean crossesGaps;
 
   @Override
   public void run() {
+    require((file == null) != (archive == null), "Give either FILE or --archive");
+    require((archive == null) == (at == null), "Give --archive and --at together");
+    require(
+        archive != null || !(subtree.hasPath() || subtree.isDryRun() || crossesGaps),
+        "--path, --dry-run and --across-gap need --archive");
+    require(
+        subtree.hasPath() || !subtree.needsPath(),
+        "--to, --deleted-by, --deleted-until and --overwrite need --path");
+    require(archive == null || !recovery.isPlannedMove(), "--planned-move needs a backup");
+    require(
+        !subtree.hasPath() || !recovery.isGiven(),
+        "--above and --counter-margin do not go with --path");
     Report report = new Report();
-    report.say("Restored and verified " + BackupFile.read(file, it -> restore(it, report)));
+    if (file instanceof Path backup) {
+      report.say(
+          "Restored and verified " + BackupFile.read(backup, it -> fill(backup, it, report)));
+      return;
+    }
+    OpenArchive open = new OpenArchive(requireNonNull(archive), report);
+    When when = open.when("--at", requireNonNull(at));
+    if (subtree.hasPath()) {
+      subtree.run(open, when, crossesGaps, cluster.configuration(), report);
+    } else {
+      fill(archive, open.archive(), when, report);
+    }
   }
 
-  private Inventory restore(Supplier<BackupReader> backup, Report report) {
-    report.say("Checking " + file);
-    Path directory = file.toAbsolutePath().resolveSibling(".").normalize();
+  private Inventory fill(Path from, Supplier<BackupReader> backup, Report report) {
+    report.say("Checking " + from);
+    Path directory = from.toAbsolutePath().resolveSibling(".").normalize();
     Instant now = Instant.now();
     Recovery.Plan plan = recovery.plan(backup.get(), directory, now);
     BackupReader head = backup.get();
     return new Refill(head.zxid(), head.note().map(BackupNote::begun), backup::get)
         .load(cluster.configuration(), plan, () -> plan.noteIn(directory, now), report);
+  }
+
+  private void fill(Path directory, Archive from, When when, Report report) {
+    long zxid = from.zxidOf(when);
+    for (Gap gap : from.gapsAfter(zxid)) {
+      String problem = "the archive has %s, so versions and names may come again".formatted(gap);
+      if (!crossesGaps) {
+        throw new CommandFailure(
+            problem + ". Choose a later --at, or accept that with --across-gap");
+      }
+      Report.warn(problem);
+    }
+    report.say("Reading the tree as of zxid 0x%x".formatted(zxid));
+    PastTree tree = PastTree.at(from, zxid);
+    report.say("The sessions are left out, with their %,d ephemerals".formatted(tree.ephemerals()));
+    if (subtree.isDryRun()) {
+      report.say(
+          "This was a dry run. It would restore " + Inventory.of(zxid, tree.items().iterator()));
+      return;
+    }
+    Instant now = Instant.now();
+    Moment known = tree.knownThrough();
+    var note = new BackupNote(Instant.ofEpochMilli(known.millis()), true, tree.ancestry());
+    Recovery.Plan plan = recovery.plan(known.zxid(), note, directory, now);
+    Optional<Instant> date =
+        when.isZxid() ? Optional.empty() : Optional.of(Instant.ofEpochMilli(when.value()));
+    Inventory inventory =
+        new Refill(zxid, date, tree.items())
+            .load(cluster.configuration(), plan, () -> plan.noteIn(directory, now), report);
+    report.say("Restored and verified " + inventory);
+  }
+
+  private void require(boolean condition, String otherwise) {
+    if (!condition) {
+      throw new ParameterException(spec.commandLine(), otherwise);
+    }
   }
 }

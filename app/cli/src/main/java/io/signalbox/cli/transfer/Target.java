@@ -65,6 +65,11 @@ public final class Target implements AutoCloseable {
     return await(() -> Backup.start(loop, store, newId(), sink, report));
   }
 
+  /** The same for an archive's base, for which any other backup will wait. */
+  long copyBaseTo(Backup.Sink sink, Report report) {
+    return await(() -> Backup.start(loop, store, -newId(), sink, report));
+  }
+
   public BlockingStore blocking() {
     return new BlockingStore(loop, store, this::await);
   }

@@ -101,7 +101,7 @@ public final class Timekeeper {
     this.wallClock = new AgreedWallClock(ownWallClock);
     this.longClock = new LongClock(context, clock);
     this.ticker = new Ticker(context, random, this::writeMembership, this::onConfirmed);
-    this.transfers = new TransferMonitor(context, clock);
+    this.transfers = new TransferMonitor(context, clock, ownWallClock);
     this.quotas = new QuotaMonitor(context);
     this.expirer =
         new SessionExpirer(

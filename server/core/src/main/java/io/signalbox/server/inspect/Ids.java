@@ -4,15 +4,15 @@ import io.signalbox.server.schema.Node;
 import java.util.Optional;
 
 /** Session ids and zxids as ZooKeeper's tools write them. A number in JSON would lose digits. */
-final class Ids {
+public final class Ids {
   private Ids() {}
 
-  static String text(long id) {
+  public static String text(long id) {
     return "0x" + Long.toHexString(id);
   }
 
   /** Takes hexadecimal after "0x", and otherwise decimal, as some clients log them. */
-  static long parse(String text) {
+  public static long parse(String text) {
     try {
       return text.startsWith("0x")
           ? Long.parseUnsignedLong(text.substring(2), 16)

@@ -4,28 +4,21 @@ import io.signalbox.server.report.SessionQuery;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Paths;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Pattern;
 
 /**
  * Who holds a lock and who waits for it. No server knows that, since a lock is only an agreement
- * among clients. So this reads the nodes as the usual recipes for locks and elections do.
+ * among clients. So this goes by their {@link LockOrder}.
  *
- * <p>The contenders are the children that end in a sequence number, in its order. The first holds
- * the lock. If it is a reader, so do all the readers before the first writer. An ephemeral node
- * without such a number is a lock of its own, which its owner holds. One with a number stands for
- * the lock that it contends for.
+ * <p>An ephemeral node without such a number is a lock of its own, which its owner holds. One with
+ * a number stands for the lock that it contends for.
  *
  * @param first the head of the queue
  */
 record LockQueue(String path, List<Place> first, int length, int holders) {
   /** The order is not that of the names, so all must be read to find the first. */
   private static final int MAX_CHILDREN = 100_000;
-
-  /** How Curator, kazoo and ZooKeeper's own recipe name a reader's node. */
-  private static final Pattern READER = Pattern.compile(".*(__READ__|__rlock__)\\d+|read-.*");
 
   /** A contender. It has no node if the viewer may not read that. */
   record Place(String path, boolean holds, Optional<Node> node) {
@@ -47,14 +40,10 @@ record LockQueue(String path, List<Place> first, int length, int holders) {
           InspectionFailure.Kind.BAD_QUESTION,
           path + " has over " + MAX_CHILDREN + " children, which is too many to read as a lock");
     }
-    List<String> names =
-        tree.view().get(tree.view().tables().nodes().childNames(path)).stream()
-            .filter(Paths::looksNumbered)
-            .sorted(Comparator.comparing(it -> it.substring(it.length() - Paths.SUFFIX_DIGITS)))
-            .toList();
+    LockOrder order = LockOrder.of(tree.view().get(tree.view().tables().nodes().childNames(path)));
+    List<String> names = order.names();
+    int holders = order.holders();
     List<Place> places = new ArrayList<>();
-    long readers = names.stream().takeWhile(READER.asMatchPredicate()).count();
-    int holders = Math.clamp(readers, Math.min(1, names.size()), names.size());
     for (String name : names.subList(0, Math.min(names.size(), SessionQuery.MAX_LISTED))) {
       String child = VisibleTree.child(path, name);
       places.add(new Place(child, places.size() < holders, tree.readable(child)));

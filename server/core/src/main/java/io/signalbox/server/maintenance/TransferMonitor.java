@@ -5,6 +5,7 @@ import io.signalbox.server.schema.BackupChangeLog;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.txn.StoreContext;
+import java.time.InstantSource;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,17 +23,20 @@ public final class TransferMonitor {
 
   private final StoreContext context;
   private final StoreClock clock;
+  private final StreamMonitor stream;
   private long ticks;
   private boolean looking;
   private boolean locked;
 
-  public TransferMonitor(StoreContext context, StoreClock clock) {
+  public TransferMonitor(StoreContext context, StoreClock clock, InstantSource wallClock) {
+    this.stream = new StreamMonitor(context, wallClock);
     this.context = context;
     this.clock = clock;
     clock.extendHorizon(BackupChangeLog.MAX_SILENCE.toNanos());
   }
 
   public void onTick(long version) {
+    stream.onTick(version);
     if (ticks++ % TICKS_FOR_EACH_LOOK == 0 && !looking) {
       looking = true;
       context.readRunner().read(version, () -> true, this::look, this::act);

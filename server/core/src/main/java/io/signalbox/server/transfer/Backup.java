@@ -71,7 +71,8 @@ public final class Backup {
   /**
    * Starts one, from any thread. The result is the version that the sink's items show.
    *
-   * @param id not zero, and unlike any other backup's
+   * @param id not zero, and unlike any other backup's. It is negative for an archive's base, which
+   *     comes at times that nobody chose, and so makes other backups wait and not fail.
    */
   public static CompletableFuture<Long> start(
       Loop loop, Store store, long id, Sink sink, Consumer<Progress> progress) {
@@ -97,7 +98,24 @@ public final class Backup {
                 rival ->
                     access.later(
                         rival.backup == 0 ? Duration.ZERO : RIVAL_SILENCE,
-                        () -> startChangeLog(rival))));
+                        () -> awaitBase(rival))));
+  }
+
+  private void awaitBase(Observation earlier) {
+    if (earlier.backup >= 0) {
+      startChangeLog(earlier);
+      return;
+    }
+    Consumer<Observation> decide =
+        now -> {
+          if (now.lease == earlier.lease) {
+            startChangeLog(earlier);
+          } else {
+            progress.accept(new Progress("Waiting for an archive's base", 0, 0));
+            awaitRival();
+          }
+        };
+    access.refresh(() -> access.look(this::look, decide));
   }
 
   private void startChangeLog(Observation earlier) {

@@ -91,12 +91,6 @@ public final class BlockingStore {
         });
   }
 
-  /** Starts a {@link Backup}, and does not wait for it. */
-  public CompletableFuture<Long> startBackup(
-      long id, Backup.Sink sink, Consumer<Progress> progress) {
-    return Backup.start(loop, store, id, sink, progress);
-  }
-
   private <T> T call(BiConsumer<TransferAccess, Consumer<T>> call) {
     return waiter.await(
         () -> {

@@ -106,7 +106,7 @@ public final class Inventory {
         .formatted(nodes - ephemerals + kept, kept, keptSessions.size(), zxid);
   }
 
-  long size() {
+  public long size() {
     return nodes + sessions.size();
   }
 

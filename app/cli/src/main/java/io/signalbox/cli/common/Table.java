@@ -1,20 +1,27 @@
-package io.signalbox.cli.inspect;
+package io.signalbox.cli.common;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Rows of text in columns that are as wide as they need to be. */
-final class Table {
+public final class Table {
+  private static final Pattern CONTROL = Pattern.compile("\\p{Cc}");
+
   private final List<List<String>> rows = new ArrayList<>();
 
-  Table(String... headings) {
+  public Table(String... headings) {
     rows.add(List.of(headings));
   }
 
   /** Clients choose some of what is shown, and must not get to send a terminal its own commands. */
-  void add(Object... cells) {
-    rows.add(Arrays.stream(cells).map(it -> it.toString().replaceAll("\\p{Cc}", "?")).toList());
+  public static String cell(Object value) {
+    return value.equals("") ? "-" : CONTROL.matcher(value.toString()).replaceAll("?");
+  }
+
+  public void add(Object... cells) {
+    rows.add(Arrays.stream(cells).map(Table::cell).toList());
   }
 
   /** A table without rows is nothing at all. Any other begins with a blank line. */

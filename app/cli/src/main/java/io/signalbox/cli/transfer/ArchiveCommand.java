@@ -1,0 +1,132 @@
+package io.signalbox.cli.transfer;
+
+import io.signalbox.cli.archive.ArchiveDirectory;
+import io.signalbox.cli.archive.Spans;
+import io.signalbox.cli.common.CommandFailure;
+import io.signalbox.cli.config.Configuration;
+import io.signalbox.cli.store.ClusterOptions;
+import io.signalbox.server.archive.Archiver;
+import io.signalbox.server.archive.StreamState;
+import io.signalbox.server.schema.ChangeStream;
+import io.signalbox.server.transfer.BlockingStore;
+import io.signalbox.server.transfer.TransferFailure;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code signalbox archive}. */
+@Command(
+    name = "archive",
+    description = {
+      "Writes every change to a directory, until it is stopped. 'history' and 'restore' read that.",
+      "Started again, it goes on without a gap, since the store keeps a backlog for it."
+    })
+public final class ArchiveCommand implements Runnable {
+  private static final Duration REPORT_PERIOD = Duration.ofMinutes(1);
+
+  /** While it is further behind than this, it reports so often. */
+  private static final Duration LATE = Duration.ofSeconds(2);
+
+  /** A shorter time would have it copy bases all the while. */
+  private static final Duration MIN_KEEP = Duration.ofSeconds(1);
+
+  @Spec private CommandSpec spec;
+  @Mixin private ClusterOptions cluster;
+
+  @Parameters(paramLabel = "DIR", arity = "0..1", description = "The archive, or a new directory.")
+  private @Nullable Path directory;
+
+  @Option(
+      names = "--keep",
+      paramLabel = "TIME",
+      converter = Spans.class,
+      description = "How far back the archive reaches. Default: 7d.")
+  private Duration keep = Duration.ofDays(7);
+
+  @Option(
+      names = "--backlog-mb",
+      paramLabel = "N",
+      description =
+          "How many megabytes of changes the store keeps while the archiver is away, before it"
+              + " drops them. Default: a quarter of its free room, and at most 4,000.")
+  private @Nullable Integer backlogMegabytes;
+
+  /**
+   * Spares writers the stream, and ends the alert. It is off because the archive then has a gap.
+   * Give it when you stop archiving for good. See journal/a-stream-of-changes.md.
+   */
+  @Option(
+      names = "--off",
+      description = "In place of DIR: stop archiving for good. A running archiver exits.")
+  private boolean off;
+
+  @Override
+  public void run() {
+    if (off == (directory != null)) {
+      throw new ParameterException(spec.commandLine(), "Give either DIR or --off");
+    } else if (backlogMegabytes != null && backlogMegabytes < 1) {
+      throw new ParameterException(spec.commandLine(), "--backlog-mb must be at least 1");
+    } else if (keep.compareTo(MIN_KEEP) < 0) {
+      throw new ParameterException(spec.commandLine(), "--keep must be at least 1s");
+    }
+    Configuration configuration = cluster.configuration();
+    try (Target target = new Target(configuration)) {
+      if (directory == null) {
+        turnOff(target.blocking());
+      } else {
+        archive(new ArchiveDirectory(directory), configuration, target);
+      }
+    }
+  }
+
+  private static void turnOff(BlockingStore store) {
+    store.transact(
+        StreamState::in,
+        (state, into) -> state.cursor().ifPresent(_ -> ChangeStream.turnOff(into)));
+    System.out.println("Changes are not recorded for an archive.");
+  }
+
+  private void archive(ArchiveDirectory folder, Configuration configuration, Target target) {
+    Report report = new Report();
+    try (var _ = folder.claim();
+        var host = new ArchiverHost(configuration, target, folder, backlogMegabytes, report)) {
+      Archiver archiver =
+          new Archiver(
+              target.blocking(), folder, keep, InstantSource.system(), new SecureRandom(), host);
+      archiver.start();
+      for (Instant told = Instant.now(); step(archiver); ) {
+        Instant now = Instant.now();
+        Duration lag = Duration.between(Instant.ofEpochMilli(archiver.end().millis()), now);
+        if (now.isAfter(told.plus(lag.compareTo(LATE) > 0 ? LATE : REPORT_PERIOD))) {
+          told = now;
+          report.say(
+              "Archived through %s, %.1f s behind".formatted(archiver.end(), lag.toMillis() / 1e3));
+        }
+      }
+    } catch (IOException failure) {
+      throw new CommandFailure("cannot write to " + folder.path(), failure);
+    }
+    throw new CommandFailure("archiving has been turned off, or another archiver has taken over");
+  }
+
+  /** It outlasts any outage of the store. */
+  private static boolean step(Archiver archiver) throws IOException {
+    try {
+      return archiver.step();
+    } catch (TransferFailure failure) {
+      Report.warn(failure.getMessage() + ". Trying again");
+      return true;
+    }
+  }
+}

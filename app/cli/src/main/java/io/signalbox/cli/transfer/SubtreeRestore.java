@@ -1,0 +1,229 @@
+package io.signalbox.cli.transfer;
+
+import static java.util.Objects.requireNonNull;
+
+import io.signalbox.cli.archive.OpenArchive;
+import io.signalbox.cli.common.CommandFailure;
+import io.signalbox.cli.common.Table;
+import io.signalbox.cli.config.Configuration;
+import io.signalbox.server.archive.Deletions;
+import io.signalbox.server.archive.Subtree;
+import io.signalbox.server.archive.Undo;
+import io.signalbox.server.archive.UndoPlan.Verdict;
+import io.signalbox.server.archive.When;
+import io.signalbox.server.inspect.Ids;
+import io.signalbox.server.inspect.InspectionFailure;
+import io.signalbox.server.schema.Author;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options with which {@code restore} puts a subtree back, and what it tells the operator. */
+final class SubtreeRestore {
+  /** Of each kind, unless it is a dry run. */
+  private static final int MAX_LISTED = 100;
+
+  @Option(
+      names = "--path",
+      paramLabel = "P",
+      description =
+          "Put this subtree back into a serving cluster, and not all into an empty store.")
+  private @Nullable String typedPath;
+
+  @Option(
+      names = "--to",
+      paramLabel = "Q",
+      description = "Copy it to this path, and leave P alone.")
+  private @Nullable String typedTarget;
+
+  @Option(
+      names = "--deleted-by",
+      paramLabel = "SESSION",
+      split = ",",
+      description = "Bring back only what these sessions deleted.")
+  private List<String> sessions = new ArrayList<>();
+
+  @Option(
+      names = "--deleted-until",
+      paramLabel = "T",
+      description = "Bring back only what was deleted up to this moment.")
+  private @Nullable String until;
+
+  /**
+   * Undoes sets too. It is off because it undoes the rightful ones with them. Give it once you have
+   * read the list of nodes that differ. Nothing was measured. See journal/undoing-a-mistake.md.
+   */
+  @Option(names = "--overwrite", description = "Also set the nodes whose data or ACL differ.")
+  private boolean overwrite;
+
+  @Option(names = "--dry-run", description = "List all that would be done, and change nothing.")
+  private boolean isDryRun;
+
+  boolean hasPath() {
+    return typedPath != null;
+  }
+
+  boolean isDryRun() {
+    return isDryRun;
+  }
+
+  /** Whether an option is given that means nothing without a path. */
+  boolean needsPath() {
+    return typedTarget != null || !sessions.isEmpty() || until != null || overwrite;
+  }
+
+  void run(
+      OpenArchive open, When at, boolean crossesGaps, Configuration configuration, Report report) {
+    Undo.Request request = request(open, at, crossesGaps);
+    try (Target target = new Target(configuration)) {
+      report.say(
+          "Reading %s as of zxid 0x%x".formatted(Table.cell(request.path()), request.zxid()));
+      Undo undo = new Undo(target.blocking(), open.archive(), request, InstantSource.system());
+      Map<Verdict, List<String>> planned = undo.verdicts();
+      boolean mustChoose =
+          request.choice().isMade()
+              ? !undo.selectsAny() && !overwrite && request.isInPlace()
+              : request.isInPlace()
+                  && undo.deleters().stream().anyMatch(it -> it.author().session() != 0);
+      if (mustChoose || isDryRun) {
+        listDeleters(undo.deleters());
+      }
+      if (mustChoose) {
+        listDiffering(planned);
+        askForChoice(request);
+      } else if (isDryRun) {
+        list(planned, Verdict.CREATE, "would be created");
+        list(planned, Verdict.OVERWRITE, "differ, and would be overwritten");
+        listTheRest(planned, undo);
+        report.say("This was a dry run, and nothing was changed");
+      } else {
+        undo.run(operator(), report);
+        list(planned, Verdict.OVERWRITE, "differed, and were overwritten");
+        listTheRest(undo.verdicts(), undo);
+        report.say(
+            "Restored %s as of zxid 0x%x: %,d nodes created and %,d overwritten"
+                .formatted(
+                    Table.cell(request.to()),
+                    request.zxid(),
+                    undo.created(),
+                    planned.getOrDefault(Verdict.OVERWRITE, List.of()).size()));
+      }
+    }
+  }
+
+  private Undo.Request request(OpenArchive open, When at, boolean crossesGaps) {
+    String path = OpenArchive.nodePath(requireNonNull(typedPath));
+    String to = typedTarget == null ? path : OpenArchive.nodePath(typedTarget);
+    if (!to.equals(path) && (Subtree.contains(path, to) || Subtree.contains(to, path))) {
+      throw new CommandFailure("--to must lie neither under --path nor above it");
+    } else if (!to.equals(path) && Subtree.contains("/zookeeper", to)) {
+      throw new CommandFailure("--to must not lie in /zookeeper");
+    }
+    var choice =
+        new Deletions.Choice(
+            sessions.stream().map(SubtreeRestore::session).collect(Collectors.toSet()),
+            Optional.ofNullable(until).map(text -> open.when("--deleted-until", text)));
+    for (When end : choice.until().stream().toList()) {
+      if (end.isZxid() == at.isZxid() && end.value() < at.value()) {
+        throw new CommandFailure("--deleted-until is earlier than --at");
+      } else if (!end.isZxid() && end.value() > open.now().value()) {
+        throw new CommandFailure("--deleted-until is in the future");
+      }
+    }
+    if (crossesGaps && (to.equals(path) || choice.isMade())) {
+      throw new CommandFailure(
+          "--across-gap needs --to, and no choice of deletions: a gap hides who deleted what");
+    }
+    return new Undo.Request(path, to, open.archive().zxidOf(at), choice, overwrite, crossesGaps);
+  }
+
+  private void askForChoice(Undo.Request request) {
+    String advice =
+        "nothing was changed%s. Choose the deletions to undo with --deleted-by SESSION or --deleted-until T"
+            .formatted(request.choice().isMade() ? ", since that selects no deletion" : "");
+    if (!isDryRun) {
+      throw new CommandFailure(advice);
+    }
+    System.out.println("This was a dry run, and " + advice);
+  }
+
+  private static void listDeleters(List<Deletions.Deleter> deleters) {
+    Table table = new Table("DELETED", "SESSION", "USER", "ADDRESS", "FIRST", "LAST", "LAST ZXID");
+    for (Deletions.Deleter each : deleters) {
+      table.add(
+          each.count(),
+          OpenArchive.sessionOf(each.author()),
+          each.author().user(),
+          each.author().address(),
+          OpenArchive.show(each.first().millis()),
+          OpenArchive.show(each.last().millis()),
+          "0x%x".formatted(each.last().zxid()));
+    }
+    System.out.println(
+        deleters.isEmpty()
+            ? "Nobody has deleted any of the nodes that it had then."
+            : "These have deleted nodes that it had then:\n" + table);
+  }
+
+  private void listTheRest(Map<Verdict, List<String>> verdicts, Undo undo) {
+    listDiffering(verdicts);
+    list(verdicts, Verdict.STAYS_DELETED, "stay deleted, since their deletion was not selected");
+    list(verdicts, Verdict.HAS_NO_PARENT, "stay deleted, since their parent does, or is ephemeral");
+    if (undo.ephemerals() > 0) {
+      System.out.printf("Ephemeral nodes that are left out: %,d%n", undo.ephemerals());
+    }
+    if (undo.selectedButYounger() > 0) {
+      Report.warn(
+          "%,d of the selected deletions were of nodes that were made after --at, and are not undone"
+              .formatted(undo.selectedButYounger()));
+    }
+  }
+
+  private void listDiffering(Map<Verdict, List<String>> verdicts) {
+    list(
+        verdicts,
+        Verdict.DIFFERS,
+        overwrite
+            ? "differ, but are ephemeral now, or have just been set"
+            : "differ, and are left as they are without --overwrite");
+  }
+
+  private void list(Map<Verdict, List<String>> verdicts, Verdict verdict, String what) {
+    List<String> paths = verdicts.getOrDefault(verdict, List.of());
+    if (paths.isEmpty()) {
+      return;
+    }
+    int shown = isDryRun ? paths.size() : Math.min(paths.size(), MAX_LISTED);
+    StringBuilder text = new StringBuilder("Nodes that %s: %,d\n".formatted(what, paths.size()));
+    paths.subList(0, shown).forEach(it -> text.append("  ").append(Table.cell(it)).append('\n'));
+    if (shown < paths.size()) {
+      text.append("  and %,d more, which --dry-run lists\n".formatted(paths.size() - shown));
+    }
+    System.out.print(text);
+  }
+
+  private static long session(String text) {
+    try {
+      return Ids.parse(text.strip().toLowerCase(Locale.ROOT));
+    } catch (InspectionFailure failure) {
+      throw new CommandFailure(String.valueOf(failure.getMessage()));
+    }
+  }
+
+  private static Author operator() {
+    String user = System.getProperty("user.name", "");
+    try {
+      return new Author(Author.Kind.RESTORE, 0, user, InetAddress.getLocalHost().getHostName());
+    } catch (UnknownHostException _) {
+      return new Author(Author.Kind.RESTORE, 0, user, "");
+    }
+  }
+}

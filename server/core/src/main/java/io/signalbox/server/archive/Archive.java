@@ -1,0 +1,160 @@
+package io.signalbox.server.archive;
+
+import io.signalbox.server.schema.NodeChange;
+import io.signalbox.server.transfer.BackupNote;
+import io.signalbox.server.transfer.Progress;
+import io.signalbox.server.transfer.TransferFailure;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Reads an archive as it was when it was opened, while its archiver may go on. Each method throws a
+ * {@link TransferFailure} that names the file, if one that it needs is damaged, cut or missing.
+ */
+public final class Archive {
+  /** Progress is told once for so many items or changes. */
+  private static final int PROGRESS_STEP = 1 << 16;
+
+  private final Folder folder;
+  private final Consumer<Progress> progress;
+  private final List<Manifest.Run> runs;
+  private final Moment end;
+  private long changesRead;
+  private long itemsRead;
+
+  public Archive(Folder folder, Consumer<Progress> progress) {
+    this.folder = folder;
+    this.progress = progress;
+    this.runs = Manifest.read(folder).runs();
+    this.end = Segment.open(folder, runs.getLast().segments().getLast()).end();
+  }
+
+  /** The same archive as it is now. */
+  public Archive reopened() {
+    return new Archive(folder, progress);
+  }
+
+  /** Its changes come after this. */
+  public Moment start() {
+    return runs.getFirst().start();
+  }
+
+  public Moment end() {
+    return end;
+  }
+
+  /** Those in which a change after one moment, and through the other, may lie. */
+  public List<Gap> gapsBetween(When after, When through) {
+    return IntStream.range(1, runs.size())
+        .mapToObj(i -> new Gap(endOf(runs.get(i - 1)), runs.get(i).start()))
+        .filter(gap -> after.isBefore(gap.to()) && through.isAfter(gap.from()))
+        .toList();
+  }
+
+  public List<Gap> gapsAfter(long zxid) {
+    return gapsBetween(When.zxid(zxid), When.zxid(Long.MAX_VALUE));
+  }
+
+  /**
+   * Gives the changes that it has after one moment and through another, in their order.
+   *
+   * @return the first change after those, unless that is in a later file
+   */
+  public Optional<NodeChange> read(When after, When through, Consumer<NodeChange> into) {
+    Consumer<NodeChange> counting = into.andThen(_ -> tell("Reading changes", ++changesRead));
+    for (Manifest.Run run : runs) {
+      List<Moment> starts = run.segments();
+      for (int i = 0; i < starts.size() && !through.isBefore(starts.get(i)); i++) {
+        Moment next = i + 1 < starts.size() ? starts.get(i + 1) : endOf(run);
+        if (after.isBefore(next)) {
+          Segment segment = Segment.open(folder, starts.get(i));
+          if (segment.end().zxid() < next.zxid()) {
+            throw folder.damage(Segment.nameOf(segment.start()), "it is an older, shorter copy");
+          }
+          Optional<NodeChange> following = segment.read(folder, after, through, counting);
+          if (following.isPresent()) {
+            return following;
+          }
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The last zxid of a moment. It throws unless the archive can show the tree of that moment. */
+  public long zxidOf(When when) {
+    if (when.isAfter(end)) {
+      throw new TransferFailure(
+          "%s is after the archive's end, which is %s: is its archiver running?"
+              .formatted(when, end));
+    }
+    for (Gap gap : gapsBetween(when, when)) {
+      throw new TransferFailure("the archive has %s, and %s lies in it".formatted(gap, when));
+    }
+    Manifest.Run run = runOf(when);
+    long zxid = when.isZxid() ? when.value() : search(run, when);
+    if (run.bases().isEmpty()) {
+      throw new TransferFailure(
+          "the archive cannot show %s: the base that was begun at %s is not complete"
+              .formatted(when, run.start()));
+    } else if (when.isBefore(run.start()) || zxid < run.bases().getFirst().zxid()) {
+      throw new TransferFailure(
+          "%s is too early: the archive's first base%s is of %s"
+              .formatted(
+                  when,
+                  run.equals(runs.getFirst()) ? "" : " after the gap",
+                  run.bases().getFirst()));
+    }
+    return zxid;
+  }
+
+  /** Fills some empty subtrees as of a zxid that {@link #zxidOf} gave. */
+  BackupNote replay(long zxid, List<Subtree> trees) {
+    long base =
+        runOf(When.zxid(zxid)).bases().stream()
+            .mapToLong(Moment::zxid)
+            .filter(it -> it <= zxid)
+            .max()
+            .orElseThrow();
+    BackupNote note =
+        Base.read(
+            folder,
+            base,
+            item -> {
+              trees.forEach(tree -> tree.add(item));
+              tell("Reading the base", ++itemsRead);
+            });
+    read(When.zxid(base), When.zxid(zxid), change -> trees.forEach(tree -> tree.apply(change)));
+    return note;
+  }
+
+  /** That of its last run. */
+  long stream() {
+    return runs.getLast().stream();
+  }
+
+  private long search(Manifest.Run run, When time) {
+    Moment nextFile = run.segments().stream().filter(time::isBefore).findFirst().orElse(endOf(run));
+    return read(time, time, _ -> {}).map(next -> next.zxid() - 1).orElse(nextFile.zxid());
+  }
+
+  /** The last that had begun by then, or else the first. */
+  private Manifest.Run runOf(When when) {
+    return runs.reversed().stream()
+        .filter(run -> !when.isBefore(run.start()))
+        .findFirst()
+        .orElse(runs.getFirst());
+  }
+
+  private Moment endOf(Manifest.Run run) {
+    return run.end().orElse(end);
+  }
+
+  private void tell(String stage, long count) {
+    if (count % PROGRESS_STEP == 0) {
+      progress.accept(new Progress(stage, count, 0));
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package io.signalbox.server.archive;
+
+import io.signalbox.server.schema.NodeChange;
+import io.signalbox.server.transfer.TransferFailure;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An {@link Archiver}'s files: it begins segments and bases, and deletes those that are too old.
+ */
+final class ArchiveWriter {
+  private static final long SEGMENT_BYTES = 64 << 20;
+
+  /** An archive holds a seventh more than it must keep. */
+  private static final int BASES_KEPT = 7;
+
+  /** These two bound what a command must replay, and what bases cost beside the writes. */
+  private static final long CHANGES_FOR_EACH_ITEM = 20;
+
+  private static final long FEWEST_CHANGES = 10_000_000;
+
+  private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(10);
+  private static final Pattern OWN_FILE =
+      Pattern.compile("(changes|base)-\\p{XDigit}{16}(\\.zst)?");
+
+  private final Folder folder;
+  private final Duration keep;
+  private final Archiver.Host host;
+  private Manifest manifest = Manifest.EMPTY;
+
+  /** The last one. Only its end counts unless it {@link #isSound}. */
+  private Segment segment = new Segment(new Moment(0, 0), new Moment(0, 0), 0);
+
+  private boolean isSound;
+  private @Nullable CompletableFuture<Base.Written> copying;
+  private long baseDueMillis;
+  private long changesUntilBase = FEWEST_CHANGES;
+
+  ArchiveWriter(Folder folder, Duration keep, Archiver.Host host) throws IOException {
+    this.folder = folder;
+    this.keep = keep;
+    this.host = host;
+    // A first start that was killed may have left one empty segment, and no manifest.
+    if (folder.names().contains(Manifest.NAME) || ownFiles().size() > 1) {
+      manifest = Manifest.read(folder);
+      reopen(manifest.runs().getLast());
+    }
+  }
+
+  Moment end() {
+    return segment.end();
+  }
+
+  long stream() {
+    return manifest.runs().getLast().stream();
+  }
+
+  boolean canGoOnFrom(StreamState state) {
+    return isSound && state.hasAllAfter(stream(), end().zxid());
+  }
+
+  void beginRun(long stream, Moment start) throws IOException {
+    Manifest before = manifest;
+    if (!before.runs().isEmpty()) {
+      before = before.endedAt(end());
+      host.warn("the archive has %s, and starts a new base".formatted(new Gap(end(), start)));
+    }
+    segment = Segment.create(folder, start);
+    isSound = true;
+    baseDueMillis = 0;
+    publish(before.withRun(stream, start));
+    host.say("Archiving every change after " + start);
+  }
+
+  void append(List<NodeChange> changes, Moment through) throws IOException {
+    segment = segment.append(folder, changes, through);
+    changesUntilBase -= changes.size();
+    if (copying == null && (through.millis() >= baseDueMillis || changesUntilBase < 0)) {
+      beginSegment();
+      copying = host.copyBase();
+    } else if (copying != null && copying.isDone()) {
+      finishBase(copying);
+    }
+    if (segment.length() > SEGMENT_BYTES) {
+      beginSegment();
+    }
+  }
+
+  private void reopen(Manifest.Run run) throws IOException {
+    Moment start = run.segments().getLast();
+    segment = new Segment(start, start, 0);
+    try {
+      segment = Segment.open(folder, start);
+      segment.read(folder, When.zxid(0), When.zxid(Long.MAX_VALUE), _ -> {});
+      folder.truncate(Segment.nameOf(start), segment.length());
+      isSound = true;
+    } catch (TransferFailure damage) {
+      host.warn(String.valueOf(damage.getMessage()));
+    }
+    if (!run.bases().isEmpty()) {
+      baseDueMillis = run.bases().getLast().millis() + keep.toMillis() / BASES_KEPT;
+    }
+    Set<String> missing = new TreeSet<>(manifest.files());
+    folder.names().forEach(missing::remove);
+    for (String name : missing) {
+      host.warn(folder.pathOf(name) + " is missing");
+      baseDueMillis = 0;
+    }
+  }
+
+  private void beginSegment() throws IOException {
+    if (end().zxid() > segment.start().zxid()) {
+      segment = Segment.create(folder, end());
+      publish(manifest.withSegment(segment.start()));
+    }
+  }
+
+  /** A base is listed only once the changes have reached it. */
+  private void finishBase(CompletableFuture<Base.Written> done) throws IOException {
+    if (done.isCompletedExceptionally()) {
+      host.warn("could not copy a base, and will try again: " + done.exceptionNow().getMessage());
+      scheduleBase(PAUSE_AFTER_FAILURE.toMillis(), 0);
+      return;
+    }
+    Base.Written base = done.resultNow();
+    if (base.zxid() < manifest.runs().getLast().start().zxid()) {
+      scheduleBase(0, 0);
+    } else if (base.zxid() <= end().zxid()) {
+      Moment moment = new Moment(base.zxid(), end().millis());
+      publish(manifest.withBase(moment).since(end().millis() - keep.toMillis()));
+      Set<String> listed = manifest.files();
+      for (String name : ownFiles()) {
+        if (!listed.contains(name)) {
+          folder.delete(name);
+        }
+      }
+      scheduleBase(keep.toMillis() / BASES_KEPT, base.items());
+      host.say("Wrote a base of %,d nodes and sessions, as of %s".formatted(base.items(), moment));
+    }
+  }
+
+  private void scheduleBase(long afterMillis, long lastItems) {
+    copying = null;
+    baseDueMillis = end().millis() + afterMillis;
+    changesUntilBase = Math.max(FEWEST_CHANGES, CHANGES_FOR_EACH_ITEM * lastItems);
+  }
+
+  private List<String> ownFiles() throws IOException {
+    return folder.names().stream().filter(OWN_FILE.asMatchPredicate()).toList();
+  }
+
+  private void publish(Manifest next) throws IOException {
+    next.write(folder);
+    manifest = next;
+  }
+}

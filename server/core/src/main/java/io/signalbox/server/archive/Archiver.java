@@ -1,0 +1,206 @@
+package io.signalbox.server.archive;
+
+import io.signalbox.runtime.Release;
+import io.signalbox.server.schema.ChangeStream;
+import io.signalbox.server.schema.ChangeStream.Cursor;
+import io.signalbox.server.schema.NodeChange;
+import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.TransactionBuilder;
+import io.signalbox.server.transfer.BlockingStore;
+import io.signalbox.server.transfer.TransferFailure;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/**
+ * Moves changes from the store's stream into an archive. It removes none from the store before it
+ * is durable, so it may be killed at any point. If the stream has been dropped meanwhile, it
+ * records the gap and starts a new run, with a new base.
+ */
+public final class Archiver {
+  /** How often it reads the stream, once it has caught up. */
+  private static final Duration PERIOD = Duration.ofMillis(200);
+
+  /** Another archiver that does not move the cursor for this long is taken to be dead. */
+  private static final Duration RIVAL_SILENCE = Duration.ofSeconds(5);
+
+  /** What an archiver needs of its process. */
+  public interface Host {
+    /** Starts to write a {@link Base} of a zxid that is yet to come, and does not wait. */
+    CompletableFuture<Base.Written> copyBase();
+
+    /** How much the store may keep for an archiver that is away. */
+    long maxBacklogBytes();
+
+    void say(String news);
+
+    void warn(String warning);
+  }
+
+  private record Look(StreamState state, long appendedBytes) {
+    static Look at(ReadView view) {
+      return new Look(StreamState.in(view), ChangeStream.appendedBytes(view));
+    }
+  }
+
+  private final BlockingStore store;
+  private final ArchiveWriter archive;
+  private final InstantSource clock;
+  private final RandomGenerator random;
+  private final Host host;
+  private final long id;
+
+  /** As {@link Cursor#bytes}. It may be too low until the archiver has caught up. */
+  private long readBytes;
+
+  public Archiver(
+      BlockingStore store,
+      Folder folder,
+      Duration keep,
+      InstantSource clock,
+      RandomGenerator random,
+      Host host)
+      throws IOException {
+    this.store = store;
+    this.archive = new ArchiveWriter(folder, keep, host);
+    this.clock = clock;
+    this.random = random;
+    this.host = host;
+    this.id = random.nextLong();
+  }
+
+  /** Becomes the stream's reader, and turns it on if need be. */
+  public void start() throws IOException {
+    StreamState state = store.look(StreamState::in);
+    if (state.isLoading()) {
+      throw new TransferFailure("the import or restore of this store has not finished");
+    } else if (state.format() < Release.FORMAT_0_4) {
+      throw new TransferFailure(
+          state.format() == 0
+              ? "no server has used this store yet: start one first"
+              : "an archive needs the format of 0.4: confirm the upgrade with 'signalbox upgrade'");
+    } else if (state.version() < archive.end().zxid()) {
+      throw new TransferFailure(
+          ("the archive reaches %s, and this store is only at zxid 0x%x, so it is empty or"
+                  + " another: name a new directory")
+              .formatted(archive.end(), state.version()));
+    }
+    if (archive.canGoOnFrom(state)) {
+      store.transact(StreamState::in, this::takeOver);
+      host.say("Going on from " + archive.end());
+      return;
+    }
+    if (state.mode() == ChangeStream.Mode.ON) {
+      store.sleep(RIVAL_SILENCE);
+      if (!store.look(StreamState::in).cursor().equals(state.cursor())) {
+        throw new TransferFailure("another archiver of this store is running");
+      }
+      host.warn(
+          "the changes that the store kept do not follow on from this archive, and are dropped");
+    }
+    beginRun();
+  }
+
+  /**
+   * Archives what is new, and waits until there may be more. After a {@link TransferFailure} it can
+   * be called again.
+   *
+   * @return false if the stream has been turned off, or another archiver has taken it over
+   */
+  public boolean step() throws IOException {
+    long askedMillis = clock.millis();
+    Look look = store.look(Look::at);
+    long answeredMillis = clock.millis();
+    if (!isMine(look.state)) {
+      return false;
+    } else if (!archive.canGoOnFrom(look.state)) {
+      beginRun();
+      return true;
+    }
+    long version = look.state.version();
+    var stretch = new StreamReader(store).read(archive.end().zxid(), version).orElse(null);
+    if (stretch == null) {
+      return true;
+    }
+    boolean hasCaughtUp = stretch.throughZxid() == version;
+    long millis = putTimesInOrder(stretch.changes(), answeredMillis);
+    archive.append(
+        stretch.changes(),
+        new Moment(stretch.throughZxid(), hasCaughtUp ? Math.max(millis, askedMillis) : millis));
+    readBytes = hasCaughtUp ? look.appendedBytes : readBytes + stretch.bytes();
+    store.transact(
+        StreamState::in,
+        (state, into) -> {
+          if (isMine(state) && archive.canGoOnFrom(state)) {
+            advance(into);
+          }
+        });
+    if (hasCaughtUp) {
+      long restMillis = askedMillis + PERIOD.toMillis() - clock.millis();
+      store.sleep(Duration.ofMillis(Math.clamp(restMillis, 0, PERIOD.toMillis())));
+    }
+    return true;
+  }
+
+  /** It has every change through this. */
+  public Moment end() {
+    return archive.end();
+  }
+
+  private boolean isMine(StreamState state) {
+    return state.cursor().filter(cursor -> cursor.reader() == id).isPresent();
+  }
+
+  /** A stream that was dropped a moment ago is taken too, and the first step then finds the gap. */
+  private void takeOver(StreamState state, TransactionBuilder into) {
+    Cursor old = state.cursor().orElse(null);
+    if (old != null && old.stream() == archive.stream() && old.zxid() <= archive.end().zxid()) {
+      readBytes = old.bytes();
+      advance(into);
+    }
+  }
+
+  private void advance(TransactionBuilder into) {
+    Moment end = archive.end();
+    Cursor cursor =
+        new Cursor(
+            archive.stream(), id, end.zxid(), end.millis(), readBytes, host.maxBacklogBytes());
+    store.tables().stream().advance(cursor, into);
+  }
+
+  private void beginRun() throws IOException {
+    Cursor cursor = new Cursor(random.nextLong(), id, 0, clock.millis(), 0, host.maxBacklogBytes());
+    store.transact(
+        StreamState::in,
+        (state, into) -> {
+          if (state.isLoading()) {
+            throw new TransferFailure("an import or a restore of this store has begun");
+          } else if (!state.records(cursor.stream())) {
+            store.tables().importLock().dependOn(into);
+            ChangeStream.start(cursor, into);
+          }
+        });
+    Look look = store.look(Look::at);
+    readBytes = look.appendedBytes;
+    long millis = Math.max(clock.millis(), archive.end().millis());
+    archive.beginRun(cursor.stream(), new Moment(look.state.version(), millis));
+  }
+
+  /**
+   * Servers' clocks differ. So each change's time is moved, if need be, to no earlier than the last
+   * one's, and no later than when the archiver knew of it.
+   *
+   * @return the last time
+   */
+  private long putTimesInOrder(List<NodeChange> changes, long knownMillis) {
+    long millis = archive.end().millis();
+    for (int i = 0; i < changes.size(); i++) {
+      millis = Math.max(millis, Math.min(changes.get(i).millis(), knownMillis));
+      changes.set(i, changes.get(i).at(millis));
+    }
+    return millis;
+  }
+}

@@ -1,0 +1,94 @@
+package io.signalbox.server.archive;
+
+import io.signalbox.server.schema.Author;
+import io.signalbox.server.schema.NodeChange;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Who has deleted the nodes that a subtree had at one moment, and which of those deletions the
+ * operator takes for mistakes.
+ */
+public final class Deletions {
+  /**
+   * The operator's choice. A deletion must meet both parts, if both are given.
+   *
+   * @param sessions empty for any client's
+   */
+  public record Choice(Set<Long> sessions, Optional<When> until) {
+    public boolean isMade() {
+      return !sessions.isEmpty() || until.isPresent();
+    }
+
+    boolean selects(NodeChange deletion) {
+      return isMade()
+          && deletion.author().kind() == Author.Kind.CLIENT
+          && (sessions.isEmpty() || sessions.contains(deletion.author().session()))
+          && until.map(it -> it.includes(deletion)).orElse(true);
+    }
+  }
+
+  /** How many one session has deleted, or the reaper, and when. */
+  public record Deleter(Author author, long count, Moment first, Moment last) {
+    private Deleter plus(Deleter later) {
+      return new Deleter(later.author, count + later.count, first, later.last);
+    }
+  }
+
+  /** What has become of a path. */
+  enum Fate {
+    NEVER_DELETED,
+    /** Its last deletion was selected, and so was each earlier one by a client. */
+    SELECTED,
+    /** It is a container or a TTL node, and comes back only for a descendant that does. */
+    REAPED,
+    /** A client has rightly deleted it at some point, so it may be a job that has run. */
+    CONSUMED
+  }
+
+  private final Choice choice;
+  private final Map<String, Fate> fates = new HashMap<>();
+  private final Map<Long, Deleter> deleters = new HashMap<>();
+  private boolean selectsAny;
+
+  Deletions(Choice choice) {
+    this.choice = choice;
+  }
+
+  /**
+   * Takes the next deletion of the path.
+   *
+   * @param maySelect false if the operator cannot have meant it
+   */
+  void note(String path, NodeChange deletion, boolean maySelect) {
+    Fate fate =
+        switch (deletion.author().kind()) {
+          case REAPER -> Fate.REAPED;
+          default -> maySelect && choice.selects(deletion) ? Fate.SELECTED : Fate.CONSUMED;
+        };
+    selectsAny |= fate == Fate.SELECTED;
+    fates.merge(path, fate, (earlier, _) -> earlier == Fate.CONSUMED ? earlier : fate);
+    Moment moment = new Moment(deletion.zxid(), deletion.millis());
+    Author author = deletion.author();
+    deleters.merge(author.session(), new Deleter(author, 1, moment, moment), Deleter::plus);
+  }
+
+  Fate fateOf(String path) {
+    return fates.getOrDefault(path, Fate.NEVER_DELETED);
+  }
+
+  boolean selectsAny() {
+    return selectsAny;
+  }
+
+  /** The one that deleted most comes first. */
+  List<Deleter> deleters() {
+    return deleters.values().stream()
+        .sorted(Comparator.comparingLong(Deleter::count).reversed())
+        .toList();
+  }
+}

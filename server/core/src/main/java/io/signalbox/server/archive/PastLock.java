@@ -1,0 +1,61 @@
+package io.signalbox.server.archive;
+
+import static java.util.Objects.requireNonNull;
+
+import io.signalbox.server.inspect.LockOrder;
+import io.signalbox.server.schema.Author;
+import io.signalbox.server.schema.Paths;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Who held a lock at one moment, and who waited for it, as {@link LockOrder} reads its nodes.
+ *
+ * @param contenders the holders, and then the others in their order
+ */
+public record PastLock(String path, List<Contender> contenders, int holders) {
+  /**
+   * One node in the lock's queue.
+   *
+   * @param session zero if the node was not ephemeral
+   * @param creator absent if the node is older than the archive, or was made in a gap
+   */
+  public record Contender(String path, Moment created, long session, Optional<Author> creator) {}
+
+  /** For a zxid that {@link Archive#zxidOf} gave. The result is empty if there was no such node. */
+  public static Optional<PastLock> at(Archive archive, String path, long zxid) {
+    Subtree tree = new Subtree(Paths.looksNumbered(path) ? Paths.parent(path) : path);
+    archive.replay(zxid, List.of(tree));
+    PastNode node = tree.nodes().get(path);
+    if (node == null) {
+      return Optional.empty();
+    } else if (node.isEphemeral() && !Paths.looksNumbered(path)) {
+      return Optional.of(new PastLock(path, describe(List.of(path), tree, archive), 1));
+    }
+    String lock = node.isEphemeral() ? Paths.parent(path) : path;
+    LockOrder order =
+        LockOrder.of(
+            tree.nodes().keySet().stream()
+                .filter(each -> !each.equals(lock) && Paths.parent(each).equals(lock))
+                .map(Paths::name)
+                .toList());
+    String prefix = lock.equals(Paths.ROOT) ? lock : lock + "/";
+    List<String> paths = order.names().stream().map(prefix::concat).toList();
+    return Optional.of(new PastLock(lock, describe(paths, tree, archive), order.holders()));
+  }
+
+  private static List<Contender> describe(List<String> paths, Subtree tree, Archive archive) {
+    List<Contender> contenders = new ArrayList<>();
+    for (String path : paths) {
+      PastNode node = requireNonNull(tree.nodes().get(path));
+      if (node.creator == null) {
+        When created = When.zxid(node.czxid);
+        archive.read(created.previous(), created, change -> node.creator = change.author());
+      }
+      Moment created = new Moment(node.czxid, node.ctime);
+      contenders.add(new Contender(path, created, node.owner, Optional.ofNullable(node.creator)));
+    }
+    return contenders;
+  }
+}

@@ -1,0 +1,211 @@
+package io.signalbox.server.archive;
+
+import static java.util.Objects.requireNonNull;
+
+import io.signalbox.server.archive.Deletions.Fate;
+import io.signalbox.server.archive.PastNode.Highest;
+import io.signalbox.server.schema.Author;
+import io.signalbox.server.schema.NodeChange;
+import io.signalbox.server.schema.Paths;
+import io.signalbox.server.tree.PutBack;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares a subtree as it was with its target as it is, and says what is left to put back. It is
+ * told of every later change, the restore's own among them. So it needs no record of progress: a
+ * second run works out the same from the archive.
+ */
+public final class UndoPlan {
+  /** What is to be done with one of the nodes that the subtree had. */
+  public enum Verdict {
+    UNCHANGED,
+    CREATE,
+    OVERWRITE,
+    /** It is there with other data or another ACL, and stays so. */
+    DIFFERS,
+    /** A deletion of it was not selected. */
+    STAYS_DELETED,
+    /** It would be created, but its parent stays deleted, or is an ephemeral now. */
+    HAS_NO_PARENT
+  }
+
+  private final Undo.Request request;
+  private final Map<String, PastNode> then;
+  private final Subtree target;
+  private final Deletions deletions;
+
+  /** The paths of {@link #then}, level by level. */
+  private final List<String> paths;
+
+  /** Those that differed at the beginning. Each is set once, and clients' later writes stand. */
+  private final Set<String> toOverwrite = new HashSet<>();
+
+  /** In a copy elsewhere: what some restore has created there, and what has become of that. */
+  private final Set<String> copied = new HashSet<>();
+
+  private Deletions deletedCopies;
+  private boolean hasBegun;
+  private long selectedButYounger;
+  private long created;
+
+  UndoPlan(Undo.Request request, Subtree source, Subtree target) {
+    this.request = request;
+    this.then = source.nodes();
+    this.target = target;
+    this.deletions = new Deletions(request.choice());
+    this.deletedCopies = new Deletions(request.choice());
+    this.paths =
+        then.keySet().stream()
+            .collect(Collectors.groupingBy(Paths::depth, TreeMap::new, Collectors.toList()))
+            .values()
+            .stream()
+            .flatMap(level -> level.stream().sorted())
+            .toList();
+    target.keepHighestOnlyAt(path -> then.containsKey(request.sourceOf(path)));
+  }
+
+  Deletions deletions() {
+    return deletions;
+  }
+
+  long selectedButYounger() {
+    return selectedButYounger;
+  }
+
+  long created() {
+    return created;
+  }
+
+  /** The operator's choice is of the changes up to here. */
+  void begin() {
+    hasBegun = true;
+    if (request.overwrites()) {
+      paths.stream()
+          .filter(path -> now(path) instanceof PastNode it && compare(path, it) == Verdict.DIFFERS)
+          .forEach(toOverwrite::add);
+    }
+  }
+
+  void apply(NodeChange change) {
+    target.apply(change);
+    if (isDeletion(change) && then.containsKey(change.path())) {
+      deletions.note(change.path(), change, !hasBegun);
+    } else if (isDeletion(change) && !hasBegun && Subtree.contains(request.path(), change.path())) {
+      selectedButYounger += request.choice().selects(change) ? 1 : 0;
+    }
+    if (!Subtree.contains(request.to(), change.path())) {
+      return;
+    }
+    String path = request.sourceOf(change.path());
+    if (change.author().kind() == Author.Kind.RESTORE) {
+      toOverwrite.remove(path);
+      created += hasBegun && change.effect() instanceof NodeChange.Created ? 1 : 0;
+      if (!request.isInPlace()) {
+        copied.add(path);
+      }
+    } else if (isDeletion(change) && path.equals(request.path()) && !hasBegun) {
+      // An earlier copy has been thrown away whole.
+      copied.clear();
+      deletedCopies = new Deletions(request.choice());
+    } else if (isDeletion(change) && copied.contains(path)) {
+      deletedCopies.note(path, change, false);
+    }
+  }
+
+  /** Each path that the subtree had, after its parent. */
+  Map<String, Verdict> verdicts() {
+    Set<String> wanted = new HashSet<>();
+    Set<String> parentsOfWanted = new HashSet<>();
+    for (String path : paths.reversed()) {
+      Fate fate = fateOf(path);
+      if (now(path) == null
+          && (fate == Fate.SELECTED || (fate == Fate.REAPED && parentsOfWanted.contains(path)))) {
+        wanted.add(path);
+        parentsOfWanted.add(Paths.parent(path));
+      }
+    }
+    Map<String, Verdict> verdicts = LinkedHashMap.newLinkedHashMap(paths.size());
+    for (String path : paths) {
+      if (wanted.contains(path)) {
+        boolean hasParent = hasParent(path) || verdicts.get(Paths.parent(path)) == Verdict.CREATE;
+        verdicts.put(path, hasParent ? Verdict.CREATE : Verdict.HAS_NO_PARENT);
+      } else {
+        verdicts.put(
+            path, now(path) instanceof PastNode it ? compare(path, it) : Verdict.STAYS_DELETED);
+      }
+    }
+    return verdicts;
+  }
+
+  /** What is to be written for a verdict that may be some changes old. */
+  Optional<PutBack> step(String path, Verdict verdict) {
+    PastNode old = requireNonNull(then.get(path));
+    PastNode now = now(path);
+    String to = request.targetOf(path);
+    Highest highest = target.highestAt(to).max(old.numbers());
+    boolean creates = now == null && verdict == Verdict.CREATE && fateOf(path) != Fate.CONSUMED;
+    boolean overwrites =
+        now != null && verdict == Verdict.OVERWRITE && compare(path, now) == Verdict.OVERWRITE;
+    // Somebody has made it anew, and its names have started again at zero.
+    boolean raises =
+        now != null
+            && !now.isEphemeral()
+            && now.counter < highest.counter()
+            && fateOf(path) != Fate.NEVER_DELETED;
+    if (!creates && !overwrites && !raises) {
+      return Optional.empty();
+    }
+    Highest next = highest.next();
+    return Optional.of(
+        new PutBack(
+            to,
+            creates || overwrites ? old.wholeData(path) : null,
+            old.acl,
+            old.lifespan,
+            next.version(),
+            next.aversion(),
+            creates || raises ? next.counter() : 0,
+            overwrites));
+  }
+
+  /** Whether the node could be created now. The root's parent is the caller's concern. */
+  boolean hasParent(String path) {
+    return path.equals(request.path())
+        || (now(Paths.parent(path)) instanceof PastNode parent && !parent.isEphemeral());
+  }
+
+  private Verdict compare(String path, PastNode now) {
+    PastNode old = requireNonNull(then.get(path));
+    if (!now.isEphemeral() && now.hasDataOf(old) && Arrays.equals(now.acl, old.acl)) {
+      return Verdict.UNCHANGED;
+    }
+    return toOverwrite.contains(path) && !now.isEphemeral() ? Verdict.OVERWRITE : Verdict.DIFFERS;
+  }
+
+  /** A copy lacks what has been consumed from it, and, given a choice, from the original. */
+  private Fate fateOf(String path) {
+    Fate fate = deletions.fateOf(path);
+    if (request.isInPlace() || (request.choice().isMade() && fate == Fate.CONSUMED)) {
+      return fate;
+    }
+    fate = deletedCopies.fateOf(path);
+    return fate == Fate.NEVER_DELETED ? Fate.SELECTED : fate;
+  }
+
+  private @Nullable PastNode now(String path) {
+    return target.nodes().get(request.targetOf(path));
+  }
+
+  private static boolean isDeletion(NodeChange change) {
+    return change.effect() instanceof NodeChange.Deleted deleted && !deleted.wasEphemeral();
+  }
+}

@@ -1,0 +1,229 @@
+package io.signalbox.server;
+
+import static io.signalbox.server.Client.EPHEMERAL;
+import static io.signalbox.server.Client.PERSISTENT;
+import static io.signalbox.server.Client.SEQUENTIAL;
+import static io.signalbox.server.Client.create;
+import static io.signalbox.server.Client.delete;
+import static io.signalbox.server.Client.exists;
+import static io.signalbox.server.Client.get;
+import static io.signalbox.server.Client.list;
+import static io.signalbox.server.Client.set;
+import static io.signalbox.server.Client.times;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.signalbox.protocol.ErrorCode;
+import io.signalbox.server.archive.Deletions;
+import io.signalbox.server.archive.Undo;
+import io.signalbox.server.archive.UndoPlan.Verdict;
+import io.signalbox.server.archive.When;
+import io.signalbox.server.schema.Author;
+import io.signalbox.server.schema.ChangeStream;
+import io.signalbox.server.transfer.Progress;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.zookeeper.data.ACL;
+import org.apache.zookeeper.data.Id;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A subtree is put back into a store that serves. */
+class UndoTest {
+  private static final Author OPERATOR = new Author(Author.Kind.RESTORE, 0, "root", "host");
+  private static final Deletions.Choice NO_CHOICE =
+      new Deletions.Choice(Set.of(), Optional.empty());
+
+  private final Rig rig = new Rig(2);
+  private final Client worker = rig.connect(0);
+  private final Client culprit = rig.connect(1);
+  private final Archiving archiving = new Archiving(rig);
+  private final Deletions.Choice culprits =
+      new Deletions.Choice(Set.of(culprit.session), Optional.empty());
+  private When before;
+
+  @BeforeEach
+  void makeAQueue() throws IOException {
+    worker.must(create("/q", PERSISTENT), create("/queue", PERSISTENT));
+    worker.must(times(3, i -> create("/q/", ("job" + i).getBytes(UTF_8), SEQUENTIAL)));
+    before = archiving.start().awaitBase().catchUp();
+  }
+
+  @Test
+  void onlyTheSelectedDeletionsAreUndoneAboveTheirHighestNumbersAndWatchersHear()
+      throws IOException {
+    ACL readOnly = new ACL(1, new Id("world", "anyone"));
+    worker.must(create("/q/owner", EPHEMERAL), Client.setAcl(job(2), readOnly));
+    before = archiving.catchUp();
+    worker.must(delete(job(0)), set(job(1), "a"), set(job(1), "b"), create("/q/", SEQUENTIAL));
+    culprit.must(delete(job(1)), delete(job(2)), delete(job(4)), delete("/q/owner"), delete("/q"));
+    worker.must(Client.addWatch("/q", true));
+
+    Undo undo = undo("/q", culprits, false);
+    assertThat(undo.deleters()).map(Deletions.Deleter::count).containsExactly(3L, 1L);
+    assertThat(undo.selectedButYounger()).isEqualTo(1);
+    run(undo);
+
+    assertThat(children("/q")).containsExactly("0000000001", "0000000002");
+    assertThat(worker.events())
+        .containsExactly("CREATED /q", "CREATED " + job(1), "CREATED " + job(2));
+    assertThat(worker.call(get(job(1), false)).text()).isEqualTo("job1");
+    assertThat(worker.call(exists(job(1), false)).stat().getVersion()).isEqualTo(3);
+    assertThat(worker.outcomes(set(job(2), "x"))).containsExactly(ErrorCode.NO_AUTH);
+    assertThat(worker.call(create("/q/", SEQUENTIAL)).path()).isGreaterThan(job(4));
+  }
+
+  @Test
+  void aChoiceByTimeLeavesLaterDeletionsAlone() {
+    long zxid = worker.call(delete(job(0))).zxid();
+    worker.must(delete(job(1)));
+    run(undo("/q", new Deletions.Choice(Set.of(), Optional.of(When.zxid(zxid))), false));
+    assertThat(children("/q")).containsExactly("0000000000", "0000000002");
+  }
+
+  @Test
+  void aConsumedJobStaysGoneThoughALaterNodeOfItsNameWasDeletedByMistake() {
+    worker.must(delete(job(0)), create(job(0), PERSISTENT));
+    culprit.must(delete(job(0)), delete(job(1)));
+    run(undo("/q", culprits, false));
+    assertThat(children("/q")).containsExactly("0000000001", "0000000002");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/q", "/copy"})
+  void aSecondRunDoesNotBringBackWhatWasConsumedAfterTheFirstEvenIfTheyOverlap(String to) {
+    deleteAll();
+    Undo overlapping = undo(to, culprits, false);
+    run(undo(to, culprits, false));
+    worker.must(delete(to + "/0000000000"));
+
+    run(overlapping);
+    run(undo(to, culprits, false));
+    assertThat(children(to)).containsExactly("0000000001", "0000000002");
+  }
+
+  @Test
+  void aCopyThatWasThrownAwayCanBeMadeAgainAndTheOriginalIsLeftAlone() {
+    worker.must(delete(job(0)));
+    run(undo("/copy", NO_CHOICE, false));
+    worker.must(times(3, i -> delete("/copy/000000000" + i)));
+    worker.must(delete("/copy"));
+    run(undo("/copy", NO_CHOICE, false));
+
+    assertThat(children("/copy")).hasSize(3);
+    assertThat(children("/q")).hasSize(2);
+  }
+
+  @Test
+  void aParentThatWasMadeAnewKeepsItsDataUnlessOverwrittenButSkipsItsOldNames() {
+    worker.must(set("/q", "one"), set("/q", "two"));
+    deleteAll();
+    worker.must(create("/q", "anew".getBytes(UTF_8), PERSISTENT));
+
+    Undo undo = undo("/q", culprits, false);
+    run(undo);
+    assertThat(undo.verdicts().get(Verdict.DIFFERS)).containsExactly("/q");
+    assertThat(worker.call(get("/q", false)).text()).isEqualTo("anew");
+    assertThat(worker.call(create("/q/", SEQUENTIAL)).path()).isEqualTo(job(7));
+
+    undo = undo("/q", culprits, true);
+    run(undo);
+    assertThat(undo.verdicts()).containsOnlyKeys(Verdict.UNCHANGED);
+    assertThat(worker.call(exists("/q", false)).stat().getVersion()).isEqualTo(3);
+  }
+
+  @Test
+  void aReapedContainerComesBackForItsChildAndAnExpiredNodeDoesNot() throws IOException {
+    worker.must(
+        Client.container("/q/box"),
+        create("/q/box/in", PERSISTENT),
+        Client.withTtl("/q/brief", Duration.ofSeconds(10)));
+    before = archiving.catchUp();
+    culprit.must(delete("/q/box/in"));
+    rig.runFor(Duration.ofMinutes(2));
+    assertThat(children("/q")).hasSize(3);
+
+    run(undo("/q", new Deletions.Choice(Set.of(), Optional.of(archiving.catchUp())), false));
+    assertThat(children("/q/box")).containsExactly("in");
+    assertThat(children("/q")).doesNotContain("brief");
+  }
+
+  @Test
+  void aLargeOneIsInterruptedAndFinishedWhileTheStoreFails() throws IOException {
+    worker.must(times(6000, i -> create("/q/n" + i, new byte[100], PERSISTENT)));
+    before = archiving.catchUp();
+    culprit.must(times(6000, i -> delete("/q/n" + i)));
+    rig.store.refuseWhatMayBeTooLarge();
+    rig.store.setProbabilityOfEveryFault(0.02);
+    Consumer<Progress> interrupt =
+        progress -> {
+          if (progress.done() > 0) {
+            throw new IllegalStateException("interrupted");
+          }
+        };
+    assertThatThrownBy(() -> undo("/q", culprits, false).run(OPERATOR, interrupt))
+        .hasMessage("interrupted");
+
+    Undo again = undo("/q", culprits, false);
+    assertThat(again.verdicts().get(Verdict.CREATE)).hasSizeBetween(1, 5999);
+    archiving.catchUp();
+    run(again);
+    assertThat(children("/q")).hasSize(6003);
+    assertThat(worker.call(exists("/q", false)).stat().getNumChildren()).isEqualTo(6003);
+  }
+
+  @Test
+  void aGapIsRefusedWhetherOrNotTheArchiverHasRecordedItYet() throws IOException {
+    rig.commit(ChangeStream::turnOff);
+    deleteAll();
+    assertThatThrownBy(() -> undo("/q", culprits, false)).hasMessageContaining("a gap from");
+
+    archiving.start().awaitBase();
+    assertThatThrownBy(() -> undo("/q", culprits, false)).hasMessageContaining("a gap from");
+    assertThatThrownBy(() -> undo("/copy", NO_CHOICE, false)).hasMessageContaining("a gap from");
+
+    long zxid = archiving.archive().zxidOf(before);
+    run(undo(new Undo.Request("/q", "/copy", zxid, NO_CHOICE, false, true)));
+    assertThat(children("/copy")).hasSize(3);
+  }
+
+  @Test
+  void aMissingParentAndAFullStoreAreNamed() {
+    deleteAll();
+    assertThatThrownBy(() -> undo("/no/copy", NO_CHOICE, false)).hasMessageContaining("/no is");
+    rig.store.setFull(true);
+    assertThatThrownBy(() -> run(undo("/q", culprits, false))).hasMessageContaining("full");
+  }
+
+  private void deleteAll() {
+    culprit.must(delete(job(0)), delete(job(1)), delete(job(2)), delete("/q"));
+  }
+
+  private Undo undo(String to, Deletions.Choice choice, boolean overwrites) {
+    long zxid = archiving.archive().zxidOf(before);
+    return undo(new Undo.Request("/q", to, zxid, choice, overwrites, false));
+  }
+
+  private Undo undo(Undo.Request request) {
+    return new Undo(archiving.store, archiving.archive(), request, archiving.clock);
+  }
+
+  private static void run(Undo undo) {
+    undo.run(OPERATOR, _ -> {});
+  }
+
+  private List<String> children(String path) {
+    return worker.call(list(path, false)).children();
+  }
+
+  private static String job(int number) {
+    return "/q/%010d".formatted(number);
+  }
+}
