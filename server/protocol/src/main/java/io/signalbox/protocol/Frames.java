@@ -1,10 +1,10 @@
 package io.signalbox.protocol;
 
 import static java.nio.ByteOrder.BIG_ENDIAN;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import org.apache.zookeeper.proto.WatcherEvent;
 
 /** The frames that a server sends after the handshake. Each is a header and a body. */
 public final class Frames {
@@ -27,6 +27,12 @@ public final class Frames {
 
   /** The part of an event that is the same for every client. */
   public static byte[] eventBody(EventType type, String path) {
-    return Jute.bytes(new WatcherEvent(type.code(), STATE_CONNECTED, path));
+    byte[] text = path.getBytes(UTF_8);
+    byte[] body = new byte[3 * Integer.BYTES + text.length];
+    INTS.set(body, 0, type.code());
+    INTS.set(body, Integer.BYTES, STATE_CONNECTED);
+    INTS.set(body, 2 * Integer.BYTES, text.length);
+    System.arraycopy(text, 0, body, 3 * Integer.BYTES, text.length);
+    return body;
   }
 }

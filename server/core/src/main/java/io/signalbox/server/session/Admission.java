@@ -162,7 +162,7 @@ public final class Admission {
             context.tail().feed(),
             isNew,
             handshake.lastZxidSeen(),
-            connection.describe().peer().host(),
+            connection.link.peer().host(),
             arrival);
     EarlyWelcome early = connection.earlyWelcome();
     SessionAttach.Listener listener =
@@ -170,7 +170,7 @@ public final class Admission {
           @Override
           public void mayWelcome(byte[] password, BooleanSupplier isCovered) {
             if (!early.wasSent()) {
-              connection.audit().admitted(id, isNew);
+              connection.profile().audit().admitted(id, isNew);
               early.send(handshake.accept(timeoutMillis, id, password), timeoutMillis, isCovered);
             }
           }
@@ -181,7 +181,7 @@ public final class Admission {
             Session session =
                 new Session(context, router, feedReader, connection, handshake, grant.isSuspect());
             if (!early.wasSent()) {
-              connection.audit().admitted(id, isNew);
+              connection.profile().audit().admitted(id, isNew);
             }
             connection.admit(session, handshake.accept(timeoutMillis, id, grant.password()));
             session.start(version);
@@ -214,7 +214,7 @@ public final class Admission {
             if (isNew || early.wasSent()) {
               early.turnAway();
             } else {
-              connection.audit().refused(id);
+              connection.profile().audit().refused(id);
               connection.refuse(handshake.refuse());
             }
           }

@@ -1,7 +1,7 @@
 package io.signalbox.server.session;
 
+import io.signalbox.protocol.Call;
 import io.signalbox.protocol.ErrorCode;
-import io.signalbox.protocol.Handshake;
 import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
 
@@ -16,46 +16,36 @@ final class ClientLibrary {
   /** Only Java and C give their lists this xid. Those below it are numbers that have wrapped. */
   private static final int XID_OF_A_LIST = -8;
 
-  private boolean hasShortHandshake;
-  private boolean mayBeKazoo;
-
-  void noteHandshake(Handshake handshake) {
-    hasShortHandshake = !handshake.hasReadOnlyByte();
-  }
+  private ClientLibrary() {}
 
   static boolean mayBeXidOfC(int xid) {
     return xid >= LEAST_XID_OF_C || xid <= XID_OF_A_LIST;
   }
 
-  void noteSaslStep(int xid) {
-    mayBeKazoo |= xid == 1;
+  /** It numbers each login's steps from one. Java does so only while it can hold no lock yet. */
+  static boolean mayBeKazoosLogin(Call call) {
+    return call.request() instanceof Request.Sasl && call.xid() == 1;
   }
 
   /**
    * The reply in a form that ends no library's process. C reads a multi's steps whatever the header
    * says, so everybody finds its error there, as with ZooKeeper. Node.js throws at an error for
-   * which it has no name. Go looks the same, and has a name for neither.
+   * which it has no name. Its handshake is short, but so is Go's, which has a name for neither.
    */
-  Reply adapt(Request request, Reply reply) {
+  static Reply adapt(Request request, Reply reply, boolean hasShortHandshake) {
     if (request instanceof Request.Multi multi && !reply.isOk() && !multi.steps().isEmpty()) {
-      return adapt(request, Reply.ofFailedMulti(multi.steps().size(), 0, reply.error()));
+      return adapt(
+          request, Reply.ofFailedMulti(multi.steps().size(), 0, reply.error()), hasShortHandshake);
     }
-    if (reply.error() == ErrorCode.QUOTA_EXCEEDED && mayBeGo()) {
+    if (reply.error() == ErrorCode.QUOTA_EXCEEDED && hasShortHandshake) {
       return Reply.refusal(ErrorCode.SYSTEM_ERROR);
     }
-    if (request instanceof Request.Multi && reply.isOk() && reply.isFailedMulti() && mayBeGo()) {
+    if (request instanceof Request.Multi
+        && reply.isOk()
+        && reply.isFailedMulti()
+        && hasShortHandshake) {
       return reply.withStepsError(ErrorCode.QUOTA_EXCEEDED, ErrorCode.SYSTEM_ERROR);
     }
     return reply;
-  }
-
-  /** That one pings on a ticker, and the others only when they are idle. */
-  boolean mayBeGo() {
-    return hasShortHandshake;
-  }
-
-  /** It numbers each login's steps from one. Java does so only while it can hold no lock yet. */
-  boolean mayBeKazoo() {
-    return mayBeKazoo;
   }
 }

@@ -9,14 +9,8 @@ import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
 import io.signalbox.runtime.Link;
 import io.signalbox.server.audit.AuditLog;
-import io.signalbox.server.audit.ConnectionAudit;
 import io.signalbox.server.auth.Credentials;
-import io.signalbox.server.auth.Login;
-import io.signalbox.server.report.ClientStats;
-import io.signalbox.server.report.ConnectedSession;
-import io.signalbox.server.report.SessionQuery;
 import io.signalbox.server.schema.Change;
-import io.signalbox.server.watch.HeldWatches;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -38,6 +32,7 @@ final class Connection extends Inbox implements Link.Receiver {
     NEW,
     /** The store has yet to give it its session. */
     ATTACHING,
+    /** At first its session restores its watches, with objects that exist only meanwhile. */
     SERVING,
     /** It has asked for its session to end, and waits only to be told that it has. */
     CLOSING,
@@ -56,7 +51,6 @@ final class Connection extends Inbox implements Link.Receiver {
 
   private long receivedFrames;
   private long receivedCalls;
-  private long notedReplies;
   private long pingedNanos;
   private boolean hasPinged;
 
@@ -71,19 +65,18 @@ final class Connection extends Inbox implements Link.Receiver {
 
   private boolean hasShortHandshake;
   private boolean hasXidOfC;
+  private boolean mayBeKazoo;
   private boolean retiring;
 
   /** It takes no more calls, and its client has yet to show that it has had every answer. */
   private boolean awaitsClientsClose;
 
-  private final long openedNanos;
+  private final ClientProfile profile = new ClientProfile(this);
   private final BiConsumer<Connection, Handshake> greeter;
 
-  private final ClientLibrary library = new ClientLibrary();
-  private final EarlyWelcome earlyWelcome = new EarlyWelcome(this);
-  private @Nullable Login login;
-  private @Nullable ConnectionAudit audit;
-  private HeldWatches watches = HeldWatches.NONE;
+  /** Null unless it is attaching. */
+  private @Nullable EarlyWelcome earlyWelcome;
+
   private OptionalLong outputEndedNanos = OptionalLong.empty();
 
   Connection(
@@ -93,8 +86,6 @@ final class Connection extends Inbox implements Link.Receiver {
       BiConsumer<Connection, Handshake> greeter) {
     super(registry, link, registry.loop().nowNanos());
     this.greeter = greeter;
-
-    this.openedNanos = nowNanos();
     this.liveness = new Liveness(heartbeats, this, link);
     registry.add(this);
   }
@@ -114,16 +105,15 @@ final class Connection extends Inbox implements Link.Receiver {
     liveness.noteFrame(nowNanos());
     if (state == State.NEW) {
       state = State.ATTACHING;
-      login = new Login(registry.settings().secrets(), link);
-      credentials = login.credentials();
-      audit = new ConnectionAudit(registry.settings().audit(), login);
+      earlyWelcome = new EarlyWelcome(this);
+      profile.beginLogin(registry.settings());
+      credentials = profile.login().credentials();
       Handshake.decode(ByteBuffer.wrap(bytes, offset, length).slice())
           .ifPresentOrElse(this::greet, this::close);
     }
   }
 
   private void greet(Handshake handshake) {
-    library.noteHandshake(handshake);
     hasShortHandshake = !handshake.hasReadOnlyByte();
     greeter.accept(this, handshake);
   }
@@ -159,9 +149,7 @@ final class Connection extends Inbox implements Link.Receiver {
   void noteDecoded(Call call) {
     isLoggingIn = call.request() instanceof Request.Sasl;
     hasXidOfC |= ClientLibrary.mayBeXidOfC(call.xid());
-    if (isLoggingIn) {
-      library.noteSaslStep(call.xid());
-    }
+    mayBeKazoo |= ClientLibrary.mayBeKazoosLogin(call);
   }
 
   /** Acts on the frames that have come. */
@@ -170,7 +158,7 @@ final class Connection extends Inbox implements Link.Receiver {
     if (state == State.SERVING) {
       flush();
     } else if (state == State.ATTACHING) {
-      earlyWelcome.answerLogins();
+      earlyWelcome().answerLogins();
     }
   }
 
@@ -208,10 +196,6 @@ final class Connection extends Inbox implements Link.Receiver {
     hold(unfinished, waiting, queued, unsent);
   }
 
-  ConnectionRegistry registry() {
-    return registry;
-  }
-
   @Override
   protected void resume() {
     flush();
@@ -230,18 +214,18 @@ final class Connection extends Inbox implements Link.Receiver {
   }
 
   EarlyWelcome earlyWelcome() {
-    return earlyWelcome;
+    return requireNonNull(earlyWelcome, "it is not attaching");
   }
 
   /** Begins to serve, with the answer to the handshake unless that has gone. */
   void admit(Session attached, ByteBuffer answer) {
-    state = State.SERVING;
-    session = attached;
-    showWatches(attached.watcher().held());
-    notedReplies = sentReplies();
-    if (!earlyWelcome.wasSent()) {
+    if (!earlyWelcome().wasSent()) {
       addWelcome(answer);
     }
+    state = State.SERVING;
+    session = attached;
+    earlyWelcome = null;
+    profile.showWatches(attached.watcher().held());
     flush();
   }
 
@@ -274,11 +258,12 @@ final class Connection extends Inbox implements Link.Receiver {
   }
 
   boolean isInKazoosLogin() {
-    return isLoggingIn && library.mayBeKazoo();
+    return isLoggingIn && mayBeKazoo;
   }
 
+  /** That one pings on a ticker, and the others only when they are idle. */
   boolean mayBeGo() {
-    return library.mayBeGo();
+    return hasShortHandshake;
   }
 
   Liveness liveness() {
@@ -293,12 +278,12 @@ final class Connection extends Inbox implements Link.Receiver {
     return liveness.heardNanos();
   }
 
-  long processedNanos() {
-    return liveness.processedNanos();
+  long receivedFrames() {
+    return receivedFrames;
   }
 
-  Login login() {
-    return requireNonNull(login, "there has been no handshake");
+  ClientProfile profile() {
+    return profile;
   }
 
   Credentials credentials() {
@@ -307,13 +292,9 @@ final class Connection extends Inbox implements Link.Receiver {
 
   /** Takes a login ahead of its turn. If it says no, it will fail again when it is answered. */
   boolean foresee(Request.Auth auth) {
-    boolean isAccepted = login().foresee(auth);
-    credentials = login().credentials();
+    boolean isAccepted = profile.login().foresee(auth);
+    credentials = profile.login().credentials();
     return isAccepted;
-  }
-
-  ConnectionAudit audit() {
-    return requireNonNull(audit, "there has been no handshake");
   }
 
   private Session session() {
@@ -336,14 +317,14 @@ final class Connection extends Inbox implements Link.Receiver {
     Call call = requireNonNull(nextCall(), "no call is waiting");
     Request request = call.request();
     if (request instanceof Request.Proof) {
-      credentials = login().credentials();
+      credentials = profile.login().credentials();
     }
     if (registry.settings().audit() != AuditLog.OFF) {
-      audit().answered(call, zxid, reply);
+      profile.audit().answered(call, zxid, reply);
     }
     registry.noteAnswered(request, reply, oldestArrivalNanos(), nowNanos);
     noteReply(reply.body().length);
-    replyToOldest(zxid, library.adapt(request, reply), nowNanos);
+    replyToOldest(zxid, ClientLibrary.adapt(request, reply, hasShortHandshake), nowNanos);
   }
 
   /** Sends an event, if the client may read its node, and tells whether it may. */
@@ -368,14 +349,12 @@ final class Connection extends Inbox implements Link.Receiver {
   }
 
   /** Sends what the lease now allows, and lets the session go on. */
-  @Override
   void flush() {
     if (state != State.SERVING) {
       return;
     }
     boolean hasEnded = hasHeldFrames() && sendHeld(nowNanos());
-    if (sentReplies() > notedReplies) {
-      notedReplies = sentReplies();
+    if (takeHasReplied()) {
       liveness.noteReplied();
     }
     // Events that wait for a silent client's lease are no reason to stay: its next server has them.
@@ -417,47 +396,10 @@ final class Connection extends Inbox implements Link.Receiver {
     retiring = true;
     dropBacklog();
     // An answer to its handshake would start kazoo's SASL, in which a hang-up stops it for good.
-    if (state == State.NEW || (state == State.ATTACHING && !earlyWelcome.wasSent())) {
+    if (state == State.NEW || (state == State.ATTACHING && !earlyWelcome().wasSent())) {
       close();
     }
     flush();
-  }
-
-  void showWatches(HeldWatches held) {
-    watches = held;
-  }
-
-  boolean matches(SessionQuery query) {
-    return isServing()
-        && (query.ids().contains(liveness.session())
-            || query.watches().stream().anyMatch(watches::holds));
-  }
-
-  ConnectedSession describeSession(SessionQuery query) {
-    return new ConnectedSession(
-        liveness.session(),
-        liveness.epoch(),
-        link.peer().toString(),
-        credentials.provenNames(),
-        (nowNanos() - openedNanos) / 1_000_000,
-        (nowNanos() - heardNanos()) / 1_000_000,
-        callCount() + backloggedFrames(),
-        watches.count(),
-        query.listsWatches()
-            ? watches.held().limit(SessionQuery.MAX_LISTED).toList()
-            : query.watches().stream().filter(watches::holds).toList());
-  }
-
-  ClientStats.Client describe() {
-    return new ClientStats.Client(
-        link.peer(),
-        session == null ? 0 : session.id(),
-        isReading(),
-        callCount(),
-        backloggedFrames(),
-        receivedFrames,
-        sentFrames(),
-        watches.count());
   }
 
   /** Stops listening and renewing, and waits for {@link #answerClose}. */
@@ -511,7 +453,7 @@ final class Connection extends Inbox implements Link.Receiver {
     dropBacklog();
     registry.remove(this);
     while (callCount() > 0) {
-      audit().abandoned(removeOldest());
+      profile.audit().abandoned(removeOldest());
     }
     closeAccount();
     if (link.unsentBytes() <= 2 * Link.MAX_UNSENT_BYTES || owesLastReply) {

@@ -180,7 +180,7 @@ public final class ConnectionRegistry {
     silent.remove(connection);
     connections.remove(connection);
 
-    ClientStats.Client last = connection.describe();
+    ClientStats.Client last = connection.profile().describe();
     receivedByClosed += last.received();
     sentByClosed += last.sent();
     if (toShed != null) {
@@ -245,7 +245,8 @@ public final class ConnectionRegistry {
 
   /** Nothing in the result changes afterwards, so any loop may have it. */
   public ClientStats clientStats() {
-    List<ClientStats.Client> clients = connections.stream().map(Connection::describe).toList();
+    List<ClientStats.Client> clients =
+        connections.stream().map(each -> each.profile().describe()).toList();
     return new ClientStats(
         clients,
         receivedByClosed + clients.stream().mapToLong(ClientStats.Client::received).sum(),
@@ -257,7 +258,8 @@ public final class ConnectionRegistry {
   }
 
   public SessionQuery.Matches find(SessionQuery query) {
-    List<Connection> found = connections.stream().filter(each -> each.matches(query)).toList();
+    List<ClientProfile> found =
+        connections.stream().map(Connection::profile).filter(each -> each.matches(query)).toList();
     return new SessionQuery.Matches(
         found.stream()
             .limit(SessionQuery.MAX_LISTED)

@@ -28,9 +28,6 @@ abstract class Inbox extends Outbox {
 
   abstract void noteDecoded(Call call);
 
-  /** Does whatever has become possible. */
-  abstract void flush();
-
   /** Takes a frame that has a header. Its bytes are only lent. */
   final void addCall(byte[] bytes, int offset, int length, long heardNanos) {
     if (backlog == null && hasRoom(length)) {

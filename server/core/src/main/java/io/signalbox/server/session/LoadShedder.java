@@ -170,7 +170,7 @@ public final class LoadShedder {
     }
     Connection candidate = candidates.remove();
     var owned =
-        context.tables().nodes().ephemerals(candidate.describe().session(), "", MAX_EPHEMERALS);
+        context.tables().nodes().ephemerals(candidate.liveness().session(), "", MAX_EPHEMERALS);
     context
         .readRunner()
         .read(

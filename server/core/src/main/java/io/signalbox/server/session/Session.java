@@ -274,7 +274,7 @@ final class Session extends StepQueue {
         Step step = beginAlone(call);
         prove(proof, () -> finish(step));
       }
-      case Request.WhoAmI _ -> answerAfresh(call, connection.login().whoAmI());
+      case Request.WhoAmI _ -> answerAfresh(call, connection.profile().login().whoAmI());
       case Request.Malformed _ -> refuse(call, ErrorCode.MARSHALLING_ERROR);
       case Request.Reconfig _ -> refuse(call, ErrorCode.RECONFIG_DISABLED);
       default -> {
@@ -343,6 +343,7 @@ final class Session extends StepQueue {
   private void prove(Request.Proof proof, Runnable then) {
     isProving = true;
     connection
+        .profile()
         .login()
         .answer(
             proof,

@@ -84,7 +84,7 @@ record WatchingClient(Session session, Connection connection, Lease lease) imple
 
   @Override
   public long processedNanos() {
-    return connection.processedNanos();
+    return connection.liveness().processedNanos();
   }
 
   @Override

@@ -43,7 +43,7 @@ class Writing extends Step implements WriteListener {
   }
 
   final void submit(WriteBatch.Upkeep upkeep) {
-    session.router().submit(newBatch(upkeep), progress(), this);
+    session.router().submit(newBatch(upkeep), this, this);
   }
 
   /** Makes one attempt while another step is under way, and any more in its turn. */
@@ -53,11 +53,8 @@ class Writing extends Step implements WriteListener {
         () ->
             session
                 .router()
-                .submit(
-                    batch.from(session.cursor()).with(LivenessHint.Absent.NONE), progress(), this);
-    session
-        .router()
-        .pipeline(batch, ahead.progress(), progress(), this, () -> session.inTurn(this, again));
+                .submit(batch.from(session.cursor()).with(LivenessHint.Absent.NONE), this, this);
+    session.router().pipeline(batch, ahead, this, this, () -> session.inTurn(this, again));
   }
 
   private WriteBatch newBatch(WriteBatch.Upkeep upkeep) {

@@ -58,7 +58,7 @@ class ConnectionRegistryTest {
   private Connection accept(Link link) {
     var heartbeats = new Heartbeats(context, new PauseDetector(context, 1), new Random(1));
     Connection connection = new Connection(registry, heartbeats, link, (_, _) -> {});
-    connection.showWatches(new TooManyToWalk());
+    connection.profile().showWatches(new TooManyToWalk());
     return connection;
   }
 
