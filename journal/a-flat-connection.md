@@ -23,7 +23,29 @@ batching, gate, tallies, garbage and watches. It stored references into half a d
 | A task for each connection that has had frames | One for the loop's turn, which yields after 256 connections. |
 | An audit event for each write, even with no log | None unless there is a log. |
 
-The rules of order did not change, and no test of them did.
+The rules of order did not change.
+
+## What it gained
+
+One 32-core machine ran three store nodes and four servers. `60fbae66` and `da949d3c`, which differ only by the table above, took three turns each. No answer was wrong. The host was crowded during the first turn of each.
+
+    bin/measure signalbox --checkout COMMIT --rates 60000 --fleet '--nodes 1000000'
+    bin/measure signalbox --checkout COMMIT 'pipeline --seconds 6 --keep'
+
+| | Before | After |
+|---|---|---|
+| The main job: the servers' µs for a write | 191, 195, 198 | 174, 182, 182 |
+| Their kB | 28.9, 29.5, 29.6 | 26.2, 26.8, 26.7 |
+| Write p99, ms | 164.9, 42.8, 35.6 | 126.0, 31.0, 29.3 |
+| Read p99, ms | 107.5, 28.7, 23.2 | 80.9, 20.5, 19.7 |
+| Four pipelines of 1,000: thousands of writes a second | 190, 232, 244 | 240, 242, 269 |
+| The servers' kB for each | 4.9 | 4.0 |
+
+That is 15 µs, or 7%, where the profile had let us hope for a quarter. One reason is that `60fbae66` had already ceased to poll the watches for each request. Another is that a profile under overload has few turns, and so
+little of the kernel. In virtual time the tasks for a request in a crowd fell from 1.1 to 0.1. We did not time the rows of the table apart.
+
+With the lease and the account flat too, we profiled one server with 10,000 sessions at 7,000 writes a second, on a crowded machine. The package `session` had 5.1% of its CPU, heartbeats included, and `protocol` 1.7%.
+Latencies and hot paths were 0.3%, so every latency is still counted. The system calls that send to clients were 23%.
 
 ## Options that we did not build
 
