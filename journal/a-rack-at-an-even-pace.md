@@ -17,14 +17,24 @@ While [a rack expired](rack-loss.md), other clients' writes had a p99 of about 2
 
 ## Choice
 
-`CleanupQueue` has four terminations under way, or up to 24 on a slower store. It begins more only when it is behind a straight line, which ends 1.5 s after the first was due, less three commits. With commits of half a second all still begin at once.
+`CleanupQueue` has two terminations under way, or up to 24 on a slower store. It begins more only when it is behind a straight line, which ends 1.25 s after the first was due, less three commits. With commits of half a second all still begin at once.
 The deadline cannot be later, since a heartbeat may have been 2 s late.
 
 Its queues are now one for each kind of session, and no longer one for each kind and slice. Hosts and directories take turns as before.
 
-In virtual time, of 2,000 sessions that died together, the most that ended in a tenth of a second fell from 521 to 149 (`ExpiryPaceTest`).
+In virtual time, of 2,000 sessions that died together, the most that ended in a tenth of a second fell from 521 to 163 (`ExpiryPaceTest`).
 
-**The cost.** A store that could end a rack in a few tenths of a second now takes up to 1.5 s.
+**On real processes we have not shown a gain, nor met the goal.** These are successive racks of 600 sessions on one cluster, with one server, on six cores of a crowded machine. Those cores were the limit in every run. The chosen values lie between the last two rows' in concurrency, and were not timed.
+
+| under way; deadline | bystanders' write p99, ms | all gone at T + |
+|---|---|---|
+| 24; 1 s, as before | 274, 167, 100, 71 | 2.6 to 3.6 s |
+| Four, or 200 for each second of a commit; 1.5 s | 467, 131, 133, 108 | 2.7 to 3.6 s |
+| One, or 50; 1.5 s | 228, 293, 47, 60, 148 | 2.8 to 3.4 s |
+
+A whole rack is 60,000 deletes and 660,000 events in that time. So what is left to gain is in the cost of those, and not in their pace.
+
+**The cost.** A store that could end a rack in a few tenths of a second now takes up to 1.25 s.
 
 ## What failed
 

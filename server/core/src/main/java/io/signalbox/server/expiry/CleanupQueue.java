@@ -47,19 +47,19 @@ final class CleanupQueue {
   /** Sessions that are looked into in one trip, at one path each. */
   private static final int SORTED_AT_ONCE = 256;
 
-  /** So many hide the round trips. */
-  private static final int FEW = 4;
+  /** So that one which waits holds up no other. */
+  private static final int FEW = 2;
 
   /** On a slower store, a line has as many under way as keep up this rate, up to a crowd. */
-  private static final int LEAST_A_SECOND = 200;
+  private static final int LEAST_A_SECOND = 50;
 
   private static final int CROWD = 24;
 
   /** A session that is due this soon is past its timeout, and so hardly ever comes back. */
   private static final long EARLY_NANOS = ExpiryIndex.SLACK.toNanos();
 
-  /** Of the 3.5 s that are left when a session is due, a late heartbeat may have had two. */
-  private static final long DEADLINE_NANOS = MILLISECONDS.toNanos(1500);
+  /** Of the 3.5 s after a session is due, a late heartbeat may take two, and the clock a little. */
+  private static final long DEADLINE_NANOS = MILLISECONDS.toNanos(1250);
 
   /** The last session begins this many commits before the deadline. */
   private static final int COMMITS_TO_END = 3;
