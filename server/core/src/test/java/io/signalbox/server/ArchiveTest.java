@@ -24,6 +24,7 @@ import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.Lifespan;
 import io.signalbox.server.schema.NodeChange;
 import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.transfer.Backup;
 import io.signalbox.server.transfer.Item;
 import io.signalbox.server.transfer.TransferFailure;
 import io.signalbox.server.tree.PutBack;
@@ -35,6 +36,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -82,7 +84,7 @@ class ArchiveTest {
     List<String> expected =
         sent.stream()
             .filter(it -> it.client.reply(it.xid).error() == ErrorCode.OK)
-            .sorted(Comparator.comparing(it -> it.client.reply(it.xid).zxid()))
+            .sorted(Comparator.comparingLong(it -> it.client.reply(it.xid).zxid()))
             .flatMap(
                 it ->
                     it.paths.stream()
@@ -135,6 +137,32 @@ class ArchiveTest {
     rig.runFor(Duration.ofSeconds(5));
     assertThat(archiving.step()).isFalse();
     assertThat(lag()).isZero();
+  }
+
+  @Test
+  void oneThatComesBackWithALowerLimitStillGetsTheBacklogThatWasKeptForIt() throws IOException {
+    archiving.start().awaitBase();
+    client.must(create("/a", new byte[200_000], PERSISTENT));
+    archiving.maxBacklogBytes = 50_000;
+    archiving.start();
+    rig.runFor(Duration.ofSeconds(5));
+
+    archiving.catchUp();
+    assertThat(archiving.archive().gapsAfter(0)).isEmpty();
+  }
+
+  @Test
+  void aBackupWaitsForABaseThatIsBeingCopied() {
+    client.must(times(60, i -> create("/deep".repeat(i + 1), PERSISTENT)));
+    var slow = rig.store.connect(rig.clientLoop);
+    slow.setExtraDelay(Duration.ofMillis(150));
+    Copy sink = new Copy(rig).finish();
+    sink.items.clear();
+    var base = Backup.start(rig.clientLoop, slow, -1, sink, _ -> {});
+    rig.runFor(Duration.ofSeconds(2));
+
+    assertThat(new Copy(rig).finish().zxid).isCompleted();
+    assertThat(base).isCompleted();
   }
 
   @Test
@@ -207,27 +235,28 @@ class ArchiveTest {
       client.must(create("/n" + i, PERSISTENT));
       archiving.catchUp();
     }
-    Map<String, String> sound = nodes(treeAt(start));
+    Supplier<Object> readAll = () -> List.of(nodes(treeAt(start)), changes().size());
+    Object sound = readAll.get();
 
     Map.copyOf(archiving.files)
         .forEach(
             (name, bytes) -> {
               for (int i = 0; i < bytes.length; i++) {
                 archiving.files.put(name, Arrays.copyOf(bytes, i));
-                assertThatThrownBy(() -> treeAt(start)).hasMessageContaining(name);
+                assertThatThrownBy(readAll::get).hasMessageContaining(name);
                 byte[] flipped = bytes.clone();
                 flipped[i] ^= 1;
                 archiving.files.put(name, flipped);
                 try {
                   // Some bits of a compressed file say only how to decompress it.
-                  assertThat(nodes(treeAt(start))).isEqualTo(sound);
+                  assertThat(readAll.get()).isEqualTo(sound);
                   assertThat(name).startsWith("base");
                 } catch (TransferFailure damage) {
                   assertThat(damage).hasMessageContaining(name);
                 }
               }
               archiving.files.remove(name);
-              assertThatThrownBy(() -> treeAt(start)).hasMessageContaining(name);
+              assertThatThrownBy(readAll::get).hasMessageContaining(name);
               archiving.files.put(name, bytes);
             });
   }
@@ -313,7 +342,15 @@ class ArchiveTest {
 
   private Iterable<Item> treeAt(When when) {
     Archive archive = archiving.archive();
-    return PastTree.at(archive, archive.zxidOf(when)).items();
+    return PastTree.at(
+            archive,
+            archive.zxidOf(when),
+            doubt -> {
+              if (!doubt.contains("a gap")) {
+                throw new TransferFailure(doubt);
+              }
+            })
+        .items();
   }
 
   /** All of each but its times, which the archive puts in order. */

@@ -1,5 +1,7 @@
 package io.signalbox.cli.transfer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.signalbox.cli.archive.OpenArchive;
 import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.common.Json;
@@ -35,7 +37,7 @@ import picocli.CommandLine.Parameters;
     exitCodeList = {
       "0:the list is whole, as far as the archive reaches",
       "1:there is no list, or it stops at a damaged file",
-      "3:the archive has a gap in that time"
+      "3:the archive has a gap in that time, or ends before --to"
     })
 public final class HistoryCommand implements Callable<Integer> {
   private static final int INCOMPLETE = 3;
@@ -70,7 +72,7 @@ public final class HistoryCommand implements Callable<Integer> {
       description = "Print a line of JSON for each change, with its data in Base64 and its ACL.")
   private boolean json;
 
-  private final PrintWriter out = new PrintWriter(System.out);
+  private final PrintWriter out = new PrintWriter(System.out, false, UTF_8);
   private long listed;
 
   /** One change, as JSON has it. */
@@ -111,12 +113,14 @@ public final class HistoryCommand implements Callable<Integer> {
       out.flush();
     }
     System.err.printf("signalbox: %,d change%s; %s%n", listed, listed == 1 ? "" : "s", span);
-    if ((to == null ? open.now() : last).isAfter(archive.end())) {
+    boolean endsEarly =
+        open.now().isAfter(archive.end()) && (to == null || last.isAfter(archive.end()));
+    if (endsEarly) {
       Report.warn("any changes after the archive's end are missing");
     }
     List<Gap> gaps = archive.gapsBetween(first.previous(), last);
     gaps.forEach(gap -> Report.warn("changes are missing: the archive has " + gap));
-    return gaps.isEmpty() ? 0 : INCOMPLETE;
+    return gaps.isEmpty() && !(endsEarly && to != null) ? 0 : INCOMPLETE;
   }
 
   private void print(NodeChange change) {

@@ -6,7 +6,6 @@ import io.signalbox.cli.archive.OpenArchive;
 import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.store.ClusterOptions;
 import io.signalbox.server.archive.Archive;
-import io.signalbox.server.archive.Gap;
 import io.signalbox.server.archive.Moment;
 import io.signalbox.server.archive.PastTree;
 import io.signalbox.server.archive.When;
@@ -65,7 +64,9 @@ public final class RestoreCommand implements Runnable {
    */
   @Option(
       names = "--across-gap",
-      description = "Fill an empty store, or make a copy with --to, though a gap follows T.")
+      description =
+          "Fill an empty store, or make a copy with --to, though a gap follows T. The first also passes"
+              + " over damage after T.")
   private boolean crossesGaps;
 
   @Override
@@ -109,16 +110,8 @@ public final class RestoreCommand implements Runnable {
 
   private void fill(Path directory, Archive from, When when, Report report) {
     long zxid = from.zxidOf(when);
-    for (Gap gap : from.gapsAfter(zxid)) {
-      String problem = "the archive has %s, so versions and names may come again".formatted(gap);
-      if (!crossesGaps) {
-        throw new CommandFailure(
-            problem + ". Choose a later --at, or accept that with --across-gap");
-      }
-      Report.warn(problem);
-    }
     report.say("Reading the tree as of zxid 0x%x".formatted(zxid));
-    PastTree tree = PastTree.at(from, zxid);
+    PastTree tree = PastTree.at(from, zxid, this::doubt);
     report.say("The sessions are left out, with their %,d ephemerals".formatted(tree.ephemerals()));
     if (subtree.isDryRun()) {
       report.say(
@@ -135,6 +128,14 @@ public final class RestoreCommand implements Runnable {
         new Refill(zxid, date, tree.items())
             .load(cluster.configuration(), plan, () -> plan.noteIn(directory, now), report);
     report.say("Restored and verified " + inventory);
+  }
+
+  private void doubt(String why) {
+    String problem = why + ". So versions and names from after --at may come again";
+    if (!crossesGaps) {
+      throw new CommandFailure(problem + ". Nothing was changed: accept that with --across-gap");
+    }
+    Report.warn(problem);
   }
 
   private void require(boolean condition, String otherwise) {

@@ -109,7 +109,7 @@ final class SubtreeRestore {
         list(planned, Verdict.OVERWRITE, "differed, and were overwritten");
         listTheRest(undo.verdicts(), undo);
         report.say(
-            "Restored %s as of zxid 0x%x: %,d nodes created and %,d overwritten"
+            "Restored %s as of zxid 0x%x: %,d created, %,d overwritten"
                 .formatted(
                     Table.cell(request.to()),
                     request.zxid(),

@@ -56,6 +56,9 @@ public final class Archiver {
   /** As {@link Cursor#bytes}. It may be too low until the archiver has caught up. */
   private long readBytes;
 
+  /** The limit under which an inherited backlog grew. It holds until that has been read. */
+  private long inheritedMaxBytes;
+
   public Archiver(
       BlockingStore store,
       Folder folder,
@@ -130,6 +133,7 @@ public final class Archiver {
     archive.append(
         stretch.changes(),
         new Moment(stretch.throughZxid(), hasCaughtUp ? Math.max(millis, askedMillis) : millis));
+    inheritedMaxBytes = hasCaughtUp ? 0 : inheritedMaxBytes;
     readBytes = hasCaughtUp ? look.appendedBytes : readBytes + stretch.bytes();
     store.transact(
         StreamState::in,
@@ -159,15 +163,15 @@ public final class Archiver {
     Cursor old = state.cursor().orElse(null);
     if (old != null && old.stream() == archive.stream() && old.zxid() <= archive.end().zxid()) {
       readBytes = old.bytes();
+      inheritedMaxBytes = old.maxBacklogBytes();
       advance(into);
     }
   }
 
   private void advance(TransactionBuilder into) {
     Moment end = archive.end();
-    Cursor cursor =
-        new Cursor(
-            archive.stream(), id, end.zxid(), end.millis(), readBytes, host.maxBacklogBytes());
+    long maxBytes = Math.max(inheritedMaxBytes, host.maxBacklogBytes());
+    Cursor cursor = new Cursor(archive.stream(), id, end.zxid(), end.millis(), readBytes, maxBytes);
     store.tables().stream().advance(cursor, into);
   }
 

@@ -15,11 +15,15 @@ import java.util.Optional;
  * @param contenders the holders, and then the others in their order
  */
 public record PastLock(String path, List<Contender> contenders, int holders) {
+  /** To find who made a node of the base takes a read of the archive. */
+  private static final int MAX_LOOKED_UP = 100;
+
   /**
    * One node in the lock's queue.
    *
    * @param session zero if the node was not ephemeral
-   * @param creator absent if the node is older than the archive, or was made in a gap
+   * @param creator absent if the node is older than the archive, was made in a gap, or is far back
+   *     in the queue
    */
   public record Contender(String path, Moment created, long session, Optional<Author> creator) {}
 
@@ -49,7 +53,7 @@ public record PastLock(String path, List<Contender> contenders, int holders) {
     List<Contender> contenders = new ArrayList<>();
     for (String path : paths) {
       PastNode node = requireNonNull(tree.nodes().get(path));
-      if (node.creator == null) {
+      if (node.creator == null && contenders.size() < MAX_LOOKED_UP) {
         When created = When.zxid(node.czxid);
         archive.read(created.previous(), created, change -> node.creator = change.author());
       }

@@ -90,7 +90,7 @@ final class PastNode {
   }
 
   boolean hasDataOf(PastNode other) {
-    return data.isLeftOut() || other.data.isLeftOut()
+    return (data.isLeftOut() || other.data.isLeftOut())
         ? mzxid == other.mzxid
         : Arrays.equals(data.bytes(), other.data.bytes());
   }

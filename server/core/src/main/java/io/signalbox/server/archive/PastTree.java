@@ -5,20 +5,26 @@ import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.transfer.BackupNote;
 import io.signalbox.server.transfer.Item;
+import io.signalbox.server.transfer.TransferFailure;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The whole tree of one moment, without its ephemerals, for an empty store. Whichever of a node's
  * numbers the lost tree took further lies above the highest that the archive knows.
  *
- * @param knownThrough the archive's end, or the start of its next gap
+ * @param knownThrough the archive's end, unless a gap or damage comes first
  */
 public record PastTree(
     Iterable<Item> items, int ephemerals, Moment knownThrough, Ancestry ancestry) {
-  /** For a zxid that {@link Archive#zxidOf} gave. */
-  public static PastTree at(Archive archive, long zxid) {
+  /**
+   * For a zxid that {@link Archive#zxidOf} gave.
+   *
+   * @param doubt is told of a gap or of damage that hides later changes, and may throw
+   */
+  public static PastTree at(Archive archive, long zxid, Consumer<String> doubt) {
     Subtree then = new Subtree(Paths.ROOT);
     Subtree later = new Subtree(Paths.ROOT);
     BackupNote note = archive.replay(zxid, List.of(then, later));
@@ -27,7 +33,13 @@ public record PastTree(
     later.keepHighestOnlyAt(nodes::containsKey);
     List<Gap> gaps = archive.gapsAfter(zxid);
     Moment end = gaps.isEmpty() ? archive.end() : gaps.getFirst().from();
-    archive.read(When.zxid(zxid), When.zxid(end.zxid()), later::apply);
+    gaps.forEach(gap -> doubt.accept("the archive has " + gap));
+    try {
+      archive.read(When.zxid(zxid), When.zxid(end.zxid()), later::apply);
+    } catch (TransferFailure damage) {
+      doubt.accept(String.valueOf(damage.getMessage()));
+      end = new Moment(zxid, note.begun().toEpochMilli());
+    }
     nodes.forEach((path, node) -> raise(node, later.nodes().get(path), later.highestAt(path)));
     return new PastTree(
         () -> nodes.entrySet().stream().map(it -> it.getValue().toItem(it.getKey())).iterator(),
