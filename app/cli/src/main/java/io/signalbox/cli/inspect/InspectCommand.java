@@ -1,6 +1,7 @@
 package io.signalbox.cli.inspect;
 
 import static io.signalbox.server.auth.PasswordCheck.OPERATOR;
+import static java.util.Objects.requireNonNull;
 
 import io.signalbox.cli.archive.OpenArchive;
 import io.signalbox.cli.common.CommandFailure;
@@ -64,7 +65,8 @@ public final class InspectCommand {
       @Parameters(paramLabel = "PATH") String path,
       @ArgGroup(exclusive = false) @Nullable Past past) {
     if (past != null) {
-      ArchivedLock lock = ArchivedLock.read(past.archive, path, past.at);
+      ArchivedLock lock =
+          ArchivedLock.read(requireNonNull(past.archive), path, requireNonNull(past.at));
       System.out.println(asking.json ? Json.of(lock) : lock.text().stripTrailing());
       return 0;
     }
@@ -90,10 +92,10 @@ public final class InspectCommand {
         paramLabel = "DIR",
         required = true,
         description = "Ask what 'signalbox archive' wrote who held it at T.")
-    private Path archive;
+    private @Nullable Path archive;
 
     @Option(names = "--at", paramLabel = "T", required = true, description = OpenArchive.MOMENTS)
-    private String at;
+    private @Nullable String at;
   }
 
   /** The options that all the questions share, and the way to ask one. */
