@@ -34,6 +34,22 @@ We first overlooked that 8 MiB of data fit a transaction only once. To refuse su
 
 Servers look at each tick, so the backlog overshoots by about a tenth of a second of writes. The cursor outlives a dropped stream, and so the servers' gauge of the lag keeps rising.
 
+Our first archiver wrote a low limit into the cursor until it had asked for the room. So the servers dropped the very backlog that it had come back for. The old limit now holds until it has caught up.
+
+## What it costs
+
+These are `fleet`'s 8,000 writes a second on one store node and one server, with six cores of a busy machine. Each figure is CPU seconds in a window of about 15 s, with the stream off and on in turn.
+
+| | Off | On |
+|---|---|---|
+| Server | 21.9, 20.1, 18.8 | 20.8, 19.3, 20.6 |
+| Store node | 9.3, 9.2, 9.4 | 10.9, 9.6, 10.4 |
+| Archiver, 20 s after its start | | 2.1, 1.6, 1.7 |
+
+That is 3% more in the cluster, and 9% with the archiver. The worst pair gives 15%. The archive was at most 0.22 s behind in 45 samples.
+In a profile after a minute, the archiver took 1.35 s in 15: two fifths were still the compiler, 30% its client of the store, and 29%, or 3.3 µs a write, merging, compressing and writing.
+We have not measured it at the main job's peak, nor on FoundationDB.
+
 ## Files
 
 A file that was cut at a frame's end looks like one whose writer died. So a segment's header has its length, and is rewritten after each frame is durable. A manifest lists the files, so that a missing first or last one shows too.

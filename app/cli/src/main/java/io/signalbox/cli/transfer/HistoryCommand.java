@@ -1,6 +1,7 @@
 package io.signalbox.cli.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.signalbox.cli.archive.OpenArchive;
 import io.signalbox.cli.common.CommandFailure;
@@ -51,7 +52,7 @@ public final class HistoryCommand implements Callable<Integer> {
       paramLabel = "DIR",
       required = true,
       description = "What 'signalbox archive' writes.")
-  private Path directory;
+  private @Nullable Path directory;
 
   @Parameters(paramLabel = "PATH", description = "The node.")
   private String typedPath;
@@ -90,7 +91,7 @@ public final class HistoryCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     String path = OpenArchive.nodePath(typedPath);
-    OpenArchive open = new OpenArchive(directory, Report.aside());
+    OpenArchive open = new OpenArchive(requireNonNull(directory), Report.aside());
     Archive archive = open.archive();
     When first = from == null ? When.zxid(archive.start().zxid()) : open.when("--from", from);
     When last = to == null ? When.zxid(archive.end().zxid()) : open.when("--to", to);
@@ -140,7 +141,7 @@ public final class HistoryCommand implements Callable<Integer> {
             change
                 .data()
                 .filter(_ -> json)
-                .map(NodeChange.Data::bytes)
+                .flatMap(it -> Optional.ofNullable(it.bytes()))
                 .map(Base64.getEncoder()::encodeToString),
             json ? acl(change) : Optional.empty());
     if (json) {
