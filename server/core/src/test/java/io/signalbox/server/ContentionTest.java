@@ -374,6 +374,34 @@ class ContentionTest {
     assertThat(rig.count("batches.forwarded")).isEqualTo(forwarded);
   }
 
+  @Test
+  void twoContendersWhoMeetByChanceLeaveNoMark() {
+    Client loser = rig.connect(1);
+    ModelStore.Hold write = rig.store.holdNext(Rig.touching("/a"));
+    int xid = loser.send(create("/a/", SEQUENTIAL));
+    rig.await(write::hasCaught);
+    admin.must(create("/a/", SEQUENTIAL));
+    write.release();
+
+    assertThat(loser.reply(xid).path()).isEqualTo("/a/0000000001");
+    assertThat(rig.keys(key -> key.equals("n/a\\x00f"))).isEmpty();
+  }
+
+  @Test
+  void aMarkLapsesThoughItsLockIsInUseIfNobodyMeetsThere() {
+    hammer(4, _ -> create("/a/", SEQUENTIAL));
+    run(ofMillis(500));
+    settle();
+    for (Duration end = rig.now().plusSeconds(12); rig.now().compareTo(end) < 0; ) {
+      createOneAtATime();
+    }
+    double forwarded = rig.count("batches.forwarded");
+
+    createOneAtATime();
+
+    assertThat(rig.count("batches.forwarded")).isPositive().isEqualTo(forwarded);
+  }
+
   private void createOneAtATime() {
     for (Hammer hammer : hammers) {
       rig.runFor(ofMillis(20));

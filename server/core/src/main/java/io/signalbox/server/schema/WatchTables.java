@@ -113,10 +113,12 @@ public final class WatchTables {
         new Range(underParent(first), Range.startingWith(underParent(last)).end()),
         limit,
         rows ->
-            rows.stream()
-                .map(row -> row.key().bytes())
-                .map(key -> new String(key, known, key.length - known - Long.BYTES, UTF_8))
-                .toList());
+            rows.isEmpty()
+                ? List.of()
+                : rows.stream()
+                    .map(row -> row.key().bytes())
+                    .map(key -> new String(key, known, key.length - known - Long.BYTES, UTF_8))
+                    .toList());
   }
 
   public void dependOnSubscriptionsToNumbered(String parent, TransactionBuilder into) {

@@ -8,6 +8,7 @@ import io.signalbox.server.flow.Lane;
 import io.signalbox.server.flow.Turn;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.tree.SequenceReservation;
+import io.signalbox.server.tree.TreeTransaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,8 +43,8 @@ final class CommitQueue implements GroupCommit.Listener {
   /** The oldest of the groups under way, which the others follow. */
   private @Nullable GroupCommit first;
 
-  /** Those that the last group to be sent leaves, unless it has failed. */
-  private Map<String, SequenceReservation> reservations = Map.of();
+  /** The last that was sent, unless it has failed. The next takes over its reservations. */
+  private @Nullable TreeTransaction lastSent;
 
   private boolean isActive;
   private @Nullable Turn turn;
@@ -114,6 +115,8 @@ final class CommitQueue implements GroupCommit.Listener {
       waiting.subList(0, count).clear();
     }
     long version = mustBeFresh ? ReadView.FRESH : runner.tail.startVersion(minVersion);
+    Map<String, SequenceReservation> reservations =
+        lastSent == null ? Map.of() : lastSent.reservations();
     return new GroupCommit(runner, works, version, reservations, setbacks, this);
   }
 
@@ -185,10 +188,8 @@ final class CommitQueue implements GroupCommit.Listener {
 
   private void send(GroupCommit group, Store.@Nullable Pending earlier) {
     group.commit(earlier);
-    if (key != null) {
-      reservations = group.txn().reservations();
-      runAheadSoon();
-    }
+    lastSent = group.txn();
+    runAheadSoon();
   }
 
   /** In a later task, so that what is ready leaves first. */
@@ -212,7 +213,7 @@ final class CommitQueue implements GroupCommit.Listener {
   }
 
   private void fail(GroupCommit group, Outcome failure) {
-    reservations = Map.of();
+    lastSent = null;
     setbacks().note(group, failure);
     ungroup();
     if (failure == Outcome.Aborted.TOO_LARGE) {

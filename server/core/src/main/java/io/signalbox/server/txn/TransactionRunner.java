@@ -147,6 +147,10 @@ public final class TransactionRunner {
         .begin();
   }
 
+  public boolean isBusy(String key) {
+    return byKey.containsKey(key);
+  }
+
   public CommitTime commitTime() {
     return store.commitTime();
   }

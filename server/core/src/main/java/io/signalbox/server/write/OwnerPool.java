@@ -55,6 +55,7 @@ public final class OwnerPool {
 
     private final Executor back;
     private final Consumer<BatchResult> done;
+    private boolean hasMetOthers;
     private Runnable endTurn = () -> {};
 
     Visit(
@@ -70,9 +71,14 @@ public final class OwnerPool {
 
     @Override
     void submit() {
-      context
-          .transactionRunner()
-          .submit(route instanceof Route.Owned owned ? owned.key() : BULK_QUEUE, this);
+      String key = route instanceof Route.Owned owned ? owned.key() : BULK_QUEUE;
+      hasMetOthers = context.transactionRunner().isBusy(key);
+      context.transactionRunner().submit(key, this);
+    }
+
+    @Override
+    boolean hasMetOthers() {
+      return hasMetOthers;
     }
 
     /** Meanwhile it is in no commit queue, so the other writers of its nodes go on. */

@@ -60,12 +60,14 @@ record RoutingDecision(
 
   /**
    * @param sentTo the route by which the batch came to this loop
+   * @param metOthers whether it found other work in that route's queue
    * @param history null at its first attempt there
    */
   static RoutingDecision of(
       WriteBatch batch,
       List<NodeAccess> accesses,
       Route sentTo,
+      boolean metOthers,
       @Nullable History history,
       ClusterView clusterView,
       TreeTransaction txn) {
@@ -79,7 +81,7 @@ record RoutingDecision(
       Node node = txn.stored(access.path());
       if (access.role() == NodeAccess.Role.READS) {
         if (Batching.endsBeforeRead(access, node, quietSince)) {
-          return of(batch, access.call(), needed, clusterView, txn);
+          return of(metOthers, access.call(), needed, clusterView, txn);
         }
         continue;
       }
@@ -99,7 +101,7 @@ record RoutingDecision(
       if (disturbed || (mark != null && access.honours(mark))) {
         boolean isSecond = !needed.isEmpty() && !needed.containsKey(access.path());
         if (isSecond && Batching.endsBeforeSecondOwner(batch, access.call())) {
-          return of(batch, access.call(), needed, clusterView, txn);
+          return of(metOthers, access.call(), needed, clusterView, txn);
         }
         needed = needed.isEmpty() ? new LinkedHashMap<>(2) : needed;
         need(access.path(), newAcl || (disturbed && access.role().concernsData()), needed);
@@ -112,11 +114,13 @@ record RoutingDecision(
       }
       if (sentTo.equals(Route.COLOCATED)
           && needed.size() > 1
-          && !of(batch, 1, needed, clusterView, txn).moves.isEmpty()) {
+          && !of(metOthers, 1, needed, clusterView, txn).moves.isEmpty()) {
         needAll(accesses, needed, txn);
       }
     }
-    return needed.isEmpty() ? ANYWHERE : of(batch, batch.calls().size(), needed, clusterView, txn);
+    return needed.isEmpty()
+        ? ANYWHERE
+        : of(metOthers, batch.calls().size(), needed, clusterView, txn);
   }
 
   /** Only the nearest ancestor that has stayed shows that a node has come and gone. */
@@ -171,7 +175,7 @@ record RoutingDecision(
   }
 
   private static RoutingDecision of(
-      WriteBatch batch,
+      boolean metOthers,
       int calls,
       Map<String, ContentionMark> needed,
       ClusterView clusterView,
@@ -191,20 +195,11 @@ record RoutingDecision(
         moves = with(moves, path, wanted);
       } else if (mark.versionstamp() <= clusterView.agingThrough()
           && colocates == mark.colocated()
-          && (colocates || mark.whole() || hasCompany(batch, node, txn))) {
+          && (colocates || mark.whole() || metOthers)) {
         renewals = with(renewals, path, wanted);
       }
     }
     return new RoutingDecision(calls, route, moves, renewals);
-  }
-
-  /**
-   * Whether another batch is in its group, or has changed the node's children since it was made.
-   */
-  private static boolean hasCompany(WriteBatch batch, Node node, TreeTransaction txn) {
-    return txn.slots() > 0
-        || !(batch.hint() instanceof LivenessHint.Through(long version))
-        || node.pzxid() > version;
   }
 
   private static Map<String, ContentionMark> with(
