@@ -1,6 +1,6 @@
 # The sequential storm
 
-2027-01-04 · current, but names are [checked in one way](write-path.md), and [groups overlap](overlapping-requests.md)
+2027-01-04 · current, but names are [checked in one way](write-path.md), [groups overlap](overlapping-requests.md), and [a mark takes two conflicts](a-plain-first-attempt.md)
 
 ## Problem
 

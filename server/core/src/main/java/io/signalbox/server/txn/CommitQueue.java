@@ -117,6 +117,7 @@ final class CommitQueue implements GroupCommit.Listener {
     long version = mustBeFresh ? ReadView.FRESH : runner.tail.startVersion(minVersion);
     Map<String, SequenceReservation> reservations =
         lastSent == null ? Map.of() : lastSent.reservations();
+    lastSent = null;
     return new GroupCommit(runner, works, version, reservations, setbacks, this);
   }
 
