@@ -15,12 +15,14 @@ import io.signalbox.server.archive.When;
 import io.signalbox.server.schema.Acls;
 import io.signalbox.server.schema.Author;
 import io.signalbox.server.schema.NodeChange;
+import io.signalbox.server.transfer.Progress;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -91,7 +93,9 @@ public final class HistoryCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     String path = OpenArchive.nodePath(typedPath);
-    OpenArchive open = new OpenArchive(requireNonNull(directory), Report.aside());
+    // Or progress would land in the middle of a line.
+    Consumer<Progress> flush = _ -> out.flush();
+    OpenArchive open = new OpenArchive(requireNonNull(directory), flush.andThen(Report.aside()));
     Archive archive = open.archive();
     When first = from == null ? When.zxid(archive.start().zxid()) : open.when("--from", from);
     When last = to == null ? When.zxid(archive.end().zxid()) : open.when("--to", to);
