@@ -22,6 +22,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.protocol.Call;
+import io.signalbox.protocol.OpCode;
 import io.signalbox.server.config.ClientLimits;
 import io.signalbox.server.config.MemoryShares;
 import io.signalbox.server.config.ServerSettings;
@@ -33,6 +34,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
+import org.apache.zookeeper.proto.GetAllChildrenNumberRequest;
+import org.apache.zookeeper.proto.GetAllChildrenNumberResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -346,6 +349,20 @@ class BoundedWorkTest {
     assertThat(greedy).allMatch(client -> client.reply(3).error() == OK);
     assertThat(rig.count("reads.large")).isEqualTo(greedy.size());
     assertThat(rig.meters.summary("signalbox.commit.bytes").totalAmount()).isLessThan(3_000_000);
+  }
+
+  @Test
+  void descendantsAreCountedWithoutTheirData() {
+    owner.must(create("/d", PERSISTENT));
+    owner.must(times(3000, i -> create("/d/" + i, new byte[10_000], PERSISTENT)));
+    long before = rig.store.scannedBytes();
+
+    Client.Frame reply =
+        owner.call(new Op(OpCode.GET_ALL_CHILDREN_NUMBER, new GetAllChildrenNumberRequest("/d")));
+
+    assertThat(reply.error()).isEqualTo(OK);
+    assertThat(reply.read(new GetAllChildrenNumberResponse()).getTotalNumber()).isEqualTo(3000);
+    assertThat(rig.store.scannedBytes() - before).isLessThan(1 << 20);
   }
 
   @Test

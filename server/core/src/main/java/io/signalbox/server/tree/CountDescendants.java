@@ -6,6 +6,7 @@ import io.signalbox.protocol.Request;
 import io.signalbox.server.auth.Caller;
 import io.signalbox.server.auth.Permission;
 import io.signalbox.server.schema.Node;
+import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Nodes.Aspect;
 import io.signalbox.server.schema.Paths;
 import java.util.ArrayList;
@@ -13,8 +14,9 @@ import java.util.List;
 import org.apache.zookeeper.proto.GetAllChildrenNumberResponse;
 
 /**
- * Counts all the nodes below one, at one version, with two round trips for each level. No count is
- * kept, since every create and delete would have to add to those of all its ancestors.
+ * Counts all the nodes below one, at one version, with a round trip for each level. It reads only
+ * their names. No count is kept, since every create and delete would have to add to those of all
+ * its ancestors.
  */
 record CountDescendants(Request.CountDescendants request) implements ReadOperation {
   /** A bigger subtree is refused: it could not be read while its version lasts. */
@@ -41,18 +43,11 @@ record CountDescendants(Request.CountDescendants request) implements ReadOperati
     long count = 0;
     List<String> level = List.of(path());
     for (int depth = 0; !level.isEmpty() && tree.view().misses() == misses; depth++) {
-      List<String> parents = new ArrayList<>();
-      for (String path : level) {
-        long children = tree.view().node(path).children().count();
-        count += children;
-        if (children > 0) {
-          parents.add(path);
-        }
-      }
-      if (count > MAX_NODES || depth > MAX_LEVELS) {
+      if (Math.max(count, top.children().count()) > MAX_NODES || depth > MAX_LEVELS) {
         return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
       }
-      level = childrenOf(parents, tree);
+      level = childrenOf(level, tree);
+      count += level.size();
     }
     return Reply.of(new GetAllChildrenNumberResponse((int) count));
   }
@@ -61,8 +56,9 @@ record CountDescendants(Request.CountDescendants request) implements ReadOperati
     List<String> children = new ArrayList<>();
     for (String parent : parents) {
       String prefix = parent.equals(Paths.ROOT) ? parent : parent + "/";
+      Nodes.builtInChildren(parent).forEach(name -> children.add(prefix + name));
       tree.view()
-          .get(tree.tables().nodes().childNames(parent))
+          .get(tree.tables().nodes().createdChildNames(parent, "", MAX_NODES + 1))
           .forEach(name -> children.add(prefix + name));
     }
     return children;
