@@ -24,7 +24,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pipelines of small requests, on nodes whose data are read with them. */
 class HeavyPipelineTest {
@@ -114,7 +113,6 @@ class HeavyPipelineTest {
   }
 
   @Test
-  @ExpectedToFail("Each session may read ten such nodes at once, on the link that all share")
   void inTheirHundredsKeepNoSmallRequestWaitingForThreeSeconds() {
     startWithLargeNodes();
     Client honest = rig.connect(0);

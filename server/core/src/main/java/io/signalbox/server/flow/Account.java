@@ -9,14 +9,18 @@ import org.jspecify.annotations.Nullable;
  * and in its loop's {@link Scheduler}. All the rest is in a {@link Holding}.
  */
 public abstract class Account {
-  /** What a batch is charged besides its calls: its receipt, and its part in a commit or a trip. */
-  private static final int WRITE_BATCH_BYTES = 16 << 10;
+  /**
+   * A batch of so many calls is a pipeline's. A client is modest once it has had so many others in
+   * a row.
+   */
+  private static final int MIN_PIPELINE_CALLS = 4;
 
-  private static final int READ_BATCH_BYTES = 4 << 10;
-  private static final int READ_CALL_BYTES = 2 << 10;
+  /** What a batch is charged besides its calls. Short ones may each bring a node of this size. */
+  private static final int SHORT_WRITE_BYTES = 16 << 10;
 
-  /** The turns of a client with calls piled up count so much more than those of one without. */
-  private static final int BACKLOG_FACTOR = 8;
+  private static final int PIPELINE_WRITE_BYTES = 4 << 10;
+  private static final int READ_BATCH_BYTES = 1024;
+  private static final int READ_CALL_BYTES = 256;
 
   /** A single write is bulk work past the first of these, and changes lanes at the others. */
   private static final int MAX_ORDINARY_BYTES = 32 << 10;
@@ -31,23 +35,24 @@ public abstract class Account {
   private static final int MIN_HUGE_FRAME_BYTES = 256 << 10;
 
   private final Accounts accounts;
+  private final Scheduler scheduler;
   private @Nullable Holding holding;
 
-  /** When its next turn is due in each room. */
-  private long readsDue;
-
-  private long writesDue;
+  /** How many short batches it must yet have to count as modest. */
+  private byte pipelining;
 
   /** What its ordinary write under way was charged, and when it began if that was noted. */
   private int writeBytes;
 
   private long writeBeganNanos;
   private boolean isWriteTimed;
+  private boolean isWritePipelined;
   private boolean holdsGrain;
   private boolean isClosed;
 
   protected Account(Accounts accounts) {
     this.accounts = accounts;
+    this.scheduler = accounts.scheduler;
   }
 
   /** Must close the connection, and free at once all that it holds. */
@@ -85,12 +90,12 @@ public abstract class Account {
 
   /** What a batch of several writes may weigh now. */
   public final int maxBatchBytes() {
-    return accounts.writes.maxBatchBytes();
+    return scheduler.writePipelines.maxBatchBytes();
   }
 
   /** How many reads may be served together now. */
   public final int maxBatchReads() {
-    return accounts.reads.maxBatchBytes() / READ_CALL_BYTES;
+    return scheduler.readPipelines.maxBatchBytes() / READ_CALL_BYTES;
   }
 
   /**
@@ -98,8 +103,10 @@ public abstract class Account {
    * connection has one such turn at a time, until {@link #finishWrite} or until it closes.
    */
   public final boolean tryWrite(int calls, int weightBytes) {
-    int bytes = WRITE_BATCH_BYTES + weightBytes;
-    if (isBulk(calls, weightBytes) || !tryEnter(accounts.writes, bytes)) {
+    isWritePipelined = calls >= MIN_PIPELINE_CALLS || weightBytes > MAX_ORDINARY_BYTES;
+    noteBatch(isWritePipelined);
+    int bytes = chargeFor(weightBytes);
+    if (isBulk(calls, weightBytes) || !tryEnter(writeRoom(isWritePipelined), bytes)) {
       return false;
     }
     noteWriting(bytes);
@@ -113,9 +120,9 @@ public abstract class Account {
       Lane lane = weightBytes <= MAX_MEDIUM_BYTES ? Lane.MEDIUM_WRITES : larger;
       holding().awaitBulkWrite(lane, weightBytes, start);
     } else {
-      int bytes = WRITE_BATCH_BYTES + weightBytes;
+      int bytes = chargeFor(weightBytes);
       await(
-          accounts.writes,
+          writeRoom(isWritePipelined),
           bytes,
           () -> {
             noteWriting(bytes);
@@ -126,27 +133,34 @@ public abstract class Account {
 
   public final void finishWrite() {
     if (writeBytes > 0) {
+      OrdinaryRoom room = writeRoom(isWritePipelined);
       if (isWriteTimed) {
-        accounts.writes.noteTime(writeBytes, accounts.nowNanos() - writeBeganNanos);
+        long nowNanos = accounts.nowNanos();
+        room.noteTime(writeBeganNanos, nowNanos);
+        if (!isWritePipelined) {
+          scheduler.noteShortWrite(nowNanos - writeBeganNanos);
+        }
       }
-      accounts.writes.leave(1, writeBytes);
+      room.leave(1, writeBytes);
       writeBytes = 0;
     } else if (holding != null && !isClosed) {
       holding.finishBulkWrite();
     }
   }
 
-  /** As {@link #tryWrite}, but the turn lasts until {@link Scheduler#finishReads}. */
+  /** As {@link #tryWrite}, but the turn lasts until {@link #finishRead}, even if it closes. */
   public final boolean tryRead(int calls) {
-    return tryEnter(accounts.reads, readBytes(1, calls));
+    noteBatch(calls >= MIN_PIPELINE_CALLS);
+    return tryEnter(readRoom(calls), readBytes(calls));
   }
 
   public final void awaitRead(int calls, Runnable start) {
-    await(accounts.reads, readBytes(1, calls), start);
+    await(readRoom(calls), readBytes(calls), start);
   }
 
-  static long readBytes(int batches, int calls) {
-    return (long) READ_BATCH_BYTES * batches + (long) READ_CALL_BYTES * calls;
+  public final void finishRead(int calls, long beganNanos, long nowNanos) {
+    readRoom(calls).noteTime(beganNanos, nowNanos);
+    readRoom(calls).leave(1, readBytes(calls));
   }
 
   /** Tells whether replies of this size may be queued now. Then they all must be. */
@@ -195,46 +209,54 @@ public abstract class Account {
     return calls == 1 && weightBytes > MAX_ORDINARY_BYTES;
   }
 
+  private int chargeFor(int weightBytes) {
+    return (isWritePipelined ? PIPELINE_WRITE_BYTES : SHORT_WRITE_BYTES) + weightBytes;
+  }
+
+  private static int readBytes(int calls) {
+    return READ_BATCH_BYTES + READ_CALL_BYTES * calls;
+  }
+
+  private OrdinaryRoom writeRoom(boolean isPipelined) {
+    return isPipelined ? scheduler.writePipelines : scheduler.writes;
+  }
+
+  private OrdinaryRoom readRoom(int calls) {
+    return calls < MIN_PIPELINE_CALLS ? scheduler.reads : scheduler.readPipelines;
+  }
+
+  private void noteBatch(boolean isPipelined) {
+    if (isPipelined) {
+      pipelining = MIN_PIPELINE_CALLS;
+    } else if (pipelining > 0) {
+      pipelining--;
+    } else {
+      scheduler.readPipelines.noteModest();
+      scheduler.writePipelines.noteModest();
+    }
+  }
+
   /** Every batch of a client passes here, so a limit on a tenant's rate would say no here. */
   private boolean tryEnter(OrdinaryRoom room, long bytes) {
     if (!room.isOpen()) {
-      if (holdsGrain || !room.admitsAhead(dueIn(room))) {
+      if (pipelining > 0 || !room.admitsAhead(holding().dueIn(room))) {
         return false;
       }
-      var _ = takeTurn(room, bytes);
+      var _ = holding().takeTurn(room, bytes);
     }
     room.enter(bytes);
     return true;
   }
 
-  private void await(Room room, long bytes, Runnable start) {
+  private void await(OrdinaryRoom room, long bytes, Runnable start) {
     Turn turn = new Turn(room, null, bytes, it -> (isClosed ? (Runnable) it::end : start).run());
-    room.await(turn, takeTurn(room, bytes));
-    if (holdsGrain) {
-      // The room must not keep alive what no account counts.
-      holding().ordinary = turn;
-    }
-  }
-
-  private long dueIn(Room room) {
-    return room == accounts.reads ? readsDue : writesDue;
-  }
-
-  /** Tells when the turn is due, and puts off the next. */
-  private long takeTurn(Room room, long bytes) {
-    long due = room.dueAfter(dueIn(room));
-    long next = due + (holdsGrain ? BACKLOG_FACTOR : 1) * bytes;
-    if (room == accounts.reads) {
-      readsDue = next;
-    } else {
-      writesDue = next;
-    }
-    return due;
+    room.await(turn, holding().takeTurn(room, bytes));
+    holding().ordinary = turn;
   }
 
   private void noteWriting(int bytes) {
     writeBytes = bytes;
-    isWriteTimed = accounts.writes.isTiming();
+    isWriteTimed = isWritePipelined || scheduler.timesShortWrite();
     writeBeganNanos = isWriteTimed ? accounts.nowNanos() : 0;
   }
 

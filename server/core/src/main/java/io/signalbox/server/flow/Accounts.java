@@ -28,6 +28,11 @@ public final class Accounts {
   /** So much in unfinished frames is a flood, which slows the loop long before the pool fills. */
   private static final long FLOOD_BYTES = 16 << 20;
 
+  /** The least of batches, and two of the largest. */
+  private static final long MIN_DECODED_BYTES = 32 << 10;
+
+  private static final long MAX_DECODED_BYTES = 2 << 20;
+
   private static final Duration TICK = Duration.ofMillis(250);
 
   /** A client that takes less of its reply in a tick is not reading. */
@@ -37,8 +42,6 @@ public final class Accounts {
 
   final Loop loop;
   final Scheduler scheduler;
-  final OrdinaryRoom reads;
-  final OrdinaryRoom writes;
 
   /** The bulk loop's, where the large writes of all loops take turns. */
   final Scheduler wholeServer;
@@ -63,8 +66,7 @@ public final class Accounts {
       Scheduler scheduler, Scheduler wholeServer, long limitBytes, MeterRegistry meters) {
     this.loop = scheduler.loop();
     this.scheduler = scheduler;
-    this.reads = scheduler.reads;
-    this.writes = scheduler.writes;
+
     this.wholeServer = wholeServer;
     this.limitBytes = Math.max(MIN_LIMIT_BYTES, limitBytes);
     this.evicted = meters.counter("signalbox.connections.overrun");
@@ -74,11 +76,12 @@ public final class Accounts {
     return loop.nowNanos();
   }
 
-  /** A call weighs up to twice as much decoded as in a batch. A crowded loop decodes less. */
+  /**
+   * Those who have calls piled up share a pool for decoded ones, but each has enough for a batch.
+   */
   long maxDecodedBytes() {
-    return 2L
-        * Math.max(reads.maxBatchBytes(), writes.maxBatchBytes())
-        / (heldBytes < FLOOD_BYTES / 2 ? 1 : 8);
+    long poolBytes = Math.min(FLOOD_BYTES, (limitBytes - heldBytes) / 3);
+    return Math.clamp(poolBytes / (holders.size() + 1), MIN_DECODED_BYTES, MAX_DECODED_BYTES);
   }
 
   void noteChange(Holding holding, long addedHeldBytes, long addedGrantedBytes) {

@@ -4,7 +4,10 @@ import io.signalbox.runtime.Link;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** The rest of an {@link Account}, from when it first holds a grain or asks for something large. */
+/**
+ * The rest of an {@link Account}, from when it first holds a grain, waits, or asks for something
+ * large.
+ */
 final class Holding {
   /** Each this long without progress makes a holding count once more, up to a hundred times. */
   private static final long STALL_NANOS = Duration.ofMillis(10).toNanos();
@@ -30,6 +33,9 @@ final class Holding {
   private @Nullable Runnable endBulkWrite;
   private @Nullable Turn decoding;
   private boolean hasTurnToDecode;
+
+  /** When its next turn is due in each room. */
+  private final long[] due = new long[OrdinaryRoom.COUNT];
 
   private long unfinishedBytes;
   private long incomingBytes;
@@ -66,6 +72,17 @@ final class Holding {
     outgoingBytes = outgoing;
     unsentBytes = unsent;
     charge();
+  }
+
+  long dueIn(OrdinaryRoom room) {
+    return due[room.number];
+  }
+
+  /** Tells when the turn is due, and puts off the next. */
+  long takeTurn(OrdinaryRoom room, long bytes) {
+    long now = room.dueAfter(due[room.number]);
+    due[room.number] = now + bytes;
+    return now;
   }
 
   boolean tryReserve(long bytes) {

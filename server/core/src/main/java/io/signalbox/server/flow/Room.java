@@ -32,6 +32,10 @@ sealed class Room permits OrdinaryRoom {
     return usedBytes < capacityBytes && !isStartScheduled;
   }
 
+  final boolean isShared() {
+    return underWay > 1 || hasWaiting();
+  }
+
   final boolean hasWaiting() {
     return !waiting.isEmpty();
   }

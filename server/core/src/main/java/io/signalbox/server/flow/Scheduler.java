@@ -3,6 +3,7 @@ package io.signalbox.server.flow;
 import static java.util.Objects.requireNonNull;
 
 import io.signalbox.runtime.Loop;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -19,6 +20,15 @@ public final class Scheduler {
   /** Leaves each of the most pieces that a lane allows some bytes to be charged. */
   private static final long MIN_BUDGET_BYTES = 1 << 20;
 
+  /** What a pipeline's writes may always take: half of the p99 that modest clients want. */
+  private static final long MIN_CAREFUL_NANOS = Duration.ofMillis(12).toNanos();
+
+  /**
+   * One short write in so many is timed, and the usual time is an average over about so many of
+   * those.
+   */
+  private static final int SAMPLING = 64;
+
   private record Client(Lane lane, String name) {}
 
   private final Loop loop;
@@ -27,9 +37,16 @@ public final class Scheduler {
   private final Room deadline;
   final OrdinaryRoom reads;
   final OrdinaryRoom writes;
+  final OrdinaryRoom readPipelines;
+  final OrdinaryRoom writePipelines;
 
   /** Its lanes' shares bound it. A large write waits in one while it holds its turn in another. */
   private final Room bulk;
+
+  /** What a short write takes while no pipeline waits. */
+  private long usualNanos = MIN_CAREFUL_NANOS / 2;
+
+  private int shortWrites;
 
   /** Of those that have work here, which the connections and the expirer bound. */
   private final Map<Client, Share> shares = new HashMap<>();
@@ -42,8 +59,11 @@ public final class Scheduler {
     this.budgetBytes = Math.max(MIN_BUDGET_BYTES, budgetBytes);
     // No one client can fill it.
     this.deadline = new Room(loop, this.budgetBytes * 9 / 8);
-    this.reads = new OrdinaryRoom(loop);
-    this.writes = new OrdinaryRoom(loop);
+    this.reads = new OrdinaryRoom(loop, 0, 2 << 20, 2 << 20, () -> Long.MAX_VALUE);
+    this.writes = new OrdinaryRoom(loop, 1, 8 << 20, 8 << 20, () -> Long.MAX_VALUE);
+    // A read is one of a write's two trips.
+    this.readPipelines = new OrdinaryRoom(loop, 2, 1 << 20, 1 << 20, () -> carefulNanos() / 2);
+    this.writePipelines = new OrdinaryRoom(loop, 3, 1 << 20, 4 << 20, this::carefulNanos);
     this.bulk = new Room(loop, Long.MAX_VALUE);
   }
 
@@ -91,7 +111,7 @@ public final class Scheduler {
    */
   public Turn borrow(long maxBytes) {
     Share loans = shareOf(Lane.LOANS, "");
-    long spareBytes = writes.inProportion(loans.shareBytes) - loans.takenBytes;
+    long spareBytes = writePipelines.inProportion(loans.shareBytes) - loans.takenBytes;
     Turn loan = new Turn(bulk, loans, Math.clamp(spareBytes / 2, 0, maxBytes), _ -> {});
     // One or two clients must not be able to hide that a server is starved.
     if (loans.takenTurns > 2) {
@@ -103,21 +123,14 @@ public final class Scheduler {
     return loan;
   }
 
-  /** Gives back what so many sessions {@linkplain Account#tryRead took} for their reads. */
-  public void finishReads(int batches, int calls, long tookNanos) {
-    long bytes = Account.readBytes(batches, calls);
-    reads.noteTime(bytes, tookNanos);
-    reads.leave(batches, bytes);
-  }
-
   /** Whether so little is under way that extra commits may be spent on lowering latency. */
   public boolean isSlack() {
-    return writes.isSlack();
+    return writes.isSlack() && !hasBacklog();
   }
 
   /** Whether ordinary writes wait for room. */
   public boolean hasBacklog() {
-    return writes.hasWaiting();
+    return writes.hasWaiting() || writePipelines.hasWaiting();
   }
 
   /**
@@ -130,6 +143,21 @@ public final class Scheduler {
 
   public void noteHeldBack() {
     timesHeldBack.incrementAndGet();
+  }
+
+  boolean timesShortWrite() {
+    return ++shortWrites % SAMPLING == 0 || writes.isTiming();
+  }
+
+  void noteShortWrite(long tookNanos) {
+    if (!hasBacklog() && !readPipelines.hasWaiting()) {
+      usualNanos += (Math.min(tookNanos, carefulNanos()) - usualNanos) / SAMPLING;
+    }
+  }
+
+  /** A fixed target would starve a backlog wherever the store is far away. */
+  private long carefulNanos() {
+    return Math.max(MIN_CAREFUL_NANOS, 2 * usualNanos);
   }
 
   Loop loop() {

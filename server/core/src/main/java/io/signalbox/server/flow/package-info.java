@@ -15,7 +15,8 @@
  *       slower the store, the more of it may be under way.
  *   <li><i>Ordinary</i> work is a session's batch of reads or of writes. The slower the store, the
  *       less of it may be under way, and the shorter a batch. Reads have room apart from writes, so
- *       that they go on while nothing commits.
+ *       that they go on while nothing commits. Pipelines have room apart from single calls, and
+ *       beside modest clients they get only as much as keeps those quick.
  *   <li><i>Bulk</i> work is whatever is large. A few pieces of each size run at a time, the largest
  *       on a loop that serves no connection.
  * </ul>

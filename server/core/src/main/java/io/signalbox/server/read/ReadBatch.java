@@ -43,13 +43,13 @@ final class ReadBatch implements Read.Source {
    */
   private final int[] recent;
 
-  private final List<ReadStep> steps = new ArrayList<>();
-  private final List<Query> queries = new ArrayList<>();
+  private final List<ReadStep> steps;
+  private final List<Query> queries;
 
   /** For each call of each step, its request and the first of its queries. */
-  private Request.Read[] requests = new Request.Read[8];
+  private Request.Read[] requests;
 
-  private int[] firstQueries = new int[8];
+  private int[] firstQueries;
   private int calls;
   private int rearming;
 
@@ -61,7 +61,11 @@ final class ReadBatch implements Read.Source {
   /** What the call that is being answered got. */
   private Page page = Page.EMPTY;
 
-  ReadBatch(Nodes nodes, int[] recent) {
+  ReadBatch(Nodes nodes, int[] recent, int expectedCalls) {
+    this.steps = new ArrayList<>(expectedCalls);
+    this.queries = new ArrayList<>(expectedCalls);
+    this.requests = new Request.Read[expectedCalls];
+    this.firstQueries = new int[expectedCalls];
     this.nodes = nodes;
     this.recent = recent;
   }
@@ -72,7 +76,7 @@ final class ReadBatch implements Read.Source {
     rearming += rearms ? 1 : 0;
     List<Call> added = step.calls();
     if (calls + added.size() > requests.length) {
-      requests = Arrays.copyOf(requests, 4 * calls + added.size());
+      requests = Arrays.copyOf(requests, 2 * calls + added.size());
       firstQueries = Arrays.copyOf(firstQueries, requests.length);
     }
     for (int i = 0; i < added.size(); i++, calls++) {
@@ -111,10 +115,6 @@ final class ReadBatch implements Read.Source {
 
   List<Query> queries() {
     return queries;
-  }
-
-  int calls() {
-    return calls;
   }
 
   int rearming() {

@@ -40,6 +40,7 @@ public final class Reads {
 
   private @Nullable ReadBatch dated;
   private long datedVersion;
+  private int lastQueries;
   private int underWay;
   private int rearming;
   private boolean isHerdHeld;
@@ -95,7 +96,9 @@ public final class Reads {
     }
     ReadBatch batch = version == ReadView.FRESH ? fresh : dated;
     if (batch == null) {
-      batch = new ReadBatch(context.tables().nodes(), recent);
+      batch =
+          new ReadBatch(
+              context.tables().nodes(), recent, version == ReadView.FRESH ? lastQueries : 1);
       fresh = version == ReadView.FRESH ? batch : fresh;
       dated = version == ReadView.FRESH ? dated : batch;
     }
@@ -108,6 +111,7 @@ public final class Reads {
   private void send() {
     long sentNanos = context.loop().nowNanos();
     if (fresh instanceof ReadBatch batch) {
+      lastQueries = batch.queries().size();
       context.store().readFresh(batch.queries(), result -> take(batch, sentNanos, result));
     }
     if (dated instanceof ReadBatch batch) {
@@ -121,24 +125,20 @@ public final class Reads {
     List<ReadStep> steps = batch.steps();
     underWay -= steps.size();
     rearming -= batch.rearming();
-    long tookNanos = context.loop().nowNanos() - sentNanos;
-    context.scheduler().finishReads(steps.size(), batch.calls(), tookNanos);
-    if (result instanceof ReadResult.Found found) {
-      admitHerd();
-      int firstCall = 0;
-      for (int i = 0; i < steps.size(); i++) {
-        ReadStep step = steps.get(i);
-        int calls = step.calls().size();
-        if (!step.account().isAccountClosed()) {
-          answer(step, batch, firstCall, found);
-        }
-        firstCall += calls;
+    long nowNanos = context.loop().nowNanos();
+    int firstCall = 0;
+    for (int i = 0; i < steps.size(); i++) {
+      ReadStep step = steps.get(i);
+      int calls = step.calls().size();
+      step.account().finishRead(calls, sentNanos, nowNanos);
+      if (!(result instanceof ReadResult.Found found)) {
+        admit(step, ReadView.FRESH, false);
+      } else if (!step.account().isAccountClosed()) {
+        answer(step, batch, firstCall, found);
       }
-    } else {
-      herd.removeIf(step -> step.account().isAccountClosed());
-      steps.forEach(step -> admit(step, ReadView.FRESH, false));
-      admitHerd();
+      firstCall += calls;
     }
+    admitHerd();
   }
 
   private void answer(ReadStep step, ReadBatch batch, int firstCall, ReadResult.Found found) {

@@ -1,0 +1,201 @@
+package io.signalbox.server.flow;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofNanos;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.signalbox.fakes.Simulation;
+import io.signalbox.runtime.Loop;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Accounts over a store that has a latency, and takes one call after another. */
+class AccountTest {
+  private static final int MEGABYTE = 1 << 20;
+  private static final int CALL_BYTES = 400;
+
+  private final Simulation simulation = new Simulation(1);
+  private final Loop loop = simulation.newProcess().newLoop();
+  private final Scheduler scheduler = new Scheduler(loop, new CommitTime(), 128 << 20);
+  private final Accounts accounts =
+      new Accounts(scheduler, scheduler, 1 << 30, new SimpleMeterRegistry());
+  private Duration latency = ofMillis(2);
+  private long nanosACall;
+  private long busyUntilNanos = loop.nowNanos();
+  private int underWay;
+  private long served;
+
+  @Test
+  void aFloodOfUnfinishedFramesIsBackpressureLongBeforeThePoolIsFull() {
+    writers(100).forEach(account -> account.hold(MEGABYTE, 0, 0, 0));
+
+    assertThat(scheduler.timesHeldBack()).isPositive();
+  }
+
+  @Test
+  void framesThatEndOrWhoseConnectionsCloseAreNoBackpressure() {
+    for (Account account : writers(50)) {
+      account.hold(MEGABYTE, 0, 0, 0);
+      account.hold(0, MEGABYTE, 0, 0);
+    }
+    for (Account account : writers(50)) {
+      account.hold(MEGABYTE, 0, 0, 0);
+      account.closeAccount();
+    }
+
+    assertThat(scheduler.timesHeldBack()).isZero();
+  }
+
+  @Test
+  void theRoomSettlesWhereTheStoreKeepsTheTarget() {
+    latency = Duration.ZERO;
+    nanosACall = 500_000;
+    flood(1000, 1);
+
+    assertThat(settled()).isBetween(195, 210);
+  }
+
+  @Test
+  void aStoreThatIsAlwaysSlowStillGetsWorkAndOneThatRecoversGetsItAll() {
+    latency = ofMillis(200);
+    flood(1000, 1);
+    assertThat(settled()).isBetween(60, 64);
+
+    latency = ofMillis(5);
+    assertThat(settled()).isBetween(500, 512);
+  }
+
+  @Test
+  void anOutageDoesNotNarrowTheRoom() {
+    latency = ofMillis(5);
+    busyUntilNanos += ofSeconds(5).toNanos();
+    flood(1000, 1);
+    simulation.runFor(ofMillis(5006));
+
+    assertThat(underWay).isGreaterThanOrEqualTo(500);
+  }
+
+  @Test
+  void aFloodLeavesAModestClientQuickAndTheStoreBusy() {
+    nanosACall = 30_000;
+    flood(1000, 1024);
+    Writer modest = new Writer();
+    for (int request = 0; request < 20; request++) {
+      modest.timeOfAWrite();
+    }
+    long servedBefore = served;
+    long beganNanos = loop.nowNanos();
+
+    for (int request = 0; request < 200; request++) {
+      assertThat(modest.timeOfAWrite()).isLessThan(ofMillis(25));
+    }
+    assertThat((served - servedBefore) * nanosACall)
+        .isGreaterThan((loop.nowNanos() - beganNanos) * 9 / 10);
+  }
+
+  @Test
+  void modestClientsDoNotStarveABacklogOverAStoreThatIsFarAway() {
+    latency = ofMillis(30);
+    nanosACall = 20_000;
+    flood(100, 1);
+    simulation.runFor(ofSeconds(10));
+    flood(1000, 1024);
+    simulation.runFor(ofSeconds(1));
+    long servedBefore = served;
+
+    simulation.runFor(ofSeconds(1));
+
+    assertThat(served - servedBefore).isGreaterThan(45_000);
+  }
+
+  @Test
+  void aClientThatAsksSeldomWaitsBehindNoneOfThoseThatAskAllTheTime() {
+    nanosACall = 30_000;
+    flood(20_000, 1);
+    Writer modest = new Writer();
+
+    for (int request = 0; request < 5; request++) {
+      simulation.runFor(ofMillis(1300));
+      assertThat(modest.timeOfAWrite()).isLessThan(ofMillis(25));
+    }
+  }
+
+  @Test
+  void theWriteOfAConnectionThatHasGoneIsNotStarted() {
+    List<Writer> writers = flood(2000, 1);
+    int started = underWay;
+    writers.forEach(Account::closeAccount);
+    simulation.runFor(ofSeconds(1));
+
+    assertThat(served).isEqualTo(started).isLessThan(600);
+    assertThat(scheduler.isSlack()).isTrue();
+  }
+
+  private int settled() {
+    simulation.runFor(ofSeconds(10).plusNanos(250_000));
+    return underWay;
+  }
+
+  private List<Writer> flood(int count, int depth) {
+    List<Writer> writers = writers(count);
+    writers.forEach(writer -> writer.keepWriting(depth));
+    return writers;
+  }
+
+  private List<Writer> writers(int count) {
+    return Stream.generate(Writer::new).limit(count).toList();
+  }
+
+  private final class Writer extends Account {
+    private boolean isAnswered;
+
+    Writer() {
+      super(AccountTest.this.accounts);
+    }
+
+    void keepWriting(int depth) {
+      if (!isAccountClosed()) {
+        write(Math.min(depth, maxBatchBytes() / CALL_BYTES), () -> keepWriting(depth));
+      }
+    }
+
+    Duration timeOfAWrite() {
+      long sentNanos = loop.nowNanos();
+      isAnswered = false;
+      write(1, () -> isAnswered = true);
+      assertThat(simulation.runUntil(() -> isAnswered, ofSeconds(10))).isTrue();
+      return ofNanos(loop.nowNanos() - sentNanos);
+    }
+
+    private void write(int calls, Runnable done) {
+      if (tryWrite(calls, calls * CALL_BYTES)) {
+        commit(calls, done);
+      } else {
+        awaitWrite(calls, calls * CALL_BYTES, () -> commit(calls, done));
+      }
+    }
+
+    private void commit(int calls, Runnable done) {
+      underWay++;
+      busyUntilNanos = Math.max(busyUntilNanos, loop.nowNanos()) + calls * nanosACall;
+      loop.schedule(
+          latency.plusNanos(busyUntilNanos - loop.nowNanos()),
+          () -> {
+            underWay--;
+            served += calls;
+            finishWrite();
+            done.run();
+          });
+    }
+
+    @Override
+    protected void evict() {}
+
+    @Override
+    protected void resume() {}
+  }
+}
