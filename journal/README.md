@@ -129,6 +129,8 @@ The new store is among [the shaping decisions](#the-decisions-that-shaped-the-sy
 - [Stale frames](stale-frames.md): what a server finds when it has been away, and abandoned handshakes
 
 **No one client stops the service**
+- [Account once](account-once.md): one account for a connection, and one fair scheduler for a loop
+- [A turn's reads are one batch](reads-in-one-batch.md), and each is executed once
 - [Greedy clients](greedy-clients.md): one budget for memory, and a loop apart for large requests
 - [Scans with a limit in bytes](byte-limits.md), so that a read is weighed before it is made
 - [A full store](a-full-store.md) refuses only what grows

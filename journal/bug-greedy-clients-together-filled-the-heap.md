@@ -86,3 +86,5 @@ Every session may read 170 kB at once without a loan, and the link to the store 
 To send heavy pipelines to the loop for large requests would not end that, since a client can stay just within its allowance. It takes turns by bytes in the store's client and in its nodes, which we have not tried.
 
 **A cost that a tester found.** Loans stop for a second whenever the server holds any client back, however briefly. Beside one client that set two nodes of 300 kB each second, a pipeline of 2,000 deletes of 16 kB nodes took 8.5 s, where it had taken 0.7 s.
+
+These last two have since been mended: see [account-once.md](account-once.md).

@@ -1,6 +1,6 @@
 # Greedy clients: one budget for memory, and a loop apart for large requests
 
-2027-01-05 · current
+2027-01-05 · replaced by [account-once.md](account-once.md)
 
 This amends [a-dead-clients-backlog.md](a-dead-clients-backlog.md), whose bound on backlogs is now part of a wider one.
 

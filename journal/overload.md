@@ -1,6 +1,6 @@
 # Keeping the peak rate under overload
 
-2027-01-04 · current
+2027-01-04 · replaced by [account-once.md](account-once.md)
 
 ## Problem
 
