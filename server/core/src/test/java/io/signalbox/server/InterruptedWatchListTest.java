@@ -116,6 +116,31 @@ class InterruptedWatchListTest extends MovingWatcher {
     assertThat(watcher.transcript()).containsSubsequence(owed.getLast(), "reply " + read);
   }
 
+  /** The last server hears of the move from the next one, and only then leaves its tally. */
+  @Test
+  void aTallyThatComesAfterAShortListShowsThatItWasWhole() {
+    watcher.likeGo = true;
+    watcher.cut();
+    watcher.connect(1);
+    watcher.outcomes(times(FULL + 2, i -> exists(PATHS.get(i), true)));
+    watcher.must(times(FULL, i -> create(PATHS.get(i), PERSISTENT)));
+    watcher.must(set("/a", "v"));
+    writer.must(create(PATHS.get(FULL), PERSISTENT));
+    rig.runFor(ofMillis(50));
+    rig.server(1).pause();
+    watcher.connect(0);
+    watcher.cut();
+    watcher.connect(2);
+
+    int read = watcher.send(exists("/", false));
+    sendSlowly(piece(FULL + 1, FULL + 2));
+    assertThat(watcher.hasReply(read)).isFalse();
+    rig.server(1).resume();
+    rig.runFor(ofSeconds(2));
+    assertThat(watcher.hasReply(read)).isTrue();
+    assertThat(watcher.events()).hasSize(FULL + 1);
+  }
+
   /** Node.js queues a whole list for each connection, answered or not. */
   @Test
   void aListThatComesTwiceWaitsForNoPing() {

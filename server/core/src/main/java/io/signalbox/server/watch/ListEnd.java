@@ -97,6 +97,9 @@ final class ListEnd {
 
   private int oldLists;
 
+  /** The last piece, if it would have ended the list but may be of an old one. */
+  private Request.@Nullable SetWatches doubted;
+
   /** Those since the last piece. Pings that came together count as one. */
   private int pings;
 
@@ -176,6 +179,8 @@ final class ListEnd {
       return (next != null || client.pingedNanos().isPresent()) && end();
     }
     if (tallies.ruleOutSpent()) {
+      // Spent watches may have been the only evidence of an old list.
+      rest = doubted != null && !mayBeOfAnOldList(doubted) ? Rest.NONE : rest;
       return true;
     }
     boolean isOverdue = isOverdue(next, isHeldUp);
@@ -215,6 +220,7 @@ final class ListEnd {
     } else if (rest != Rest.NONE) {
       rest = bySize == Rest.LIKELY || ++oldLists > MAX_OLD_LISTS ? bySize : Rest.ANOTHER_LIST;
     }
+    doubted = rest == Rest.ANOTHER_LIST && bySize == Rest.NONE ? list : null;
     restartWaiting();
   }
 
