@@ -374,6 +374,8 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 **Watches across a reconnect**
 - [Where a list of watches ends](where-a-list-of-watches-ends.md), by what the stock clients send and not by time
 - [What the socket shows of events that have arrived](events-that-have-arrived.md), so that a planned move repeats none
+- [One horizon for the events that are kept](one-horizon-for-events.md), in place of three forms and two budgets
+- [Polling the log while watches are redirected](polling-while-redirecting.md), so that 10,000 of them hold up no reply
 - [A refused watch had an old zxid](bug-a-refused-watch-had-an-old-zxid.md)
 - [The rest of an old list ended a new one](bug-the-rest-of-an-old-list-ended-a-new-one.md), and what else the stock clients were put through
 
@@ -405,6 +407,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [The first cuts in the request path](first-cuts-in-the-request-path.md), and what each gained
 - [A lease is a few numbers](a-lease-of-numbers.md), [fewer scans of the heartbeats](fewer-scans-of-the-heartbeats.md), [a rack at an even pace](a-rack-at-an-even-pace.md), and [why long paths went late](bug-long-paths-were-walked-by-the-character.md)
 - [A flat connection](a-flat-connection.md), and [an ACL that is judged in its stored bytes](judging-an-acl-in-place.md)
+- [Watches off the common path](watches-off-the-common-path.md), and events that leave only numbers behind
 - [A server's turns, threads and collector](turns-threads-and-collectors.md): what to change next, and why not yet
 - [A write's first attempt is plain](a-plain-first-attempt.md), why writes are tried again, and what the store could be spared
 - [A mirror of the tree in each server](a-mirror-of-the-tree.md), a path not taken

@@ -1,6 +1,6 @@
 # Events that were kept for a slow link filled the store
 
-2027-01-06 · replaced in part by [What the socket shows of events that have arrived](events-that-have-arrived.md)
+2027-01-06 · replaced in part by [What the socket shows of events that have arrived](events-that-have-arrived.md) and [One horizon for the events that are kept](one-horizon-for-events.md)
 
 **How it showed.** Eight recursive watchers heard of 950 sets a second, on a store with a heap of 512 MB. It was full after 216 s, and refused writes for 69 s. Version 0.2 took that load for all 330 s.
 

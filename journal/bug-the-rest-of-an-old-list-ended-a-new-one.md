@@ -63,3 +63,8 @@ No session was lost. Java, whose short piece comes first, was in order in all fi
 **A wrong guess.** One Node.js client seemed to have lost an event. It was in that wait of T when the run ended.
 
 **The tests.** `InterruptedWatchListTest`. Six of its eight cases fail without the fix, and the other two show that it adds no wait.
+
+## A tally that came too late
+
+Seed 2500410, with pile-ups, later showed a race. A Go client's only piece was doubted because its spent watches could fill another. The tally that ruled those out came a moment afterwards, and the client still waited 20 s for its third ping.
+The piece is now judged again when a tally comes, just as if that had come first (`aTallyThatComesAfterAShortListShowsThatItWasWhole`).

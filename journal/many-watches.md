@@ -1,6 +1,6 @@
 # Catching up 10,000 watches
 
-2027-01-05 · current
+2027-01-05 · replaced in part by [Polling the log while watches are redirected](polling-while-redirecting.md)
 
 ## Problem
 
