@@ -46,6 +46,17 @@ Whether to carry is only a matter of cost, so it may rest on gossip. The one exc
 
 Replicas still log what clients send, and say `Held`, so either way works at any moment. While entries carry, they sync that log only every 8 ms, to leave the disk to the other. The first bundle that is not carried waits for that once.
 
+## What it gains
+
+`bench lone` ran for 2 s on three warm nodes and four servers of one 32-core machine. The sides took turns, and runs in brackets met a crowded host.
+
+| | write p50, ms | write p99, ms | read p50, ms |
+|---|---|---|---|
+| With the bound set to nothing | 2.4, (3.2), (3.1) | 4.7, (7.4), (7.0) | 0.38, (0.37), (0.46) |
+| Carrying | 1.6, (2.4), 1.4 | 3.8, (5.8), 3.2 | 0.36, (0.46), 0.33 |
+
+That is about a third off. The aim was 1.03 ms, which is 1.2 times what ZooKeeper took in an earlier run, and is missed.
+
 ## Tests
 
 `OneSyncTest` tests the bound, the format and a node that is away, and cuts the power when no replica has synced any section. Each fault of `FaultSuite` is run a second time with carrying, on the shapes that allow it, and the simulator draws the bound.

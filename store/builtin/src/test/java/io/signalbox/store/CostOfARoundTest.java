@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Transaction;
+import io.signalbox.fakes.Simulation.SimulatedLoop;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.StoreTuning;
 import io.signalbox.storechecker.Client;
@@ -26,11 +27,14 @@ class CostOfARoundTest {
   private int written;
 
   @ParameterizedTest
-  @CsvSource({"3,4", "3,20", "6,20", "12,40"})
-  void syncsAndMessagesBetweenNodesDoNotGrowWithTheClients(int nodes, int clients) {
+  @CsvSource({"3,4,0", "3,20,0", "6,20,0", "12,40,0", "3,4,1", "3,24,1", "6,24,1", "12,24,1"})
+  void syncsAndMessagesBetweenNodesDoNotGrowWithTheClients(
+      int nodes, int clients, int patienceMillis) {
     Story story = storyWithDisks(nodes);
     for (int i = 0; i < clients; i++) {
-      keepWriting(story, story.cluster.connect());
+      Client client = story.cluster.connect();
+      ((SimulatedLoop) client.loop()).setPatience(Duration.ofMillis(patienceMillis));
+      keepWriting(story, client);
     }
     story.letPass(300);
     for (int node = 0; node < nodes; node++) {
@@ -47,6 +51,10 @@ class CostOfARoundTest {
     story.letPass(300);
 
     double rounds = counts.get("Append") / (nodes - 1.0);
+
+    assertThat(rounds)
+        .as("rounds in 300 ms")
+        .isBetween(patienceMillis > 0 ? 90.0 : 270.0, patienceMillis > 0 ? 160.0 : 450.0);
     assertThat(counts.get("Synced") / rounds).isLessThan(3.1 * (nodes - 1));
     assertThat(counts.get("Held") / rounds).isLessThan(1.3 * (nodes - 1));
     assertThat(counts.get("sync") / rounds).isLessThan(3 + 1.3 * nodes);
@@ -59,6 +67,16 @@ class CostOfARoundTest {
     story.write(1);
 
     assertThat(story.time(() -> story.write(100))).isLessThan(SYNC.multipliedBy(300));
+  }
+
+  @Test
+  void norDoesItWaitWhereItMakesThousandsOfCommitsASecond() {
+    Story story = new Story(1, LARGE_FILES);
+    story.cluster.disks[0].setSyncTime(story.cluster.simulation, SYNC.dividedBy(10));
+    story.cluster.network.setDelay(Duration.ofNanos(10_000), Duration.ofNanos(11_000));
+    story.write(1);
+
+    assertThat(story.time(() -> story.write(1000))).isLessThan(SYNC.multipliedBy(1000));
   }
 
   @Test

@@ -21,10 +21,12 @@ import io.signalbox.store.layout.ReplicaSets;
 import io.signalbox.store.protocol.BundleWriter;
 import io.signalbox.store.protocol.ByteWriter;
 import io.signalbox.store.protocol.EncodedTransaction;
+import io.signalbox.store.protocol.Entry;
 import io.signalbox.store.protocol.KeyHasher;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.OrderMessage;
 import io.signalbox.store.protocol.OrderedBundle;
+import io.signalbox.store.protocol.Position;
 import io.signalbox.store.protocol.RecordCodec;
 import io.signalbox.store.protocol.Rounds;
 import io.signalbox.store.protocol.TransactionHeaders;
@@ -70,6 +72,9 @@ class FormatTest {
     }
     pinBundle();
     pinFiles();
+    var bundle = new OrderedBundle(1, 2, 0, List.of(), List.of(), List.of());
+    var contents = new Entry.Contents(List.of(bundle), List.of(ByteBuffer.allocate(3)));
+    pin("an entry that carries a section", Entry.of(Position.START, contents, false).body());
     Electorate joint = new Electorate(List.of(0, 1, 2)).sharing(0, 3);
     pin("a shared vote", new RecordCodec<>(Electorate.class).encode(joint));
 

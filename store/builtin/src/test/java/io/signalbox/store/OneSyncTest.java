@@ -60,10 +60,10 @@ class OneSyncTest {
     for (int i = 0; i < 400; i++) {
       assertThat(story.commit(large)).isInstanceOf(Outcome.Committed.class);
       story.letPass(10);
+      assertThat(story.view().leadersLog().logBytes())
+        .isLessThan(3 * SimulatedCluster.CARRYING.carriedBytesPerSecond());
     }
 
-    assertThat(story.view().leadersLog().logBytes())
-        .isLessThan(3 * SimulatedCluster.CARRYING.carriedBytesPerSecond());
     story.letPass(2000);
     assertThat(waitsFor("store-sync-sections")).isFalse();
   }

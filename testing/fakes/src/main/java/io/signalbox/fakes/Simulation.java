@@ -180,6 +180,7 @@ public final class Simulation {
   public final class SimulatedLoop implements Loop {
     private final Process process;
     private long stalledUntilNanos;
+    private long patienceNanos;
     private int queued;
     private boolean running;
 
@@ -189,6 +190,15 @@ public final class Simulation {
 
     public Process process() {
       return process;
+    }
+
+    public void setPatience(Duration patience) {
+      patienceNanos = patience.toNanos();
+    }
+
+    @Override
+    public long patienceNanos() {
+      return patienceNanos;
     }
 
     /** Holds up this loop alone, as a slow disk or a busy processor holds up a thread. */

@@ -19,6 +19,9 @@ public final class Commit implements Store.Pending {
   final int costBytes;
   final int slots;
 
+  /** That of its caller's loop. */
+  public long patienceNanos;
+
   /** The order in which commits were asked for. */
   long number;
 

@@ -1,12 +1,14 @@
 package io.signalbox.store.client;
 
 import io.signalbox.contract.Outcome;
+import io.signalbox.runtime.Release;
 import io.signalbox.store.layout.Layout;
 import io.signalbox.store.layout.ReplicaSets;
 import io.signalbox.store.protocol.BundleWriter;
 import io.signalbox.store.protocol.EncodedTransaction;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.OrderedBundle;
+import io.signalbox.store.protocol.Pace;
 import io.signalbox.store.protocol.Position;
 import io.signalbox.store.protocol.Rounds;
 import io.signalbox.store.protocol.Section;
@@ -53,6 +55,9 @@ final class Commits {
   /** Once its leader's link has closed, a bundle waits this long for a new term to settle it. */
   private static final int ORPHAN_TICKS = Nodes.ticks(Duration.ofMillis(600));
 
+  /** A loop has this much with some hundreds of calls a second from clients that had been quiet. */
+  private static final long MIN_PATIENCE_NANOS = Duration.ofNanos(100_000).toNanos();
+
   private final Dispatcher dispatcher;
   private final Nodes nodes;
   private final TreeMap<Long, Bundle> sent = new TreeMap<>();
@@ -64,6 +69,8 @@ final class Commits {
   private long lastSequence;
   private long costBytes;
   private int underWay;
+  private boolean hasPatientCaller;
+  private long saidPatientNanos;
 
   /** A leader has refused a bundle, so nothing is sent until there may be news. */
   private boolean paused;
@@ -155,6 +162,7 @@ final class Commits {
     commit.deadlineNanos = dispatcher.deadlineNanos();
     costBytes += commit.costBytes;
     underWay++;
+    hasPatientCaller |= commit.patienceNanos >= MIN_PATIENCE_NANOS;
     if (costBytes > MAX_COST_BYTES * (commit.isEssential() ? 2L : 1L)) {
       refuse(commit, Outcome.Aborted.REFUSED);
     } else {
@@ -230,6 +238,7 @@ final class Commits {
   }
 
   void tick() {
+    sayIfPatient();
     List<Commit> late =
         queue.stream()
             .filter(it -> dispatcher.hasPassed(it.deadlineNanos - MIN_LEFT_NANOS))
@@ -247,6 +256,20 @@ final class Commits {
       } else {
         bundle.deliveries.forEach(this::deliver);
       }
+    }
+  }
+
+  private void sayIfPatient() {
+    long nowNanos = dispatcher.loop().nowNanos();
+    if (hasPatientCaller
+        && Math.abs(nowNanos - saidPatientNanos) > Pace.PATIENT_NANOS / 2
+        && nodes.layout().orElse(null) instanceof Layout layout
+        && layout.format() >= Release.FORMAT_0_4) {
+      hasPatientCaller = false;
+      saidPatientNanos = nowNanos;
+      layout
+          .ids()
+          .forEach(node -> nodes.alive(node).ifPresent(it -> it.send(new Message.Patient())));
     }
   }
 

@@ -56,14 +56,6 @@ public final class KeyHasher {
             ^ (long) (name[offset] * GOLDEN_RATIO) << Integer.SIZE;
   }
 
-  public GroupName group(byte[] name) {
-    return new GroupName(name, hashOfGroup(name, 0, name.length));
-  }
-
-  public GroupName groupOf(Key key) {
-    return group(key.group().bytes());
-  }
-
   public int partitionOf(Key key) {
     return partitionOf(hashOfGroup(key), key.isBroadcast());
   }

@@ -4,38 +4,45 @@ import java.time.Duration;
 
 /**
  * How long work gathers before a log is synced. A sync, and the messages that follow it, cost the
- * same however little it holds. So the gap grows with the rate of transactions, from none for a few
- * clients to a few milliseconds for thousands.
+ * same however little it holds. So the gap grows with the rate of transactions, up to a bound. The
+ * first of each entry does not count, so a client that is alone never waits, however quick it is.
+ *
+ * <p>Callers that ask again as soon as they are answered lose speed by every wait. So the bound is
+ * short, unless some server has lately said that it has a crowd of others.
  */
 public final class Pace {
+  /** How long a {@link Message.Patient} counts. */
+  public static final long PATIENT_NANOS = Duration.ofMillis(200).toNanos();
+
   /** The rate is a mean over about this long. */
   private static final double MEMORY_NANOS = Duration.ofMillis(20).toNanos();
 
-  /** Transactions a second: more than a client that waits for each can make. */
-  private static final double QUIET_RATE = 2000;
+  /** So many transactions in that time make no gap, and twice as many make half of the longest. */
+  private static final double QUIET_TRANSACTIONS = 20;
 
-  private static final long MAX_GAP_NANOS = Duration.ofMillis(3).toNanos();
+  private static final long MAX_GAP_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long MAX_PATIENT_GAP_NANOS = Duration.ofMillis(3).toNanos();
 
   private double recentTransactions;
-  private long lastNanos;
-  private long gapNanos;
+  private long entryNanos;
+  private boolean isPatient;
+  private long patientNanos;
 
-  /** Notes that a batch of so many transactions leaves now. */
-  public void onBatch(long nowNanos, int transactions) {
-    recentTransactions =
-        recentTransactions * StrictMath.exp(-nanosSince(nowNanos) / MEMORY_NANOS) + transactions;
-    lastNanos = nowNanos;
-    double rate = recentTransactions * Duration.ofSeconds(1).toNanos() / MEMORY_NANOS;
-    gapNanos = (long) (MAX_GAP_NANOS * (1 - QUIET_RATE / Math.max(QUIET_RATE, rate)));
+  public void onPatient(long nowNanos) {
+    isPatient = true;
+    patientNanos = nowNanos;
   }
 
-  /** How much longer the next batch should wait, if the gap is to be at least as given. */
-  public long waitNanos(long nowNanos, long leastGapNanos) {
-    return Math.max(gapNanos, leastGapNanos) - nanosSince(nowNanos);
+  /** Notes an entry of the order log. */
+  public void onEntry(long nowNanos, int transactions) {
+    recentTransactions *= StrictMath.exp(-Math.abs(nowNanos - entryNanos) / MEMORY_NANOS);
+    recentTransactions += Math.max(0, transactions - 1);
+    entryNanos = nowNanos;
+    isPatient &= Math.abs(nowNanos - patientNanos) < PATIENT_NANOS;
   }
 
-  /** A clock that has jumped back must hold up nothing. */
-  private long nanosSince(long nowNanos) {
-    return Math.abs(nowNanos - lastNanos);
+  public long gapNanos() {
+    double share = QUIET_TRANSACTIONS / Math.max(QUIET_TRANSACTIONS, recentTransactions);
+    return (long) ((isPatient ? MAX_PATIENT_GAP_NANOS : MAX_GAP_NANOS) * (1 - share));
   }
 }

@@ -36,7 +36,7 @@ public final class Section {
   private long[] groupHashes;
 
   /** One run, whose mutations are as {@link Codec#putMutation} wrote them. */
-  public record Run(int transaction, int firstSlot, GroupName group, ByteBuffer mutations) {}
+  public record Run(int transaction, int firstSlot, Key group, ByteBuffer mutations) {}
 
   /**
    * Checks every mutation, so that nothing malformed reaches a log. Fails as {@link Codec} does.
@@ -130,8 +130,8 @@ public final class Section {
     int transaction = (int) Codec.number(in);
     int firstSlot = (int) Codec.number(in);
     in.get();
-    GroupName group = new GroupName(Codec.value(in), groupHashes[run]);
-    return new Run(transaction, firstSlot, group, Codec.slice(in));
+
+    return new Run(transaction, firstSlot, Codec.key(in), Codec.slice(in));
   }
 
   private void indexRun(ByteBuffer in, KeyHasher hasher) {

@@ -67,6 +67,19 @@ final class ApplyStep {
     return Rounds.versionstamp(round(), bundle.firstPosition());
   }
 
+  /** As far as the sections that are here show, and at least one for each bundle. */
+  int transactions() {
+    int count = bundles.size();
+    for (int i = 0; i < parts.size(); i++) {
+      Part part = parts.get(i);
+      if (part.section.isPresent()
+          && (i == 0 || parts.get(i - 1).bundle.firstPosition() != part.bundle.firstPosition())) {
+        count += part.section.get().transactions() - 1;
+      }
+    }
+    return count;
+  }
+
   boolean hasWideClear() {
     for (Part part : parts) {
       if (part.section.orElseThrow().hasWideRun()) {

@@ -87,7 +87,7 @@ final class CommittedBatch {
           long firstVersionstamp =
               Rounds.versionstamp(step.round(), part.bundle.firstPosition() + run.firstSlot());
           changesByHash
-              .computeIfAbsent(run.group().hash(), _ -> new ArrayList<>())
+              .computeIfAbsent(section.groupHash(i), _ -> new ArrayList<>())
               .add(new LogFollower.Change(run.group(), run.mutations(), firstVersionstamp));
         }
       }

@@ -4,7 +4,6 @@ import io.signalbox.contract.Key;
 import io.signalbox.contract.Range;
 import io.signalbox.store.protocol.ByteWriter;
 import io.signalbox.store.protocol.Codec;
-import io.signalbox.store.protocol.GroupName;
 import io.signalbox.store.protocol.LookupFormat;
 import io.signalbox.store.protocol.Message;
 import java.nio.ByteBuffer;
@@ -23,7 +22,7 @@ import java.util.TreeMap;
 final class LogFollower {
   private static final byte[] NOTHING = {};
 
-  final GroupName group;
+  private final Key group;
 
   private final Range entries;
   private final Range markers;
@@ -32,7 +31,7 @@ final class LogFollower {
   private final TreeMap<Key, byte[]> rows = new TreeMap<>();
 
   /** Mutations of the log's group, from one transaction that committed. */
-  record Change(GroupName group, ByteBuffer mutations, long firstVersionstamp) {}
+  record Change(Key group, ByteBuffer mutations, long firstVersionstamp) {}
 
   /** Goes on from what the cursor found, which must have been all that there was. */
   LogFollower(TailCursor cursor, TailCursor.Found found) {
@@ -49,7 +48,7 @@ final class LogFollower {
     int bytes = Long.BYTES;
     for (Change change : changes) {
       bytes += change.mutations.remaining() + Long.BYTES;
-      if (Arrays.equals(change.group.bytes(), group.bytes())) {
+      if (change.group.equals(group)) {
         apply(change.mutations.duplicate(), change.firstVersionstamp);
       }
     }
@@ -127,6 +126,10 @@ final class LogFollower {
   }
 
   private Range strip(Range range) {
-    return new Range(new Key(group.strip(range.begin())), new Key(group.strip(range.end())));
+    return new Range(strip(range.begin()), strip(range.end()));
+  }
+
+  private Key strip(Key key) {
+    return new Key(Arrays.copyOfRange(key.bytes(), group.length(), key.length()));
   }
 }

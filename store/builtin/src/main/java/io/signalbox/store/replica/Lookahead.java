@@ -132,12 +132,11 @@ final class Lookahead {
           }
         }
       }
-      if (!step.parts.isEmpty()) {
-        sections.setCarried(!step.carried.isEmpty());
-      }
+
       for (int i = 0; i < step.carried.size() && step.lacking > 0; i++) {
         offer(Section.of(step.carried.get(i), hasher));
       }
+      sections.onEntry(step);
       incomplete.add(step);
       plannedRound = entry.round();
     }

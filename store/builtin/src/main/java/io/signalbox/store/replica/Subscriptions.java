@@ -98,7 +98,7 @@ final class Subscriptions {
       }
       List<Message.LogRows> logs = new ArrayList<>(0);
       for (int i = 0; i < cursors.size() && state == Message.TailState.CURRENT; i++) {
-        List<LogFollower.Change> changes = batch.changesOf(followers.get(i).group.hash());
+        List<LogFollower.Change> changes = batch.changesOf(cursors.get(i).groupHash);
         if (!changes.isEmpty()) {
           add(i, followers.get(i).follow(changes), logs);
         }
@@ -167,7 +167,7 @@ final class Subscriptions {
       tailedIsStale = false;
       tailed.clear();
       for (Subscriber subscriber : subscribers.values()) {
-        subscriber.cursors().forEach(it -> tailed.set(CommittedBatch.bitOf(it.group.hash())));
+        subscriber.cursors().forEach(it -> tailed.set(CommittedBatch.bitOf(it.groupHash)));
       }
     }
     CommittedBatch batch = new CommittedBatch(before, through, steps, before.equals(last), tailed);

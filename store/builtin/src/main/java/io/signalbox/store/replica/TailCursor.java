@@ -7,7 +7,6 @@ import io.signalbox.contract.Range;
 import io.signalbox.contract.Tail;
 import io.signalbox.store.protocol.ByteWriter;
 import io.signalbox.store.protocol.Codec;
-import io.signalbox.store.protocol.GroupName;
 import io.signalbox.store.protocol.KeyHasher;
 import io.signalbox.store.protocol.LookupFormat;
 import io.signalbox.store.protocol.Message;
@@ -23,7 +22,8 @@ final class TailCursor {
   static final int MAX_MARKERS = 1000;
 
   final int partition;
-  final GroupName group;
+  final Key group;
+  final long groupHash;
   final Range entries;
   final Range markers;
 
@@ -41,7 +41,8 @@ final class TailCursor {
         "a place in the log");
     this.hasher = hasher;
     this.partition = hasher.partitionOf(start.prefix());
-    this.group = hasher.groupOf(start.prefix());
+    this.group = start.prefix().group();
+    this.groupHash = hasher.hashOfGroup(group);
     this.entries = new Range(nextKey, log.entries().end());
     this.markers = log.markers();
   }

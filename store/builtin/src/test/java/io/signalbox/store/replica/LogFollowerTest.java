@@ -60,8 +60,7 @@ class LogFollowerTest {
         WholeKeys.apply(partition, mutation, Rounds.versionstamp(round, 4 * transaction));
       }
       var change =
-          new LogFollower.Change(
-              hasher.groupOf(PREFIX), out.finish(), Rounds.versionstamp(round, 4 * transaction));
+          new LogFollower.Change(GROUP, out.finish(), Rounds.versionstamp(round, 4 * transaction));
       changes.add(change);
     }
     return changes;
