@@ -12,7 +12,7 @@ In a profile of the main job at 44,324 writes a second, on a crowded host, the l
 1. **`Pace`** sets the gap between a log's syncs from the rate of transactions over the last 20 ms. The first transaction of each entry does not count, so a lone client never waits. There is no gap up to 1,000 of the others a second, and half of the longest at 2,000.
    The longest is 1 ms, or 3 ms while some server says `Patient`: it has many clients that had been quiet before they asked. The leader's entries and each node's sections follow that one rule.
 2. **The resolver keeps its writes in generations** (`RecentWrites`), each a hash table of at most 2 MB. A write touches one cache line of the newest, where it moved up to three lines of a table of 40 MB.
-   A read looks into each generation that is newer than its version: one or two as a rule, and at most 32. The largest table now takes 66 MB.
+   A read looks into each generation that is newer than its version: one or two as a rule, and at most 32. The largest table now takes 64 MB, and has room for four million writes. A transaction that read before all of those conflicts.
 3. A transaction is encoded in one pass, a bundle is written into buffers that are used again, and a section is checked without a slice for each run.
 
 ## Counts

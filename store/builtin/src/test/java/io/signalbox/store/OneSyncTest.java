@@ -61,7 +61,7 @@ class OneSyncTest {
       assertThat(story.commit(large)).isInstanceOf(Outcome.Committed.class);
       story.letPass(10);
       assertThat(story.view().leadersLog().logBytes())
-        .isLessThan(3 * SimulatedCluster.CARRYING.carriedBytesPerSecond());
+          .isLessThan(3 * SimulatedCluster.CARRYING.carriedBytesPerSecond());
     }
 
     story.letPass(2000);

@@ -1,6 +1,5 @@
 package io.signalbox.store.order;
 
-import io.signalbox.store.protocol.Rounds;
 import io.signalbox.store.protocol.TransactionHeaders;
 import java.util.Arrays;
 
@@ -29,8 +28,8 @@ final class RecentWrites {
 
   private final long[] lastRounds;
 
-  /** By some bits of a hash, the last round of any generation that had it and is gone too soon. */
-  private final long[] forgottenRounds;
+  /** The last round of the last generation that is gone. Anything may have been written by then. */
+  private long forgottenRound;
 
   private int newest;
   private int usedSlots;
@@ -43,14 +42,13 @@ final class RecentWrites {
     this.generationSlots = Math.min(MAX_GENERATION_SLOTS, slots.length / MIN_GENERATIONS);
     this.baseRounds = new long[slots.length / generationSlots];
     this.lastRounds = new long[baseRounds.length];
-    this.forgottenRounds = new long[Math.min(capacity, MAX_GENERATION_SLOTS)];
   }
 
   void clear() {
     Arrays.fill(slots, 0);
     Arrays.fill(baseRounds, 0);
     Arrays.fill(lastRounds, 0);
-    Arrays.fill(forgottenRounds, 0);
+    forgottenRound = 0;
     usedSlots = 0;
   }
 
@@ -77,7 +75,7 @@ final class RecentWrites {
         }
       }
     }
-    return forgottenRounds[forgottenIndexOf(hash)] > round;
+    return forgottenRound > round;
   }
 
   /** Rounds never fall. */
@@ -99,14 +97,7 @@ final class RecentWrites {
   private void beginGeneration(long round) {
     newest = (newest + 1) & (baseRounds.length - 1);
     int first = newest * generationSlots;
-    if (lastRounds[newest] > Rounds.oldestAlive(round)) {
-      for (int at = first; at < first + generationSlots; at++) {
-        if (slots[at] != 0) {
-          forgottenRounds[forgottenIndexOf(slots[at] >>> (AGE_BITS + Byte.SIZE))] =
-              lastRounds[newest];
-        }
-      }
-    }
+    forgottenRound = lastRounds[newest];
     Arrays.fill(slots, first, first + generationSlots, 0);
     baseRounds[newest] = round - 1;
     usedSlots = 0;
@@ -119,9 +110,5 @@ final class RecentWrites {
 
   private int after(int at) {
     return (at + 1) & (generationSlots - 1);
-  }
-
-  private int forgottenIndexOf(long hash) {
-    return (int) hash & (forgottenRounds.length - 1);
   }
 }
