@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class OneSyncTest {
   private static final Duration STALL = Duration.ofMillis(100);
 
-  private final Story story = new Story(3, SimulatedCluster.CARRYING);
+  private final Story story = new Story(3, SimulatedCluster.CARRYING.withCheckpointBytes(1L << 40));
 
   @Test
   void aCommitWaitsForTheOrderLogAlone() {
