@@ -46,6 +46,18 @@ Just after the load, with four servers and nearly no requests, they took 0.4 to 
 
 `bench store` made 440, 308 and 429 thousand transactions a second on the third row's code, and 463, (336) and 520 on the fourth's. The aim was 1,200. In the best runs the leader's main thread was busy for 9.4 of the 10 s, and the others' for 6.
 
+### The resolver by itself
+
+A microbenchmark judged transactions of five reads and seven writes of random hashes, on a crowded machine. Each cell has the thread's µs for a verdict, in two runs.
+
+| writes since the read version | 35,000 | 175,000 | 1,400,000 |
+|---|---|---|---|
+| The table of 0.3 | 2.5, 2.6 | 2.5, 2.7 | 3.0, 3.1 |
+| **Generations** | 0.8, 0.9 | 1.2, 1.6 | **6.0, 6.0** |
+| Those, prefetching the older ones too ([patch](rounds-by-the-load-prefetch.patch)), not kept | 0.9, 1.0 | 1.3, 1.3 | 5.4, 6.4 |
+
+So it is a trade. At 150,000 such transactions a second the columns are 33 ms, 170 ms and 1.3 s between a read and its commit. In the last case a verdict costs twice what it did, and would nearly fill the leader's thread.
+
 ## Not chosen
 
 | option | verdict |
