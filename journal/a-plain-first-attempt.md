@@ -42,11 +42,11 @@ We counted in virtual time, where the busiest lock is wanted about as often as i
 | Write p99 and p99.9, ms | 11.1, 17.2 | 10.8, 15.8 |
 | Wait for a lock, p90 and p99, ms | 16.1, 40 | 15.7, 332 |
 
-We take the last figure for the queue of that one lock, since the two runs drew different requests. We did not check that with more seeds.
+The last figure is the queue of that one lock, and is chance. With three more seeds and 100,000 nodes it was 151, 122 and 71 ms before, and 208, 81 and 46 now. The write p99 was 11.1 to 11.2 before, and 10.9 now.
 
 Two writes in a thousand conflict: 1.2% of locks' creates, with each other; 0.8% of locks' deletes; and 0.2% of conditional sets. Plain sets, multis and registrations never did. So:
 
-- **Conditional sets share their turn's transaction.** A lock's delete no longer does, but for other deletes of that lock. It races with the next waiter's watch, and among eight writes its conflicts would delay half a percent of all.
+- **Conditional sets share their turn's transaction,** until one fails at that node (`RacedNodes`). A busy counter would otherwise abort a transaction of every loop at each step. A lock's delete no longer does, but for other deletes of that lock. It races with the next waiter's watch, and among eight writes its conflicts would delay half a percent of all.
 - **A sequential create marks its parent only at its second conflict in a row,** and the mark is renewed only while creates meet at the owner. Before, any use renewed it. So each lock that two contenders had ever met at stayed marked, and every loop had to learn that.
 
 ## A storm

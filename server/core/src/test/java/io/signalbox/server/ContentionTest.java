@@ -402,6 +402,32 @@ class ContentionTest {
     assertThat(rig.count("batches.forwarded")).isPositive().isEqualTo(forwarded);
   }
 
+  @Test
+  void aCounterThatKeepsLosingAbortsNobodyElsesWrite() {
+    Client loser = rig.connect(1);
+    List<Client> bystanders = IntStream.range(0, 8).mapToObj(_ -> rig.connect(1)).toList();
+    for (int version = 0; version < 3; version++) {
+      rig.server(1).pause();
+      ModelStore.Hold write = rig.store.holdNext(Rig.touching("/a"));
+      int lost = loser.send(set("/a", "loses", version));
+      List<Integer> xids = bystanders.stream().map(each -> each.send(set("/b", "v"))).toList();
+      rig.runFor(ofMillis(10));
+      rig.server(1).resume();
+      rig.await(write::hasCaught);
+      admin.must(set("/a", "wins", version));
+      rig.runFor(ofMillis(100));
+
+      assertThat(
+              IntStream.range(0, xids.size())
+                  .allMatch(i -> bystanders.get(i).hasReply(xids.get(i))))
+          .as("only the first race shares a transaction")
+          .isEqualTo(version > 0);
+      write.release();
+      assertThat(loser.reply(lost).error()).isEqualTo(ErrorCode.BAD_VERSION);
+      rig.runFor(ofMillis(100));
+    }
+  }
+
   private void createOneAtATime() {
     for (Hammer hammer : hammers) {
       rig.runFor(ofMillis(20));

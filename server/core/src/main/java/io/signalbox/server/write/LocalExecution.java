@@ -8,10 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** An execution on the loop that has the batch's connection. */
 abstract class LocalExecution extends BatchExecution {
+  private final RacedNodes raced;
   private final Predecessor progress;
 
   LocalExecution(Router router, WriteBatch batch, Plan plan, Predecessor progress) {
     super(router.context, batch, plan, Route.ANYWHERE, router.clusterView());
+    this.raced = router.raced;
     this.progress = progress;
   }
 
@@ -23,7 +25,7 @@ abstract class LocalExecution extends BatchExecution {
   void submit() {
     TransactionRunner runner = context.transactionRunner();
     List<NodeAccess> accesses = plan().accesses();
-    if (plan().isSmall() && NodeAccess.areCompatible(accesses)) {
+    if (plan().isSmall() && NodeAccess.areCompatible(accesses) && !raced.threaten(accesses)) {
       runner.submitShared(NodeAccess.riskOf(accesses), this);
     } else if (accesses.size() == 1) {
       // Even at its origin, it would only conflict with other batches like it.
@@ -36,6 +38,7 @@ abstract class LocalExecution extends BatchExecution {
   @Override
   final void onCommit(Store.@Nullable Pending commit) {
     if (commit == null) {
+      raced.noteFailure(plan().accesses());
       progress.retrying();
     } else {
       progress.sent(commit);

@@ -36,6 +36,7 @@ public final class Router {
   final Counter redirected;
   final Counter abandoned;
   final Counter large;
+  final RacedNodes raced = new RacedNodes();
 
   private final Network network;
   private final long self;
