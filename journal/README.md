@@ -86,6 +86,7 @@ The third round only [fixed bugs](#the-bugs-of-version-02), and left 43 known is
 **The speed of the first store**
 - [Its first bottlenecks on one machine](store-bottlenecks.md), and then [wake-ups, pages and files](store-wake-ups.md)
 - [One thread for a round](one-thread-for-a-round.md), with fewer syncs and a compiled codec
+- [Pages outside the heap](pages-outside-the-heap.md), and how a node's memory is shared
 - [One sync for a commit](one-sync-for-a-commit.md), while the store is quiet
 - [Rounds are paced by the load](rounds-by-the-load.md), and the resolver's table fits a cache
 - [On separate machines](store-on-separate-machines.md): scaling out, failing over and slow disks
