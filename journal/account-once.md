@@ -38,7 +38,25 @@ Only the bold ones were built, and the first form of the room for ordinary work.
 | Loans follow the room: commits for 64 checks of 16 kB nodes, beside a client that sets large nodes (`HeavyPipelineTest`) | over 4 | 2 |
 | A room for pipelines: a small write beside 400 heavy pipelines on a link of 10 MB a second (the same class) | 11 s, and 4.5 s with the first form | under 3 s |
 | Fair turns: a client that asks seldom, beside 20,000 that always ask, over a model store of 33,000 writes a second (`AccountTest`) | 600 ms, by arithmetic | under 25 ms |
-| The careful target: a modest client beside 1,000 deep pipelines, over that store, which stays over 90% busy | about 100 ms, the old target | under 25 ms |
+| The careful target: a modest client beside 1,000 deep pipelines, over that store, which stays over 90% busy | 100 ms | under 25 ms |
+| A target that follows the usual time: writes a second of a backlog beside modest clients, over a store that is 30 ms away and can take 50,000 | 24,000 | over 45,000 |
+
+## On real processes
+
+These are single runs on six cores of a crowded machine, which one store node, the servers and the generators shared. Heaps were 2 GB, and a server had two loops.
+
+`bench greedy --only-together --seconds 4 --children 300000` passed on two servers. The honest p99 was 135 ms, and the longest wait 2.5 s.
+
+**The aim of 25 ms beside a flood was missed there.** One `bench fleet` offered 160,000 sets a second from 1,000 sessions to one server, which carried 81,000. Another had 50 sessions, and made 200 writes a second.
+
+| the modest clients' writes, in stretches of 6 s | p50, ms | p99, ms |
+|---|---|---|
+| alone | 2.3 | 6.0 |
+| beside 40,000 sets a second, which were all carried | 11.0, 9.9 | 35, 17 |
+| beside the flood | 18.6, 17.8, 14.8 | 81, 42, 39 |
+
+The flood's own generator fell seconds behind, so it sent less than it offered. We did not run the old code in this way. The modest clients' reads had a p99 of 32 to 62 ms too, which suggests long turns of the loops, and not the store's queue. We did not trace that.
+A loop must still read all that a flood sends, and nothing bounds that part of a turn.
 
 ## Wrong guesses
 
