@@ -27,6 +27,9 @@ final class Segment {
   /** Where the first record after the format's version lies. */
   static final int START = HEADER_BYTES + Integer.BYTES;
 
+  /** How much is searched for records at a time. A whole segment may not fit in the heap. */
+  static final int SEARCHED_BYTES = 64 << 10;
+
   final String name;
   final Disk.File file;
   private final long number;
@@ -137,11 +140,14 @@ final class Segment {
 
   /** Whether any record was written after the one at this offset had been synced. */
   private boolean provesSynced(long offset) {
-    ByteBuffer rest = file.read(offset, Math.toIntExact(file.size() - offset));
-    for (int at = 0; at + HEADER_BYTES <= rest.limit(); at++) {
-      int syncedOffset = rest.getInt(at + 2 * Integer.BYTES);
-      if (syncedOffset > offset && syncedOffset <= offset + at && isRecord(rest, at, offset + at)) {
-        return true;
+    for (long start = offset; start < file.size(); start += SEARCHED_BYTES) {
+      ByteBuffer piece =
+          file.read(start, (int) Math.min(SEARCHED_BYTES + HEADER_BYTES - 1, file.size() - start));
+      for (int at = 0; at + HEADER_BYTES <= piece.limit(); at++) {
+        int synced = piece.getInt(at + 2 * Integer.BYTES);
+        if (synced > offset && synced <= start + at && isRecord(piece, at, start + at)) {
+          return true;
+        }
       }
     }
     return false;
@@ -153,9 +159,9 @@ final class Segment {
   private boolean isRecord(ByteBuffer bytes, int at, long offset) {
     int length = bytes.getInt(at);
     return length >= 0
-        && length <= bytes.limit() - at - HEADER_BYTES
+        && length <= file.size() - offset - HEADER_BYTES
         && isHeader(bytes, at, offset)
-        && bytes.getInt(at + Integer.BYTES) == bodyChecksum(bytes.slice(at + HEADER_BYTES, length));
+        && bytes.getInt(at + Integer.BYTES) == bodyChecksum(file.read(offset + HEADER_BYTES, length));
   }
 
   private boolean isHeader(ByteBuffer bytes, int at, long offset) {
