@@ -61,7 +61,7 @@ public record StoreTuning(
         64L << 20,
         Math.min(256L << 20, heapBytes),
         Math.min(2L << 30, 4 * heapBytes),
-        Math.min(64L << 20, heapBytes / 8),
+        Math.min(64L << 20, heapBytes / 16),
         256 << 10,
         Math.min(MAX_DATA_BYTES, (memoryBytes - heapBytes) / 10 * 7),
         512L << 20);
