@@ -161,7 +161,8 @@ final class Segment {
     return length >= 0
         && length <= file.size() - offset - HEADER_BYTES
         && isHeader(bytes, at, offset)
-        && bytes.getInt(at + Integer.BYTES) == bodyChecksum(file.read(offset + HEADER_BYTES, length));
+        && bytes.getInt(at + Integer.BYTES)
+            == bodyChecksum(file.read(offset + HEADER_BYTES, length));
   }
 
   private boolean isHeader(ByteBuffer bytes, int at, long offset) {
