@@ -1,6 +1,6 @@
 # A server's turns, threads and collector
 
-2027-01-08 · current: nothing was changed yet
+2027-01-08 · replaced by [a longer beat](a-longer-beat.md) and [huge pages for the heap](huge-pages-for-the-heap.md)
 
 ## Problem
 

@@ -87,7 +87,7 @@ final class Cluster {
           given
               .withDefault(Settings.CLUSTER_NAME, name)
               .withDefault(Settings.SERVER_PEER_HOST, Plan.HOST)
-              .withDefault(Settings.SERVER_LOOPS, Math.clamp(coresEach, 1, 8)));
+              .withDefault(Settings.SERVER_LOOPS, Math.clamp(coresEach - coresEach / 4, 1, 8)));
     } catch (IOException failure) {
       throw new CommandFailure("cannot write to " + directory, failure);
     }

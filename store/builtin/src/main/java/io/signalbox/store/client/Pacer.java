@@ -4,13 +4,14 @@ import io.signalbox.runtime.Loop;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Decides when a client sends. A packet costs both its ends far more than the calls in it, so a
  * busy client leaves a gap between sends, in which calls gather. The gap grows with what is under
  * way, so a caller that is alone never waits, and with the time that answers take, so it is never
- * more than half of that. But callers whose loops are {@linkplain Loop#patienceNanos patient}
- * always get half of their beat.
+ * more than half of that. But callers whose loops are {@linkplain Loop#patienceNanos patient} share
+ * one send for each beat.
  */
 final class Pacer {
   private static final long GAP_PER_REQUEST_NANOS = Duration.ofNanos(50_000).toNanos();
@@ -23,6 +24,9 @@ final class Pacer {
   /** About how many frames of answers the mean looks back over. */
   private static final int SMOOTHING = 32;
 
+  /** After about so many posts of impatient callers in a row, the gap has shrunk to a third. */
+  private static final int IMPATIENT_POSTS = 8;
+
   private final Loop loop;
   private final Runnable send;
 
@@ -32,7 +36,7 @@ final class Pacer {
   /** While it is set, other loops need not wake this one. */
   private volatile boolean scheduled;
 
-  private volatile long patienceNanos;
+  private final AtomicLong patienceNanos = new AtomicLong();
 
   private long sentNanos;
   private long meanAnswerNanos;
@@ -45,7 +49,9 @@ final class Pacer {
 
   /** Runs the task on this loop before the next send. Any loop may call it. */
   void post(Runnable task, long callersPatienceNanos) {
-    patienceNanos = callersPatienceNanos;
+    // A loop without clients, such as an owner, has no patience and must not end that of the rest.
+    patienceNanos.updateAndGet(
+        it -> Math.max(callersPatienceNanos, it - Math.ceilDiv(it, IMPATIENT_POSTS)));
     inbox.add(task);
     if (!scheduled) {
       loop.execute(this::emptyInbox);
@@ -66,8 +72,7 @@ final class Pacer {
     scheduled = true;
     long widestNanos = Math.min(MAX_GAP_NANOS, meanAnswerNanos / GAPS_PER_ANSWER);
     long gapNanos = Math.min(widestNanos, (requestsUnderWay - 1) * GAP_PER_REQUEST_NANOS);
-    long waitNanos =
-        sentNanos + Math.max(gapNanos, patienceNanos / GAPS_PER_ANSWER) - loop.nowNanos();
+    long waitNanos = sentNanos + Math.max(gapNanos, patienceNanos.get()) - loop.nowNanos();
     if (waitNanos > 0) {
       loop.schedule(Duration.ofNanos(waitNanos), this::sendNow);
     } else {

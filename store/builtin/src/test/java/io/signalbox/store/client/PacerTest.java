@@ -28,6 +28,19 @@ class PacerTest {
     assertThat(sendsOf400In100Millis(100, Duration.ofSeconds(1))).isBetween(23, 26);
   }
 
+  @Test
+  void patientCallersShareASendForEachBeatUntilTheyHaveGone() {
+    pacer.post(() -> {}, Duration.ofMillis(2).toNanos());
+    assertThat(sendsOf400In100Millis(1, Duration.ZERO)).isBetween(45, 51);
+
+    for (int post = 0; post < 100; post++) {
+      pacer.post(() -> {}, 0);
+    }
+    simulation.runFor(Duration.ofMillis(2));
+    sends = 0;
+    assertThat(sendsOf400In100Millis(1, Duration.ZERO)).isEqualTo(400);
+  }
+
   private int sendsOf400In100Millis(int requestsUnderWay, Duration answerTime) {
     for (int answer = 0; answer < 500; answer++) {
       pacer.onAnswer(answerTime.toNanos());

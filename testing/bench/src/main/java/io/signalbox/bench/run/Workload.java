@@ -152,6 +152,11 @@ public abstract class Workload implements Callable<Integer> {
   /** Starts copies of this process. They end when their link to the leader does. */
   private void startWorkers(Address leader, List<Process> workers) throws IOException {
     List<String> command = new ArrayList<>();
+    // Linux shares its cores by session. In one, all of these would weigh as much as a single node.
+    Path newSession = Path.of("/usr/bin/setsid");
+    if (Files.isExecutable(newSession)) {
+      command.add(newSession.toString());
+    }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
     command.addAll(List.of("-cp", System.getProperty("java.class.path")));
