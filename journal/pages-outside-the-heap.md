@@ -44,7 +44,7 @@ Against a run with 750,000, each further znode took 500. That would be 16 GB for
 So an append to a very long log is slower. It descends three branches, where the old group kept its last page at hand. The others are within what this machine's noise could do, but several lean the wrong way.
 
 A node with `store.memory=512m` was flooded with values of 100, 20,000 and 90,000 bytes. It refused growth at 282 to 302 MB, and its whole process never took more than 690 MB.
-`PagesTest` runs an hour of changing sizes. Three nodes under a recorded load went from 0.3 to this code and back on their own disks, and an empty node of each kind copied from the others, with no wrong answer.
+`PagesTest` runs an hour of changing sizes in under 49 MB. With the moving of pages switched off it took 537 MB. Three nodes under a recorded load went from 0.3 to this code and back on their own disks, and an empty node of each kind copied from the others, with no wrong answer.
 
 **The collector.** ZGC and G1 took 13.6 and 13.8 µs for a transaction, of which the collector's own threads were under 0.1. G1 paused for 4 to 11 ms about once a second. So a store node stays on ZGC.
 
@@ -56,7 +56,7 @@ A node with `store.memory=512m` was flooded with values of 100, 20,000 and 90,00
 
 ## Not chosen
 
-None of these was built.
+Only the first was tried.
 
 | option | why not |
 |---|---|
