@@ -278,9 +278,34 @@ class ArchiveTest {
   @Test
   void oneThatWasPausedWhileAnotherTookOverEnds() throws IOException {
     archiving.start().awaitBase();
+    Archiving other = new Archiving(rig);
+    other.files.putAll(archiving.files);
+    other.start();
+    assertThat(archiving.step()).isFalse();
+    assertThat(other.step()).isTrue();
+  }
+
+  @Test
+  void aWrongDirectoryCostsNoBacklogAndANewArchiveBeginsOnlyOnceTheOldIsTurnedOff()
+      throws IOException {
+    archiving.start().awaitBase();
+    client.must(create("/waiting", PERSISTENT));
+
+    assertThatThrownBy(new Archiving(rig)::start).hasMessageContaining("--off");
+    archiving.start().catchUp();
+    assertThat(changes()).map(NodeChange::path).containsExactly("/waiting");
+
+    rig.commit(ChangeStream::turnOff);
     Archiving other = new Archiving(rig).start();
     assertThat(archiving.step()).isFalse();
     assertThat(other.step()).isTrue();
+  }
+
+  @Test
+  void aFirstStartThatWasKilledBeforeItWroteAFileIsNoOtherArchive() throws IOException {
+    archiving.start().files.clear();
+    archiving.start().awaitBase();
+    assertThat(archiving.archive().gapsAfter(0)).isEmpty();
   }
 
   @Test

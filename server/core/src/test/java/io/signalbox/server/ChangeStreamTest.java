@@ -11,6 +11,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.contract.Outcome;
+import io.signalbox.protocol.ErrorCode;
+import io.signalbox.protocol.OpCode;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.archive.StreamReader;
 import io.signalbox.server.quota.QuotaCache;
@@ -22,13 +24,18 @@ import io.signalbox.server.schema.NodeChange;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.transfer.BlockingStore;
 import io.signalbox.server.tree.PutBack;
+import io.signalbox.wireclient.Op;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.zookeeper.data.ACL;
+import org.apache.zookeeper.data.Id;
+import org.apache.zookeeper.proto.CreateRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -138,6 +145,34 @@ class ChangeStreamTest {
     rig.simulation.random().nextBytes(data);
     client.must(create("/a", data, PERSISTENT), delete("/a"));
     assertThat(changes().getFirst().data().orElseThrow().bytes()).isEqualTo(data);
+  }
+
+  /** An ACL of "auth" is short in a request, and long in its transaction. */
+  @Test
+  void aRequestOfTheUsualLimitIsRecordedWholeOrRefusedHoweverLargeItsTransaction() {
+    start();
+    client.send(Client.auth("digest", "a".repeat(4000) + ":secret"));
+    List<ErrorCode> outcomes = new ArrayList<>();
+    for (int count : List.of(900, 1030)) {
+      String path = "/a" + count;
+      var steps =
+          Client.times(
+              count,
+              i ->
+                  new Op(
+                      OpCode.CREATE,
+                      new CreateRequest(
+                          path + "/" + i,
+                          null,
+                          List.of(new ACL(31, new Id("auth", ""))),
+                          PERSISTENT)));
+      steps[0] = create(path, new byte[900_000], PERSISTENT);
+      outcomes.add(client.outcomes(multi(steps), set(path, "replaced")).getLast());
+    }
+
+    assertThat(changes().stream().flatMap(it -> it.data().stream()))
+        .noneMatch(NodeChange.Data::isLeftOut);
+    assertThat(outcomes).containsExactly(ErrorCode.OK, ErrorCode.NO_NODE);
   }
 
   @Test

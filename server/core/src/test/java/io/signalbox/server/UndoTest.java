@@ -89,6 +89,21 @@ class UndoTest {
   }
 
   @Test
+  void thoseThatComeBackWithoutALaterSetAreNamed() {
+    worker.must(set(job(0), "done"), Client.setAcl(job(1)), set("/q", "stays"));
+    culprit.must(delete(job(0)), delete(job(1)), delete(job(2)));
+    assertThat(undo("/q", culprits, false).outdated()).containsExactly(job(0), job(1));
+  }
+
+  /** A second run would take it to select what was consumed after the first. */
+  @Test
+  void aChoiceByAZxidThatIsYetToComeIsRefused() {
+    deleteAll();
+    var always = new Deletions.Choice(Set.of(), Optional.of(When.zxid(Long.MAX_VALUE)));
+    assertThatThrownBy(() -> undo("/q", always, false)).hasMessageContaining("in the future");
+  }
+
+  @Test
   void aConsumedJobStaysGoneThoughALaterNodeOfItsNameWasDeletedByMistake() {
     worker.must(delete(job(0)), create(job(0), PERSISTENT));
     culprit.must(delete(job(0)), delete(job(1)));

@@ -34,7 +34,7 @@ import java.util.regex.Pattern;
  */
 record Times(ZoneId zone, Instant now, Moment first, Moment last) {
   private static final Pattern RELATIVE = Pattern.compile("(?:now ?)?- ?(.+)|(.+) ago");
-  private static final Pattern NAMED_DAY = Pattern.compile("(?i)(today|yesterday) (.+)");
+  private static final Pattern NAMED_DAY = Pattern.compile("(?i)(today|yesterday) (?:at )?(.+)");
 
   /** A zone follows the time of day, and only the year may follow it, as with date(1). */
   private static final Pattern ZONED =
@@ -46,8 +46,8 @@ record Times(ZoneId zone, Instant now, Moment first, Moment last) {
           form("uuuu-M-d'T'", ""),
           form("uuuu-M-d ", ""),
           form("uuuu/M/d ", ""),
-          form("[EEE[,] ]d MMM uuuu ", ""),
-          form("[EEE ]MMM d[,] uuuu ", ""),
+          form("[EEE[,] ]d [MMMM][MMM] uuuu[,] ", ""),
+          form("[EEE ][MMMM][MMM] d[,] uuuu[,] ", ""),
           form("EEE MMM d ", " uuuu"),
           form("", ""));
 
@@ -64,7 +64,12 @@ record Times(ZoneId zone, Instant now, Moment first, Moment last) {
 
   /** Throws {@link CommandFailure} unless the text has exactly one meaning. */
   Meaning parse(String typed) {
-    String text = typed.strip().replaceAll("\\s+", " ");
+    String text =
+        typed
+            .replaceAll("[\\s\\h]+", " ")
+            .strip()
+            .replaceFirst("(?i)(.+) (today|yesterday)$", "$2 $1")
+            .replaceFirst("(?i)(?<!\\S)(\\d\\d?)( ?[ap]m)\\b", "$1:00$2");
     String lower = text.toLowerCase(Locale.ROOT);
     Matcher relative = RELATIVE.matcher(lower);
     if (lower.equals("now")) {

@@ -96,6 +96,7 @@ final class SubtreeRestore {
       if (mustChoose || isDryRun) {
         listDeleters(undo.deleters());
       }
+      list(undo.outdated(), "were set between --at and their deletion, and come back without that");
       if (mustChoose) {
         listDiffering(planned);
         askForChoice(request);
@@ -197,7 +198,10 @@ final class SubtreeRestore {
   }
 
   private void list(Map<Verdict, List<String>> verdicts, Verdict verdict, String what) {
-    List<String> paths = verdicts.getOrDefault(verdict, List.of());
+    list(verdicts.getOrDefault(verdict, List.of()), what);
+  }
+
+  private void list(List<String> paths, String what) {
     if (paths.isEmpty()) {
       return;
     }

@@ -39,6 +39,11 @@ class TimesTest {
           23:30                               | 2027-01-07T22:30:00Z     | true
           14:30 utc                           | 2027-01-08T14:30:00Z     | false
           Yesterday 14:30                     | 2027-01-07T13:30:00Z     | true
+          yesterday at 2pm                    | 2027-01-07T13:00:00Z     | true
+          14:30 yesterday                     | 2027-01-07T13:30:00Z     | true
+          2 PM UTC                            | 2027-01-08T14:00:00Z     | false
+          8 January 2027 14:30                | 2027-01-08T13:30:00Z     | true
+          Jan 8, 2027, 2:30\u202fPM           | 2027-01-08T13:30:00Z     | true
           10 minutes ago                      | 2027-01-08T14:50:00Z     | false
           -1h30m                              | 2027-01-08T13:30:00Z     | false
           now                                 | 2027-01-08T15:00:00Z     | false
@@ -73,6 +78,7 @@ class TimesTest {
           2027-02-30 14:30      | neither
           2027-01-08 25:00      | neither
           2027-01-08T           | neither
+          today 2.10pm          | neither
           3 months ago          | neither
           0xffffffffffffffff    | neither
           ''                    | neither

@@ -99,7 +99,7 @@ class RecoveryTest {
     long zxid = ZXID;
     long counter = 0;
     Ancestry ancestry = Ancestry.first(zxid, now);
-    for (int step = 0; step < 24; step++) {
+    for (int step = 0; step < 300; step++) {
       long seconds = 1L << random.nextInt(18);
       now = now.plusSeconds(seconds);
       zxid += (seconds * 1_000_000) << 13;
@@ -114,7 +114,9 @@ class RecoveryTest {
       assertThat(plan.leap().aboveZxid()).isGreaterThan(zxid);
       if (share) {
         plan.noteIn(directory, now);
-        assertThat(backup.counter + plan.leap().counterMargin()).isGreaterThan(counter - 1);
+        // Margins add up only to 2^40, which is a hundred times the last name of ten digits.
+        assertThat(backup.counter + plan.leap().counterMargin())
+            .isGreaterThanOrEqualTo(Math.min(counter, 1L << 40));
       }
       zxid = plan.leap().aboveZxid();
       counter = backup.counter + plan.leap().counterMargin();

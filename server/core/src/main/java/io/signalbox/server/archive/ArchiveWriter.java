@@ -61,6 +61,10 @@ final class ArchiveWriter {
     return manifest.runs().getLast().stream();
   }
 
+  boolean isOf(long stream) {
+    return !manifest.runs().isEmpty() && stream() == stream;
+  }
+
   boolean canGoOnFrom(StreamState state) {
     return isSound && state.hasAllAfter(stream(), end().zxid());
   }

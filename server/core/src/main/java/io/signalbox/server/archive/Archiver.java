@@ -101,6 +101,14 @@ public final class Archiver {
       if (!store.look(StreamState::in).cursor().equals(state.cursor())) {
         throw new TransferFailure("another archiver of this store is running");
       }
+      Cursor cursor = state.cursor().orElseThrow();
+      // One that has never moved may be that of a start which was killed before it wrote a file.
+      if (cursor.zxid() != 0 && !archive.isOf(cursor.stream())) {
+        throw new TransferFailure(
+            ("the store keeps its changes since %s for another archive: name that directory, or"
+                    + " mount its disk. To give that archive up, run 'signalbox archive --off' first")
+                .formatted(new Moment(cursor.zxid(), cursor.millis())));
+      }
       host.warn(
           "the changes that the store kept do not follow on from this archive, and are dropped");
     }

@@ -118,6 +118,10 @@ public final class Undo {
     plan = new UndoPlan(request, source, target);
     readArchiveThrough(archive.end().zxid());
     catchUp();
+    if (request.choice.until().filter(it -> it.isZxid() && it.value() > position).isPresent()) {
+      throw new TransferFailure(
+          "--deleted-until is in the future: the store is at zxid 0x%x".formatted(position));
+    }
     plan.begin();
   }
 
@@ -133,6 +137,11 @@ public final class Undo {
   /** How many of the selected deletions were of nodes that the subtree did not have yet. */
   public long selectedButYounger() {
     return plan.selectedButYounger();
+  }
+
+  /** The paths that are to come back without what a client set between the moment and their end. */
+  public List<String> outdated() {
+    return plan.outdated();
   }
 
   /** How many nodes have been put back since it was made. */

@@ -49,6 +49,9 @@ public final class UndoPlan {
   /** Those that differed at the beginning. Each is set once, and clients' later writes stand. */
   private final Set<String> toOverwrite = new HashSet<>();
 
+  /** Those whose data or ACL were set while the node of that moment was still there. */
+  private final Set<String> setSince = new HashSet<>();
+
   /** In a copy elsewhere: what some restore has created there, and what has become of that. */
   private final Set<String> copied = new HashSet<>();
 
@@ -85,6 +88,14 @@ public final class UndoPlan {
     return created;
   }
 
+  List<String> outdated() {
+    Map<String, Verdict> verdicts = verdicts();
+    return setSince.stream()
+        .filter(path -> request.isInPlace() && verdicts.get(path) == Verdict.CREATE)
+        .sorted()
+        .toList();
+  }
+
   /** The operator's choice is of the changes up to here. */
   void begin() {
     hasBegun = true;
@@ -101,6 +112,10 @@ public final class UndoPlan {
       deletions.note(change.path(), change, !hasBegun);
     } else if (isDeletion(change) && !hasBegun && Subtree.contains(request.path(), change.path())) {
       selectedButYounger += request.choice().selects(change) ? 1 : 0;
+    } else if (isSet(change)
+        && then.containsKey(change.path())
+        && deletions.fateOf(change.path()) == Fate.NEVER_DELETED) {
+      setSince.add(change.path());
     }
     if (!Subtree.contains(request.to(), change.path())) {
       return;
@@ -203,6 +218,11 @@ public final class UndoPlan {
 
   private @Nullable PastNode now(String path) {
     return target.nodes().get(request.targetOf(path));
+  }
+
+  private static boolean isSet(NodeChange change) {
+    return change.effect() instanceof NodeChange.DataSet
+        || change.effect() instanceof NodeChange.AclSet;
   }
 
   private static boolean isDeletion(NodeChange change) {

@@ -7,8 +7,11 @@ import io.signalbox.contract.Limits;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Range;
 import io.signalbox.contract.Row;
+import io.signalbox.protocol.Call;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -102,9 +105,7 @@ public final class ChangeStream {
   public static void append(List<NodeChange> changes, TransactionBuilder into) {
     boolean hasRoom =
         into.sizeBytes() + NodeChangeFormat.maxBytes(changes) <= MAX_BYTES_WITH_BIG_DATA;
-    byte[] encoded =
-        NodeChangeFormat.encode(
-            hasRoom ? changes : changes.stream().map(ChangeStream::withoutBigData).toList());
+    byte[] encoded = NodeChangeFormat.encode(hasRoom ? changes : withoutHugeRequestsData(changes));
     int stripe = Math.floorMod(changes.getFirst().path().hashCode(), STRIPES);
     long bytes = 0;
     for (Row chunk : Chunks.split(new Key(Keyspace.PRESENT), encoded)) {
@@ -159,6 +160,22 @@ public final class ChangeStream {
   /** Adds to a list the changes in all the entries of one transaction. */
   public void decode(List<Row> entries, List<NodeChange> into) {
     NodeChangeFormat.decode(Chunks.join(entries), versionstampOf(entries.getFirst()), into);
+  }
+
+  /** A request that a server takes by default is recorded whole, or else is too large. */
+  private static List<NodeChange> withoutHugeRequestsData(List<NodeChange> changes) {
+    Map<Long, Integer> bytesByZxid = new HashMap<>();
+    for (NodeChange change : changes) {
+      bytesByZxid.merge(
+          change.zxid(), change.data().map(NodeChange.Data::length).orElse(0), Integer::sum);
+    }
+    return changes.stream()
+        .map(
+            it ->
+                bytesByZxid.getOrDefault(it.zxid(), 0) > Call.DEFAULT_MAX_FRAME_BYTES
+                    ? withoutBigData(it)
+                    : it)
+        .toList();
   }
 
   private static NodeChange withoutBigData(NodeChange change) {
