@@ -88,6 +88,7 @@ The third round only [fixed bugs](#the-bugs-of-version-02), and left 43 known is
 - [One thread for a round](one-thread-for-a-round.md), with fewer syncs and a compiled codec
 - [Pages outside the heap](pages-outside-the-heap.md), and how a node's memory is shared
 - [One sync for a commit](one-sync-for-a-commit.md), while the store is quiet
+- [Breaking the new store](breaking-the-new-store.md): small nodes ran out of heap
 - [Rounds are paced by the load](rounds-by-the-load.md), and the resolver's table fits a cache
 - [On separate machines](store-on-separate-machines.md): scaling out, failing over and slow disks
 - [Fewer round trips in the Raft logs](pipelined-lanes.md)

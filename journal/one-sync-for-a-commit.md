@@ -34,6 +34,22 @@ What a commit needs of its bytes is this: *once an entry has committed, each of 
 
 Whether to carry is only a matter of cost, so it may rest on gossip. The one exception is the format, since 0.3 cannot read such a body. That is taken from a committed layout, and a format never falls.
 
+### A second reading
+
+A reader who had not written it checked the argument against the code, and found no gap.
+
+| point | where |
+|---|---|
+| 1, 6 | `Sequencer` calls a bundle ready only if each section that its headers name is durable or carried. |
+| 2 | `Entry.of` copies the frames into the body, and they count in its weight. The frames are not lent ones. |
+| 3 | Raft's rules are untouched. That there are as many voters as copies was not checked again. |
+| 4 | `OrderNode.trim` goes by the checkpoints of most replicas. A replica that the log has passed copies its partitions, as before. |
+| 5 | The leader looks a section up by set and checksum. `Lookahead.offer` takes it only by its whole id, which it works out from the bytes. |
+| A replica does not log a section that it takes from an entry. | It need not: a replay has the entry again, and a peer that has the entry never asks for the section. |
+| The format | A node of 0.3 opened the disks that 0.4 had written under a light load before the upgrade was confirmed. |
+
+[Real processes](breaking-the-new-store.md) were killed, paused and wiped on both sides of the bound, and lost nothing.
+
 ## When it carries
 
 `Carrier` decides, in the leader alone. Clients send what they always did.
