@@ -8,12 +8,15 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.contract.Transaction;
 import io.signalbox.fakes.ModelStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,6 +47,29 @@ class HeartbeatDateTest {
     winner.must(get("/lock", false));
 
     assertLockLastsItsTimeout(winner, timeout);
+  }
+
+  /** Its later attempts find it live. Dated like a resumption, its lease would be over by then. */
+  @Test
+  void aNewSessionIsAnsweredLongAfterAnAttemptOfUnknownOutcomeHasOpenedIt() {
+    Rig alone = new Rig(1);
+    Predicate<Transaction> opens =
+        txn ->
+            txn.mutations().stream()
+                .anyMatch(it -> it.leastKey().toString().matches("s\\w{16}.x00o"));
+    ModelStore.Hold first = alone.store.holdNext(opens);
+    Client client = new Client(alone, 10_000);
+    client.beginToConnect(0);
+    alone.await(first::hasCaught);
+    var later = Stream.generate(() -> alone.store.holdNext(opens)).limit(4).toList();
+
+    first.answerUnknown();
+    first.release();
+    alone.await(() -> client.wasAnswered() || !client.isConnected());
+
+    assertThat(later).allMatch(ModelStore.Hold::hasCaught);
+    assertThat(client.wasAnswered()).as("the handshake was answered").isTrue();
+    client.must(create("/new", EPHEMERAL));
   }
 
   @ParameterizedTest

@@ -85,12 +85,9 @@ class HeavyPipelineTest {
     double alone = commitsFor(CHECKS);
     assertThat(alone).isLessThanOrEqualTo(4);
 
-    for (int i = 0; i < 10; i++) {
-      Client client = rig.connect(0);
-      rig.store.setProbabilityOfEveryFault(0.2);
-      client.must(CHECKS);
-      rig.store.setProbabilityOfEveryFault(0);
-    }
+    rig.store.setProbabilityOfEveryFault(0.2);
+    IntStream.range(0, 10).forEach(_ -> commitsFor(CHECKS));
+    rig.store.setProbabilityOfEveryFault(0);
     for (int i = 0; i < 10; i++) {
       Client quitter = rig.connect(0);
       rig.store.setPartialOutage(_ -> false, key -> key.toString().startsWith("s"));

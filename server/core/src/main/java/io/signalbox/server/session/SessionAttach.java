@@ -202,7 +202,8 @@ final class SessionAttach implements UnitOfWork {
    */
   private FirstBeat beat(SessionState before, long epoch, TreeTransaction txn) {
     ExpiryIndex expiry = txn.tables().expiry();
-    boolean hasOwnRow = before.live();
+    // A new session may be live by an earlier attempt, but nobody has been served on that.
+    boolean hasOwnRow = !claim.isNew;
     long received = claim.isNew ? freshVersion : claim.lastZxidSeen;
     long replacedVersionstamp = HeartbeatDate.REPLACED_NONE;
     for (Heartbeat last : txn.view().get(expiry.heartbeat(claim.session))) {
