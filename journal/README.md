@@ -104,6 +104,7 @@ The third round only [fixed bugs](#the-bugs-of-version-02), and left 43 known is
 - [Checking the promises again](second-fault-check.md), on the second store and the new request path
 - [Checking the promises on separate machines](closing-fault-check.md), under power losses, partitions and greedy clients
 - [Checking the promises after the fourth round](fault-check-of-the-fourth-round.md), with large values, slow readers and an upgrade from 0.3
+- [Trying to break the new servers](breaking-the-new-servers.md), with an exact model, stock clients and a second reading of the changed tests
 - [The closing review of the store](closing-review-of-the-store.md), which found writes lost while the voters change
 - [Reading the servers once more](closing-review-of-the-layer.md): seven defects that the checkers had passed
 - [Reading the import, the backup and the audit log](closing-review-of-migration.md): TTL nodes that went early, damage that passed, and a logged password
