@@ -38,6 +38,8 @@ Each had three store nodes and three servers on six cores of a crowded machine, 
 | e8b9fe79 | `chaos --all-faults --seed 501`, with `fleet` | 7 | 82,314 | 137,553 | Held |
 | e8b9fe79 | `chaos --all-faults --pile-ups --seed 502` | 14 | 92,874 | 199,391 | Held |
 | e8b9fe79 | Ours, with 27 planted lies: a missing event or a wrong Stat | | | | All caught |
+| The fix below, before its rebase | Ours, mixed | 15 | 209,556 | 100,831 | Held |
+| 62b718a2 | Ours | 12 | 203,588 | 98,243 | Held |
 
 The four complaints are put down to the recorder. It named that node by a counter that all arenas shared, so one arena could find another's, and two of the four name the same node. The record did not keep the owners. With a name for each arena there were none.
 
