@@ -50,7 +50,7 @@ Linux shares cores by session, and `local up` gives each node one. The generator
 
 ## What is left
 
-Ten of the 32 cores are idle at 85,000, so **it is now the median and not the CPU that holds the rate down.** A write's is 13 ms at 44,000 and 17 at 85,000. The waits that we chose should add up to about ten. We have not traced the rest.
+Ten of the 32 cores are idle at 85,000, so **it is now the median and not the CPU that holds the rate down.** A write's is 13 ms at 44,000 and 17 at 85,000. On paper, eight of those are waits that we chose: three for a beat, two for a send, and one at each log. None is in step with another. We have not traced it.
 
 | µs for a write, from one profiled run on a somewhat crowded host | 44,324 | 85,000 |
 |---|---|---|
