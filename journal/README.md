@@ -413,6 +413,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [A flat connection](a-flat-connection.md), and [an ACL that is judged in its stored bytes](judging-an-acl-in-place.md)
 - [Watches off the common path](watches-off-the-common-path.md), and events that leave only numbers behind
 - [A server's turns, threads and collector](turns-threads-and-collectors.md), which led to [a longer beat](a-longer-beat.md) and [huge pages for the heap](huge-pages-for-the-heap.md)
+- [What the redesign gained](what-the-redesign-gained.md): half the CPU, and a third more writes
 - [Raising a tree of 0.2 when it is opened](raising-an-old-tree.md)
 - [A write's first attempt is plain](a-plain-first-attempt.md), why writes are tried again, and what the store could be spared
 - [A mirror of the tree in each server](a-mirror-of-the-tree.md), a path not taken

@@ -67,6 +67,19 @@ Ten of the 32 cores are idle at 85,000, so **it is now the median and not the CP
 | All else | 32 | 27 |
 | **Store, whose floor is 13 to 18** | **103** | **67** |
 
+### Shorter waits, tried again
+
+Six more clusters, with all that we chose, ran these at 85,000 in changing order. The table has the three that the host left nearly alone. In the other three every p99 was between 40 and 451 ms.
+
+| Beat; longest gap between rounds | Write p50, ms | Write p99, ms | Servers' µs | Store's µs |
+|---|---|---|---|---|
+| **2 ms; 3 ms** | 23, 18, 18 | 59, 33, 29 | 123, 113, 110 | 66, 61, 61 |
+| 2 ms; 1 ms | 20, 17, 19 | 36, 29, 54 | 116, 116, 118 | 72, 70, 67 |
+| 1 ms; 3 ms | 19, 16, 16 | 34, 27, 29 | 118, 121, 117 | 64, 66, 63 |
+| 1 ms; 1 ms | 24, 15, 15 | 60, 29, 27 | 126, 125, 116 | 70, 72, 69 |
+
+So the shorter beat's bad p99 above had another cause, and it may well be the better one. But none holds 85,000, and cutting every wait by half or more takes only 3 ms off. **The other 15 must be traced before any more tuning.**
+
 ## Wrong guesses
 
 We expected a beat four times as long to take three quarters off the fixed costs. At 44,324 the threads that talk to the store still took 1.5 cores, and the store's main threads 2.4, which is more than at 85,000. They keep no beat, and are woken for each packet.
