@@ -4,9 +4,11 @@ import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.common.HelpOption;
 import io.signalbox.cli.common.Version;
 import io.signalbox.cli.config.ConfigCommand;
+import io.signalbox.cli.inspect.DuCommand;
 import io.signalbox.cli.inspect.ForgetCommand;
 import io.signalbox.cli.inspect.InspectCommand;
 import io.signalbox.cli.inspect.RebalanceCommand;
+import io.signalbox.cli.inspect.TopCommand;
 import io.signalbox.cli.inspect.UpgradeCommand;
 import io.signalbox.cli.local.LocalCommand;
 import io.signalbox.cli.node.DevCommand;
@@ -57,6 +59,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       RebalanceCommand.class,
       UpgradeCommand.class,
       InspectCommand.class,
+      TopCommand.class,
+      DuCommand.class,
       ForceRejoinCommand.class,
       BackupCommand.class,
       RestoreCommand.class,

@@ -10,6 +10,7 @@ import io.signalbox.server.inspect.ServerReport;
 import io.signalbox.server.limits.StoreAlarm;
 import io.signalbox.server.report.BalanceReport;
 import io.signalbox.server.report.ClientStats;
+import io.signalbox.server.report.LoadQuery;
 import io.signalbox.server.report.ServerStatus;
 import io.signalbox.server.report.SessionQuery;
 import io.signalbox.server.report.TreeSizeEstimator;
@@ -22,7 +23,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -51,10 +51,12 @@ public final class ServerAdmin implements PeerPort.Reporter {
   private final RosterKeeper roster;
   private final TreeSizeEstimator survey;
   private final List<ConnectionRegistry> registries;
+  private final ServingLoops serving;
+  private final LoadMeter meter;
   private final List<Admission> admissions;
   private final StoreAlarm alarm;
 
-  /** The loops that neither serve nor keep time. */
+  /** The loops that neither serve nor keep time. The last is the one for large requests. */
   private final List<Loop> others;
 
   private final Member self;
@@ -83,6 +85,8 @@ public final class ServerAdmin implements PeerPort.Reporter {
     this.roster = roster;
     this.survey = survey;
     this.registries = admissions.stream().map(Admission::registry).toList();
+    this.serving = new ServingLoops(loop, registries);
+    this.meter = new LoadMeter(others.getLast(), registries);
     this.self = self;
     this.startedNanos = loop.nowNanos();
     this.name = self.address().toString();
@@ -166,7 +170,7 @@ public final class ServerAdmin implements PeerPort.Reporter {
     if (other < others.size()) {
       others.get(other).execute(() -> pingFrom(other + 1, done));
     } else {
-      askAll((_, answer) -> answer.accept(true), _ -> done.run());
+      serving.ask((_, answer) -> answer.accept(true), _ -> done.run());
     }
   }
 
@@ -186,7 +190,7 @@ public final class ServerAdmin implements PeerPort.Reporter {
     awaitingCensus.clear();
     isInCensus = !askers.isEmpty();
     if (isInCensus) {
-      this.<ClientStats>askAll(
+      serving.<ClientStats>ask(
           (registry, answer) -> answer.accept(registry.clientStats()),
           all -> {
             ClientStats sum = all.stream().reduce(ClientStats::plus).orElseThrow();
@@ -198,9 +202,14 @@ public final class ServerAdmin implements PeerPort.Reporter {
 
   @Override
   public void sessions(SessionQuery query, Consumer<SessionQuery.Matches> done) {
-    this.<SessionQuery.Matches>askAll(
+    serving.<SessionQuery.Matches>ask(
         (registry, answer) -> answer.accept(registry.find(query)),
         all -> done.accept(SessionQuery.Matches.sum(all)));
+  }
+
+  @Override
+  public void load(LoadQuery query, Consumer<LoadQuery.Answer> done) {
+    meter.measure(query, done);
   }
 
   @Override
@@ -232,25 +241,10 @@ public final class ServerAdmin implements PeerPort.Reporter {
                 }
               };
           loop.schedule(time.plus(MAX_FINISHING), () -> drain.end(false));
-          this.<Boolean>askAll(
+          serving.<Boolean>ask(
               (registry, answer) ->
                   registry.shed(time, () -> answer.accept(registry.hasDrainCutOffCalls())),
               cutOff -> drain.end(!cutOff.contains(true)));
         });
-  }
-
-  private <T> void askAll(
-      BiConsumer<ConnectionRegistry, Consumer<T>> question, Consumer<List<T>> done) {
-    List<T> answers = new ArrayList<>();
-    Consumer<T> gather =
-        answer ->
-            loop.execute(
-                () -> {
-                  answers.add(answer);
-                  if (answers.size() == registries.size()) {
-                    done.accept(answers);
-                  }
-                });
-    registries.forEach(each -> each.loop().execute(() -> question.accept(each, gather)));
   }
 }

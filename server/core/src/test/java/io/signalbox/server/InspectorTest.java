@@ -18,17 +18,25 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.auth.PasswordCheck;
 import io.signalbox.server.auth.Secrets;
 import io.signalbox.server.inspect.Answers;
+import io.signalbox.server.inspect.ChildPlace;
 import io.signalbox.server.inspect.InspectionFailure;
 import io.signalbox.server.inspect.InspectionFailure.Kind;
 import io.signalbox.server.inspect.Inspector;
 import io.signalbox.server.inspect.NodeView;
 import io.signalbox.server.inspect.Overview;
 import io.signalbox.server.inspect.ServerReport;
+import io.signalbox.server.inspect.SizeSurvey;
+import io.signalbox.server.inspect.Sizes;
+import io.signalbox.server.inspect.Top;
+import io.signalbox.server.report.Load;
+import io.signalbox.server.report.LoadQuery;
+import io.signalbox.server.report.SessionQuery;
 import io.signalbox.server.schema.NodeCounts;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.wireclient.Op;
@@ -66,6 +74,7 @@ class InspectorTest {
   private final Client first = rig.connect(0);
   private final Client second = rig.connect(1);
   private final Client third = rig.connect(2);
+  private boolean isSending = true;
 
   @BeforeEach
   void nameTheServers() {
@@ -309,8 +318,200 @@ class InspectorTest {
         .extracting(Overview.HotPath::path)
         .containsExactly("/open", "/secret");
     assertThat(answer(() -> inspector.overview(STRANGER)).hotPaths())
-        .extracting(Overview.HotPath::path)
-        .containsExactly("/open");
+        .extracting(Overview.HotPath::path, Overview.HotPath::isHidden)
+        .containsExactly(tuple("/open", false), tuple("/", true));
+  }
+
+  @Test
+  void topFindsAFloodThatIsSpreadBelowAnAclAndNamesItsClientAndThenForgetsIt() {
+    first.must(
+        auth("digest", "alice:secret"),
+        create("/apps", PERSISTENT),
+        create("/apps/secret", PERSISTENT),
+        create("/quiet", PERSISTENT));
+    IntStream.range(0, 20).forEach(i -> first.must(create("/apps/secret/" + i, PERSISTENT)));
+    first.must(setAcl("/apps/secret", ONLY_ALICE));
+    IntStream.range(0, 20).forEach(i -> keepSending(first, set("/apps/secret/" + i, "x")));
+    keepSending(second, get("/quiet", false));
+    keepSending(third, get("/quiet", false));
+    rig.runFor(ofSeconds(1));
+
+    Top.Row flood = top(OPERATOR, LoadQuery.By.PATH).getFirst();
+    assertThat(flood.name()).isEqualTo("/apps/secret");
+    assertThat(flood.writes()).isBetween(1900L, 2100L);
+    assertThat(top(ALICE, LoadQuery.By.PATH).getFirst().name()).isEqualTo("/apps/secret");
+    assertThat(top(STRANGER, LoadQuery.By.PATH))
+        .extracting(Top.Row::name, Top.Row::isHidden)
+        .containsExactly(tuple("/apps", true), tuple("/quiet", false));
+    Top.Row flooder = top(OPERATOR, LoadQuery.By.SESSION).getFirst();
+    assertThat(flooder.name()).isEqualTo(id(first));
+    assertThat(flooder.connection().orElseThrow().address())
+        .startsWith(top(OPERATOR, LoadQuery.By.ADDRESS).getFirst().name() + ":");
+    List<Top.Row> users = top(OPERATOR, LoadQuery.By.USER);
+    assertThat(users).extracting(Top.Row::name).containsExactly("digest:alice", "");
+    assertThat(users.getLast().reads()).as("of two servers").isBetween(190L, 210L);
+
+    isSending = false;
+    rig.runFor(ofSeconds(1));
+    assertThat(top(OPERATOR, LoadQuery.By.PATH)).isEmpty();
+  }
+
+  @Test
+  void topCountsACheckAsAReadAndCountsBytesWatchesAndEvents() {
+    first.must(create("/guard", PERSISTENT), create("/data", PERSISTENT));
+    third.must(addWatch("/data", false));
+    keepSending(first, Client.multi(Client.check("/guard", -1), set("/data", "x".repeat(1000))));
+    keepSending(second, exists("/absent", true));
+    rig.runFor(ofSeconds(1));
+
+    assertThat(top(OPERATOR, LoadQuery.By.PATH))
+        .extracting(
+            Top.Row::name,
+            it -> it.reads() > 90,
+            it -> it.writes() > 0,
+            it -> it.bytes() > 90_000,
+            it -> it.watches() > 90,
+            it -> it.events() > 90)
+        .containsExactlyInAnyOrder(
+            tuple("/guard", true, false, false, false, false),
+            tuple("/data", false, true, true, false, true),
+            tuple("/absent", true, false, false, true, false));
+  }
+
+  @Test
+  void sessionsAreFoundByAddressOrUser() {
+    second.must(auth("digest", "alice:secret"));
+    Answers.Sessions all = answer(() -> inspector.sessions(STRANGER, ""));
+    Answers.Found last = all.sessions().getLast();
+
+    assertThat(all.count()).isEqualTo(3);
+    assertThat(answer(() -> inspector.sessions(STRANGER, " alice ")).sessions())
+        .extracting(it -> it.session().orElseThrow())
+        .containsExactly(id(second));
+    assertThat(answer(() -> inspector.sessions(STRANGER, last.connection().address())).sessions())
+        .extracting(Answers.Found::session)
+        .contains(last.session());
+    assertThat(answer(() -> inspector.sessions(STRANGER, "aYXlLOp")).count())
+        .as("a digest is not searched")
+        .isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "10.0.0.17,true",
+    "10.0.0.1,false",
+    "10.0.0.0/24,true",
+    "10.0.1.0/24,false",
+    "10.0.,true",
+    ":4711,true"
+  })
+  void aWholeAddressFindsOnlyItself(String search, boolean isFound) {
+    assertThat(
+            SessionQuery.searching(search).finder().test(new Address("10.0.0.17", 4711), STRANGER))
+        .isEqualTo(isFound);
+  }
+
+  @Test
+  void sizesAreExactForDataOfEveryLengthAndForLongDirectories() {
+    first.must(
+        create("/du", PERSISTENT), create("/du/sized", PERSISTENT), create("/du/wide", PERSISTENT));
+    long bytes = 0;
+    for (int length :
+        IntStream.concat(IntStream.range(450, 700), IntStream.of(1, 16_384, 16_385, 900_000))
+            .toArray()) {
+      String path = "/du/sized/" + length;
+      first.must(
+          create(path, PERSISTENT),
+          set(path, "x".repeat(length)),
+          create(path + "/child", PERSISTENT),
+          set(path + "/child", "abc"));
+      bytes += length + 3;
+    }
+    first.must(set("/du", ""), set("/du/sized", ""));
+    first.must(
+        setAcl(
+            "/du/sized/1",
+            IntStream.range(0, 60)
+                .mapToObj(i -> new ACL(31, new Id("ip", "10.1.1." + i)))
+                .toArray(ACL[]::new)));
+    createChildren("/du/wide", 9000);
+
+    Sizes sizes = sizes(OPERATOR, "/du", 10);
+
+    assertThat(sizes.children())
+        .extracting(Sizes.Child::path, Sizes.Child::nodes)
+        .containsExactly(tuple("/du/wide", 9001L), tuple("/du/sized", 509L));
+    assertThat(sizes.children().getLast().bytes()).isEqualTo(bytes);
+    assertThat(sizes(OPERATOR, "/", 10).nodes())
+        .isEqualTo(answer(inspector::glance).tree().orElseThrow().nodes());
+    Sizes largest = sizes(OPERATOR, "/du/sized", 1);
+    assertThat(largest.children())
+        .containsExactly(new Sizes.Child("/du/sized/900000", 2, 900_003, 0));
+    assertThat(largest.childCount()).isEqualTo(254);
+  }
+
+  @Test
+  void sizesLeaveOutWhatTheViewerCouldNotWalkTo() {
+    first.must(
+        auth("digest", "alice:secret"),
+        create("/du", PERSISTENT),
+        create("/du/secret", PERSISTENT),
+        create("/du/secret/open", PERSISTENT),
+        set("/du/secret", "12345"),
+        set("/du/secret/open", "123"),
+        setAcl("/du/secret", ONLY_ALICE));
+
+    assertThat(sizes(STRANGER, "/du", 10).children())
+        .containsExactly(new Sizes.Child("/du/secret", 0, 0, 1));
+    assertThat(sizes(ALICE, "/du", 10).children())
+        .containsExactly(new Sizes.Child("/du/secret", 2, 8, 0));
+    assertThat(refusal(() -> inspector.survey(STRANGER, "/du/secret", 10)))
+        .isEqualTo(Kind.NOT_ALLOWED);
+    assertThat(refusal(() -> inspector.place(STRANGER, "/du/secret", "z")))
+        .isEqualTo(Kind.NOT_ALLOWED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4,true", "20,false"})
+  void aSurveyOutlastsOnlyAShortOutage(int seconds, boolean succeeds) {
+    first.must(create("/du", PERSISTENT));
+    createChildren("/du", 2000);
+    SizeSurvey survey = answer(() -> inspector.survey(OPERATOR, "/du", 1));
+    rig.store.setOutage(true);
+    rig.runFor(ofSeconds(seconds));
+    rig.store.setOutage(false);
+    rig.await(survey.result()::isDone);
+
+    assertThat(survey.result().thenApply(Sizes::nodes).exceptionally(_ -> -1L).join())
+        .isEqualTo(succeeds ? 2001 : -1);
+  }
+
+  @Test
+  void aNameHasItsPlaceAmongTheChildrenAndTheLastPageIsNotEmpty() {
+    first.must(create("/dir", PERSISTENT));
+    createChildren("/dir", 10_300);
+
+    assertThat(answer(() -> inspector.place(STRANGER, "/dir", "00050")))
+        .isEqualTo(new ChildPlace(50, "00049", ""));
+    assertThat(answer(() -> inspector.place(STRANGER, "/dir", "10050")))
+        .isEqualTo(new ChildPlace(10_050, "10049", "09949"));
+    assertThat(answer(() -> inspector.place(STRANGER, "/dir", "z")).page()).isEqualTo("10199");
+    assertThat(answer(() -> inspector.node(STRANGER, "/dir", "10199")).next()).isEmpty();
+  }
+
+  private void createChildren(String path, int count) {
+    first.must(
+        IntStream.range(0, count)
+            .mapToObj(i -> create(path + "/%05d".formatted(i), PERSISTENT))
+            .toArray(Op[]::new));
+  }
+
+  private Sizes sizes(Credentials viewer, String path, int limit) {
+    return answer(() -> inspector.survey(viewer, path, limit).thenCompose(SizeSurvey::result));
+  }
+
+  private List<Top.Row> top(Credentials viewer, LoadQuery.By by) {
+    return answer(() -> inspector.top(viewer, new LoadQuery(by, Load.Measure.REQUESTS), 50)).rows();
   }
 
   @Test
@@ -329,8 +530,10 @@ class InspectorTest {
   }
 
   private void keepSending(Client client, Op op) {
-    client.send(op);
-    rig.clientLoop.schedule(ofMillis(10), () -> keepSending(client, op));
+    if (isSending) {
+      client.send(op);
+      rig.clientLoop.schedule(ofMillis(10), () -> keepSending(client, op));
+    }
   }
 
   private <T> T answer(Supplier<CompletableFuture<T>> question) {

@@ -18,6 +18,7 @@ import io.signalbox.server.inspect.PeerPort;
 import io.signalbox.server.inspect.ServerReport;
 import io.signalbox.server.report.BalanceReport;
 import io.signalbox.server.report.Latencies;
+import io.signalbox.server.report.LoadQuery;
 import io.signalbox.server.report.SessionQuery;
 import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.Member;
@@ -235,6 +236,9 @@ class RosterTest {
 
     @Override
     public void sessions(SessionQuery query, Consumer<SessionQuery.Matches> done) {}
+
+    @Override
+    public void load(LoadQuery query, Consumer<LoadQuery.Answer> done) {}
 
     @Override
     public void rebalance(boolean goOn, Consumer<BalanceReport> done) {}

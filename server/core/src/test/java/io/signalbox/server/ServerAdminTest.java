@@ -11,16 +11,13 @@ import static io.signalbox.server.Client.set;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.signalbox.protocol.Request;
 import io.signalbox.server.report.ClientStats;
-import io.signalbox.server.report.HotPaths;
 import io.signalbox.server.report.Latencies;
 import io.signalbox.server.report.TreeSizeEstimator;
 import io.signalbox.wireclient.Op;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -151,19 +148,6 @@ class ServerAdminTest {
   private TreeSizeEstimator.Size size(int server) {
     return rig.<Optional<TreeSizeEstimator.Size>>ask(rig.server(server).admin()::treeSize)
         .orElseThrow();
-  }
-
-  @Test
-  void aHotPathStandsOutAmongManyColdOnesAndIsForgottenOnceItCools() {
-    HotPaths paths = new HotPaths();
-    for (int i = 0; i < 160_000; i++) {
-      // The cycle is as long as the sample's mean gap.
-      paths.note(new Request.GetData(i % 16 == 0 ? "/hot" : "/cold/" + i, false), 0);
-    }
-    Map<String, Double> rates = paths.rates(HotPaths.WINDOW.toNanos());
-    assertThat(rates.remove("/hot")).isBetween(850.0, 1050.0);
-    assertThat(rates.values()).hasSizeLessThan(128).allMatch(rate -> rate < 5);
-    assertThat(paths.rates(2 * HotPaths.WINDOW.toNanos())).isEmpty();
   }
 
   @Test

@@ -6,14 +6,9 @@ import static java.util.Objects.requireNonNull;
 import io.signalbox.cli.archive.OpenArchive;
 import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.common.Json;
-import io.signalbox.cli.store.ClusterOptions;
 import io.signalbox.server.inspect.Answers;
-import io.signalbox.server.inspect.Inspector;
 import io.signalbox.server.inspect.Overview;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -36,14 +31,13 @@ import picocli.CommandLine.Parameters;
       "3:some server did not answer, so its connections are left out. For 'cluster', also if a server or a store node is missing or does not serve"
     })
 public final class InspectCommand {
-  private static final int INCOMPLETE = 3;
 
   @Command(
       name = "cluster",
       description = "Shows what is missing, each server, its load, and the hottest paths.")
   int cluster(@Mixin Asking asking) {
     return Questions.lend(
-        asking.cluster.configuration(),
+        asking.configuration(),
         questions -> {
           Overview overview = questions.ask(it -> it.overview(OPERATOR));
           if (overview.tree().isEmpty()) {
@@ -55,7 +49,7 @@ public final class InspectCommand {
                   ? Json.of(overview, "store", store)
                   : TextOutput.of(overview, store).stripTrailing());
           boolean isStoreOut = !store.isWhole() && store.health() != StoreSummary.Health.EXTERNAL;
-          return isStoreOut || overview.serving() < overview.expected() ? INCOMPLETE : 0;
+          return isStoreOut || overview.serving() < overview.expected() ? Asking.INCOMPLETE : 0;
         });
   }
 
@@ -70,7 +64,8 @@ public final class InspectCommand {
       System.out.println(asking.json ? Json.of(lock) : lock.text().stripTrailing());
       return 0;
     }
-    return asking.print(it -> it.lock(OPERATOR, path), TextOutput::of, Answers.Lock::unanswered);
+    return asking.print(
+        it -> it.lock(OPERATOR, Questions.path(path)), TextOutput::of, Answers.Lock::unanswered);
   }
 
   @Command(name = "session", description = "Shows a session's client, ephemerals and watches.")
@@ -79,10 +74,22 @@ public final class InspectCommand {
         it -> it.session(OPERATOR, id), TextOutput::of, Answers.Session::unanswered);
   }
 
+  @Command(
+      name = "sessions",
+      description = "Lists the connected sessions, or those of an address, a subnet or a user.")
+  int sessions(
+      @Mixin Asking asking,
+      @Parameters(paramLabel = "SEARCH", arity = "0..1", defaultValue = "") String search) {
+    return asking.print(
+        it -> it.sessions(OPERATOR, search), TextOutput::of, Answers.Sessions::unanswered);
+  }
+
   @Command(name = "watchers", description = "Shows the sessions that watch a path.")
   int watchers(@Mixin Asking asking, @Parameters(paramLabel = "PATH") String path) {
     return asking.print(
-        it -> it.watchers(OPERATOR, path), TextOutput::of, Answers.Watchers::unanswered);
+        it -> it.watchers(OPERATOR, Questions.path(path)),
+        TextOutput::of,
+        Answers.Watchers::unanswered);
   }
 
   /** The options that put a question to an archive, and not to the cluster. */
@@ -96,27 +103,5 @@ public final class InspectCommand {
 
     @Option(names = "--at", paramLabel = "T", required = true, description = OpenArchive.MOMENTS)
     private @Nullable String at;
-  }
-
-  /** The options that all the questions share, and the way to ask one. */
-  static final class Asking {
-    @Mixin private ClusterOptions cluster;
-
-    @Option(names = "--json", description = "Print the answer as JSON.")
-    private boolean json;
-
-    <T extends Record> int print(
-        Function<Inspector, CompletableFuture<T>> question,
-        Function<T, String> text,
-        Function<T, List<String>> unanswered) {
-      T answer = Questions.lend(cluster.configuration(), it -> it.ask(question));
-      System.out.println(json ? Json.of(answer) : text.apply(answer).stripTrailing());
-      if (unanswered.apply(answer).isEmpty()) {
-        return 0;
-      }
-      System.err.println(
-          "signalbox: could not ask the servers at " + String.join(", ", unanswered.apply(answer)));
-      return INCOMPLETE;
-    }
   }
 }

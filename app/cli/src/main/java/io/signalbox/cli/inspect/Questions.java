@@ -49,6 +49,13 @@ public final class Questions {
         configuration, it -> command.apply(new Questions(configuration, it, nodes, List.of())));
   }
 
+  /** A path as people type it, perhaps with a slash at its end. */
+  public static String path(String typed) {
+    return typed.length() > 1 && typed.endsWith("/")
+        ? typed.substring(0, typed.length() - 1)
+        : typed;
+  }
+
   /** Returns the answer, or throws what it failed with. */
   public <T> T ask(Function<Inspector, CompletableFuture<T>> question) {
     return access.await(() -> question.apply(inspector));

@@ -174,11 +174,37 @@ public final class TextOutput {
         + rest(watchers.count(), watchers.watchers().size());
   }
 
-  private static Optional<String> users(Answers.Connection connection) {
+  static String of(Answers.Sessions found) {
+    Table table =
+        new Table("SESSION", "CLIENT", "USER", "SERVER", "CONNECTED", "WATCHES", "WAITING");
+    for (Answers.Found each : found.sessions()) {
+      Answers.Connection it = each.connection();
+      table.add(
+          each.session().orElse("hidden"),
+          it.address(),
+          users(it).orElse(UNKNOWN),
+          it.server(),
+          age(it.connectedMillis()),
+          each.watchCount(),
+          it.outstanding());
+    }
+    return "Found %s.\n".formatted(count(found.count(), "connected session"))
+        + table
+        + rest(found.count(), found.sessions().size());
+  }
+
+  static String size(long bytes) {
+    int power = (Long.SIZE - 1 - Long.numberOfLeadingZeros(bytes)) / 10;
+    return power == 0
+        ? bytes + " B"
+        : "%.1f %cB".formatted(bytes / Math.pow(1024, power), "kMGTPE".charAt(power - 1));
+  }
+
+  static Optional<String> users(Answers.Connection connection) {
     return Optional.of(String.join(",", connection.ids())).filter(ids -> !ids.isEmpty());
   }
 
-  private static String rest(int count, int shown) {
+  static String rest(long count, int shown) {
     return count > shown ? "and " + (count - shown) + " more\n" : "";
   }
 

@@ -3,21 +3,17 @@ package io.signalbox.cli.monitor;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.signalbox.server.ServerAdmin;
 import io.signalbox.server.report.ClientStats;
-import io.signalbox.server.report.HotPaths;
 import io.signalbox.server.report.Latencies;
 import io.signalbox.server.report.ServerStatus;
 import io.signalbox.server.report.TreeSizeEstimator;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 
 /** A server's metrics at one moment, for Prometheus and for the four-letter words. */
 record ServerMetrics(
@@ -25,8 +21,6 @@ record ServerMetrics(
     int missingServers,
     Optional<TreeSizeEstimator.Size> tree,
     ClientStats clientStats) {
-  /** Each is a series of its own in Prometheus. */
-  private static final int MAX_HOT_PATHS = 10;
 
   /** A number that ZooKeeper reports too, by ZooKeeper's name for it. */
   record Metric(String name, String help, double value) {}
@@ -115,8 +109,8 @@ record ServerMetrics(
     return figures;
   }
 
-  List<MetricSnapshot> metrics(Role.Readiness readiness) {
-    List<MetricSnapshot> metrics = new ArrayList<>();
+  List<MetricSnapshot> metrics(Role.Readiness readiness, BusyPaths paths) {
+    List<MetricSnapshot> metrics = new ArrayList<>(paths.scrape());
     asInZooKeeper().forEach(it -> metrics.add(Metrics.gauge(it.name, it.help, it.value)));
     metrics.addAll(
         List.of(
@@ -141,20 +135,7 @@ record ServerMetrics(
             Metrics.histogram(
                 "signalbox_write_seconds",
                 "The time from a write's arrival to its reply.",
-                clientStats.writes()),
-            hottest("signalbox_hot_path_reads", clientStats.readRates()),
-            hottest("signalbox_hot_path_writes", clientStats.writeRates())));
+                clientStats.writes())));
     return metrics;
-  }
-
-  private static MetricSnapshot hottest(String name, Map<String, Double> rates) {
-    return Metrics.gauges(
-        name,
-        "Requests a second for this server's %d busiest paths, from a sample of %d s."
-            .formatted(MAX_HOT_PATHS, HotPaths.WINDOW.toSeconds()),
-        rates.entrySet().stream()
-            .sorted(Map.Entry.<String, Double>comparingByValue().reversed())
-            .limit(MAX_HOT_PATHS)
-            .collect(Collectors.toMap(it -> Labels.of("path", it.getKey()), Map.Entry::getValue)));
   }
 }

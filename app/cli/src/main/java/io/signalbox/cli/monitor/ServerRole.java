@@ -15,9 +15,14 @@ import org.slf4j.LoggerFactory;
  *
  * @param stopListening closes every port for clients
  */
-public record ServerRole(ServerAdmin server, Runnable stopListening, Duration drainTime)
+public record ServerRole(
+    ServerAdmin server, Runnable stopListening, Duration drainTime, BusyPaths paths)
     implements Role {
   private static final Logger LOG = LoggerFactory.getLogger(ServerRole.class);
+
+  public ServerRole(ServerAdmin server, Runnable stopListening, Duration drainTime) {
+    this(server, stopListening, drainTime, new BusyPaths(server));
+  }
 
   @Override
   public CompletableFuture<Readiness> readiness() {
@@ -47,7 +52,8 @@ public record ServerRole(ServerAdmin server, Runnable stopListening, Duration dr
 
   @Override
   public CompletableFuture<List<MetricSnapshot>> metrics() {
-    return ServerMetrics.gather(server).thenCombineAsync(readiness(), ServerMetrics::metrics);
+    return ServerMetrics.gather(server)
+        .thenCombineAsync(readiness(), (figures, readiness) -> figures.metrics(readiness, paths));
   }
 
   @Override

@@ -12,10 +12,10 @@ import java.util.Optional;
  * @param high the first 64 bits of the address, or all 32 and then zeros
  * @param width 32 or 128 bits
  */
-record Subnet(long high, long low, int width, int prefix) {
+public record Subnet(long high, long low, int width, int prefix) {
   private static final int IPV6_GROUPS = 8;
 
-  static Optional<Subnet> parse(String text) {
+  public static Optional<Subnet> parse(String text) {
     int slash = text.indexOf('/');
     int end = slash < 0 ? text.length() : slash;
     int width = text.indexOf(':', 0, end) < 0 ? 32 : 128;
@@ -33,7 +33,7 @@ record Subnet(long high, long low, int width, int prefix) {
   }
 
   /** False if either is misspelt. */
-  static boolean has(String subnet, String host) {
+  public static boolean has(String subnet, String host) {
     return parse(subnet).orElse(null) instanceof Subnet net
         && parse(host).orElse(null) instanceof Subnet address
         && address.width == net.width

@@ -85,4 +85,18 @@ public final class Answers {
    * @param session absent if the viewer could take the session over with its id
    */
   public record Watcher(Optional<String> session, List<Watch> watches, Connection connection) {}
+
+  /**
+   * The connected sessions that a search has found.
+   *
+   * @param count of them all, of which only some may be listed
+   */
+  public record Sessions(List<Found> sessions, int count, List<String> unanswered) {}
+
+  /**
+   * One of those sessions.
+   *
+   * @param session absent if the viewer could take the session over with its id
+   */
+  public record Found(Optional<String> session, int watchCount, Connection connection) {}
 }

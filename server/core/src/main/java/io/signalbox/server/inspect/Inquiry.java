@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.gson.Gson;
 import io.signalbox.server.report.BalanceReport;
+import io.signalbox.server.report.LoadQuery;
 import io.signalbox.server.report.SessionQuery;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -13,14 +14,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * A question to one server, on the port where it takes writes from other servers. A link carries
  * one question and its answer. Both are JSON, since they are rare, and since servers of
- * neighbouring versions then ignore the fields that they do not know.
+ * neighbouring versions then ignore the fields that they do not know. One that names nothing but
+ * the server asks for a {@link ServerReport}.
  *
  * @param server the id of the server that is meant, which only a reader of the store can know
  * @param sessions asks for some sessions
- * @param rebalance tells whether to go on evening out the sessions. With neither of these it asks
- *     for a {@link ServerReport}.
+ * @param rebalance tells whether to go on evening out the sessions.
+ * @param load asks for its load in the next second
+ * @param search asks for the sessions that {@link SessionQuery#searching} finds. It is no part of
+ *     {@code sessions}, to which a server of 0.3 would say that it has none.
  */
-record Inquiry(long server, @Nullable SessionQuery sessions, @Nullable Boolean rebalance) {
+record Inquiry(
+    long server,
+    @Nullable SessionQuery sessions,
+    @Nullable Boolean rebalance,
+    @Nullable LoadQuery load,
+    @Nullable String search) {
   static final int MAX_ANSWER_BYTES = 8 << 20;
 
   /** "SBQ" and the version of this protocol. */
@@ -37,13 +46,17 @@ record Inquiry(long server, @Nullable SessionQuery sessions, @Nullable Boolean r
       String name,
       @Nullable ServerReport report,
       SessionQuery.@Nullable Matches sessions,
-      @Nullable BalanceReport balance) {
+      @Nullable BalanceReport balance,
+      LoadQuery.@Nullable Answer load) {
     /** JSON lets a server of another version leave out any part. */
     boolean answers(Inquiry inquiry) {
       if (inquiry.rebalance != null) {
         return balance != null;
       }
-      return inquiry.sessions == null ? report != null : sessions != null;
+      if (inquiry.load != null) {
+        return load != null;
+      }
+      return inquiry.sessionQuery() == null ? report != null : sessions != null;
     }
 
     ServerReport givenReport() {
@@ -54,9 +67,17 @@ record Inquiry(long server, @Nullable SessionQuery sessions, @Nullable Boolean r
       return requireNonNull(balance, "something else was asked for");
     }
 
+    LoadQuery.Answer givenLoad() {
+      return requireNonNull(load, "something else was asked for");
+    }
+
     SessionQuery.Matches givenSessions() {
       return requireNonNull(sessions, "something else was asked for");
     }
+  }
+
+  @Nullable SessionQuery sessionQuery() {
+    return search == null ? sessions : SessionQuery.searching(search);
   }
 
   static boolean begins(ByteBuffer frame) {

@@ -6,6 +6,8 @@ import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
 import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.report.ConnectedSession;
+import io.signalbox.server.report.Load;
+import io.signalbox.server.report.LoadQuery;
 import io.signalbox.server.report.SessionQuery;
 import io.signalbox.server.schema.Member;
 import io.signalbox.server.schema.Paths;
@@ -16,6 +18,7 @@ import io.signalbox.server.schema.Watch;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,6 +39,7 @@ import java.util.stream.Collectors;
  */
 public final class Inspector {
   private static final int MAX_EPHEMERALS = 500;
+  private static final int MAX_HOT_PATHS = 32;
 
   /** Something read from the store, and the servers as of the same version. */
   private record Seen<T>(T value, List<Member> members) {}
@@ -73,17 +77,68 @@ public final class Inspector {
 
   /** It is answered even without the store, though then with no paths, whose ACLs are unknown. */
   public CompletableFuture<Overview> overview(Credentials viewer) {
+    CompletableFuture<List<Overview.HotPath>> paths =
+        top(viewer, new LoadQuery(LoadQuery.By.PATH, Load.Measure.REQUESTS), MAX_HOT_PATHS)
+            .thenApply(top -> top.rows().stream().map(Overview.HotPath::of).toList())
+            .exceptionally(_ -> List.of());
     return sampler
         .overview()
         .thenCompose(
             all ->
                 all.tree().isEmpty()
-                    ? CompletableFuture.completedFuture(all.with(List.of()))
-                    : look(
-                            viewer,
-                            tree -> tree.sift(all.hotPaths(), Overview.HotPath::path).nameable())
-                        .exceptionally(_ -> List.of())
-                        .thenApply(all::with));
+                    ? CompletableFuture.completedFuture(all)
+                    : paths.thenApply(all::with));
+  }
+
+  /** Has every server count its load for a second. */
+  public CompletableFuture<Top> top(Credentials viewer, LoadQuery query, int limit) {
+    return lookups
+        .read(Servers::in)
+        .thenCompose(members -> servers.askForLoad(members, query))
+        .thenCompose(
+            replies ->
+                busiest(viewer, query, limit, replies)
+                    .thenApply(rows -> Top.of(query, replies, rows)));
+  }
+
+  private CompletableFuture<List<Top.Row>> busiest(
+      Credentials viewer, LoadQuery query, int limit, Servers.Replies loads) {
+    if (query.by() == LoadQuery.By.PATH) {
+      return look(viewer, tree -> Top.paths(tree, loads, query.measure(), limit));
+    }
+    List<Map.Entry<String, Load>> clients = Top.clients(loads, query.measure(), limit);
+    if (query.by() != LoadQuery.By.SESSION) {
+      return CompletableFuture.completedFuture(
+          clients.stream().map(it -> Top.Row.of(it.getKey(), it.getValue())).toList());
+    }
+    Map<Long, Load> sessions = new LinkedHashMap<>();
+    clients.forEach(it -> sessions.put(Long.parseLong(it.getKey()), it.getValue()));
+    return servers
+        .askForSessions(
+            List.copyOf(loads.byServer().keySet()),
+            new SessionQuery(sessions.keySet(), List.of(), false))
+        .thenCompose(
+            replies -> look(viewer, tree -> describeBusy(tree, sessions, locate(replies))));
+  }
+
+  /** See {@link SessionQuery#searching}. The empty text finds all. */
+  public CompletableFuture<Answers.Sessions> sessions(Credentials viewer, String search) {
+    return lookups
+        .read(Servers::in)
+        .thenCompose(members -> servers.askToSearch(members, search.strip()))
+        .thenCompose(replies -> look(viewer, tree -> describeFound(tree, replies)));
+  }
+
+  /** Begins to add up what is below each child of a node, and keeps the largest so many. */
+  public CompletableFuture<SizeSurvey> survey(Credentials viewer, String path, int limit) {
+    return look(viewer, tree -> tree.require(path))
+        .thenApply(_ -> SizeSurvey.start(servers.loop(), lookups, viewer, path, limit));
+  }
+
+  /** Where a name is, or would be, among a node's children. */
+  public CompletableFuture<ChildPlace> place(Credentials viewer, String path, String name) {
+    return look(viewer, tree -> tree.require(path))
+        .thenCompose(_ -> ChildPlace.find(lookups, path, name));
   }
 
   /** An overview that comes at once, and so has neither rates nor paths. */
@@ -164,6 +219,42 @@ public final class Inspector {
         queue.path(), contenders, queue.length(), queue.holders(), replies.unanswered());
   }
 
+  private static List<Top.Row> describeBusy(
+      VisibleTree tree, Map<Long, Load> sessions, Map<Long, Located> located) {
+    List<Top.Row> rows = new ArrayList<>();
+    sessions.forEach(
+        (id, load) -> {
+          Optional<String> name = tree.nameOfSession(id);
+          rows.add(
+              Top.Row.of(
+                  name.orElse(""),
+                  name.isEmpty(),
+                  load,
+                  Optional.ofNullable(located.get(id)).map(Located::connection)));
+        });
+    return rows;
+  }
+
+  private static Answers.Sessions describeFound(VisibleTree tree, Servers.Replies replies) {
+    return new Answers.Sessions(
+        locate(replies).values().stream()
+            .sorted(Comparator.comparing(it -> it.session.address()))
+            .limit(SessionQuery.MAX_LISTED)
+            .map(
+                it ->
+                    new Answers.Found(
+                        tree.nameOfSession(it.session.id()),
+                        it.session.watchCount(),
+                        it.connection()))
+            .toList(),
+        matchesIn(replies),
+        replies.unanswered());
+  }
+
+  private static int matchesIn(Servers.Replies replies) {
+    return replies.byServer().values().stream().mapToInt(it -> it.givenSessions().count()).sum();
+  }
+
   private static Owner owner(ReadView view, long session) {
     Tables tables = view.tables();
     SessionState state = view.get(tables.sessions().state(session));
@@ -218,7 +309,7 @@ public final class Inspector {
                     new Answers.Watcher(
                         tree.nameOfSession(it.session.id()), it.session.watches(), it.connection()))
             .toList(),
-        replies.byServer().values().stream().mapToInt(it -> it.givenSessions().count()).sum(),
+        matchesIn(replies),
         replies.unanswered());
   }
 

@@ -45,7 +45,7 @@ record LockQueue(String path, List<Place> first, int length, int holders) {
     int holders = order.holders();
     List<Place> places = new ArrayList<>();
     for (String name : names.subList(0, Math.min(names.size(), SessionQuery.MAX_LISTED))) {
-      String child = VisibleTree.child(path, name);
+      String child = Paths.child(path, name);
       places.add(new Place(child, places.size() < holders, tree.readable(child)));
     }
     return new LockQueue(path, places, names.size(), holders);

@@ -23,7 +23,7 @@ import org.apache.zookeeper.data.ACL;
  * One node, and a page of its children.
  *
  * @param acl each entry as {@code scheme:id:permissions}
- * @param next the name after which the next page begins, if there may be one
+ * @param next the name after which the next page begins, if there is one
  */
 public record NodeView(
     String path,
@@ -32,7 +32,7 @@ public record NodeView(
     Data data,
     List<Child> children,
     Optional<String> next) {
-  private static final int PAGE_NAMES = 100;
+  static final int PAGE_NAMES = 100;
   private static final int MAX_SHOWN_BYTES = 4096;
 
   /**
@@ -89,8 +89,9 @@ public record NodeView(
   static NodeView of(VisibleTree tree, String path, String after) {
     Node node = tree.require(path);
     Nodes nodes = tree.view().tables().nodes();
-    List<String> page = tree.view().get(nodes.createdChildNames(path, after, PAGE_NAMES));
-    List<String> names = new ArrayList<>(after.isEmpty() ? builtInChildren(path) : List.of());
+    List<String> read = tree.view().get(nodes.createdChildNames(path, after, PAGE_NAMES + 1));
+    List<String> page = read.subList(0, Math.min(read.size(), PAGE_NAMES));
+    List<String> names = new ArrayList<>(after.isEmpty() ? Nodes.builtInChildren(path) : List.of());
     names.addAll(page);
     return new NodeView(
         path,
@@ -98,9 +99,9 @@ public record NodeView(
         Acls.shownTo(tree.viewer(), node.identity().acl()).stream().map(NodeView::spell).toList(),
         Data.of(startOfData(tree, path, node.content()), node.content().length()),
         names.stream()
-            .map(it -> new Child(it, tree.readable(VisibleTree.child(path, it)).map(Summary::of)))
+            .map(it -> new Child(it, tree.readable(Paths.child(path, it)).map(Summary::of)))
             .toList(),
-        page.size() < PAGE_NAMES ? Optional.empty() : Optional.of(page.getLast()));
+        read.size() <= PAGE_NAMES ? Optional.empty() : Optional.of(page.getLast()));
   }
 
   /** Of data that lie in chunks, only the first chunk is read. */
@@ -110,13 +111,6 @@ public record NodeView(
     }
     RangeRead<byte[]> whole = tree.view().tables().nodes().bigData(path, content);
     return tree.view().get(new RangeRead<>(whole.range(), 1, whole.meaning()));
-  }
-
-  private static List<String> builtInChildren(String parent) {
-    return Nodes.builtInPaths().stream()
-        .filter(path -> !path.equals(Paths.ROOT) && Paths.parent(path).equals(parent))
-        .map(Paths::name)
-        .toList();
   }
 
   private static String spell(ACL entry) {

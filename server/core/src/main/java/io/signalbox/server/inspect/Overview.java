@@ -35,8 +35,12 @@ public record Overview(
       Traffic reads,
       Traffic writes) {}
 
-  /** Requests a second. A create or a delete counts for the parent. */
-  public record HotPath(String path, double reads, double writes) {}
+  /** Requests a second, as in a {@link Top.Row}. */
+  public record HotPath(String path, boolean isHidden, double reads, double writes) {
+    static HotPath of(Top.Row row) {
+      return new HotPath(row.name(), row.isHidden(), row.reads(), row.writes());
+    }
+  }
 
   /** The percentiles are interpolated within buckets that double, and are zero if nothing came. */
   public record Traffic(double perSecond, double p50Millis, double p99Millis) {

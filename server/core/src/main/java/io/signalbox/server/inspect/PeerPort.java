@@ -3,6 +3,7 @@ package io.signalbox.server.inspect;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.report.BalanceReport;
+import io.signalbox.server.report.LoadQuery;
 import io.signalbox.server.report.SessionQuery;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
@@ -21,6 +22,9 @@ public final class PeerPort implements Link.Receiver {
     void report(Consumer<ServerReport> done);
 
     void sessions(SessionQuery query, Consumer<SessionQuery.Matches> done);
+
+    /** Answers within a second. */
+    void load(LoadQuery query, Consumer<LoadQuery.Answer> done);
 
     /** Has it even out the sessions for a few seconds more, or stop that. */
     void rebalance(boolean goOn, Consumer<BalanceReport> done);
@@ -58,15 +62,15 @@ public final class PeerPort implements Link.Receiver {
 
   private void answer(Inquiry inquiry) {
     Reporter server = informant.get();
-    if (inquiry.rebalance() != null) {
-      server.rebalance(
-          inquiry.rebalance(), it -> send(new Inquiry.Reply(server.name(), null, null, it)));
-    } else if (inquiry.sessions() == null) {
-      server.report(report -> send(new Inquiry.Reply(server.name(), report, null, null)));
+    String name = server.name();
+    if (inquiry.rebalance() instanceof Boolean goOn) {
+      server.rebalance(goOn, it -> send(new Inquiry.Reply(name, null, null, it, null)));
+    } else if (inquiry.load() instanceof LoadQuery query) {
+      server.load(query, it -> send(new Inquiry.Reply(name, null, null, null, it)));
+    } else if (inquiry.sessionQuery() instanceof SessionQuery query) {
+      server.sessions(query, it -> send(new Inquiry.Reply(name, null, it, null, null)));
     } else {
-      server.sessions(
-          inquiry.sessions(),
-          matches -> send(new Inquiry.Reply(server.name(), null, matches, null)));
+      server.report(it -> send(new Inquiry.Reply(name, it, null, null, null)));
     }
   }
 

@@ -1,7 +1,6 @@
 package io.signalbox.server.inspect;
 
 import io.signalbox.runtime.Loop;
-import io.signalbox.server.inspect.Overview.HotPath;
 import io.signalbox.server.inspect.Overview.Traffic;
 import io.signalbox.server.report.Latencies;
 import io.signalbox.server.schema.Member;
@@ -11,9 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -26,8 +23,6 @@ final class Sampler {
 
   /** A rate over longer than this would not be the present one. */
   private static final Duration MAX_INTERVAL = Duration.ofSeconds(15);
-
-  private static final int MAX_HOT_PATHS = 32;
 
   private record Sample(
       long atNanos, Optional<NodeCounts> tree, Servers.Replies replies, List<String> missing) {}
@@ -48,7 +43,7 @@ final class Sampler {
     this.members = known;
   }
 
-  /** Its hot paths are not yet filtered for any viewer. */
+  /** It has no paths. */
   CompletableFuture<Overview> overview() {
     if (latest.isDone() && lastWithin(MIN_INTERVAL).isEmpty()) {
       Optional<Sample> before = lastWithin(MAX_INTERVAL);
@@ -59,7 +54,7 @@ final class Sampler {
 
   /** One without rates, which take a second to measure. */
   CompletableFuture<Overview> glance() {
-    return sample().thenApply(now -> compare(now, now).with(List.of()));
+    return sample().thenApply(now -> compare(now, now));
   }
 
   private CompletableFuture<Overview> overviewOf(Optional<Sample> before, Sample now) {
@@ -133,7 +128,7 @@ final class Sampler {
         now.tree,
         Traffic.of(allReads),
         Traffic.of(allWrites),
-        hottest(now.replies.byServer().values().stream().map(Inquiry.Reply::givenReport).toList()));
+        List.of());
   }
 
   private static double[] rates(
@@ -142,25 +137,5 @@ final class Sampler {
     double[] rates = new double[Latencies.BOUNDS + 1];
     Arrays.setAll(rates, i -> (buckets.apply(later)[i] - buckets.apply(earlier)[i]) / seconds);
     return rates;
-  }
-
-  private static List<HotPath> hottest(List<ServerReport> reports) {
-    Map<String, HotPath> paths = new TreeMap<>();
-    for (ServerReport report : reports) {
-      report.hotReads().forEach((path, rate) -> add(new HotPath(path, rate, 0), paths));
-      report.hotWrites().forEach((path, rate) -> add(new HotPath(path, 0, rate), paths));
-    }
-    return paths.values().stream()
-        .sorted(Comparator.comparingDouble(it -> -it.reads() - it.writes()))
-        .limit(MAX_HOT_PATHS)
-        .toList();
-  }
-
-  private static void add(HotPath more, Map<String, HotPath> paths) {
-    paths.merge(
-        more.path(),
-        more,
-        (sum, _) ->
-            new HotPath(sum.path(), sum.reads() + more.reads(), sum.writes() + more.writes()));
   }
 }

@@ -4,14 +4,13 @@ import io.signalbox.runtime.Release;
 import io.signalbox.server.report.ClientStats;
 import io.signalbox.server.report.ServerStatus;
 import java.util.Map;
-import java.util.stream.Collectors;
 
 /**
  * What one server says of itself to another, or to a command.
  *
  * @param nowNanos by its own clock, so it can be compared only with its other reports
  * @param reads how many it has answered since it started, in the buckets of {@code Latencies}
- * @param hotReads the paths that it is asked for most, in requests a second
+ * @param hotReads empty, as is the next. A server of 0.3 fails on a report without them.
  */
 public record ServerReport(
     String version,
@@ -26,7 +25,6 @@ public record ServerReport(
     long[] writes,
     Map<String, Double> hotReads,
     Map<String, Double> hotWrites) {
-  private static final int MAX_HOT_PATHS = 32;
 
   public enum State {
     SERVING,
@@ -53,8 +51,8 @@ public record ServerReport(
         clientStats.watches(),
         clientStats.reads().buckets(),
         clientStats.writes().buckets(),
-        hottest(clientStats.readRates()),
-        hottest(clientStats.writeRates()));
+        Map.of(),
+        Map.of());
   }
 
   private static State stateOf(ServerStatus status) {
@@ -64,12 +62,5 @@ public record ServerReport(
     return !status.hasStore()
         ? State.WITHOUT_STORE
         : status.isLoading() ? State.LOADING : State.SERVING;
-  }
-
-  private static Map<String, Double> hottest(Map<String, Double> rates) {
-    return rates.entrySet().stream()
-        .sorted(Map.Entry.<String, Double>comparingByValue().reversed())
-        .limit(MAX_HOT_PATHS)
-        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 }

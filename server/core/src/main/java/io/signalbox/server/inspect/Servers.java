@@ -3,6 +3,8 @@ package io.signalbox.server.inspect;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
+import io.signalbox.server.report.LoadCount;
+import io.signalbox.server.report.LoadQuery;
 import io.signalbox.server.report.SessionQuery;
 import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.Member;
@@ -31,15 +33,23 @@ record Servers(Loop loop, Network network) {
   }
 
   CompletableFuture<Replies> askForReports(List<Member> members) {
-    return ask(members, id -> new Inquiry(id, null, null));
+    return ask(members, id -> new Inquiry(id, null, null, null, null));
   }
 
   CompletableFuture<Replies> askForSessions(List<Member> members, SessionQuery query) {
-    return ask(members, id -> new Inquiry(id, query, null));
+    return ask(members, id -> new Inquiry(id, query, null, null, null));
   }
 
   CompletableFuture<Replies> askToRebalance(List<Member> members, boolean goOn) {
-    return ask(members, id -> new Inquiry(id, null, goOn));
+    return ask(members, id -> new Inquiry(id, null, goOn, null, null));
+  }
+
+  CompletableFuture<Replies> askForLoad(List<Member> members, LoadQuery query) {
+    return ask(members, id -> new Inquiry(id, null, null, query, null));
+  }
+
+  CompletableFuture<Replies> askToSearch(List<Member> members, String text) {
+    return ask(members, id -> new Inquiry(id, null, null, null, text));
   }
 
   /** Completes on the loop, between one round of questions and the next. */
@@ -72,7 +82,9 @@ record Servers(Loop loop, Network network) {
       this.replies = replies;
       link = network.connect(loop, member.address(), Inquiry.MAX_ANSWER_BYTES, this);
       link.send(Inquiry.encode(inquiry));
-      deadline = loop.schedule(PATIENCE, this::end);
+      deadline =
+          loop.schedule(
+              inquiry.load() == null ? PATIENCE : PATIENCE.plus(LoadCount.SPAN), this::end);
     }
 
     @Override

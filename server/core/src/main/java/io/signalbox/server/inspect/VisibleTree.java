@@ -102,6 +102,21 @@ final class VisibleTree {
   }
 
   /**
+   * As much of a valid path as {@link #sift} would let the viewer be told, and at least the root.
+   */
+  String nameablePartOf(String path) {
+    if (viewer.isSuper()) {
+      return path;
+    }
+    for (int depth = 0; depth <= Paths.depth(path); depth++) {
+      if (isForbidden(Paths.ancestor(path, depth))) {
+        return Paths.ancestor(path, Math.max(0, depth - 1));
+      }
+    }
+    return path;
+  }
+
+  /**
    * A session's id, for a viewer who did not read it in a Stat. Only a super user is told one from
    * which the password follows.
    */
@@ -111,10 +126,6 @@ final class VisibleTree {
             && Passwords.accept(
                 view.get(view.tables().sessions().state(id)).password(), ZooKeeperPasswords.of(id));
     return isSecret ? Optional.empty() : Optional.of(Ids.text(id));
-  }
-
-  static String child(String parent, String name) {
-    return parent.equals(Paths.ROOT) ? parent + name : parent + "/" + name;
   }
 
   private boolean isForbidden(String path) {

@@ -1,25 +1,16 @@
 package io.signalbox.server.report;
 
 import io.signalbox.runtime.Address;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 
 /**
  * The clients of one loop, or of a whole server, and what they have asked since it started.
  *
  * @param received frames, on connections past and present
- * @param readRates of the hottest paths, each a second: see {@link HotPaths}
  */
 public record ClientStats(
-    List<Client> clients,
-    long received,
-    long sent,
-    Latencies reads,
-    Latencies writes,
-    Map<String, Double> readRates,
-    Map<String, Double> writeRates) {
+    List<Client> clients, long received, long sent, Latencies reads, Latencies writes) {
 
   /**
    * One connection.
@@ -48,9 +39,7 @@ public record ClientStats(
         received + other.received,
         sent + other.sent,
         new Latencies().add(reads).add(other.reads),
-        new Latencies().add(writes).add(other.writes),
-        sum(readRates, other.readRates),
-        sum(writeRates, other.writeRates));
+        new Latencies().add(writes).add(other.writes));
   }
 
   public long outstanding() {
@@ -63,11 +52,5 @@ public record ClientStats(
 
   public Latencies requests() {
     return new Latencies().add(reads).add(writes);
-  }
-
-  private static Map<String, Double> sum(Map<String, Double> one, Map<String, Double> other) {
-    Map<String, Double> sum = new HashMap<>(one);
-    other.forEach((path, rate) -> sum.merge(path, rate, Double::sum));
-    return sum;
   }
 }

@@ -16,6 +16,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Page;
 import io.signalbox.contract.Range;
 import io.signalbox.contract.Row;
 import io.signalbox.protocol.Bytes;
@@ -31,7 +32,7 @@ import java.util.Map;
 /** The tree in the store: nodes, each one's list of children, and each session's ephemerals. */
 public final class Nodes {
   /** What a node takes in a store besides its path, its ACL and its data. */
-  private static final int OVERHEAD_BYTES = 200;
+  public static final int OVERHEAD_BYTES = 200;
 
   /** Data up to this size comes with the Stat. More would slow every look at a big node. */
   public static final int MAX_INLINE_BYTES = 16 * 1024;
@@ -384,7 +385,21 @@ public final class Nodes {
         mark);
   }
 
-  private Identity decodeIdentity(Row row) {
+  /**
+   * The length of a stored node's data, if its first page ends because they did not fit. Otherwise
+   * zero.
+   */
+  int lengthOfUnreadData(Page page) {
+    if (page.rows().size() != 1 || Keyspace.item(page.rows().getFirst()) != IDENTITY) {
+      return 0;
+    }
+    Row identity = page.rows().getFirst();
+    int keyBytes = identity.sizeBytes() - identity.valueLength();
+    int zxidBytes = versionstamps.endOfFirst(identity) - identity.valueOffset();
+    return Math.max(0, page.nextRowBytes() - keyBytes - zxidBytes - CONTENT_BYTES);
+  }
+
+  Identity decodeIdentity(Row row) {
     byte[] bytes = row.array();
     int at = versionstamps.endOfFirst(row);
     int aclAt = at + IDENTITY_BYTES;

@@ -95,6 +95,10 @@ public final class Paths {
     return depth == 0 ? ROOT : end < 0 ? path : path.substring(0, end);
   }
 
+  public static String child(String parent, String name) {
+    return parent.equals(ROOT) ? parent + name : parent + "/" + name;
+  }
+
   public static String name(String path) {
     return path.substring(path.lastIndexOf('/') + 1);
   }

@@ -2,13 +2,16 @@ package io.signalbox.server.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.signalbox.runtime.Address;
 import io.signalbox.server.audit.ConnectionAudit;
+import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.auth.Login;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.report.ClientStats;
 import io.signalbox.server.report.ConnectedSession;
 import io.signalbox.server.report.SessionQuery;
 import io.signalbox.server.watch.HeldWatches;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Who a {@link Connection}'s client is, and what an operator is told of it. */
@@ -42,10 +45,11 @@ final class ClientProfile {
     watches = held;
   }
 
-  boolean matches(SessionQuery query) {
+  boolean matches(SessionQuery query, BiPredicate<Address, Credentials> finder) {
     return connection.isServing()
         && (query.ids().contains(connection.liveness().session())
-            || query.watches().stream().anyMatch(watches::holds));
+            || query.watches().stream().anyMatch(watches::holds)
+            || finder.test(connection.link.peer(), connection.credentials()));
   }
 
   ConnectedSession describeSession(SessionQuery query) {

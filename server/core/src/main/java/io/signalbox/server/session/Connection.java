@@ -10,6 +10,7 @@ import io.signalbox.protocol.Request;
 import io.signalbox.runtime.Link;
 import io.signalbox.server.audit.AuditLog;
 import io.signalbox.server.auth.Credentials;
+import io.signalbox.server.report.LoadCount;
 import io.signalbox.server.schema.Change;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -323,6 +324,9 @@ final class Connection extends Inbox implements Link.Receiver {
       profile.audit().answered(call, zxid, reply);
     }
     registry.noteAnswered(request, reply, oldestArrivalNanos(), nowNanos);
+    if (registry.loadCount() instanceof LoadCount count) {
+      count.noteAnswered(liveness.session(), credentials, call, reply);
+    }
     noteReply(reply.body().length);
     replyToOldest(zxid, ClientLibrary.adapt(request, reply, hasShortHandshake), nowNanos);
   }
@@ -334,6 +338,9 @@ final class Connection extends Inbox implements Link.Receiver {
       // C of ZooKeeper 3.4 takes an event's zxid for its last, and would lose the other events of
       // that zxid at a reconnect. It is told none, as every client is by ZooKeeper 3.8.
       addEvent(change, hasShortHandshake && hasXidOfC ? -1 : change.zxid(), nowNanos());
+      if (registry.loadCount() instanceof LoadCount count) {
+        count.noteTold(liveness.session(), credentials, change);
+      }
     }
     return isVisible;
   }

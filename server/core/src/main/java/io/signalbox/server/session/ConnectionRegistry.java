@@ -15,8 +15,8 @@ import io.signalbox.server.limits.ServerLimits;
 import io.signalbox.server.limits.WatchBudget;
 import io.signalbox.server.read.Reads;
 import io.signalbox.server.report.ClientStats;
-import io.signalbox.server.report.HotPaths;
 import io.signalbox.server.report.Latencies;
+import io.signalbox.server.report.LoadCount;
 import io.signalbox.server.report.SessionQuery;
 import io.signalbox.server.schema.Acls;
 import io.signalbox.server.schema.Change;
@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,8 +84,7 @@ public final class ConnectionRegistry {
   private final Counter overQuota;
   private final Latencies reads = new Latencies();
   private final Latencies writes = new Latencies();
-  private final HotPaths readPaths = new HotPaths();
-  private final HotPaths writtenPaths = new HotPaths();
+
   private Verdict lastVerdict = new Verdict(Acls.OPEN, Credentials.NONE, true);
 
   private long nextComplaintNanos;
@@ -93,6 +93,9 @@ public final class ConnectionRegistry {
   private long waitedNanos;
   private long sentByClosed;
   private boolean hasDrainCutOffCalls;
+
+  /** Null unless an operator is looking. */
+  private @Nullable LoadCount loadCount;
 
   /** Null unless it is shedding. */
   private @Nullable SequencedSet<Connection> toShed;
@@ -229,7 +232,6 @@ public final class ConnectionRegistry {
     answeredCalls++;
     waitedNanos += nowNanos - arrivedNanos;
     (isWrite ? writes : reads).record(nowNanos - arrivedNanos);
-    (isWrite ? writtenPaths : readPaths).note(request, nowNanos);
     if (isWrite && reply.refuses(request, ErrorCode.QUOTA_EXCEEDED)) {
       overQuota.increment();
     }
@@ -252,14 +254,33 @@ public final class ConnectionRegistry {
         receivedByClosed + clients.stream().mapToLong(ClientStats.Client::received).sum(),
         sentByClosed + clients.stream().mapToLong(ClientStats.Client::sent).sum(),
         new Latencies().add(reads),
-        new Latencies().add(writes),
-        readPaths.rates(loop.nowNanos()),
-        writtenPaths.rates(loop.nowNanos()));
+        new Latencies().add(writes));
+  }
+
+  @Nullable LoadCount loadCount() {
+    return loadCount;
+  }
+
+  /** Counts its load for a second. Nobody may ask again meanwhile. */
+  public void countLoad(Consumer<LoadCount> done) {
+    LoadCount count = new LoadCount(loop.nowNanos());
+    loadCount = count;
+    loop.schedule(
+        LoadCount.SPAN,
+        () -> {
+          loadCount = null;
+          count.end(loop.nowNanos());
+          done.accept(count);
+        });
   }
 
   public SessionQuery.Matches find(SessionQuery query) {
+    var finder = query.finder();
     List<ClientProfile> found =
-        connections.stream().map(Connection::profile).filter(each -> each.matches(query)).toList();
+        connections.stream()
+            .map(Connection::profile)
+            .filter(each -> each.matches(query, finder))
+            .toList();
     return new SessionQuery.Matches(
         found.stream()
             .limit(SessionQuery.MAX_LISTED)

@@ -36,7 +36,7 @@ class ServersTest {
   private record Terse(Link link) implements Link.Receiver {
     @Override
     public void onFrame(ByteBuffer frame) {
-      link.send(Inquiry.encode(new Inquiry.Reply("other:2181", null, null, null)));
+      link.send(Inquiry.encode(new Inquiry.Reply("other:2181", null, null, null, null)));
     }
 
     @Override
