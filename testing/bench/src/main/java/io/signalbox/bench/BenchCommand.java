@@ -12,6 +12,7 @@ import io.signalbox.bench.stress.PipelineCommand;
 import io.signalbox.bench.stress.RackLossCommand;
 import io.signalbox.bench.stress.StormCommand;
 import io.signalbox.bench.summary.LedgerCommand;
+import io.signalbox.bench.summary.RecoveryCommand;
 import io.signalbox.bench.summary.SummaryCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -34,6 +35,7 @@ import picocli.CommandLine.Command;
       IdleCommand.class,
       StoreCommand.class,
       SummaryCommand.class,
+      RecoveryCommand.class,
       LedgerCommand.class,
     })
 public final class BenchCommand {

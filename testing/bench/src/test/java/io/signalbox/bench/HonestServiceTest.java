@@ -98,6 +98,15 @@ class HonestServiceTest {
   }
 
   @Test
+  void aShareOfThePeakIsHeldUntilAFaultsCommandFails() {
+    Rig.Result result = rig.run(Rig.SMALL_FLEET + " --of-peak 0.5 --peak 400 --fault harm=false");
+
+    assertThat(result.status()).isEqualTo(3);
+    assertThat(result.figure("offeredPerSecond")).isEqualTo(200);
+    assertThat(result.stage(1).get("name").getAsString()).isEqualTo("harm");
+  }
+
+  @Test
   void aGreedySessionIsCountedApartFromTheFleetAndIsAuditedAndClosed() {
     Rig.Result result = passes(Rig.SMALL_FLEET + " --greedy 50");
 

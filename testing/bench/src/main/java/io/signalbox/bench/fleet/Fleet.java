@@ -119,6 +119,11 @@ final class Fleet {
             .start();
   }
 
+  void change(int rate) {
+    stop();
+    start(rate);
+  }
+
   void stop() {
     arrivals.stop();
   }

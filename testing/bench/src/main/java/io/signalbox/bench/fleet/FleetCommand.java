@@ -14,8 +14,10 @@ import io.signalbox.bench.run.Team;
 import io.signalbox.bench.run.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -25,6 +27,9 @@ import picocli.CommandLine.Option;
     name = "fleet",
     description = "The main job: a fleet's locks, discovery and small state updates.")
 public final class FleetCommand extends Workload {
+  /** The figure of each stage that {@code --of-peak} measures once it knows the peak. */
+  public static final String PEAK = "peakPerSecond";
+
   private static final double TARGET_P99_MILLIS = 25;
   private static final double TARGET_EVENT_P99_MILLIS = 100;
 
@@ -36,6 +41,9 @@ public final class FleetCommand extends Workload {
 
   /** How fast the rate rises past the last one given, in search of the peak. */
   private static final double SEARCH_STEP = 1.25;
+
+  /** How long {@code --of-peak} offers each rate on its way to the peak, and a surge. */
+  private static final int BRIEF_SECONDS = 5;
 
   /** The part of the requests that a p99 lets be late. */
   private static final double LATE_SHARE = 0.01;
@@ -73,6 +81,27 @@ public final class FleetCommand extends Workload {
       paramLabel = "FACTOR",
       description = "Raise the rate until it saturates, then offer this many times the peak.")
   double overload;
+
+  @Option(
+      names = "--of-peak",
+      paramLabel = "SHARE",
+      description = "Raise the rate until it saturates, then hold this share of the peak.")
+  double ofPeak;
+
+  @Option(names = "--peak", paramLabel = "WRITES", description = "Spares --of-peak its search.")
+  int knownPeak;
+
+  @Option(
+      names = "--fault",
+      paramLabel = "NAME=COMMAND",
+      description = "After --seconds of --of-peak, run each of these once all is calm again.")
+  Map<String, String> faults = new LinkedHashMap<>();
+
+  @Option(
+      names = "--surge",
+      paramLabel = "FACTOR",
+      description = "Before the faults, offer this many times the peak for 5 s.")
+  double surge;
 
   @Option(
       names = "--greedy",
@@ -157,6 +186,14 @@ public final class FleetCommand extends Workload {
         !search || (rates.size() == 1 && overload == 0),
         "--search takes one --rate, and no --overload");
     require(overload == 0 || overload >= 1, "--overload must be at least 1");
+    require(ofPeak >= 0 && ofPeak < 1, "--of-peak must be between 0 and 1");
+    require(
+        ofPeak == 0 || (!search && overload == 0 && greedyDepth == 0),
+        "--of-peak takes no --search, --overload or --greedy");
+    require(knownPeak >= 0 && surge >= 0, "--peak and --surge must not be negative");
+    require(
+        ofPeak > 0 || (knownPeak == 0 && surge == 0 && faults.isEmpty()),
+        "--peak, --fault and --surge need --of-peak");
     require(greedyDepth >= 0, "--greedy must not be negative");
     require(nodes >= Math.max(4, dataWatches), "--nodes must be at least 4, and --data-watches");
     require(
@@ -197,6 +234,8 @@ public final class FleetCommand extends Workload {
     ramp(run, load);
     if (search) {
       search(run, load);
+    } else if (ofPeak > 0) {
+      endure(run, load, knownPeak > 0 ? knownPeak : findPeak(run, load));
     } else {
       step(run, load);
     }
@@ -277,14 +316,11 @@ public final class FleetCommand extends Workload {
    * if the overload itself does much better.
    */
   private void overload(Run run, Load load, List<Outcome> outcomes) {
-    while (outcomes.stream().noneMatch(Outcome::isSaturated)) {
-      int highest = outcomes.stream().mapToInt(Outcome::offered).max().orElseThrow();
-      outcomes.add(offer(run, load, (int) Math.ceil(highest * SEARCH_STEP)));
-    }
+    saturate(run, load, outcomes);
     long peak;
     Outcome overloaded;
     do {
-      peak = outcomes.stream().mapToLong(Outcome::acknowledged).reduce(1, Math::max);
+      peak = peakOf(outcomes);
       overloaded = offer(run, load, (int) Math.ceil(peak * overload));
       outcomes.add(overloaded);
     } while (overloaded.acknowledged * SATURATED_BELOW > peak);
@@ -293,25 +329,74 @@ public final class FleetCommand extends Workload {
         "shareOfPeak", wasOffered ? (double) overloaded.acknowledged / peak : "not offered");
   }
 
+  private void saturate(Run run, Load load, List<Outcome> outcomes) {
+    while (outcomes.stream().noneMatch(Outcome::isSaturated)) {
+      int highest = outcomes.stream().mapToInt(Outcome::offered).max().orElseThrow();
+      outcomes.add(offer(run, load, (int) Math.ceil(highest * SEARCH_STEP)));
+    }
+  }
+
+  private static long peakOf(List<Outcome> outcomes) {
+    return outcomes.stream().mapToLong(Outcome::acknowledged).reduce(1, Math::max);
+  }
+
+  private long findPeak(Run run, Load load) {
+    List<Outcome> outcomes = new ArrayList<>(List.of(offer(run, load, rates.getFirst())));
+    saturate(run, load, outcomes);
+    recover(run, load, (int) Math.ceil(peakOf(outcomes) * ofPeak));
+    return peakOf(outcomes);
+  }
+
+  /** The load goes on between the stages, so that nothing gives the service a rest. */
+  private void endure(Run run, Load load, long peak) {
+    int rate = (int) Math.ceil(peak * ofPeak);
+    Ordeal ordeal = new Ordeal(run);
+    load.fleet.tell(member -> member.start(rate));
+    run.warmUp(warmupSeconds);
+    Stage usual = run.stage("usual").figure(PEAK, peak);
+    describe(run, usual, rate, ordeal.learn(usual, seconds));
+    if (surge > 0) {
+      int high = (int) Math.ceil(peak * surge);
+      load.fleet.tell(member -> member.change(high));
+      Stage during = run.stage("surge").figure(PEAK, peak);
+      describe(run, during, high, run.measure(during, BRIEF_SECONDS));
+      load.fleet.tell(member -> member.change(rate));
+      Stage after = run.stage("after it").figure(PEAK, peak);
+      describe(run, after, rate, ordeal.recover(after));
+    }
+    faults.forEach(
+        (name, command) -> {
+          Stage stage = run.stage(name).figure(PEAK, peak);
+          describe(run, stage, rate, ordeal.endure(stage, command));
+        });
+    load.fleet.step("waiting for the last answers", Fleet::stop);
+  }
+
   private Outcome offer(Run run, Load load, int rate) {
+    int length = ofPeak > 0 ? BRIEF_SECONDS : seconds;
     Stage stage = run.stage(String.format(Locale.ROOT, "%,d/s", rate));
     Tally seen = stage.tally();
     load.fleet.tell(part -> part.start(rate));
     load.greed.ifPresent(Greed::start);
     run.warmUp(warmupSeconds);
     Rates rates =
-        run.measure(stage, second -> second >= seconds || (search && isLost(seen, second)));
-    long writesPerSecond = rates.perSecond(Meter.ACKNOWLEDGED);
-
+        run.measure(stage, second -> second >= length || (search && isLost(seen, second)));
     load.greed.ifPresent(Greed::stop);
     // Requests that are still on their way count towards the latency, but not towards the rate.
     seen.add(load.fleet.step("waiting for the last answers", Fleet::stop));
+    describe(run, stage, rate, rates);
+    load.greed.ifPresent(greed -> greed.describe(stage, rates));
+    return new Outcome(stage, rate, rates.perSecond(Meter.ACKNOWLEDGED));
+  }
+
+  private static void describe(Run run, Stage stage, int rate, Rates rates) {
+    Tally seen = stage.tally();
     double writeP99 = seen.latency(Meter.WRITE).p99Ms();
     double readP99 = seen.latency(Meter.READ).p99Ms();
     double eventP99 = seen.latency(EventTimer.LATENCY).p99Ms();
     stage
         .figure("offeredPerSecond", rate)
-        .figure("writesPerSecond", writesPerSecond)
+        .figure("writesPerSecond", rates.perSecond(Meter.ACKNOWLEDGED))
         .figure("readsPerSecond", rates.perSecond(Meter.READS_ANSWERED))
         .figure("eventsPerSecond", rates.perSecond(EventTimer.EVENTS))
         .figure("writeP50Ms", seen.latency(Meter.WRITE).p50Ms())
@@ -326,7 +411,5 @@ public final class FleetCommand extends Workload {
             holds(seen)
                 && eventP99 <= TARGET_EVENT_P99_MILLIS
                 && run.whole().total(Session.EXPIRED) + run.whole().wrongAnswers() == 0);
-    load.greed.ifPresent(greed -> greed.describe(stage, rates));
-    return new Outcome(stage, rate, writesPerSecond);
   }
 }

@@ -12,6 +12,7 @@ public final class Stage {
   final List<Map<String, Object>> timeline = new ArrayList<>();
   private final Tally tally = new Tally();
   private final Usage usage = new Usage();
+  private Tally lastSecond = new Tally();
 
   public Stage(String name) {
     this.name = name;
@@ -39,8 +40,21 @@ public final class Stage {
   /** Adds about a second's worth to the tally, and a point to the timeline. */
   public void addSecond(Tally second, double seconds) {
     timeline.add(
-        Map.of("seconds", seconds, "counts", second.totals(), "latencies", second.latencies()));
+        Map.of(
+            "endMillis",
+            System.currentTimeMillis(),
+            "seconds",
+            seconds,
+            "counts",
+            second.totals(),
+            "latencies",
+            second.latencies()));
     tally.add(second);
+    lastSecond = second;
+  }
+
+  public Tally lastSecond() {
+    return lastSecond;
   }
 
   /** Adds a later stage's tally and timeline to this one's. */

@@ -401,10 +401,10 @@ public final class Run {
   }
 
   /** Ends a script that cannot go on. */
-  static final class Abandoned extends RuntimeException {
+  public static final class Abandoned extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    Abandoned(String reason) {
+    public Abandoned(String reason) {
       super(reason);
     }
   }

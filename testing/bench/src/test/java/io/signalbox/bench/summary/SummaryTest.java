@@ -73,7 +73,7 @@ class SummaryTest {
     return stage;
   }
 
-  private static List<String> summary(int status, String... arguments) {
+  static List<String> summary(int status, String... arguments) {
     StringWriter output = new StringWriter();
     PrintWriter out = new PrintWriter(output);
     assertThat(new CommandLine(new BenchCommand()).setOut(out).setErr(out).execute(arguments))
