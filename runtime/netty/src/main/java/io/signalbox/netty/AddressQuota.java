@@ -5,6 +5,7 @@ import io.signalbox.runtime.Loop;
 import java.net.InetAddress;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,13 +15,13 @@ final class AddressQuota {
   private static final Logger LOG = LoggerFactory.getLogger(AddressQuota.class);
 
   private final Loop loop;
-  private final int maxSockets;
+  private final IntSupplier maxSockets;
   private final LongSupplier maxInAll;
   private final Map<InetAddress, Integer> open = new HashMap<>();
   private final LogRateLimiter logLimiter = new LogRateLimiter();
   private long openInAll;
 
-  AddressQuota(Loop loop, int maxSockets, LongSupplier maxInAll) {
+  AddressQuota(Loop loop, IntSupplier maxSockets, LongSupplier maxInAll) {
     this.maxInAll = maxInAll;
     this.loop = loop;
     this.maxSockets = maxSockets;
@@ -28,13 +29,13 @@ final class AddressQuota {
 
   /** Counts the socket until it closes, unless its address or the port has all that it may. */
   boolean admit(Channel socket, InetAddress from) {
-    if (open.getOrDefault(from, 0) >= maxSockets) {
+    if (open.getOrDefault(from, 0) >= maxSockets.getAsInt()) {
       if (logLimiter.isDue()) {
         LOG.warn(
             "Refusing connections from {}, which has {} open. If it should have more, raise"
                 + " server.max-connections-per-address",
             from.getHostAddress(),
-            maxSockets);
+            open.get(from));
       }
       return false;
     }

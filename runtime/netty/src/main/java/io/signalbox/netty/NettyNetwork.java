@@ -45,9 +45,9 @@ public final class NettyNetwork implements Network {
   private final Bounds bounds;
 
   /** What each port may hold. */
-  private record Bounds(int linksPerAddress, LongSupplier links, IntSupplier strangers) {
+  private record Bounds(IntSupplier linksPerAddress, LongSupplier links, IntSupplier strangers) {
     static final Bounds NONE =
-        new Bounds(Integer.MAX_VALUE, () -> Long.MAX_VALUE, () -> Integer.MAX_VALUE);
+        new Bounds(() -> Integer.MAX_VALUE, () -> Long.MAX_VALUE, () -> Integer.MAX_VALUE);
   }
 
   NettyNetwork(Transport transport, NettyLoop acceptLoop) {
@@ -82,12 +82,12 @@ public final class NettyNetwork implements Network {
    * This network, with ports that close at once any link past this many from one address, and any
    * that would leave the process short of descriptors.
    */
-  public NettyNetwork limitedTo(int linksPerAddress) {
+  public NettyNetwork limitedTo(IntSupplier linksPerAddress) {
     long open = Descriptors.open();
     return limitedTo(linksPerAddress, () -> Descriptors.forClients(open));
   }
 
-  NettyNetwork limitedTo(int linksPerAddress, LongSupplier links) {
+  NettyNetwork limitedTo(IntSupplier linksPerAddress, LongSupplier links) {
     return with(new Bounds(linksPerAddress, links, bounds.strangers));
   }
 
@@ -106,17 +106,17 @@ public final class NettyNetwork implements Network {
 
   @Override
   public Listener listen(Address address, int maxFrameBytes, List<Acceptor> acceptors) {
-    return listen(address, maxFrameBytes, acceptors, Map.of());
+    return listen(address, () -> maxFrameBytes, acceptors, Map.of());
   }
 
   /**
    * Listens, and also answers words of four letters that come in place of a link's first length:
    * the answer is sent bare, and the link is closed. An answer is asked for on the link's loop, and
-   * may come from any thread.
+   * may come from any thread. A link keeps the limit on frames that it began with.
    */
   public Listener listen(
       Address address,
-      int maxFrameBytes,
+      IntSupplier maxFrameBytes,
       List<Acceptor> acceptors,
       Map<String, Supplier<CompletionStage<String>>> words) {
     InetSocketAddress local = new InetSocketAddress(address.host(), address.port());
@@ -186,7 +186,7 @@ public final class NettyNetwork implements Network {
 
   /** Deals accepted sockets out to the acceptors. */
   private final class Distributor extends ChannelInboundHandlerAdapter {
-    private final int maxFrameBytes;
+    private final IntSupplier maxFrameBytes;
     private final List<Acceptor> acceptors;
     private final Map<String, Supplier<CompletionStage<String>>> words;
     private final AddressQuota quota =
@@ -196,7 +196,7 @@ public final class NettyNetwork implements Network {
 
     Distributor(
         ServerSocketChannel server,
-        int maxFrameBytes,
+        IntSupplier maxFrameBytes,
         List<Acceptor> acceptors,
         Map<String, Supplier<CompletionStage<String>>> words) {
       this.maxFrameBytes = maxFrameBytes;
@@ -217,7 +217,7 @@ public final class NettyNetwork implements Network {
       Acceptor acceptor = acceptors.get(next);
       next = (next + 1) % acceptors.size();
       NettyLoop loop = (NettyLoop) acceptor.loop();
-      NettyLink link = new NettyLink(loop, peer, maxFrameBytes, words);
+      NettyLink link = new NettyLink(loop, peer, maxFrameBytes.getAsInt(), words);
       link.setFirstFrameListener(
           strangers.add(
               socket,

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.condition.OS;
 class AddressQuotaTest {
   private final NettyRuntime host = new NettyRuntime();
   private final List<Socket> sockets = new ArrayList<>();
-  private int port = listen(host.network().limitedTo(2));
+  private int port = listen(host.network().limitedTo(() -> 2));
 
   @AfterEach
   void stop() throws IOException {
@@ -53,7 +53,7 @@ class AddressQuotaTest {
 
   @Test
   void aPortLeavesTheProcessSomeDescriptors() throws IOException {
-    port = listen(host.network().limitedTo(100, () -> 2));
+    port = listen(host.network().limitedTo(() -> 100, () -> 2));
 
     assertThat(List.of(isAdmitted("127.0.0.1"), isAdmitted("127.0.0.1"), isAdmitted("127.0.0.1")))
         .containsExactly(true, true, false);

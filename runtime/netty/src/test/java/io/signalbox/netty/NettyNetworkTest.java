@@ -73,7 +73,7 @@ class NettyNetworkTest {
         host.network()
             .listen(
                 new Address("127.0.0.1", 0),
-                MAX_FRAME_BYTES,
+                () -> MAX_FRAME_BYTES,
                 List.of(acceptor),
                 Map.of("ruok", () -> CompletableFuture.completedFuture("imok")));
   }

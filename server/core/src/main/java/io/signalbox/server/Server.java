@@ -8,7 +8,10 @@ import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
 import io.signalbox.runtime.Network.Acceptor;
+import io.signalbox.server.audit.AuditLog;
+import io.signalbox.server.auth.Secrets;
 import io.signalbox.server.balance.LoadMonitor;
+import io.signalbox.server.config.ClientLimits;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.expiry.HedgedReads;
 import io.signalbox.server.expiry.StuckReads;
@@ -78,7 +81,11 @@ public final class Server {
   private final List<Admission> admissions = new ArrayList<>();
   private volatile @Nullable ServerAdmin admin;
 
-  private Server() {}
+  private volatile ServerSettings settings;
+
+  private Server(ServerSettings settings) {
+    this.settings = settings;
+  }
 
   /**
    * Starts a server, which runs for as long as its loops do. The caller listens for clients, with
@@ -95,7 +102,7 @@ public final class Server {
       ServerSettings settings,
       InstantSource wallClock,
       MeterRegistry meters) {
-    Server server = new Server();
+    Server server = new Server(settings);
     long id = timekeeping.random.nextLong();
     Map<Uplink, TailReader> tails = new LinkedHashMap<>();
     Function<LoopContext, TailReader> tailOf =
@@ -116,7 +123,7 @@ public final class Server {
                 loopContext.loop,
                 loopContext.store,
                 tailOf.apply(loopContext),
-                settings,
+                () -> server.settings,
                 wallClock,
                 meters);
     List<StoreContext> owners = owning.stream().map(open).toList();
@@ -194,6 +201,18 @@ public final class Server {
    */
   public List<Acceptor> clientAcceptors() {
     return List.copyOf(clientAcceptors);
+  }
+
+  /**
+   * Takes other secrets, limits on clients and audit log. Any thread may call. Only a connection
+   * whose login is no longer good is closed, and its client may log in again.
+   */
+  public void reload(Secrets secrets, ClientLimits limits, AuditLog audit) {
+    ServerSettings next = settings.with(secrets, limits, audit);
+    settings = next;
+    admissions.stream()
+        .map(Admission::registry)
+        .forEach(each -> each.loop().execute(() -> each.reload(next)));
   }
 
   public ServerAdmin admin() {

@@ -52,7 +52,11 @@ final class Rig {
       Simulation.Process process,
       Simulation.Process cleaner,
       List<ModelStore.Handle> handles,
-      ServerAdmin admin) {
+      Server server) {
+    ServerAdmin admin() {
+      return server.admin();
+    }
+
     /** That of its serving loop. */
     ModelStore.Handle store() {
       return handles.getFirst();
@@ -219,7 +223,7 @@ final class Rig {
             clock,
             meters);
     host.listen(address(number), Call.MAX_FRAME_BYTES, server.clientAcceptors());
-    servers.add(new Node(process, cleaning, handles, server.admin()));
+    servers.add(new Node(process, cleaning, handles, server));
 
     return number;
   }

@@ -73,6 +73,49 @@ class SaslTest {
   }
 
   @Test
+  void aReloadClosesOnlyTheConnectionsWhosePasswordIsGone() throws SaslException {
+    send(client, samsAnswer("sam"));
+    Client stranger = rig.connect(0);
+    reload(Map.of("sam", "secret"));
+    assertThat(users()).contains("sam");
+
+    reload(Map.of("sam", "changed"));
+
+    assertThat(client.isConnected()).isFalse();
+    assertThat(stranger.isConnected()).isTrue();
+  }
+
+  @Test
+  void aPasswordThatIsWithdrawnDuringALoginProvesNothing() throws SaslException {
+    byte[] answer = samsAnswer("sam");
+    reload(Map.of("sue", "another"));
+
+    assertThat(send(client, answer).error()).isEqualTo(ErrorCode.AUTH_FAILED);
+  }
+
+  @Test
+  void aSuperUserWhoIsDemotedLosesTheirConnection() throws SaslException {
+    reload(Map.of("sam", "secret"), "sam");
+    send(client, samsAnswer("sam"));
+    reload(Map.of("sam", "secret"), "sam", "sue");
+    assertThat(client.isConnected()).isTrue();
+
+    reload(Map.of("sam", "secret"), "sue");
+
+    assertThat(client.isConnected()).isFalse();
+  }
+
+  private void reload(Map<String, String> passwords, String... superUsers) {
+    rig.server(0)
+        .server()
+        .reload(
+            new Secrets(Optional.empty(), Set.of(superUsers), passwords, Optional.empty()),
+            USUAL.limits(),
+            USUAL.audit());
+    rig.runFor(Duration.ofMillis(100));
+  }
+
+  @Test
   void anOverheardAnswerIsNoUseOnAnotherConnection() throws SaslException {
     Client listener = rig.connect(0);
     send(listener, new byte[0]);

@@ -107,6 +107,15 @@ public final class LocalCluster implements AutoCloseable {
     return local("status").orThrow();
   }
 
+  public String pid(String node) {
+    return status()
+        .lines()
+        .filter(it -> it.startsWith(node + " "))
+        .findAny()
+        .orElseThrow()
+        .split(" +")[2];
+  }
+
   /** Starts the whole cluster again, after {@link #down}. */
   public void up() {
     local("up", upOptions.toArray()).orThrow();

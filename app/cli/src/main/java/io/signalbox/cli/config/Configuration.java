@@ -3,6 +3,7 @@ package io.signalbox.cli.config;
 import io.signalbox.cli.common.CommandFailure;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -10,10 +11,11 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.text.similarity.LevenshteinDistance;
 import org.jspecify.annotations.Nullable;
 
-/** A value for every one of the {@link Settings}. It is immutable, and valid if it exists. */
+/** A value for every {@link Setting}. It is immutable, and valid if it exists. */
 public final class Configuration {
   /** The name of the file in a local cluster's directory. */
   public static final String LOCAL_FILE = "signalbox.properties";
@@ -32,10 +34,11 @@ public final class Configuration {
     if (usesFoundationDb() && isGiven(Settings.STORE_NODES)) {
       throw new CommandFailure("both FoundationDB and store.nodes are given: choose one store");
     }
-    if (get(Settings.SESSION_MIN_TIMEOUT).compareTo(get(Settings.SESSION_MAX_TIMEOUT)) > 0) {
+    if (get(ClientSettings.SESSION_MIN_TIMEOUT).compareTo(get(ClientSettings.SESSION_MAX_TIMEOUT))
+        > 0) {
       throw new CommandFailure("session.min-timeout is longer than session.max-timeout");
     }
-    if (get(Settings.SESSION_MAX_TIMEOUT).compareTo(MAX_SESSION_TIMEOUT) > 0) {
+    if (get(ClientSettings.SESSION_MAX_TIMEOUT).compareTo(MAX_SESSION_TIMEOUT) > 0) {
       throw new CommandFailure("session.max-timeout is longer than clients can be told: 24 days");
     }
   }
@@ -89,8 +92,22 @@ public final class Configuration {
     return isGiven(setting) ? this : with(setting, value);
   }
 
+  /** The settings that mean something else in the other configuration. */
+  public List<Setting<?>> differencesFrom(Configuration other) {
+    return all().stream().filter(it -> !get(it).equals(other.get(it))).toList();
+  }
+
+  /** This configuration, with the other's values of the settings that can be reloaded. */
+  public Configuration withReloaded(Configuration other) {
+    Map<String, String> values = new HashMap<>(given);
+    all().stream()
+        .filter(Setting::isReloadable)
+        .forEach(it -> values.compute(it.key(), (key, _) -> other.given.get(key)));
+    return new Configuration(values);
+  }
+
   public boolean usesFoundationDb() {
-    return get(Settings.FOUNDATIONDB_CLUSTER_FILE).isPresent();
+    return get(ExternalStoreSettings.FOUNDATIONDB_CLUSTER_FILE).isPresent();
   }
 
   /** This configuration, for a command that knows only the built-in store. */
@@ -116,12 +133,12 @@ public final class Configuration {
   }
 
   private String render(Function<Setting<?>, String> value) {
-    return Settings.all().stream()
+    return all().stream()
         .map(
             setting ->
                 "# %s\n%s%s=%s\n"
                     .formatted(
-                        setting.help(),
+                        setting.help() + (setting.isReloadable() ? " SIGHUP reloads this." : ""),
                         isGiven(setting) ? "" : "#",
                         setting.key(),
                         ConfigurationFile.escape(value.apply(setting))))
@@ -141,9 +158,30 @@ public final class Configuration {
     return given.getOrDefault(setting.key(), setting.defaultText()).strip();
   }
 
+  /** Every setting, by key. To add one, declare it in one of these classes. */
+  static List<Setting<?>> all() {
+    return Stream.of(
+            Settings.class,
+            ClientSettings.class,
+            SecuritySettings.class,
+            MonitoringSettings.class,
+            ExternalStoreSettings.class)
+        .flatMap(type -> Arrays.stream(type.getFields()))
+        .<Setting<?>>map(
+            field -> {
+              try {
+                return (Setting<?>) field.get(null);
+              } catch (IllegalAccessException impossible) {
+                throw new IllegalStateException(impossible);
+              }
+            })
+        .sorted(Comparator.comparing(Setting::key))
+        .toList();
+  }
+
   private static Setting<?> named(String key) {
     Setting<?> nearest =
-        Settings.all().stream()
+        all().stream()
             .min(Comparator.comparingInt(known -> distance(key, known.key())))
             .orElseThrow();
     if (!nearest.key().equals(key)) {

@@ -87,7 +87,8 @@ final class ConfigurationFile {
   }
 
   private static String join(String line, String next) {
-    if (next.contains("=") && Settings.all().stream().anyMatch(it -> next.contains(it.key()))) {
+    if (next.contains("=")
+        && Configuration.all().stream().anyMatch(it -> next.contains(it.key()))) {
       throw new CommandFailure("the backslash at its end would make the next line part of it");
     }
     return line.substring(0, line.length() - 1) + next.stripLeading();

@@ -34,7 +34,7 @@ public final class ConfigurationOptions {
     values.putAll(overrides);
     return new Configuration(values)
         .with(
-            Settings.FOUNDATIONDB_CLUSTER_FILE,
+            ExternalStoreSettings.FOUNDATIONDB_CLUSTER_FILE,
             clusterFile == null ? null : clusterFile.toAbsolutePath());
   }
 }

@@ -11,10 +11,10 @@ import java.util.List;
 public final class IdleSettings {
   private static final List<Setting<?>> OF_FOUNDATIONDB =
       List.of(
-          Settings.FOUNDATIONDB_PREFIX,
-          Settings.FOUNDATIONDB_LIBRARY,
-          Settings.FOUNDATIONDB_THREADS,
-          Settings.FOUNDATIONDB_CONNECT_TIMEOUT);
+          ExternalStoreSettings.FOUNDATIONDB_PREFIX,
+          ExternalStoreSettings.FOUNDATIONDB_LIBRARY,
+          ExternalStoreSettings.FOUNDATIONDB_THREADS,
+          ExternalStoreSettings.FOUNDATIONDB_CONNECT_TIMEOUT);
 
   /** Without store.dir and store.http-port, which the example file has. */
   private static final List<Setting<?>> OF_THE_BUILT_IN_STORE =
@@ -31,16 +31,16 @@ public final class IdleSettings {
 
   private static final List<Setting<?>> OF_SASL =
       List.of(
-          Settings.AUTH_SUPER_USERS,
-          Settings.AUTH_KERBEROS_REMOVE_HOST,
-          Settings.AUTH_KERBEROS_REMOVE_REALM);
+          SecuritySettings.AUTH_SUPER_USERS,
+          SecuritySettings.AUTH_KERBEROS_REMOVE_HOST,
+          SecuritySettings.AUTH_KERBEROS_REMOVE_REALM);
 
   private IdleSettings() {}
 
   /** A store node cannot judge a server's settings, which --set may complete for each server. */
   public static void refuseForAStoreNode(Configuration given) {
-    if (given.get(Settings.CLUSTER_TLS_DIR).isPresent()) {
-      refuse(given, List.of(Settings.CLUSTER_ALLOW_PLAINTEXT), "with cluster.tls-dir");
+    if (given.get(SecuritySettings.CLUSTER_TLS_DIR).isPresent()) {
+      refuse(given, List.of(SecuritySettings.CLUSTER_ALLOW_PLAINTEXT), "with cluster.tls-dir");
     }
   }
 
@@ -52,17 +52,17 @@ public final class IdleSettings {
     } else {
       refuse(given, OF_FOUNDATIONDB, "without foundationdb.cluster-file");
     }
-    if (given.get(Settings.AUDIT_DIR).isEmpty()) {
-      refuse(given, List.of(Settings.AUDIT_MAX_MEGABYTES), "without audit.dir");
+    if (given.get(SecuritySettings.AUDIT_DIR).isEmpty()) {
+      refuse(given, List.of(SecuritySettings.AUDIT_MAX_MEGABYTES), "without audit.dir");
     }
-    if (given.get(Settings.AUTH_JAAS_FILE).isEmpty()) {
+    if (given.get(SecuritySettings.AUTH_JAAS_FILE).isEmpty()) {
       refuse(given, OF_SASL, "without auth.jaas-file");
     }
     // It is the default, but whoever writes it believes that strangers are kept out.
-    if (given.isGiven(Settings.SERVER_REQUIRE_CERTIFICATE)
-        && given.get(Settings.SERVER_REQUIRE_CERTIFICATE)
-        && given.get(Settings.SERVER_TLS_DIR).isEmpty()) {
-      throw refusal(given, Settings.SERVER_REQUIRE_CERTIFICATE, "without server.tls-dir");
+    if (given.isGiven(SecuritySettings.SERVER_REQUIRE_CERTIFICATE)
+        && given.get(SecuritySettings.SERVER_REQUIRE_CERTIFICATE)
+        && given.get(SecuritySettings.SERVER_TLS_DIR).isEmpty()) {
+      throw refusal(given, SecuritySettings.SERVER_REQUIRE_CERTIFICATE, "without server.tls-dir");
     }
   }
 

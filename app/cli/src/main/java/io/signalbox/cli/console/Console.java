@@ -8,11 +8,11 @@ import com.sun.net.httpserver.HttpHandler;
 import io.signalbox.cli.common.Json;
 import io.signalbox.cli.common.Version;
 import io.signalbox.cli.config.Configuration;
+import io.signalbox.cli.config.SecuritySettings;
 import io.signalbox.cli.config.Settings;
 import io.signalbox.cli.inspect.Questions;
 import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.auth.PasswordCheck;
-import io.signalbox.server.auth.Secrets;
 import io.signalbox.server.inspect.InspectionFailure;
 import java.io.IOException;
 import java.io.InputStream;
@@ -65,12 +65,13 @@ public final class Console implements HttpHandler {
   private Optional<Questions> questions = Optional.empty();
 
   /** It connects at the first question, so a server whose console is never opened pays nothing. */
-  public Console(Configuration configuration, Secrets secrets, Supplier<Questions> connect) {
+  public Console(
+      Configuration configuration, Supplier<PasswordCheck> users, Supplier<Questions> connect) {
     this.cluster = configuration.get(Settings.CLUSTER_NAME);
     this.logins =
         new Logins(
-            new PasswordCheck(secrets, configuration.get(Settings.CONSOLE_USERS)),
-            configuration.get(Settings.CONSOLE_ACCESS).equals("local-or-login")
+            users,
+            configuration.get(SecuritySettings.CONSOLE_ACCESS).equals("local-or-login")
                 && admitsAnyClient(configuration),
             InstantSource.system());
     this.connect = connect;
@@ -78,9 +79,9 @@ public final class Console implements HttpHandler {
 
   /** If not, the console would show this machine's users what they could not read as clients. */
   private static boolean admitsAnyClient(Configuration configuration) {
-    return configuration.get(Settings.SERVER_TLS_DIR).isEmpty()
-        || configuration.get(Settings.SERVER_ALLOW_PLAINTEXT)
-        || !configuration.get(Settings.SERVER_REQUIRE_CERTIFICATE);
+    return configuration.get(SecuritySettings.SERVER_TLS_DIR).isEmpty()
+        || configuration.get(SecuritySettings.SERVER_ALLOW_PLAINTEXT)
+        || !configuration.get(SecuritySettings.SERVER_REQUIRE_CERTIFICATE);
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /**
@@ -40,13 +41,13 @@ final class Logins {
   /** Somebody who may ask. They have no name unless they have logged in. */
   record Viewer(Optional<String> name, Credentials ids) {}
 
-  private final PasswordCheck users;
+  private final Supplier<PasswordCheck> users;
   private final boolean trustsLoopback;
   private final InstantSource clock;
   private final Map<InetAddress, Integer> failures = new HashMap<>();
   private Instant periodEnd = Instant.MIN;
 
-  Logins(PasswordCheck users, boolean trustsLoopback, InstantSource clock) {
+  Logins(Supplier<PasswordCheck> users, boolean trustsLoopback, InstantSource clock) {
     this.users = users;
     this.trustsLoopback = trustsLoopback;
     this.clock = clock;
@@ -84,7 +85,9 @@ final class Logins {
     }
     String[] pair = decode(offer).split(":", 2);
     Optional<Credentials> ids =
-        pair.length < 2 ? Optional.empty() : users.logIn(peer.getHostAddress(), pair[0], pair[1]);
+        pair.length < 2
+            ? Optional.empty()
+            : users.get().logIn(peer.getHostAddress(), pair[0], pair[1]);
     if (ids.isEmpty()) {
       failures.merge(peer, 1, Integer::sum);
       throw new Refusal(Refusal.UNAUTHORIZED, "the user or the password is wrong");

@@ -7,6 +7,7 @@ import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.common.PrivateFiles;
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.IdleSettings;
+import io.signalbox.cli.config.MonitoringSettings;
 import io.signalbox.cli.config.Setting;
 import io.signalbox.cli.config.Settings;
 import io.signalbox.cli.local.Plan.Kind;
@@ -41,8 +42,8 @@ final class Cluster {
           Settings.STORE_DIR,
           Settings.SERVER_PORT,
           Settings.SERVER_PEER_PORT,
-          Settings.SERVER_HTTP_PORT,
-          Settings.STORE_HTTP_PORT);
+          MonitoringSettings.SERVER_HTTP_PORT,
+          MonitoringSettings.STORE_HTTP_PORT);
 
   private final Path directory;
   private final Plan plan;
@@ -262,7 +263,7 @@ final class Cluster {
         Settings.STORE_ZONE,
         "--address=" + plan.address(slot),
         "--dir=" + directory.resolve(slot.name()),
-        set(Settings.STORE_HTTP_PORT, plan.httpAddress(slot)));
+        set(MonitoringSettings.STORE_HTTP_PORT, plan.httpAddress(slot)));
   }
 
   private Node server(Plan.Slot slot) {
@@ -271,7 +272,7 @@ final class Cluster {
         Settings.SERVER_ZONE,
         "--port=" + plan.address(slot).port(),
         set(Settings.SERVER_PEER_PORT, plan.peerAddress(slot)),
-        set(Settings.SERVER_HTTP_PORT, plan.httpAddress(slot)));
+        set(MonitoringSettings.SERVER_HTTP_PORT, plan.httpAddress(slot)));
   }
 
   private Node node(Plan.Slot slot, Setting<String> zone, String... options) {

@@ -3,6 +3,7 @@ package io.signalbox.cli.local;
 import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.ConfigurationOptions;
+import io.signalbox.cli.config.SecuritySettings;
 import io.signalbox.cli.config.Settings;
 import io.signalbox.cli.tls.Certificates;
 import java.nio.file.Path;
@@ -226,8 +227,8 @@ public final class LocalCommand {
       certificates.issueForClient("local");
     }
     return given
-        .withDefault(Settings.CLUSTER_TLS_DIR, certificates.clusterDirectory())
-        .withDefault(Settings.SERVER_TLS_DIR, certificates.serverDirectory());
+        .withDefault(SecuritySettings.CLUSTER_TLS_DIR, certificates.clusterDirectory())
+        .withDefault(SecuritySettings.SERVER_TLS_DIR, certificates.serverDirectory());
   }
 
   static final class InDirectory {

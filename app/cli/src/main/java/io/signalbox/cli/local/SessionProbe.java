@@ -1,7 +1,7 @@
 package io.signalbox.cli.local;
 
 import io.signalbox.cli.config.Configuration;
-import io.signalbox.cli.config.Settings;
+import io.signalbox.cli.config.SecuritySettings;
 import io.signalbox.netty.TlsFiles;
 import io.signalbox.protocol.Handshake;
 import io.signalbox.protocol.Jute;
@@ -46,8 +46,8 @@ final class SessionProbe {
   /** Where TLS is a must, it shows the servers' own certificate. */
   private static SocketFactory sockets(Configuration configuration) {
     return configuration
-        .get(Settings.SERVER_TLS_DIR)
-        .filter(_ -> !configuration.get(Settings.SERVER_ALLOW_PLAINTEXT))
+        .get(SecuritySettings.SERVER_TLS_DIR)
+        .filter(_ -> !configuration.get(SecuritySettings.SERVER_ALLOW_PLAINTEXT))
         .map(directory -> TlsFiles.read(Path.of(directory)).blockingSockets())
         .orElse(SocketFactory.getDefault());
   }

@@ -3,7 +3,7 @@ package io.signalbox.cli.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.signalbox.cli.common.CommandFailure;
-import io.signalbox.cli.config.Settings;
+import io.signalbox.cli.config.ClientSettings;
 import io.signalbox.cli.store.StoreQuestion;
 import io.signalbox.cli.transfer.Target;
 import io.signalbox.server.transfer.TransferFailure;
@@ -138,7 +138,7 @@ final class Startup {
     if (cluster.nodes().stream().allMatch(Node::isStore)) {
       return;
     }
-    Duration timeout = cluster.configuration().get(Settings.SESSION_MIN_TIMEOUT);
+    Duration timeout = cluster.configuration().get(ClientSettings.SESSION_MIN_TIMEOUT);
     try (Target target = new Target(cluster.configuration())) {
       Waiting.until(() -> !target.holdsOnlySessions(), timeout.plus(MAX_EXPIRY_DELAY));
     }

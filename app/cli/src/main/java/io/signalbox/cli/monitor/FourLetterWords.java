@@ -6,7 +6,9 @@ import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Measurement;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.signalbox.cli.config.ClientSettings;
 import io.signalbox.cli.config.Configuration;
+import io.signalbox.cli.config.MonitoringSettings;
 import io.signalbox.cli.config.Settings;
 import io.signalbox.server.ServerAdmin;
 import io.signalbox.server.report.ClientStats;
@@ -43,7 +45,7 @@ public final class FourLetterWords {
 
   private final ServerAdmin server;
   private final StoreWatch store;
-  private final Configuration configuration;
+  private final Supplier<Configuration> configuration;
   private final MeterRegistry meters;
   private final CompletableFuture<Integer> clientPort;
 
@@ -51,7 +53,7 @@ public final class FourLetterWords {
   public FourLetterWords(
       ServerAdmin server,
       StoreWatch store,
-      Configuration configuration,
+      Supplier<Configuration> configuration,
       MeterRegistry meters,
       CompletableFuture<Integer> clientPort) {
     this.server = server;
@@ -75,15 +77,18 @@ public final class FourLetterWords {
             figures -> summary(figures, "Clients:\n" + clients(figures.clientStats(), false))));
     answers.put("cons", ifServing(figures -> clients(figures.clientStats(), true)));
     answers.put("mntr", ifServing(this::monitor));
-    List<String> allowed = configuration.get(Settings.SERVER_WORDS);
     answers.replaceAll(
         (word, answer) ->
-            allowed.contains(word)
-                ? answer
-                : () ->
-                    completedFuture(
+            () ->
+                allows(word)
+                    ? answer.get()
+                    : completedFuture(
                         word + " is not executed because it is not in the whitelist.\n"));
     return Map.copyOf(answers);
+  }
+
+  boolean allows(String word) {
+    return configuration.get().get(MonitoringSettings.SERVER_WORDS).contains(word);
   }
 
   private Supplier<CompletionStage<String>> ifServing(Function<ServerMetrics, String> render) {
@@ -165,7 +170,8 @@ public final class FourLetterWords {
     lines.add("signalbox_servers_missing\t" + figures.missingServers());
     OptionalInt out = store.nodesOut();
     out.ifPresent(it -> lines.add("signalbox_store_nodes_out\t" + it));
-    if (figures.mode().equals("leader") && (out.isPresent() || configuration.usesFoundationDb())) {
+    if (figures.mode().equals("leader")
+        && (out.isPresent() || configuration.get().usesFoundationDb())) {
       int followers = Math.max(0, figures.status().servers() - 1 - out.orElse(0));
       for (String name : List.of("zk_learners", "zk_followers", "zk_synced_followers")) {
         lines.add(name + "\t" + followers);
@@ -199,7 +205,7 @@ public final class FourLetterWords {
 
   /** Only what ZooKeeper has a name for, so that no setting, and no secret, gets here by chance. */
   private String configured(int port) {
-    long minTimeoutMillis = configuration.get(Settings.SESSION_MIN_TIMEOUT).toMillis();
+    long minTimeoutMillis = configuration.get().get(ClientSettings.SESSION_MIN_TIMEOUT).toMillis();
     return """
     clientPort=%s
     clientPortAddress=%s
@@ -211,11 +217,11 @@ public final class FourLetterWords {
     """
         .formatted(
             port,
-            configuration.get(Settings.SERVER_HOST),
+            configuration.get().get(Settings.SERVER_HOST),
             minTimeoutMillis / 2,
-            configuration.get(Settings.SERVER_MAX_CONNECTIONS_PER_ADDRESS),
+            configuration.get().get(ClientSettings.SERVER_MAX_CONNECTIONS_PER_ADDRESS),
             minTimeoutMillis,
-            configuration.get(Settings.SESSION_MAX_TIMEOUT).toMillis());
+            configuration.get().get(ClientSettings.SESSION_MAX_TIMEOUT).toMillis());
   }
 
   private static String environment() {

@@ -45,8 +45,8 @@ final class AuditFile implements AuditLog {
 
   private record Waiting(long timeMillis, long bytes, AuditEvent event) {}
 
-  private final Path file;
-  private final long maxFileBytes;
+  private Path file;
+  private long maxFileBytes;
   private final Counter lost;
   private final Queue<Waiting> waiting = new ConcurrentLinkedQueue<>();
   private final AtomicLong waitingBytes = new AtomicLong();
@@ -56,13 +56,47 @@ final class AuditFile implements AuditLog {
   private boolean failing;
 
   /** Fails if the file cannot be written. All the files together have about so many bytes. */
-  AuditFile(Path file, long maxBytes, MeterRegistry meters) {
-    this.file = file;
+  AuditFile(Path file, long maxBytes, MeterRegistry meters, String operation) {
+    this.file = begin(file, operation);
     this.maxFileBytes = maxBytes / FILES;
     this.lost = meters.counter("signalbox.audit.lost");
+  }
+
+  /**
+   * Notes a reload of the settings, and goes on in the given file. If that fails, nothing changes.
+   */
+  synchronized void reload(Path next, long maxBytes, String operation) {
+    flush();
+    Path former = file;
+    file = begin(next, operation);
+    maxFileBytes = maxBytes / FILES;
+    if (!former.equals(next)) {
+      noteIn(former, operation);
+    }
+  }
+
+  /** Notes the reload that turns auditing off. A disk that has failed must not prevent that. */
+  synchronized void end(String operation) {
+    flush();
+    noteIn(file, operation);
+  }
+
+  private static void noteIn(Path file, String operation) {
+    try {
+      var _ = begin(file, operation);
+    } catch (CommandFailure failure) {
+      LOG.warn("The last line is lost: {}", failure.getMessage());
+    }
+  }
+
+  private static Path begin(Path file, String operation) {
     try {
       Files.createDirectories(file.toAbsolutePath().getParent());
-      append(now() + "\toperation=serverStart\tresult=success\n");
+      return Files.writeString(
+          file,
+          now() + "\toperation=" + operation + "\tresult=success\n",
+          StandardOpenOption.CREATE,
+          StandardOpenOption.APPEND);
     } catch (IOException failure) {
       throw new CommandFailure("cannot write the audit log " + file, failure);
     }

@@ -4,6 +4,7 @@ import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.ConfigurationOptions;
 import io.signalbox.cli.config.IdleSettings;
+import io.signalbox.cli.config.MonitoringSettings;
 import io.signalbox.cli.config.Settings;
 import io.signalbox.cli.local.Supervision;
 import io.signalbox.runtime.Address;
@@ -33,6 +34,37 @@ public final class DevCommand implements Runnable {
 
   @Override
   public void run() {
+    Configuration configuration = load();
+    Address anyPort = new Address("127.0.0.1", 0);
+    FixedSettings.check(configuration, List.of(anyPort), anyPort, false);
+    NodeProcess process = new NodeProcess(configuration, new Supervision());
+    List<Address> store = List.of(process.startStore(List.of(anyPort), anyPort).address());
+    process.awaitStore(store);
+    Address address = process.startServer(store);
+    Path data = Path.of(configuration.get(Settings.STORE_DIR)).toAbsolutePath();
+    tellWhereTheStoreIs(data, configuration, store.getFirst());
+    // In a terminal it ends with that terminal, as any other program does.
+    if (!Boolean.getBoolean("signalbox.in-terminal")) {
+      process.reloadAt(new HangUps(), this::load);
+    }
+    process.run(
+        "Signalbox is serving on " + address + ", with its data in " + data,
+        MonitoringSettings.SERVER_HTTP_PORT);
+  }
+
+  /** So that commands can reach the store by its directory, as they do a local cluster's. */
+  private static void tellWhereTheStoreIs(Path data, Configuration configuration, Address store) {
+    Path file = data.resolve(Configuration.LOCAL_FILE);
+    String name = configuration.get(Settings.CLUSTER_NAME);
+    Configuration told = new Configuration(Map.of(Settings.CLUSTER_NAME.key(), name));
+    try {
+      Files.writeString(file, told.with(Settings.STORE_NODES, store).render());
+    } catch (IOException failure) {
+      throw new CommandFailure("cannot write " + file, failure);
+    }
+  }
+
+  private Configuration load() {
     Configuration configuration =
         options
             .load()
@@ -47,28 +79,6 @@ public final class DevCommand implements Runnable {
     IdleSettings.refuse(
         configuration, List.of(Settings.STORE_ADDRESS), "in dev, whose store takes any free port");
     IdleSettings.refuse(configuration);
-    Address anyPort = new Address("127.0.0.1", 0);
-    FixedSettings.check(configuration, List.of(anyPort), anyPort, false);
-    NodeProcess process = new NodeProcess(configuration, new Supervision());
-    List<Address> store = List.of(process.startStore(List.of(anyPort), anyPort).address());
-    process.awaitStore(store);
-    Address address = process.startServer(store);
-    Path data = Path.of(configuration.get(Settings.STORE_DIR)).toAbsolutePath();
-    tellWhereTheStoreIs(data, configuration, store.getFirst());
-    process.run(
-        "Signalbox is serving on " + address + ", with its data in " + data,
-        Settings.SERVER_HTTP_PORT);
-  }
-
-  /** So that commands can reach the store by its directory, as they do a local cluster's. */
-  private static void tellWhereTheStoreIs(Path data, Configuration configuration, Address store) {
-    Path file = data.resolve(Configuration.LOCAL_FILE);
-    String name = configuration.get(Settings.CLUSTER_NAME);
-    Configuration told = new Configuration(Map.of(Settings.CLUSTER_NAME.key(), name));
-    try {
-      Files.writeString(file, told.with(Settings.STORE_NODES, store).render());
-    } catch (IOException failure) {
-      throw new CommandFailure("cannot write " + file, failure);
-    }
+    return configuration;
   }
 }

@@ -3,15 +3,17 @@ package io.signalbox.cli.node;
 import static java.util.Objects.requireNonNullElse;
 
 import io.signalbox.cli.common.CommandFailure;
+import io.signalbox.contract.Outcome;
 import io.signalbox.server.auth.SaslExchange;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -52,9 +54,14 @@ final class Kerberos implements Supplier<SaslExchange> {
   private final PrincipalNames names;
   private final Semaphore room = new Semaphore(MAX_WAITING_BYTES);
   private final AtomicLong nextWarningNanos = new AtomicLong(System.nanoTime());
-  private final Executor threads =
-      Executors.newFixedThreadPool(
-          THREADS, Thread.ofPlatform().name("kerberos-", 1).daemon().factory());
+  private final ThreadPoolExecutor threads =
+      new ThreadPoolExecutor(
+          THREADS,
+          THREADS,
+          1,
+          TimeUnit.MINUTES,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().name("kerberos-", 1).daemon().factory());
 
   /** Fails unless the keytab has a key for the server's principal. */
   Kerberos(String principalName, Path keytabFile, PrincipalNames names) {
@@ -72,6 +79,8 @@ final class Kerberos implements Supplier<SaslExchange> {
     this.service = principal.getName().split("[/@]")[0];
     this.realm = principal.getRealm();
     this.names = names;
+    // Each reload of the settings makes another of these.
+    threads.allowCoreThreadTimeOut(true);
   }
 
   @Override

@@ -3,7 +3,7 @@ package io.signalbox.cli.node;
 import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.IdleSettings;
-import io.signalbox.cli.config.Settings;
+import io.signalbox.cli.config.SecuritySettings;
 import io.signalbox.server.auth.Secrets;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -18,12 +18,12 @@ final class SecretFiles {
   private SecretFiles() {}
 
   static Secrets load(Configuration configuration) {
-    Optional<Path> jaasFile = configuration.get(Settings.AUTH_JAAS_FILE).map(Path::of);
+    Optional<Path> jaasFile = configuration.get(SecuritySettings.AUTH_JAAS_FILE).map(Path::of);
     List<AppConfigurationEntry> modules = jaasFile.map(JaasFile::serverSection).orElse(List.of());
     Secrets secrets =
         new Secrets(
-            configuration.get(Settings.AUTH_SUPER_DIGEST),
-            Set.copyOf(configuration.get(Settings.AUTH_SUPER_USERS)),
+            configuration.get(SecuritySettings.AUTH_SUPER_DIGEST),
+            Set.copyOf(configuration.get(SecuritySettings.AUTH_SUPER_USERS)),
             saslPasswords(modules),
             modules.stream()
                 .filter(module -> module.getLoginModuleName().endsWith("Krb5LoginModule"))
@@ -37,7 +37,9 @@ final class SecretFiles {
     if (secrets.kerberos().isEmpty()) {
       IdleSettings.refuse(
           configuration,
-          List.of(Settings.AUTH_KERBEROS_REMOVE_HOST, Settings.AUTH_KERBEROS_REMOVE_REALM),
+          List.of(
+              SecuritySettings.AUTH_KERBEROS_REMOVE_HOST,
+              SecuritySettings.AUTH_KERBEROS_REMOVE_REALM),
           "without a Krb5LoginModule in auth.jaas-file");
     }
     return secrets;
@@ -67,7 +69,7 @@ final class SecretFiles {
         principal,
         Path.of(keytab),
         new PrincipalNames(
-            configuration.get(Settings.AUTH_KERBEROS_REMOVE_HOST),
-            configuration.get(Settings.AUTH_KERBEROS_REMOVE_REALM)));
+            configuration.get(SecuritySettings.AUTH_KERBEROS_REMOVE_HOST),
+            configuration.get(SecuritySettings.AUTH_KERBEROS_REMOVE_REALM)));
   }
 }

@@ -2,7 +2,9 @@ package io.signalbox.cli.node;
 
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.ConfigurationOptions;
+import io.signalbox.cli.config.ExternalStoreSettings;
 import io.signalbox.cli.config.IdleSettings;
+import io.signalbox.cli.config.MonitoringSettings;
 import io.signalbox.cli.config.Settings;
 import io.signalbox.cli.local.Supervision;
 import io.signalbox.runtime.Address;
@@ -23,19 +25,27 @@ public final class ServerCommand implements Runnable {
 
   @Override
   public void run() {
-    Configuration configuration = options.load().with(Settings.SERVER_PORT, port);
+    HangUps hangUps = new HangUps();
+    Configuration configuration = load();
     List<Address> store = configuration.get(Settings.STORE_NODES);
-    IdleSettings.refuse(configuration);
     OwnName.await(configuration.get(Settings.SERVER_HOST));
     configuration.get(Settings.SERVER_PEER_HOST).ifPresent(OwnName::await);
     NodeProcess process = new NodeProcess(configuration, supervision);
     Address address = process.startServer(store);
+    process.reloadAt(hangUps, this::load);
     String where =
         configuration
-            .get(Settings.FOUNDATIONDB_CLUSTER_FILE)
+            .get(ExternalStoreSettings.FOUNDATIONDB_CLUSTER_FILE)
             .map(file -> "the FoundationDB of " + file)
             .orElse("the store at " + store);
     process.run(
-        "The server is listening on " + address + ", with " + where, Settings.SERVER_HTTP_PORT);
+        "The server is listening on " + address + ", with " + where,
+        MonitoringSettings.SERVER_HTTP_PORT);
+  }
+
+  private Configuration load() {
+    Configuration configuration = options.load().with(Settings.SERVER_PORT, port);
+    IdleSettings.refuse(configuration);
+    return configuration;
   }
 }

@@ -4,6 +4,7 @@ import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.ConfigurationOptions;
 import io.signalbox.cli.config.IdleSettings;
+import io.signalbox.cli.config.MonitoringSettings;
 import io.signalbox.cli.config.Settings;
 import io.signalbox.cli.local.Supervision;
 import io.signalbox.runtime.Address;
@@ -53,14 +54,8 @@ public final class StoreCommand implements Runnable {
 
   @Override
   public void run() {
-    Configuration configuration =
-        options
-            .load()
-            .forBuiltInStore("only servers are needed")
-            .with(Settings.STORE_DIR, directory)
-            .with(Settings.STORE_NODES, seeds)
-            .with(Settings.STORE_ADDRESS, address);
-    IdleSettings.refuseForAStoreNode(configuration);
+    HangUps hangUps = new HangUps();
+    Configuration configuration = load();
     List<Address> nodes = configuration.get(Settings.STORE_NODES);
     Address self =
         id != null
@@ -84,7 +79,8 @@ public final class StoreCommand implements Runnable {
     NodeProcess process = new NodeProcess(configuration, supervision);
     StoreNode node = process.startStore(nodes, self);
     process.repeat(() -> rereadNodes().ifPresent(node::setSeeds));
-    process.run("The store node is listening on " + self, Settings.STORE_HTTP_PORT);
+    process.reloadAt(hangUps, this::load);
+    process.run("The store node is listening on " + self, MonitoringSettings.STORE_HTTP_PORT);
   }
 
   /** A store of one node grows only once its list has, and should need no restart for that. */
@@ -150,5 +146,17 @@ public final class StoreCommand implements Runnable {
     } catch (IOException unknown) {
       return false;
     }
+  }
+
+  private Configuration load() {
+    Configuration configuration =
+        options
+            .load()
+            .forBuiltInStore("only servers are needed")
+            .with(Settings.STORE_DIR, directory)
+            .with(Settings.STORE_NODES, seeds)
+            .with(Settings.STORE_ADDRESS, address);
+    IdleSettings.refuseForAStoreNode(configuration);
+    return configuration;
   }
 }

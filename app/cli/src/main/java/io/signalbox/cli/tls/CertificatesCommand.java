@@ -1,7 +1,7 @@
 package io.signalbox.cli.tls;
 
 import io.signalbox.cli.common.CommandFailure;
-import io.signalbox.cli.config.Settings;
+import io.signalbox.cli.config.SecuritySettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,11 +53,15 @@ public final class CertificatesCommand implements Runnable {
     Certificates certificates = new Certificates(directory.toAbsolutePath(), Duration.ofDays(days));
     if (renew || !certificates.exist()) {
       certificates.issueForCluster();
-      say("For every node", Settings.CLUSTER_TLS_DIR.key() + "=" + certificates.clusterDirectory());
+      say(
+          "For every node",
+          SecuritySettings.CLUSTER_TLS_DIR.key() + "=" + certificates.clusterDirectory());
     }
     if (!hosts.isEmpty()) {
       certificates.issueForServers(hosts);
-      say("For every server", Settings.SERVER_TLS_DIR.key() + "=" + certificates.serverDirectory());
+      say(
+          "For every server",
+          SecuritySettings.SERVER_TLS_DIR.key() + "=" + certificates.serverDirectory());
     }
     for (String client : clients) {
       say("For the client x509:CN=" + client, certificates.issueForClient(client));

@@ -1,8 +1,9 @@
 package io.signalbox.cli.tls;
 
 import io.signalbox.cli.common.CommandFailure;
+import io.signalbox.cli.config.ClientSettings;
 import io.signalbox.cli.config.Configuration;
-import io.signalbox.cli.config.Settings;
+import io.signalbox.cli.config.SecuritySettings;
 import io.signalbox.cli.tls.CertificateWatcher.Use;
 import io.signalbox.netty.NettyNetwork;
 import io.signalbox.netty.NettyRuntime;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 
 /** A process's two networks, guarded as its configuration says. Nothing else may use the host's. */
@@ -31,29 +33,31 @@ public final class Networks {
   /** For store nodes, and for servers among themselves. */
   public static Network betweenNodes(
       NettyRuntime host, Configuration configuration, CertificateWatcher certificates) {
-    Optional<Path> directory = configuration.get(Settings.CLUSTER_TLS_DIR).map(Path::of);
+    Optional<Path> directory = configuration.get(SecuritySettings.CLUSTER_TLS_DIR).map(Path::of);
     NettyNetwork network = host.network().limitingStrangers();
     if (directory.isPresent()) {
       return network.securedBy(
           certificates.watch(Use.CLUSTER, directory.get(), Tls::mutual, Tls::reload));
     }
-    return configuration.get(Settings.CLUSTER_ALLOW_PLAINTEXT)
+    return configuration.get(SecuritySettings.CLUSTER_ALLOW_PLAINTEXT)
         ? network
         : new ListeningOnLoopback(network);
   }
 
   public static NettyNetwork forClients(
-      NettyRuntime host, Configuration configuration, CertificateWatcher certificates) {
+      NettyRuntime host, Supplier<Configuration> current, CertificateWatcher certificates) {
+    Configuration configuration = current.get();
     NettyNetwork network =
-        host.network().limitedTo(configuration.get(Settings.SERVER_MAX_CONNECTIONS_PER_ADDRESS));
+        host.network()
+            .limitedTo(() -> current.get().get(ClientSettings.SERVER_MAX_CONNECTIONS_PER_ADDRESS));
     Function<TlsFiles, Tls> secure =
         files ->
             new Tls(
                 files,
-                configuration.get(Settings.SERVER_REQUIRE_CERTIFICATE),
-                configuration.get(Settings.SERVER_ALLOW_PLAINTEXT));
+                configuration.get(SecuritySettings.SERVER_REQUIRE_CERTIFICATE),
+                configuration.get(SecuritySettings.SERVER_ALLOW_PLAINTEXT));
     return configuration
-        .get(Settings.SERVER_TLS_DIR)
+        .get(SecuritySettings.SERVER_TLS_DIR)
         .map(directory -> certificates.watch(Use.SERVER, Path.of(directory), secure, Tls::reload))
         .map(network::securedBy)
         .orElse(network);
@@ -63,7 +67,7 @@ public final class Networks {
   public static Optional<SSLContext> forHttp(
       Configuration configuration, CertificateWatcher certificates) {
     return configuration
-        .get(Settings.HTTP_TLS_DIR)
+        .get(SecuritySettings.HTTP_TLS_DIR)
         .map(
             it ->
                 certificates.watch(

@@ -34,7 +34,7 @@ class ConfigurationTest {
 
   @Test
   void noWordThatListsSessionsIsOnByDefault() {
-    assertThat(new Configuration(Map.of()).get(Settings.SERVER_WORDS))
+    assertThat(new Configuration(Map.of()).get(MonitoringSettings.SERVER_WORDS))
         .contains("srvr")
         .doesNotContain("cons");
   }
@@ -48,8 +48,8 @@ class ConfigurationTest {
                 new ConfigurationOptions(), "--config=" + file, "--set", "server.port=2")
             .load();
     assertThat(loaded.get(Settings.SERVER_PORT)).isEqualTo(2);
-    assertThat(loaded.get(Settings.SESSION_MIN_TIMEOUT)).isEqualTo(Duration.ofMillis(500));
-    assertThat(loaded.get(Settings.SESSION_MAX_TIMEOUT)).isEqualTo(Duration.ofSeconds(40));
+    assertThat(loaded.get(ClientSettings.SESSION_MIN_TIMEOUT)).isEqualTo(Duration.ofMillis(500));
+    assertThat(loaded.get(ClientSettings.SESSION_MAX_TIMEOUT)).isEqualTo(Duration.ofSeconds(40));
   }
 
   /** Each character stands for one byte. */

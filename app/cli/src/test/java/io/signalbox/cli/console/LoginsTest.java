@@ -31,7 +31,7 @@ class LoginsTest {
           List.of("ops:w4PIv8/Wzcq4qj4/MfEQ8pvUSS4="));
 
   private Instant now = Instant.EPOCH;
-  private final Logins logins = new Logins(USERS, true, () -> now);
+  private final Logins logins = new Logins(() -> USERS, true, () -> now);
 
   @Test
   void onlyThisMachineGetsInWithoutAPassword() {
@@ -43,7 +43,9 @@ class LoginsTest {
     assertThat(status(logins, HERE, Headers.of())).isEqualTo(401);
     assertThat(status(logins, HERE, Headers.of("Host", "localhost", "X-Forwarded-For", "10.1.2.3")))
         .isEqualTo(401);
-    assertThat(status(new Logins(USERS, false, () -> now), HERE, Headers.of("Host", "localhost")))
+    assertThat(
+            status(
+                new Logins(() -> USERS, false, () -> now), HERE, Headers.of("Host", "localhost")))
         .isEqualTo(401);
   }
 

@@ -19,7 +19,7 @@ class AuditFileTest {
 
   @Test
   void theOldestLinesGoWhenAllFilesAreFull() throws IOException {
-    AuditFile log = new AuditFile(file(), AuditFile.FILES, meters);
+    AuditFile log = new AuditFile(file(), AuditFile.FILES, meters, "serverStart");
     for (int i = 0; i < 25; i++) {
       log.record(new AuditEvent.Reaped("/" + i));
       log.flush();
@@ -32,7 +32,7 @@ class AuditFileTest {
 
   @Test
   void eventsThatFindNoRoomAreCounted() throws IOException {
-    AuditFile log = new AuditFile(file(), Long.MAX_VALUE, meters);
+    AuditFile log = new AuditFile(file(), Long.MAX_VALUE, meters, "serverStart");
     AuditEvent event = new AuditEvent.Reaped("/" + "x".repeat(8000));
     int fitting = (int) (AuditFile.MAX_WAITING_BYTES / event.heldBytes());
     for (int i = 0; i < fitting + 7; i++) {
@@ -51,7 +51,7 @@ class AuditFileTest {
 
   @Test
   void whatCouldNotBeWrittenIsOwnedUpToOnceTheFileCanBe() throws IOException {
-    AuditFile log = new AuditFile(file(), Long.MAX_VALUE, meters);
+    AuditFile log = new AuditFile(file(), Long.MAX_VALUE, meters, "serverStart");
     Files.delete(file());
     Files.createDirectory(file());
     for (int i = 0; i < 3; i++) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.signalbox.cli.config.Configuration;
-import io.signalbox.cli.config.Settings;
+import io.signalbox.cli.config.SecuritySettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,7 +60,7 @@ class SecretFilesTest {
   void settingsForLoginsThatNobodyCanMakeAreRefused() throws IOException {
     Configuration noKerberos =
         withFile("Server { M required user_ann=\"a\"; };")
-            .with(Settings.AUTH_KERBEROS_REMOVE_HOST, true);
+            .with(SecuritySettings.AUTH_KERBEROS_REMOVE_HOST, true);
 
     assertThatThrownBy(() -> SecretFiles.load(noKerberos)).hasMessageContaining("Krb5LoginModule");
   }

@@ -33,15 +33,19 @@ public final class Login {
 
   private static final Duration RETRY = Duration.ofMillis(200);
 
-  private final Secrets secrets;
+  private Secrets secrets;
   private Credentials credentials;
 
   /** Null unless an exchange is under way. */
   private @Nullable SaslExchange exchange;
 
+  /** Those by which the exchange judges, which may since have been replaced. */
+  private Secrets secretsOfExchange;
+
   /** The link has delivered a frame, so any handshake of its own is over. */
   public Login(Secrets secrets, Link link) {
     this.secrets = secrets;
+    this.secretsOfExchange = secrets;
     this.credentials = Credentials.NONE.with(new Id(Schemes.IP, link.peer().host()));
     link.certifiedName().ifPresent(name -> add(new Id(Schemes.X509, name)));
   }
@@ -82,6 +86,24 @@ public final class Login {
     return accepts(auth);
   }
 
+  /** Goes by other secrets from now on, and tells whether they bear out all that it has proved. */
+  public boolean survives(Secrets next) {
+    Secrets former = secrets;
+    secrets = next;
+    boolean isStillSuper = false;
+    for (Id id : credentials.ids()) {
+      if (id.getScheme().equals(Schemes.SASL)) {
+        if (!next.accepts(id.getId(), former)) {
+          return false;
+        }
+        isStillSuper |= next.superUsers().contains(id.getId());
+      } else if (id.getScheme().equals(Schemes.DIGEST)) {
+        isStillSuper |= next.isSuperDigest(id);
+      }
+    }
+    return isStillSuper || !credentials.isSuper();
+  }
+
   public Reply whoAmI() {
     List<ClientInfo> ids =
         credentials.ids().stream()
@@ -102,13 +124,13 @@ public final class Login {
   }
 
   private boolean addDigest(Id id) {
-    boolean isSuper =
-        secrets.superDigest().filter(known -> Schemes.isSameSecret(id.getId(), known)).isPresent();
-    return add(id) && (!isSuper || add(Credentials.SUPER));
+
+    return add(id) && (!secrets.isSuperDigest(id) || add(Credentials.SUPER));
   }
 
   /** The protocol names no mechanism, so the first token has to tell. */
   private SaslExchange beginExchange(byte[] token) {
+    secretsOfExchange = secrets;
     return token.length > 0 && token[0] == GSSAPI_TAG && secrets.kerberos().isPresent()
         ? secrets.kerberos().get().get()
         : new DigestMd5(secrets.saslPasswords());
@@ -119,7 +141,10 @@ public final class Login {
       case SaslExchange.Challenge(byte[] token) -> Optional.of(replyWith(token));
       case SaslExchange.Proved(byte[] token, String user) -> {
         exchange = null;
-        yield Optional.of(addSaslUser(user) ? replyWith(token) : SASL_FAILED);
+        yield Optional.of(
+            secrets.accepts(user, secretsOfExchange) && addSaslUser(user)
+                ? replyWith(token)
+                : SASL_FAILED);
       }
       case SaslExchange.Refused _ -> Optional.of(SASL_FAILED);
       case SaslExchange.Overloaded _ -> Optional.empty();

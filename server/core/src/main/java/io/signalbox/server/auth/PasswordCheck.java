@@ -26,8 +26,7 @@ public record PasswordCheck(Secrets secrets, List<String> digests) {
   public Optional<Credentials> logIn(String address, String user, String password) {
     Id digest = Schemes.digestOf((user + ":" + password).getBytes(UTF_8));
     boolean isListed = digests.stream().anyMatch(it -> Schemes.isSameSecret(digest.getId(), it));
-    boolean isSuper =
-        secrets.superDigest().filter(it -> Schemes.isSameSecret(digest.getId(), it)).isPresent();
+    boolean isSuper = secrets.isSuperDigest(digest);
     boolean isSasl =
         secrets.saslPasswords().get(user) instanceof String known
             && Schemes.isSameSecret(password, known);

@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.apache.zookeeper.data.Id;
 
 /**
  * What a server checks its clients' claims against.
@@ -24,6 +25,17 @@ public record Secrets(
   public Secrets {
     superUsers = Set.copyOf(superUsers);
     saslPasswords = Map.copyOf(saslPasswords);
+  }
+
+  boolean isSuperDigest(Id digest) {
+    return superDigest.filter(it -> Schemes.isSameSecret(digest.getId(), it)).isPresent();
+  }
+
+  /** Whether a SASL user's proof under the former secrets would do under these. */
+  boolean accepts(String user, Secrets former) {
+    return former.saslPasswords.get(user) instanceof String password
+        ? password.equals(saslPasswords.get(user))
+        : kerberos.isPresent();
   }
 
   @Override

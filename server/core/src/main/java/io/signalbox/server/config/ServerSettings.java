@@ -40,14 +40,19 @@ public record ServerSettings(
   }
 
   public ServerSettings withLimits(ClientLimits other) {
+    return with(secrets, other, audit);
+  }
+
+  /** These three can change while a server runs, but for the shares of memory. */
+  public ServerSettings with(Secrets otherSecrets, ClientLimits otherLimits, AuditLog otherAudit) {
     return new ServerSettings(
         minSessionTimeout,
         maxSessionTimeout,
         containerGrace,
-        secrets,
-        other,
+        otherSecrets,
+        otherLimits,
         tuning,
-        audit,
+        otherAudit,
         migration,
         rebalance);
   }

@@ -6,6 +6,7 @@ import io.signalbox.runtime.Address;
 import io.signalbox.server.audit.ConnectionAudit;
 import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.auth.Login;
+import io.signalbox.server.auth.Secrets;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.report.ClientStats;
 import io.signalbox.server.report.ConnectedSession;
@@ -30,7 +31,14 @@ final class ClientProfile {
   /** The first frame has come, so the link knows of any certificate. */
   void beginLogin(ServerSettings settings) {
     login = new Login(settings.secrets(), connection.link);
-    audit = new ConnectionAudit(settings.audit(), login);
+    audit =
+        new ConnectionAudit(event -> connection.registry.settings().audit().record(event), login);
+  }
+
+  void recheckLogin(Secrets secrets) {
+    if (login != null && !login.survives(secrets)) {
+      connection.retire();
+    }
   }
 
   Login login() {

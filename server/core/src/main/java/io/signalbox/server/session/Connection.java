@@ -320,7 +320,7 @@ final class Connection extends Inbox implements Link.Receiver {
     if (request instanceof Request.Proof) {
       credentials = profile.login().credentials();
     }
-    if (registry.settings().audit() != AuditLog.OFF) {
+    if (registry.settings().audit() != AuditLog.OFF || request instanceof Request.Proof) {
       profile.audit().answered(call, zxid, reply);
     }
     registry.noteAnswered(request, reply, oldestArrivalNanos(), nowNanos);

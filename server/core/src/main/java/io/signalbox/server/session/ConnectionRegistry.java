@@ -61,7 +61,7 @@ public final class ConnectionRegistry {
   private record Verdict(byte[] acl, Credentials watcher, boolean isVisible) {}
 
   private final Loop loop;
-  private final ServerSettings settings;
+  private ServerSettings settings;
   private final WaitingCalls calls = new WaitingCalls();
   private final byte[] headerBuffer = new byte[Frames.HEADER_BYTES];
 
@@ -76,7 +76,7 @@ public final class ConnectionRegistry {
   /** Those that have not sent their handshake, oldest first. */
   private final SequencedSet<Connection> silent = new LinkedHashSet<>();
 
-  private final int maxSilent;
+  private final int loops;
   private final Accounts accounts;
   private final Reads reader;
   private final WatchBudget watchBudget;
@@ -104,7 +104,7 @@ public final class ConnectionRegistry {
     ClientLimits limits = context.settings().limits();
     this.loop = context.loop();
     this.settings = context.settings();
-    this.maxSilent = Math.ceilDiv(limits.handshakes(), server.loops());
+    this.loops = server.loops();
     this.accounts =
         new Accounts(
             context.scheduler(),
@@ -125,6 +125,11 @@ public final class ConnectionRegistry {
 
   ServerSettings settings() {
     return settings;
+  }
+
+  public void reload(ServerSettings next) {
+    settings = next;
+    List.copyOf(connections).forEach(each -> each.profile().recheckLogin(next.secrets()));
   }
 
   /** Where each frame's header is written, just before a link copies it. */
@@ -156,7 +161,7 @@ public final class ConnectionRegistry {
   void add(Connection connection) {
     connections.add(connection);
     silent.add(connection);
-    if (silent.size() > maxSilent) {
+    if (silent.size() > Math.ceilDiv(settings.limits().handshakes(), loops)) {
       // Were the newest refused instead, whoever held this many open would keep everyone out.
       silent.getFirst().close();
     }

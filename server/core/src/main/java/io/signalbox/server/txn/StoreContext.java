@@ -7,6 +7,7 @@ import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.flow.Scheduler;
 import io.signalbox.server.schema.Tables;
 import java.time.InstantSource;
+import java.util.function.Supplier;
 
 /**
  * All that one loop needs in order to use the store: its handle, the tables, the view of its tail,
@@ -20,15 +21,16 @@ public record StoreContext(
     Scheduler scheduler,
     ReadRunner readRunner,
     TransactionRunner transactionRunner,
-    ServerSettings settings,
+    Supplier<ServerSettings> currentSettings,
     MeterRegistry meters) {
   public static StoreContext of(
       Loop loop,
       Store untimed,
       TailReader tailReader,
-      ServerSettings settings,
+      Supplier<ServerSettings> currentSettings,
       InstantSource wallClock,
       MeterRegistry meters) {
+    ServerSettings settings = currentSettings.get();
     TimedStore store = new TimedStore(loop, untimed, meters);
     Tables tables = Tables.of(store.versionstamps());
     TailView tail = new TailView(loop, store, tables, tailReader);
@@ -42,7 +44,12 @@ public record StoreContext(
         new ReadRunner(loop, store, tables, scheduler),
         new TransactionRunner(
             loop, store, tables, tail, scheduler, wallClock, settings.tuning(), meters),
-        settings,
+        currentSettings,
         meters);
+  }
+
+  /** As they are now, since an operator may reload some. */
+  public ServerSettings settings() {
+    return currentSettings.get();
   }
 }

@@ -32,7 +32,7 @@ class ReadsTest {
           loop,
           store,
           new TailReader(loop, store, 0),
-          ServerSettings.DEFAULTS,
+          () -> ServerSettings.DEFAULTS,
           () -> Instant.EPOCH,
           new SimpleMeterRegistry());
   private final Accounts accounts =

@@ -38,7 +38,7 @@ class ConnectionRegistryTest {
           loop,
           store,
           new TailReader(loop, store, 0),
-          ServerSettings.DEFAULTS,
+          () -> ServerSettings.DEFAULTS,
           () -> Instant.EPOCH,
           new SimpleMeterRegistry());
   private final ConnectionRegistry registry =

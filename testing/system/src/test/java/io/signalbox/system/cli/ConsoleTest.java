@@ -83,22 +83,12 @@ class ConsoleTest {
             port,
             id(holder),
             id(waiter),
-            pid("server-1"),
-            pid("server-2"),
+            cluster.pid("server-1"),
+            cluster.pid("server-2"),
             cluster.server(2));
     tour.environment().put("NODE_PATH", modules.toString());
 
     assertThat(Programs.run(tour)).contains("toured");
-  }
-
-  private String pid(String node) {
-    return cluster
-        .status()
-        .lines()
-        .filter(it -> it.startsWith(node))
-        .findAny()
-        .orElseThrow()
-        .split(" +")[2];
   }
 
   @Test

@@ -1,14 +1,19 @@
 package io.signalbox.system.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.signalbox.system.Eventually;
 import io.signalbox.system.LocalCluster;
+import io.signalbox.system.clients.Programs;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooDefs.Ids;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.FourLetterWordMain;
@@ -127,6 +132,60 @@ class MonitoringTest {
     assertThat(probes.metrics("store-1"))
         .containsEntry("signalbox_store_leader", "1.0")
         .containsKey("signalbox_store_order_lag_seconds");
+  }
+
+  @Test
+  void aHangUpReloadsAGoodFileWholeAndABadOneNotAtAll(@TempDir Path audit) throws Exception {
+    String before = Files.readString(cluster.configuration());
+    String more =
+        before
+            + """
+    auth.super-digest=super:xQJmxLMiHGwaqBvst5y6rkB6HQs=
+    session.max-watches=1
+    server.max-connections-per-address=29999
+    server.drain-time=4s
+    """;
+    ZooKeeper ann = Clients.connect(cluster.server(1));
+    try {
+      ann.addAuthInfo("digest", "ann:secret".getBytes(UTF_8));
+      ann.create("/fixed", null, Ids.READ_ACL_UNSAFE, CreateMode.EPHEMERAL);
+      assertThat(reload(more + "log.levle=debug\n")).contains("nothing has changed", "log.level");
+      assertThat(reload(more + "audit.dir=" + cluster.configuration() + "\n"))
+          .contains("nothing has changed", "cannot write the audit log");
+      ann.exists("/one", true);
+      ann.exists("/two", true);
+
+      assertThat(reload(more + "audit.dir=" + audit + "\n"))
+          .contains("with new values of audit.dir, auth.super-digest")
+          .doesNotContain("xQJmx");
+
+      ann.addAuthInfo("digest", "super:admin".getBytes(UTF_8));
+      ann.setData("/fixed", null, -1);
+      assertThatThrownBy(() -> ann.exists("/three", true)).isInstanceOf(KeeperException.class);
+      assertThat(probes.word(1, "conf")).contains("maxClientCnxns=29999");
+      Path log = audit.resolve("audit-" + cluster.address(1).getPort() + ".log");
+      Eventually.holds(
+          () ->
+              assertThat(log)
+                  .content()
+                  .contains("operation=reload")
+                  .containsPattern("ann.*setData.*/fixed")
+                  .doesNotContain("resum"));
+      assertThat(cluster.log("server-1")).containsPattern("need a restart.*: server.drain-time\n");
+    } finally {
+      ann.close();
+      assertThat(reload(before)).contains("Reloaded");
+    }
+  }
+
+  /** Returns what the first server has logged about it. */
+  private String reload(String file) throws Exception {
+    int known = cluster.log("server-1").length();
+    Files.writeString(cluster.configuration(), file);
+    Programs.run(Programs.command("sh", "-c", "kill -s HUP " + cluster.pid("server-1")));
+    Eventually.holds(
+        () -> assertThat(cluster.log("server-1").substring(known)).contains("Reloader"));
+    return cluster.log("server-1").substring(known);
   }
 
   @Test

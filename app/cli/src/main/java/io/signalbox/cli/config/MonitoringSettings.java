@@ -1,0 +1,50 @@
+package io.signalbox.cli.config;
+
+import java.util.List;
+
+/** The settings for looking at a node: its log, its HTTP port and the four-letter words. */
+public final class MonitoringSettings {
+  /**
+   * The word {@code cons} tells which session each connection has. It is off because the password
+   * of an imported or exportable session follows from its id. Turn it on if you have no such
+   * session, or trust all who reach the port. See journal/session-ids-are-keys.md.
+   */
+  public static final Setting<List<String>> SERVER_WORDS =
+      Setting.reloadable(
+          "server.four-letter-words",
+          Values.someOf("ruok", "isro", "srvr", "stat", "cons", "mntr", "conf", "envi"),
+          "ruok,isro,srvr,stat,mntr,conf,envi",
+          "The words that a server answers, to anyone who reaches its port for clients. Add cons"
+              + " only if no session is imported or exportable: its ids open those.");
+
+  public static final Setting<String> HTTP_HOST =
+      new Setting<>(
+          "http.host",
+          Values::text,
+          "127.0.0.1",
+          "The address on which a node answers /live, /ready and /metrics, to anyone, and on which a"
+              + " server has its web console.");
+
+  public static final Setting<Integer> SERVER_HTTP_PORT =
+      new Setting<>(
+          "server.http-port",
+          Values::port,
+          "0",
+          "A server's port for HTTP. 0 takes any free one, which it logs.");
+
+  public static final Setting<Integer> STORE_HTTP_PORT =
+      new Setting<>(
+          "store.http-port",
+          Values::port,
+          "0",
+          "A store node's port for HTTP. 0 takes any free one, which it logs.");
+
+  public static final Setting<String> LOG_LEVEL =
+      Setting.reloadable(
+          "log.level",
+          Values.oneOf("error", "warn", "info", "debug"),
+          "info",
+          "How much a node logs: error, warn, info or debug.");
+
+  private MonitoringSettings() {}
+}
