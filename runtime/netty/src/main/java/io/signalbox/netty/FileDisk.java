@@ -83,7 +83,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         });
   }
 
-  private static boolean tryLock(FileChannel lock) throws IOException {
+  static boolean tryLock(FileChannel lock) throws IOException {
     try {
       return lock.tryLock() != null;
     } catch (OverlappingFileLockException heldByThisProcess) {

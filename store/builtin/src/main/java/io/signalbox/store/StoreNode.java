@@ -7,6 +7,7 @@ import io.signalbox.runtime.Disk;
 import io.signalbox.runtime.DiskException;
 import io.signalbox.runtime.FormatMismatch;
 import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Mark;
 import io.signalbox.runtime.Memory;
 import io.signalbox.runtime.Network;
 import io.signalbox.runtime.Release;
@@ -64,6 +65,7 @@ public final class StoreNode {
   private final Network network;
   private final Disk disk;
   private final Memory memory;
+  private final Function<String, Mark> marks;
   private final SplittableRandom random;
   private final Loop loop;
   private final Loop mainLoop;
@@ -96,6 +98,7 @@ public final class StoreNode {
    * failing or beyond repair throws {@link DiskException}, here or in a loop.
    *
    * @param newLoop gives a loop of the given name, with a thread of its own; any loop may call it
+   * @param marks gives this machine's mark of the given name
    */
   public static StoreNode start(
       StoreSettings settings,
@@ -103,8 +106,9 @@ public final class StoreNode {
       Network network,
       Disk disk,
       Memory memory,
+      Function<String, Mark> marks,
       RandomGenerator random) {
-    StoreNode node = new StoreNode(settings, newLoop, network, disk, memory, random);
+    StoreNode node = new StoreNode(settings, newLoop, network, disk, memory, marks, random);
     node.loop.execute(node::tick);
     return node;
   }
@@ -115,11 +119,13 @@ public final class StoreNode {
       Network network,
       Disk disk,
       Memory memory,
+      Function<String, Mark> marks,
       RandomGenerator seeds) {
     this.newLoop = newLoop;
     this.network = network;
     this.disk = disk;
     this.memory = memory;
+    this.marks = marks;
     this.random = new SplittableRandom(seeds.nextLong());
     this.loop = newLoop.apply("store-control");
     this.mainLoop = newLoop.apply("store-main");
@@ -374,6 +380,7 @@ public final class StoreNode {
             context(hasher),
             new WriteAheadLog.Loops(
                 mainLoop, newDiskLoop("store-sync-order"), readLoop, backgroundLoop),
+            marks.apply(Long.toHexString(identity.clusterId()) + "-" + (identity.node() + 1)),
             logListener);
     DataNode dataNode =
         new DataNode(

@@ -13,6 +13,7 @@ import io.signalbox.runtime.Address;
 import io.signalbox.runtime.DiskException;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Mark;
 import io.signalbox.runtime.Memory;
 import io.signalbox.runtime.Network;
 import io.signalbox.runtime.Release;
@@ -313,6 +314,7 @@ class OneVoiceTest {
         networkOf(host),
         disks.get(host),
         Memory.HEAP,
+        _ -> Mark.inHeap(),
         cluster.simulation.random());
   }
 

@@ -3,6 +3,7 @@ package io.signalbox.store;
 import io.signalbox.conformance.StoreUnderTest;
 import io.signalbox.fakes.InterceptedNetwork;
 import io.signalbox.fakes.SimulatedDisk;
+import io.signalbox.fakes.SimulatedMarks;
 import io.signalbox.fakes.SimulatedNetwork;
 import io.signalbox.fakes.Simulation;
 import io.signalbox.runtime.Address;
@@ -45,6 +46,10 @@ public final class SimulatedCluster implements StoreUnderTest {
   public final List<Address> seeds;
 
   public final SimulatedDisk[] disks;
+
+  /** What each machine has in its memory. It outlives a process, but not a loss of power. */
+  public final SimulatedMarks[] marks;
+
   private final Simulation.Process[] processes;
   private final Map<Integer, Map<String, Simulation.SimulatedLoop>> loops = new TreeMap<>();
   private final Map<Integer, StoreNode> nodes = new TreeMap<>();
@@ -77,6 +82,7 @@ public final class SimulatedCluster implements StoreUnderTest {
     bottleneck = new Bottleneck(simulation);
     seeds = IntStream.range(0, shape.nodes()).mapToObj(SimulatedCluster::address).toList();
     disks = new SimulatedDisk[shape.nodes() + MAX_ADDED];
+    marks = Stream.generate(SimulatedMarks::new).limit(disks.length).toArray(SimulatedMarks[]::new);
     processes = new Simulation.Process[disks.length];
     seeds.forEach(_ -> add());
   }
@@ -138,6 +144,7 @@ public final class SimulatedCluster implements StoreUnderTest {
                 (loop, link) -> bottleneck.before(loop, link, sender(loop, link))),
             disks[node],
             Memory.HEAP,
+            marks[node],
             simulation.random()));
   }
 
@@ -199,6 +206,7 @@ public final class SimulatedCluster implements StoreUnderTest {
   /** Tells how many unsynced bytes were lost. */
   public long losePower(int node) {
     processes[node].kill();
+    marks[node].losePower();
     return disks[node].losePower();
   }
 

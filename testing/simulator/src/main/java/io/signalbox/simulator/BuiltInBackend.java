@@ -217,7 +217,8 @@ final class BuiltInBackend implements Backend {
       old = sealedBackups.getOrDefault(machine, old);
     }
     machine.disk = withOldOne ? old.copy() : new SimulatedDisk(world.dice().random());
-    machine.losePower();
+    // The machine stays up, so its mark is there to be believed wrongly.
+    machine.disk.losePower();
     processes.restartLater(
         withOldOne ? "old disk" : "empty disk",
         machine,

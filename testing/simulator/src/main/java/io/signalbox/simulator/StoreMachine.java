@@ -2,6 +2,7 @@ package io.signalbox.simulator;
 
 import io.signalbox.fakes.InterceptedNetwork;
 import io.signalbox.fakes.SimulatedDisk;
+import io.signalbox.fakes.SimulatedMarks;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Memory;
 import io.signalbox.store.StoreNode;
@@ -16,6 +17,7 @@ import java.util.function.Supplier;
 final class StoreMachine extends Machine {
   private final Address address;
   private final Supplier<StoreSettings> settings;
+  private final SimulatedMarks marks = new SimulatedMarks();
   private StoreNode node;
 
   /**
@@ -54,6 +56,7 @@ final class StoreMachine extends Machine {
             InterceptedNetwork.tapping(network(), (_, frame) -> count(frame)),
             disk,
             Memory.HEAP,
+            marks,
             world.dice().random());
   }
 
@@ -65,6 +68,7 @@ final class StoreMachine extends Machine {
 
   @Override
   void losePower() {
+    marks.losePower();
     disk.losePower();
   }
 

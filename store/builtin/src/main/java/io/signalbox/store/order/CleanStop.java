@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -67,8 +68,7 @@ final class CleanStop {
 
   /** What the seal that this process found says of the node, or zero. */
   static long token(OrderLog log, int node) {
-    return log.seal().stream()
-        .flatMap(seal -> seal.witnesses().stream())
+    return witnessesOf(log).stream()
         .filter(witness -> witness.node() == node)
         .mapToLong(OrderLog.Witness::token)
         .findAny()
@@ -76,11 +76,22 @@ final class CleanStop {
   }
 
   static boolean isRedeemed(OrderLog log, Map<Integer, OrderMessage.SurveyAnswer> answers) {
-    List<OrderLog.Witness> witnesses = log.seal().map(OrderLog.Seal::witnesses).orElse(List.of());
+    List<OrderLog.Witness> witnesses = witnessesOf(log);
     return witnesses.stream()
             .filter(it -> answers.containsKey(it.node()) && answers.get(it.node()).redeemed())
             .count()
         >= Layout.majority(witnesses);
+  }
+
+  /** Whether too few witnesses are left for any copy of this disk to redeem its seal. */
+  static boolean isSpent(OrderLog log, Set<Integer> surveyed) {
+    List<OrderLog.Witness> witnesses = witnessesOf(log);
+    return witnesses.stream().filter(it -> !surveyed.contains(it.node())).count()
+        < Layout.majority(witnesses);
+  }
+
+  private static List<OrderLog.Witness> witnessesOf(OrderLog log) {
+    return log.seal().map(OrderLog.Seal::witnesses).orElse(List.of());
   }
 
   /** Calls back, once the log is synced, with whether it ends in a seal. */

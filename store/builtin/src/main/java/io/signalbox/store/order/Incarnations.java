@@ -30,6 +30,9 @@ import java.util.TreeMap;
  *       one still. It cannot just stop: the other may have died before it ever joined.
  * </ul>
  *
+ * <p>The heir of a {@link CrashMark} takes the very next number, so it loses to whoever has beaten
+ * its predecessor. It takes one more before it promises, so that no mark works twice.
+ *
  * <p>Until the store's format has stamps, a process joins without anybody learning its number. So
  * that number has a count of zero, and loses to that of any process which joins later.
  */
@@ -42,26 +45,48 @@ final class Incarnations implements PeerSender {
 
   private final NodeContext context;
   private final OrderLog log;
+  private final CrashMark mark;
   private final Map<Integer, Long> highest = new TreeMap<>();
 
   private long own = Incarnation.UNNUMBERED;
   private boolean isStamping;
   private boolean isSaved;
+  private long inherited = Incarnation.UNNUMBERED;
+  private boolean isMarked;
   private int pauseTicks;
   private int ticksToPause;
 
   /** One message often goes to many nodes in a row. */
   private Optional<Message.Stamped> last = Optional.empty();
 
-  Incarnations(NodeContext context, OrderLog log) {
+  Incarnations(NodeContext context, OrderLog log, CrashMark mark) {
     this.context = context;
     this.log = log;
+    this.mark = mark;
   }
 
-  /** The log has been recovered. */
-  void start() {
+  /** The log has been recovered. Tells whether this process is the last one's heir. */
+  boolean start() {
     log.incarnations().forEach(this::learn);
-    takeNextNumber();
+    long number = mark.heirsNumber();
+    if (!isStamping || number <= highestOf(context.self())) {
+      mark.erase();
+      takeNextNumber();
+      return false;
+    }
+    mark.known().forEach(this::learn);
+    inherited = number;
+    take(number);
+    isMarked = true;
+    return true;
+  }
+
+  /** Only a process that has forgotten no promise may have an heir. */
+  void setMarked(boolean remembersAll) {
+    if (isMarked != (remembersAll && isStamping)) {
+      isMarked = !isMarked;
+      writeMark();
+    }
   }
 
   /**
@@ -83,6 +108,9 @@ final class Incarnations implements PeerSender {
       highest.put(incarnation.node(), incarnation.number());
       isSaved = false;
       last = Optional.empty();
+      if (isMarked) {
+        writeMark();
+      }
     }
     return isNews;
   }
@@ -120,7 +148,10 @@ final class Incarnations implements PeerSender {
    * Keeps the numbers through a restart of every node. Nothing need wait for the sync: they are on
    * the disk before any entry that this node acknowledges from now on.
    */
-  void save() {
+  void beforePromising() {
+    if (own == inherited) {
+      take(own + 1);
+    }
     if (isStamping && !isSaved) {
       isSaved = true;
       log.saveIncarnations(ofMembers());
@@ -179,7 +210,20 @@ final class Incarnations implements PeerSender {
   private void takeNextNumber() {
     long last = highestOf(context.self());
     long count = isStamping || last != Incarnation.UNNUMBERED ? (last >>> RANDOM_BITS) + 1 : 0;
-    own = Math.max(1, count << RANDOM_BITS | context.random().nextLong(1L << RANDOM_BITS));
+    take(Math.max(1, count << RANDOM_BITS | context.random().nextLong(1L << RANDOM_BITS)));
+  }
+
+  private void take(long number) {
+    own = number;
     learn(new Incarnation(context.self(), own));
+  }
+
+  private void writeMark() {
+    isMarked &= !isSuperseded();
+    if (isMarked) {
+      mark.bequeath(own == inherited ? own : own + 1, ofMembers());
+    } else {
+      mark.erase();
+    }
   }
 }

@@ -6,6 +6,7 @@ import io.signalbox.contract.Transaction;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Disk;
 import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Mark;
 import io.signalbox.runtime.Release;
 import io.signalbox.store.disk.WriteAheadLog;
 import io.signalbox.store.layout.Layout;
@@ -126,7 +127,9 @@ public final class Rehearsal {
       StoreTuning tuning = StoreTuning.small(1 << 4, 1 << 20, 0);
       var context =
           new NodeContext(id, layout, hasher, tuning, stage, stage, this, new SplittableRandom(id));
-      this.node = new OrderNode(context, new WriteAheadLog.Loops(stage, stage, stage, stage), this);
+      this.node =
+          new OrderNode(
+              context, new WriteAheadLog.Loops(stage, stage, stage, stage), Mark.inHeap(), this);
     }
 
     Report report() {

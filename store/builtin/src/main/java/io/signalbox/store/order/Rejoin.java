@@ -35,7 +35,9 @@ import java.util.stream.Stream;
  * <p>An only voter has no floor, and more disks may be old than a floor allows for. But the
  * learners know what has committed, so while there is no leader it also waits if they know of more.
  *
- * <p>A node that can prove a {@link CleanStop} has forgotten nothing, and needs no floor.
+ * <p>A node that can prove a {@link CleanStop} has forgotten nothing, and needs no floor. Nor has
+ * the heir of a {@link CrashMark}, unless its machine was restored with its memory. So that takes a
+ * floor all the same, but from any majority, of which it may be one.
  */
 final class Rejoin {
   /** The leader may merely be the last to answer, and a new term would depose it. */
@@ -46,6 +48,9 @@ final class Rejoin {
 
   /** After a force, a node that has not answered for this long is taken to be lost. */
   private static final int FORCE_PATIENCE_TICKS = 120;
+
+  /** An heir waits so long for all the voters, since one that is merely late may be leading. */
+  private static final int HEIR_PATIENCE_TICKS = 20;
 
   private final NodeContext context;
   private final OrderLog log;
@@ -73,6 +78,7 @@ final class Rejoin {
   private boolean givesUpCommitted;
   private boolean joined;
   private boolean abandoned;
+  private boolean isHeir;
 
   Rejoin(NodeContext context, OrderLog log, Consensus consensus) {
     this.context = context;
@@ -83,6 +89,15 @@ final class Rejoin {
 
   boolean isJoined() {
     return joined;
+  }
+
+  void setHeir(boolean newIsHeir) {
+    isHeir = newIsHeir;
+  }
+
+  /** Whether its log has all that this member has promised, and no other disk can claim as much. */
+  boolean remembersAll() {
+    return joined || (isHeir && CleanStop.isSpent(log, answers.keySet()));
   }
 
   Position floor() {
@@ -123,6 +138,7 @@ final class Rejoin {
     consensus.stopPromising();
     consensus.forgetLeader();
     joined = false;
+    isHeir = false;
     floor = Optional.empty();
     answers.clear();
     witnesses.clear();
@@ -312,6 +328,9 @@ final class Rejoin {
     }
     long whole =
         heard.stream().filter(it -> it.whole()).count() + (isVoter && log.isWhole() ? 1 : 0);
+    if (whole >= majority && ticks > HEIR_PATIENCE_TICKS && remembersAll()) {
+      return true;
+    }
     return heard.size() + (isVoter ? 1 : 0) == voters.size()
         && (whole > voters.size() - majority || showsNewStore());
   }

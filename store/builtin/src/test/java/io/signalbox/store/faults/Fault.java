@@ -40,6 +40,7 @@ enum Fault {
   RESIZE_IN_STORM(Family.LAYOUT, LayoutFaults::resizeInStorm),
   ALL_THAT_MAY_FAIL(Family.LAYOUT, LayoutFaults::loseAllThatMay),
   CLEAN_RESTART(Family.LAYOUT, LayoutFaults::restartCleanly),
+  CRASH_BESIDE_A_DEAD_NODE(Family.LAYOUT, LayoutFaults::crashBesideADeadNode),
   STORM(Family.PROCESS, Storm::strike),
   STORM_WITH_MESSAGES_ASTRAY(Family.NETWORK, NetworkFaults::leadMessagesAstray),
   /** It begins while the cluster is still forming, when no node has data that it can spare. */

@@ -3,10 +3,12 @@ package io.signalbox.store.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.fakes.SimulatedDisk;
+import io.signalbox.fakes.SimulatedMarks;
 import io.signalbox.store.Shape;
 import io.signalbox.store.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -119,6 +121,51 @@ final class LayoutFaults {
       }
       trial.start(node);
       trial.expectCommitsFor(trial.between(0, 3000), ProcessFaults.MAX_GAP);
+    }
+  }
+
+  /**
+   * As many voters are down as may be, and another crashes and serves again. Then, two times in
+   * three, its disk goes back, or it goes back to the machine that it has been cloned from, and is
+   * left with those that were down. They have missed commits, and must not act as a majority.
+   */
+  static void crashBesideADeadNode(Trial trial) {
+    SimulatedCluster cluster = trial.cluster;
+    List<Integer> voters = new ArrayList<>(trial.layout().voters());
+    Collections.shuffle(voters, trial.random);
+    int crashed = voters.removeLast();
+    List<Integer> down = voters.subList(0, voters.size() / 2);
+    List<Integer> survivors = voters.subList(down.size(), voters.size());
+    trial.kill(crashed);
+    SimulatedDisk oldDisk = cluster.disks[crashed].copy();
+    SimulatedMarks ownMachine = cluster.marks[crashed];
+    int trap = trial.random.nextInt(3);
+    if (trap == 2) {
+      trial.note("%s is cloned", SimulatedCluster.host(crashed));
+      cluster.marks[crashed] = new SimulatedMarks();
+    }
+    trial.start(crashed);
+    trial.awaitRecovery();
+    down.forEach(trial::kill);
+    for (int crashes = trial.random.nextInt(1, 4); crashes > 0; crashes--) {
+      trial.letPass(trial.between(0, 1500));
+      trial.kill(crashed);
+      trial.start(crashed);
+    }
+    trial.expectCommitsFor(trial.between(2500, 4000), Duration.ofSeconds(2));
+    if (trap > 0) {
+      survivors.forEach(trial::kill);
+      trial.kill(crashed);
+      trial.note("%s gets its old disk back", SimulatedCluster.host(crashed));
+      cluster.disks[crashed] = oldDisk;
+      cluster.marks[crashed] = ownMachine;
+      trial.start(crashed);
+    }
+    down.forEach(trial::start);
+    if (trap > 0) {
+      trial.expectNoCommitsFor(trial.between(2000, 5000));
+      assertThat(trial.status().hasCaughtUp(trial.idOf(crashed))).isFalse();
+      survivors.forEach(trial::start);
     }
   }
 

@@ -3,6 +3,7 @@ package io.signalbox.store.order;
 import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.fakes.Simulation;
 import io.signalbox.fakes.Simulation.SimulatedLoop;
+import io.signalbox.runtime.Mark;
 import io.signalbox.store.SimulatedCluster;
 import io.signalbox.store.disk.WriteAheadLog;
 import io.signalbox.store.layout.Electorate;
@@ -239,7 +240,9 @@ final class ScriptedVoter {
             loop,
             surroundings,
             simulation.random());
-    node = new OrderNode(context, new WriteAheadLog.Loops(loop, syncs, loop, loop), surroundings);
+    node =
+        new OrderNode(
+            context, new WriteAheadLog.Loops(loop, syncs, loop, loop), Mark.inHeap(), surroundings);
     node.start(true);
     letPass(STEP_MILLIS);
   }

@@ -6,6 +6,7 @@ import io.signalbox.netty.FileDisk;
 import io.signalbox.netty.NettyRuntime;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Mark;
 import io.signalbox.runtime.Memory;
 import io.signalbox.store.StoreClient;
 import io.signalbox.store.StoreNode;
@@ -72,6 +73,7 @@ final class HostedStore extends InRealTime {
           nodeHost.network(),
           disk,
           Memory.HEAP,
+          _ -> Mark.inHeap(),
           new SplittableRandom());
     }
   }

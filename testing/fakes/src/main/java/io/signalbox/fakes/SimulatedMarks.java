@@ -1,0 +1,32 @@
+package io.signalbox.fakes;
+
+import io.signalbox.runtime.Mark;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+
+/** The marks in one simulated machine's memory, by name. */
+public final class SimulatedMarks implements Function<String, Mark> {
+  private final Map<String, Mark> marks = new HashMap<>();
+
+  @Override
+  public Mark apply(String name) {
+    return marks.computeIfAbsent(name, _ -> Mark.inHeap());
+  }
+
+  public void losePower() {
+    marks.clear();
+  }
+
+  /** As a snapshot of the machine's memory would have them. */
+  public SimulatedMarks copy() {
+    SimulatedMarks copy = new SimulatedMarks();
+    marks.forEach(
+        (name, mark) -> {
+          for (int slot = 0; slot < Mark.SLOTS; slot++) {
+            copy.apply(name).set(slot, mark.get(slot));
+          }
+        });
+    return copy;
+  }
+}
