@@ -1,6 +1,6 @@
 # Exactly once, by receipts
 
-2027-01-04 · current, but [brief receipts are gone](write-path.md)
+2027-01-04 · current, but [brief receipts are gone](write-path.md), and [first attempts share one](one-receipt-for-a-transaction.md)
 
 ## Problem
 

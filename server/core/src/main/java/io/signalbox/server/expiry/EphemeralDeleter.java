@@ -2,6 +2,7 @@ package io.signalbox.server.expiry;
 
 import static java.util.Objects.requireNonNull;
 
+import io.signalbox.contract.Outcome;
 import io.signalbox.runtime.Invariant;
 import io.signalbox.server.audit.AuditEvent;
 import io.signalbox.server.flow.CommitTime;
@@ -280,8 +281,8 @@ final class EphemeralDeleter {
     }
 
     @Override
-    public void conflicted() {
-      hasConflicted = true;
+    public void failed(Outcome failure) {
+      hasConflicted |= failure == Outcome.Aborted.CONFLICT;
     }
 
     @Override

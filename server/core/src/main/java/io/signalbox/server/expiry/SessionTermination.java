@@ -2,6 +2,7 @@ package io.signalbox.server.expiry;
 
 import static java.util.Objects.requireNonNull;
 
+import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Store;
 import io.signalbox.runtime.Invariant;
 import io.signalbox.server.audit.AuditEvent;
@@ -345,9 +346,11 @@ public final class SessionTermination implements UnitOfWork {
   }
 
   @Override
-  public void conflicted() {
-    hasConflicted = true;
-    endingAttempts -= endsSession() ? 1 : 0;
+  public void failed(Outcome failure) {
+    if (failure == Outcome.Aborted.CONFLICT) {
+      hasConflicted = true;
+      endingAttempts -= endsSession() ? 1 : 0;
+    }
   }
 
   @Override

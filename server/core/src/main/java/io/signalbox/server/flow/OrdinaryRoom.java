@@ -65,7 +65,7 @@ final class OrdinaryRoom extends Room {
   }
 
   boolean isSlack() {
-    return usedBytes < capacityBytes / 4;
+    return usedBytes < capacityBytes * 2 / 3;
   }
 
   /** Whether it matters how long work takes. */

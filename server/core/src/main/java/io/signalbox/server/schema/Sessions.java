@@ -49,6 +49,14 @@ public final class Sessions {
           .filter(it -> (it.receipt.sequence() & 1) == batch.parity() && it.receipt.covers(batch))
           .findAny();
     }
+
+    /** Whether the lack of that proves nothing. */
+    public boolean mayHaveLostReceiptOf(BatchId batch) {
+      return state.epoch() < batch.epoch()
+          || receipts.stream()
+              .map(Versionstamped::receipt)
+              .anyMatch(it -> (it.sequence() & 1) == batch.parity() && it.epoch() > batch.epoch());
+    }
   }
 
   public RangeRead<SessionState> state(long session) {
@@ -82,6 +90,19 @@ public final class Sessions {
     into.add(new Mutation.Set(Keyspace.session(session, STATE), value.array()));
   }
 
+  /** Makes the transaction fail if the session ends, or moves to another connection. */
+  public void dependOnState(long session, TransactionBuilder into) {
+    into.dependOn(Keyspace.session(session, STATE));
+  }
+
+  /**
+   * Keeps the attempts that are under way at a batch from committing, unless one is first. It
+   * repeats the receipt before, whose batch has been answered and so needs no replies.
+   */
+  public void abortAttempts(BatchId batch, TransactionBuilder into) {
+    writeReceipt(batch, new Receipt(batch.epoch(), batch.sequence() - 2, 0, 0, List.of()), into);
+  }
+
   /**
    * Writes a batch's receipt. The transaction then conflicts with any change to the session's state
    * and with every other attempt at the batch, but not with the batches just before and after it.
@@ -101,7 +122,7 @@ public final class Sessions {
     bytes = compress && bytes.length > SMALL_RECEIPT_BYTES ? compressed(bytes) : bytes;
     into.leave(Math.max(0, bytes.length - SMALL_RECEIPT_BYTES));
     Key first = Keyspace.receipt(batch.session(), batch.parity());
-    into.dependOn(Keyspace.session(batch.session(), STATE));
+    dependOnState(batch.session(), into);
     into.dependOn(first);
     into.add(new Mutation.SetVersionstampedValue(first, 0, Chunks.part(bytes, 0)));
     for (int number = 1; number < Chunks.count(bytes.length); number++) {

@@ -50,7 +50,7 @@ public record PutBack(
     }
     var anyWatch = new PersistentWatchRegistry.Copy(WatchFilter.saturated(), true);
     int fanOutLimit = ServerSettings.DEFAULTS.tuning().fanOutLimit();
-    var wants = new Wants(view, fanOutLimit, anyWatch, quotas, Map.of());
+    var wants = new Wants(view, fanOutLimit, anyWatch.watches(), quotas, Map.of());
     boolean isBackingUp = view.tables().changeLog().isRunning(markers);
     var txn = new TreeTransaction(wants, anyWatch, nowMillis, StoreRoom.AMPLE, isBackingUp);
     if (ChangeStream.mode(markers) == ChangeStream.Mode.ON) {

@@ -17,6 +17,7 @@ import io.signalbox.server.schema.Nodes.Aspect;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.PersistentWatchRegistry;
 import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.SharedReceipt;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.schema.Versionstamps;
 import io.signalbox.server.schema.Watch;
@@ -53,7 +54,9 @@ public final class TreeTransaction extends Tree {
   private final QuotaLedger quotas;
   private final TransactionBuilder builder;
   private int slots;
+  private int newEphemerals;
   private boolean logsForAllWatches;
+  private @Nullable SharedReceipt sharedReceipt;
 
   /** Null unless the current request is a multi. */
   private @Nullable List<Undo> undoLog;
@@ -115,6 +118,21 @@ public final class TreeTransaction extends Tree {
   public boolean admit(BatchId batch) {
     batches = batches == null ? new HashSet<>() : batches;
     return batches.add(batch);
+  }
+
+  /** Null until a batch has offered its own. */
+  public @Nullable SharedReceipt sharedReceipt() {
+    return sharedReceipt;
+  }
+
+  public SharedReceipt shareReceiptOf(BatchId batch) {
+    sharedReceipt = new SharedReceipt(batch, view.version());
+    return sharedReceipt;
+  }
+
+  /** How many it has created, those of multis that failed included. */
+  public int newEphemerals() {
+    return newEphemerals;
   }
 
   /** The node at any string as the read view has it. The transaction does not depend on it. */
@@ -437,6 +455,7 @@ public final class TreeTransaction extends Tree {
       recorder.deleted(path, child.node);
     }
     put(child, node);
+    newEphemerals += node.exists() && node.identity().owner() != 0 ? 1 : 0;
     Node.Children children = parent.node.children();
     put(
         parent,

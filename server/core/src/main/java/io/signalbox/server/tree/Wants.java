@@ -3,10 +3,10 @@ package io.signalbox.server.tree;
 import io.signalbox.protocol.EventType;
 import io.signalbox.server.quota.QuotaCache;
 import io.signalbox.server.schema.Chain;
-import io.signalbox.server.schema.PersistentWatchRegistry;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.Watch;
+import io.signalbox.server.schema.WatchFilter;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +21,7 @@ public final class Wants {
   final int fanOutLimit;
   final QuotaCache quotas;
   final Map<String, SequenceReservation> reservations;
-  private final PersistentWatchRegistry.Copy registrations;
+  private final WatchFilter persistentWatches;
   private @Nullable Chain<NumberedNames> names;
   private boolean needsFreshVersion;
 
@@ -32,12 +32,12 @@ public final class Wants {
   public Wants(
       ReadView view,
       int fanOutLimit,
-      PersistentWatchRegistry.Copy registrations,
+      WatchFilter persistentWatches,
       QuotaCache quotas,
       Map<String, SequenceReservation> reservations) {
     this.view = view;
     this.fanOutLimit = fanOutLimit;
-    this.registrations = registrations;
+    this.persistentWatches = persistentWatches;
     this.quotas = quotas;
     this.reservations = reservations;
   }
@@ -84,7 +84,7 @@ public final class Wants {
   }
 
   private void persistentSubscribers(EventType type, String path) {
-    List<Watch> watches = registrations.watches().firedBy(type, path);
+    List<Watch> watches = persistentWatches.firedBy(type, path);
     for (int i = 0; i < watches.size(); i++) {
       subscribers(watches.get(i));
     }

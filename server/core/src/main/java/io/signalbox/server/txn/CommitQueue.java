@@ -38,7 +38,7 @@ final class CommitQueue implements GroupCommit.Listener {
   private final @Nullable Need need;
 
   /** Bounded by those who submit: a session, for one, has one piece of work here at a time. */
-  private List<UnitOfWork> waiting = new ArrayList<>(4);
+  private final List<UnitOfWork> waiting = new ArrayList<>(0);
 
   /** The oldest of the groups under way, which the others follow. */
   private @Nullable GroupCommit first;
@@ -56,8 +56,10 @@ final class CommitQueue implements GroupCommit.Listener {
     this.need = need;
   }
 
-  int size() {
-    return waiting.size();
+  /** Begins with work that has asked the trip for its rows already. */
+  GroupCommit adopt(List<UnitOfWork> works, ReadTrip trip) {
+    first = new GroupCommit(runner, works, trip, null, this);
+    return first;
   }
 
   void add(UnitOfWork work) {
@@ -74,51 +76,38 @@ final class CommitQueue implements GroupCommit.Listener {
 
   private void awaitTurn() {
     if (need == null) {
-      runner.startSoon(this);
+      runner.startSoon(() -> start(null));
     } else {
       runner.scheduler.await(need.lane, need.client, need.rank, need.bytes, this::start);
     }
   }
 
-  void start(@Nullable Turn begun) {
+  private void start(@Nullable Turn begun) {
     turn = begun;
     beginFirst(false);
   }
 
   private void beginFirst(boolean mustBeFresh) {
-    first = nextGroup(mustBeFresh);
-    first.begin();
+    first = beginGroup(mustBeFresh);
   }
 
-  private GroupCommit nextGroup(boolean mustBeFresh) {
-    int maxWorks =
-        Math.min(waiting.size(), setbacks == null ? Integer.MAX_VALUE : setbacks.maxWorks());
-    int maxSlots = runner.store.versionstamps().maxSlots();
+  private GroupCommit beginGroup(boolean mustBeFresh) {
+    var next = new Gathering(runner, setbacks == null ? Integer.MAX_VALUE : setbacks.maxWorks());
     int count = 0;
-    int slots = 0;
-    long bytes = 0;
-    long minVersion = 0;
-    for (; count < maxWorks; count++) {
-      UnitOfWork work = waiting.get(count);
-      slots += work.slots();
-      bytes += work.weightBytes();
-      if (count > 0 && (slots > maxSlots || bytes > runner.tuning.groupCommitBytes())) {
-        break;
-      }
-      minVersion = Math.max(minVersion, work.minVersion());
+    while (count < waiting.size() && next.add(waiting.get(count))) {
+      count++;
     }
-    List<UnitOfWork> works = waiting;
-    if (count == waiting.size()) {
-      waiting = new ArrayList<>(0);
-    } else {
-      works = new ArrayList<>(waiting.subList(0, count));
-      waiting.subList(0, count).clear();
-    }
-    long version = mustBeFresh ? ReadView.FRESH : runner.tail.startVersion(minVersion);
+    waiting.subList(0, count).clear();
     Map<String, SequenceReservation> reservations =
         lastSent == null ? Map.of() : lastSent.reservations();
     lastSent = null;
-    return new GroupCommit(runner, works, version, reservations, setbacks, this);
+    ReadTrip trip =
+        mustBeFresh
+            ? new ReadTrip(runner, ReadView.FRESH, reservations)
+            : runner.tripFor(next.minVersion(), next.isLight(), reservations);
+    var group = new GroupCommit(runner, next.works, trip, setbacks, this);
+    runner.begin(group, trip);
+    return group;
   }
 
   /** Begins another group behind those under way, if that is likely to pay. */
@@ -134,8 +123,7 @@ final class CommitQueue implements GroupCommit.Listener {
         && waiting.size() >= runner.tuning.decideAheadWorks()
         && last.txn().mayBeFollowed()) {
       runner.meters.ahead().increment();
-      last.follower = nextGroup(false);
-      last.follower.begin();
+      last.follower = beginGroup(false);
     }
   }
 

@@ -72,10 +72,10 @@ final class Setbacks {
       release();
     }
     List<UnitOfWork> works = group.works();
+    works.forEach(work -> work.failed(failure));
     if (failure == Outcome.Aborted.TOO_LARGE) {
       halve(works, UnitOfWork::shrink);
     } else if (failure == Outcome.Aborted.CONFLICT) {
-      works.forEach(UnitOfWork::conflicted);
       abortedVersion = group.version();
       room = room == StoreRoom.EXHAUSTED ? StoreRoom.OVERFULL : room;
       if (++conflicts > MAX_CONFLICTS_IN_FULL && !isAboutToWin()) {

@@ -7,10 +7,10 @@ import io.signalbox.server.flow.CommitTime;
 import io.signalbox.server.flow.Lane;
 import io.signalbox.server.flow.Scheduler;
 import io.signalbox.server.schema.Tables;
+import io.signalbox.server.tree.SequenceReservation;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  * waits for its turn in a {@link Lane}. No callback runs inside a call that submits work.
  */
 public final class TransactionRunner {
-  /** Unrelated pieces of work in one transaction. One conflict costs each of them an attempt. */
-  private static final int MAX_SHARING_WORKS = 32;
-
   final Loop loop;
   final TimedStore store;
   final Tables tables;
@@ -39,14 +36,19 @@ public final class TransactionRunner {
   final InstantSource wallClock;
   final ServerTuning tuning;
   final CommitMeters meters;
+  final int maxSlots;
 
   private final Map<String, CommitQueue> byKey = new HashMap<>();
 
-  /** The queues of this turn that unrelated work may still join, by the risk that they share. */
-  private final Map<String, CommitQueue> shared = new HashMap<>();
+  // What begins at the end of this turn.
+  private final Queue<UnitOfWork> shared = new ArrayDeque<>();
+  private final Queue<Runnable> ready = new ArrayDeque<>();
 
-  private final Queue<CommitQueue> ready = new ArrayDeque<>();
   private final Runnable startReady = this::startReady;
+  private boolean isStarting;
+
+  /** The one that small attempts may join while those are being started. */
+  private @Nullable ReadTrip open;
 
   TransactionRunner(
       Loop loop,
@@ -65,6 +67,7 @@ public final class TransactionRunner {
     this.wallClock = wallClock;
     this.tuning = tuning;
     this.meters = CommitMeters.of(meters);
+    this.maxSlots = store.versionstamps().maxSlots();
   }
 
   /** Gives background work a transaction of its own. */
@@ -102,17 +105,8 @@ public final class TransactionRunner {
 
   /** Lets work that hardly ever conflicts share a transaction with any other. */
   public void submitShared(UnitOfWork work) {
-    submitShared("", work);
-  }
-
-  /** Lets work that conflicts now and then share a transaction with what runs the same risk. */
-  public void submitShared(String risk, UnitOfWork work) {
-    CommitQueue queue = shared.get(risk);
-    if (queue == null || queue.size() == MAX_SHARING_WORKS) {
-      queue = new CommitQueue(this, null, null);
-      shared.put(risk, queue);
-    }
-    queue.add(work);
+    expectWork();
+    shared.add(work);
   }
 
   /**
@@ -143,8 +137,13 @@ public final class TransactionRunner {
             }
           }
         };
-    new GroupCommit(this, List.of(work), tail.startVersion(work.minVersion()), Map.of(), null, once)
-        .begin();
+    startSoon(
+        () -> {
+          var alone = new Gathering(this, 1);
+          alone.add(work);
+          ReadTrip trip = tripFor(alone.minVersion(), alone.isLight(), Map.of());
+          begin(new GroupCommit(this, alone.works, trip, null, once), trip);
+        });
   }
 
   public boolean isBusy(String key) {
@@ -173,18 +172,54 @@ public final class TransactionRunner {
     byKey.remove(key);
   }
 
-  /** Starts the queue's next group at the end of this turn. */
-  void startSoon(CommitQueue queue) {
-    if (ready.isEmpty()) {
+  /** Runs, at the end of this turn, a task that begins an attempt. */
+  void startSoon(Runnable start) {
+    expectWork();
+    ready.add(start);
+  }
+
+  private void expectWork() {
+    if (ready.isEmpty() && shared.isEmpty()) {
       loop.execute(startReady);
     }
-    ready.add(queue);
   }
 
   private void startReady() {
-    while (ready.poll() instanceof CommitQueue queue) {
-      shared.clear();
-      queue.start(null);
+    isStarting = true;
+    while (shared.poll() instanceof UnitOfWork work) {
+      tripFor(work.minVersion(), true, Map.of()).addUngrouped(work);
+    }
+    while (ready.poll() instanceof Runnable start) {
+      start.run();
+    }
+    isStarting = false;
+    sendOpen();
+  }
+
+  /** For an attempt that need not be fresh. */
+  ReadTrip tripFor(
+      long minVersion, boolean isLight, Map<String, SequenceReservation> reservations) {
+    if (!isStarting || !isLight || !reservations.isEmpty()) {
+      return new ReadTrip(this, tail.startVersion(minVersion), reservations);
+    }
+    if (open == null || !open.hasRoomFor(minVersion)) {
+      sendOpen();
+      open = new ReadTrip(this, tail.startVersion(minVersion), Map.of());
+    }
+    return open;
+  }
+
+  void begin(GroupCommit group, ReadTrip trip) {
+    trip.add(group);
+    if (trip != open) {
+      trip.send();
+    }
+  }
+
+  private void sendOpen() {
+    if (open != null) {
+      open.send();
+      open = null;
     }
   }
 }

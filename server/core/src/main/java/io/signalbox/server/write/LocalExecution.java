@@ -1,6 +1,7 @@
 package io.signalbox.server.write;
 
 import io.signalbox.contract.Store;
+import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.txn.Predecessor;
 import io.signalbox.server.txn.TransactionRunner;
 import java.util.List;
@@ -8,12 +9,12 @@ import org.jspecify.annotations.Nullable;
 
 /** An execution on the loop that has the batch's connection. */
 abstract class LocalExecution extends BatchExecution {
-  private final RacedNodes raced;
+  final Router router;
   private final Predecessor progress;
 
   LocalExecution(Router router, WriteBatch batch, Plan plan, Predecessor progress) {
     super(router.context, batch, plan, Route.ANYWHERE, router.clusterView());
-    this.raced = router.raced;
+    this.router = router;
     this.progress = progress;
   }
 
@@ -25,8 +26,10 @@ abstract class LocalExecution extends BatchExecution {
   void submit() {
     TransactionRunner runner = context.transactionRunner();
     List<NodeAccess> accesses = plan().accesses();
-    if (plan().isSmall() && NodeAccess.areCompatible(accesses) && !raced.threaten(accesses)) {
-      runner.submitShared(NodeAccess.riskOf(accesses), this);
+    if (plan().isSmall()
+        && NodeAccess.areCompatible(accesses)
+        && !router.raced.threaten(accesses)) {
+      submitShared();
     } else if (accesses.size() == 1) {
       // Even at its origin, it would only conflict with other batches like it.
       runner.submit(accesses.getFirst().path(), this);
@@ -35,10 +38,19 @@ abstract class LocalExecution extends BatchExecution {
     }
   }
 
+  void submitShared() {
+    context.transactionRunner().submitShared(this);
+  }
+
+  @Override
+  public final String riskAt(ReadView view) {
+    return NodeAccess.riskOf(plan().accesses(), view);
+  }
+
   @Override
   final void onCommit(Store.@Nullable Pending commit) {
     if (commit == null) {
-      raced.noteFailure(plan().accesses());
+      router.raced.noteFailure(plan().accesses());
       progress.retrying();
     } else {
       progress.sent(commit);

@@ -1,5 +1,6 @@
 package io.signalbox.server.write;
 
+import io.signalbox.contract.Outcome;
 import io.signalbox.server.schema.ClusterView;
 import io.signalbox.server.schema.Node.ContentionMark;
 import io.signalbox.server.tree.TreeTransaction;
@@ -87,8 +88,8 @@ final class MarkWriter implements UnitOfWork {
   }
 
   @Override
-  public void conflicted() {
-    if (marks.size() > 1) {
+  public void failed(Outcome failure) {
+    if (failure == Outcome.Aborted.CONFLICT && marks.size() > 1) {
       shrink();
     }
   }

@@ -6,6 +6,7 @@ import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.Quotas;
+import io.signalbox.server.schema.ReadView;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -127,12 +128,15 @@ record NodeAccess(int call, String path, Role role, int version) {
 
   /**
    * The node at which compatible accesses are aborted now and then, or the empty string. A lock's
-   * release races with the next waiter's watch.
+   * release races with the watch of the next waiter, whose node is there well before that.
    */
-  static String riskOf(List<NodeAccess> accesses) {
+  static String riskOf(List<NodeAccess> accesses, ReadView view) {
     for (int i = 1; i < accesses.size(); i++) {
       if (accesses.get(i).role == Role.REMOVES && Paths.looksNumbered(accesses.get(i).path)) {
-        return accesses.get(i - 1).path;
+        String parent = accesses.get(i - 1).path;
+        if (!view.hasNode(parent) || view.node(parent).children().count() > 1) {
+          return parent;
+        }
       }
     }
     return "";

@@ -63,11 +63,16 @@ final class ReceiptRecovery {
     }
     Optional<Sessions.Versionstamped> receipt = seen.entry.receiptOf(batch.id());
     Invariant.check(receipt.isPresent(), "a live session's settled batch has a receipt");
-    version = seen.version;
-    found = receipt.get();
     Invariant.check(
-        found().receipt().sequence() == batch.id().sequence(),
+        receipt.get().receipt().sequence() == batch.id().sequence(),
         "a receipt stays until its batch has been answered");
+    complete(seen.version, receipt.get());
+  }
+
+  /** The same for a receipt that is at hand, whose transaction the version includes. */
+  void complete(long shownVersion, Sessions.Versionstamped receipt) {
+    version = shownVersion;
+    found = receipt;
     unasked.addAll(Resolution.countedPaths(batch.calls(), found().receipt()));
     advance();
   }

@@ -7,12 +7,15 @@ import io.signalbox.runtime.Network;
 import io.signalbox.server.schema.ClusterView;
 import io.signalbox.server.schema.Hashes;
 import io.signalbox.server.schema.Member;
+import io.signalbox.server.schema.SharedReceipt;
 import io.signalbox.server.txn.Predecessor;
 import io.signalbox.server.txn.StoreContext;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +45,7 @@ public final class Router {
   private final long self;
   private final List<Peer> peers = new ArrayList<>();
   private final LinkedHashMap<NodeAccess.Kind, Route.Owned> knownRoutes = new LinkedHashMap<>();
+  private final Map<SharedReceipt, Doubt> doubts = new HashMap<>();
   private ClusterView clusterView = ClusterView.NONE;
   private long ticks;
 
@@ -73,28 +77,20 @@ public final class Router {
     boolean isHeavy = plan.isHeavy(context.settings().tuning());
     if (route instanceof Route.Owned || isHeavy) {
       new Detour(this, batch, plan, progress, listener, ticks).begin(route, isHeavy);
-      return;
+    } else {
+      new FirstExecution(this, batch, plan, progress, listener).submit();
     }
-    long sentAtTick = ticks;
-    new LocalExecution(this, batch, plan, progress) {
-      @Override
-      void ended(BatchResult result) {
-        if (result instanceof BatchResult.Executed executed) {
-          listener.executed(executed);
-        } else {
-          detour().accept(result);
-        }
-      }
+  }
 
-      @Override
-      void tooHeavy() {
-        detour().onTooHeavy();
-      }
-
-      private Detour detour() {
-        return new Detour(Router.this, batch, plan, progress(), listener, sentAtTick);
-      }
-    }.submit();
+  /** All of a transaction's batches ask for it in the same turn. */
+  Doubt doubtAbout(SharedReceipt receipt) {
+    Doubt doubt = doubts.get(receipt);
+    if (doubt == null) {
+      doubt = new Doubt(receipt, () -> doubts.remove(receipt));
+      doubts.put(receipt, doubt);
+      context.transactionRunner().submitAlone(doubt);
+    }
+    return doubt;
   }
 
   /**

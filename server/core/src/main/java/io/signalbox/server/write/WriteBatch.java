@@ -54,6 +54,10 @@ public record WriteBatch(
       return new Upkeep(feed, subscribe, true);
     }
 
+    boolean isEmpty() {
+      return subscribe.isEmpty() && !clearsReceipt;
+    }
+
     void apply(BatchId batch, TreeTransaction txn) {
       for (int i = 0; i < subscribe.size(); i++) {
         txn.subscribe(new WatchTables.Subscriber(batch.session(), feed), subscribe.get(i));

@@ -1,0 +1,111 @@
+package io.signalbox.server.write;
+
+import static java.util.Objects.requireNonNull;
+
+import io.signalbox.contract.Outcome;
+import io.signalbox.server.schema.Sessions;
+import io.signalbox.server.schema.SharedReceipt;
+import io.signalbox.server.tree.TreeTransaction;
+import io.signalbox.server.txn.Predecessor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A batch's first execution, on its own loop, which is all that nearly every batch needs. Its first
+ * attempt has no other copy, so a transaction that several share needs only one receipt
+ * (journal/one-receipt-for-a-transaction.md).
+ */
+final class FirstExecution extends LocalExecution {
+  private final WriteListener listener;
+
+  // As they were submitted.
+  private final WriteBatch whole;
+  private final Plan wholePlan;
+  private final long sentAtTick;
+
+  private boolean mayShareReceipt;
+
+  /** That of its last run, until that is known to have failed. */
+  private @Nullable SharedReceipt shared;
+
+  FirstExecution(
+      Router router, WriteBatch batch, Plan plan, Predecessor progress, WriteListener listener) {
+    super(router, batch, plan, progress);
+    this.listener = listener;
+    this.whole = batch;
+    this.wholePlan = plan;
+    this.sentAtTick = router.ticks();
+  }
+
+  @Override
+  void submitShared() {
+    mayShareReceipt = whole.hint() instanceof LivenessHint.Through;
+    super.submitShared();
+  }
+
+  @Override
+  boolean goesWithoutReceipt(boolean couldDoWithout, TreeTransaction txn) {
+    shared = null;
+    if (mayShareReceipt && txn.sharedReceipt() == null) {
+      shared = txn.shareReceiptOf(whole.id());
+    } else if (mayShareReceipt && couldDoWithout) {
+      shared = requireNonNull(txn.sharedReceipt());
+      shared.rely();
+      return true;
+    }
+    return false;
+  }
+
+  @Override
+  public void failed(Outcome failure) {
+    super.failed(failure);
+    mayShareReceipt = false;
+    boolean isInDoubt =
+        failure instanceof Outcome.Unknown
+            && wasExecuted()
+            && shared != null
+            && shared.isReliedOn();
+    shared = isInDoubt ? shared : null;
+  }
+
+  @Override
+  public boolean shouldRetry() {
+    return shared == null && super.shouldRetry();
+  }
+
+  @Override
+  void ended(BatchResult result) {
+    if (result instanceof BatchResult.Executed executed) {
+      listener.executed(executed);
+    } else if (result instanceof BatchResult.Abandoned && shared != null) {
+      router.doubtAbout(shared).add(this);
+    } else {
+      detour().accept(result);
+    }
+  }
+
+  @Override
+  void tooHeavy() {
+    detour().onTooHeavy();
+  }
+
+  boolean isAwaited() {
+    return listener.isAwaitingResult();
+  }
+
+  void settle(Doubt.Answer answer) {
+    switch (answer) {
+      case Doubt.Answer.Committed(long version, long firstVersionstamp) ->
+          new ReceiptRecovery(context, whole, listener)
+              .complete(version, new Sessions.Versionstamped(firstVersionstamp, receipt()));
+      case Doubt.Answer.Aborted _ -> detour().accept(new BatchResult.Abandoned(true));
+      case Doubt.Answer.Erased _ -> {
+        context.meters().counter("signalbox.replies.forgotten").increment();
+        listener.lost();
+      }
+    }
+  }
+
+  private Detour detour() {
+    return new Detour(router, whole, wholePlan, progress(), listener, sentAtTick);
+  }
+}
