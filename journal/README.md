@@ -384,6 +384,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 
 **Sessions and time**
 - [An early answer to a resumption](an-early-answer-to-a-resumption.md), while its commit is under way
+- [Settled by the reconnect](settled-by-the-reconnect.md): why only a third attempt is answered early
 - [A lease ends in versions too](a-lease-in-versions.md), which shows a store that was set back
 - [Long TTLs by monotonic time](long-ttls-by-monotonic-time.md)
 - [Deadlines hold within a capacity](deadlines-within-a-capacity.md)

@@ -2,6 +2,8 @@
 
 2027-01-08 · current
 
+Only a third attempt is answered early now: see [Settled by the reconnect](settled-by-the-reconnect.md).
+
 **The problem.** Java and kazoo give a handshake their timeout divided by their addresses. A resumption took a fresh read and a commit, which is three syncs.
 [The last entry](bug-many-addresses-keep-a-client-out-on-slow-disks.md) said that such a client keeps its session meanwhile, since each abandoned handshake is a heartbeat. That missed Curator,
 which gives its session up after a timeout without a connection. With twenty addresses, T = 10 s and syncs of 200 ms, every Curator client of a killed server lost its session.

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.protocol.ErrorCode;
+import io.signalbox.server.schema.TransactionBuilder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -26,16 +27,98 @@ import org.junitpioneer.jupiter.params.IntRangeSource;
 class EarlyWelcomeTest {
   private final Rig rig = new Rig(3);
 
-  @Test
-  void aClientWithManyAddressesGetsBackOnSlowDisks() {
-    Client moving = rig.connect(1);
-    rig.runFor(ofSeconds(4));
-    rig.store.setSyncTime(ofMillis(500));
+  /** Whichever of its attempts is answered, and whichever of their commits are held up. */
+  @ParameterizedTest
+  @IntRangeSource(from = 0, to = 16)
+  void aWriteThatLostItsConnectionIsSettledOnceTheSessionIsBack(int heldAttempts) {
+    Client moving = lockHolder(10_000);
+    Client other = rig.connect(2);
+    ModelStore.Hold late = holdAWrite(moving);
 
+    for (int attempt = 0; attempt == 0 || !moving.wasAnswered(); attempt++) {
+      moving.cut();
+      ModelStore.Hold attach = rig.store.holdNext(Rig.writesFor(moving));
+      moving.beginToConnect(0);
+      rig.runFor(ofMillis(100));
+      if (!moving.wasAnswered() && (heldAttempts >> attempt & 1) == 0) {
+        moving.cut();
+        attach.release();
+        rig.runFor(ofMillis(50));
+      }
+      assertThat(attempt).isLessThan(10);
+    }
+
+    assertThatItIsSettled(late, other);
+  }
+
+  /** That of a connection which was itself answered early, before or after its attach commits. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsOneBehindAnEarlyAnswer(boolean isAttached) {
+    Client moving = lockHolder(10_000);
+    Client other = rig.connect(2);
+    ModelStore.Hold late = welcomeEarly(moving);
+    moving.ping();
+    if (isAttached) {
+      late.release();
+      late = holdAWrite(moving);
+    } else {
+      moving.send(set("/lock", "old"));
+      rig.runFor(ofMillis(10));
+    }
+
+    Client back = moving.sameSession(moving.lastZxid);
+    rig.store.holdNext(Rig.writesFor(moving));
+    back.beginToConnect(1);
+    rig.runFor(ofMillis(300));
+    late.release();
+    rig.runFor(ofMillis(300));
+
+    assertThat(other.call(get("/lock", false)).text()).isEqualTo("old");
+    assertThat(back.wasAnswered()).isFalse();
+  }
+
+  /** Its password does not show whether it has been in since, so only the time can. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "3000, false"})
+  void aSessionFromZooKeeperIsAnsweredEarlyUntilItCanHavePinged(int awayMillis, boolean isEarly) {
+    Rig own = new Rig(1, 2, MigrationTest.EXPORTABLE);
+    Client moving = own.connect(1);
+    moving.must(create("/lock", EPHEMERAL));
+    giveUpTwoAttempts(own, moving);
+    own.runFor(ofMillis(awayMillis));
+
+    own.store.holdNext(Rig.writesFor(moving));
     moving.beginToConnect(0);
-    rig.runFor(ofMillis(100));
+    own.runFor(ofMillis(500));
 
-    assertThat(moving.wasAnswered()).isTrue();
+    assertThat(moving.wasAnswered()).isEqualTo(isEarly);
+  }
+
+  private ModelStore.Hold holdAWrite(Client client) {
+    ModelStore.Hold late = rig.store.holdNext(Rig.touching("/lock"));
+    client.send(set("/lock", "old"));
+    rig.await(late::hasCaught);
+    return late;
+  }
+
+  private void assertThatItIsSettled(ModelStore.Hold write, Client reader) {
+    String found = reader.call(get("/lock", false)).text();
+    write.release();
+    rig.runFor(ofMillis(500));
+    assertThat(reader.call(get("/lock", false)).text()).isEqualTo(found);
+  }
+
+  @Test
+  void aClientWithManyAddressesGetsBackOnSlowDisksAtItsThirdAttempt() {
+    Client moving = lockHolder(10_000);
+    rig.store.setSyncTime(ofMillis(500));
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(tryToResume(moving)).isFalse();
+      rig.runFor(ofMillis(1500));
+    }
+
+    assertThat(tryToResume(moving)).isTrue();
     moving.must(create("/a", PERSISTENT));
   }
 
@@ -86,6 +169,7 @@ class EarlyWelcomeTest {
         holder.must(get("/lock", false));
       }
       holder.cut();
+      giveUpTwoAttempts(own, holder);
       own.runFor(ofMillis(awayMillis));
 
       own.store.holdNext(Rig.writesFor(holder));
@@ -103,11 +187,9 @@ class EarlyWelcomeTest {
   }
 
   @Test
-  void nothingIsServedUntilTheLastConnectionHasBeenFenced() {
+  void nothingIsServedUntilTheAttachHasCommitted() {
     Client moving = lockHolder(10_000);
-    ModelStore.Hold late = rig.store.holdNext(Rig.touching("/lock"));
-    moving.send(set("/lock", "old"));
-    rig.await(late::hasCaught);
+    moving.must(set("/lock", "old"));
 
     ModelStore.Hold attach = welcomeEarly(moving);
     int frames = moving.frames.size();
@@ -118,8 +200,6 @@ class EarlyWelcomeTest {
     assertThat(moving.frames).hasSize(frames);
     assertThat(moving.lastHeard).isEqualTo(welcomed);
 
-    late.release();
-    rig.runFor(ofMillis(100));
     attach.release();
     assertThat(moving.reply(read).text()).isEqualTo("old");
   }
@@ -130,8 +210,9 @@ class EarlyWelcomeTest {
     Client moving = lockHolder(10_000);
     moving.must(Client.setAcl("/lock", AclTest.ANN_ALL));
     moving.pinging = false;
+    giveUpTwoAttempts(rig, moving);
     rig.runFor(ofMillis(4000));
-    ModelStore.Hold attach = welcomeEarly(moving);
+    ModelStore.Hold attach = makeTheThirdAttempt(moving);
     int frames = moving.frames.size();
 
     moving.send(AclTest.AS_ANN);
@@ -154,6 +235,7 @@ class EarlyWelcomeTest {
     Client moving = first.sameSession(first.lastZxid);
     ModelStore.Hold attach = welcomeEarly(moving);
 
+    first.connect(1);
     first.must(Client.close());
     attach.release();
     rig.runFor(ofSeconds(1));
@@ -182,7 +264,7 @@ class EarlyWelcomeTest {
     rig.store.setSyncTime(ofMillis(500));
     rig.runFor(ofMillis(600));
     List<String> told = new ArrayList<>();
-    for (int i = 0; i < 30; i++) {
+    for (int i = 0; i < 150; i++) {
       moving.beginToConnect(0);
       rig.runFor(ofMillis(70));
       if (moving.wasAnswered()) {
@@ -199,12 +281,14 @@ class EarlyWelcomeTest {
   void aWelcomedConnectionTakesNoSessionFromALaterOne(int phaseMillis) {
     Client left = lockHolder(10_000);
     Client later = left.sameSession(left.lastZxid);
+    giveUpTwoAttempts(rig, left);
     rig.store.setSyncTime(ofMillis(500));
     rig.runFor(ofMillis(phaseMillis));
-    ModelStore.Hold attach = welcomeEarly(left);
+    ModelStore.Hold attach = makeTheThirdAttempt(left);
     left.ping();
     left.send(set("/lock", "old"));
     later.connect(2);
+    later.ping();
     later.must(set("/lock", "new"));
 
     attach.release();
@@ -235,7 +319,24 @@ class EarlyWelcomeTest {
     return holder;
   }
 
+  private static void giveUpTwoAttempts(Rig rig, Client moving) {
+    for (int attempt = 0; attempt < 2; attempt++) {
+      ModelStore.Hold abandoned = rig.store.holdNext(Rig.writesFor(moving));
+      moving.beginToConnect(0);
+      rig.await(abandoned::hasCaught);
+      moving.hangUp();
+      abandoned.release();
+      // It has committed once a later commit has.
+      rig.commit(into -> into.addAll(TransactionBuilder.probeForRoom()));
+    }
+  }
+
   private ModelStore.Hold welcomeEarly(Client moving) {
+    giveUpTwoAttempts(rig, moving);
+    return makeTheThirdAttempt(moving);
+  }
+
+  private ModelStore.Hold makeTheThirdAttempt(Client moving) {
     ModelStore.Hold attach = rig.store.holdNext(Rig.writesFor(moving));
     moving.beginToConnect(0);
     assertThat(rig.simulation.runUntil(moving::wasAnswered, ofMillis(100))).isTrue();

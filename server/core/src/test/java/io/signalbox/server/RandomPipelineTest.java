@@ -291,11 +291,9 @@ class RandomPipelineTest {
 
     private void startAgain() {
       client.cut();
+      // That settles whatever the old connection has under way.
       connect();
-      // Its first request settles whatever the old connection has under way. The answer to its
-      // handshake may come before that.
-      int close = client.send(Client.close());
-      rig.await(() -> client.hasReply(close) || !client.isConnected());
+      client.send(Client.close());
       Map<String, Node> found = readInNewSession();
       assertThat(possibleStates()).contains(found);
       model = new SequentialModel(model.directory, found);

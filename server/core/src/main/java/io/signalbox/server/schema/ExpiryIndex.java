@@ -149,6 +149,14 @@ public final class ExpiryIndex {
           .orElse(0);
     }
 
+    /** Whether that connection was shown this password, and writes nothing until it is pinged. */
+    public boolean isGatedBehind(long epoch, byte[] password) {
+      return beats.stream()
+          .filter(beat -> beat.owner == epoch)
+          .flatMap(beat -> beat.date.stream())
+          .anyMatch(date -> date.gatedBehind() == Passwords.fingerprint(password));
+    }
+
     /** That date, or a later one if it would else shorten the shared row by replacing it. */
     public HeartbeatDate notBeforeSharedRow(HeartbeatDate date) {
       for (Beat beat : beats) {

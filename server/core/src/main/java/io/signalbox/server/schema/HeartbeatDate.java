@@ -13,10 +13,24 @@ import java.util.function.LongUnaryOperator;
  *     or less
  * @param leastVersionstamp zero for a connection's heartbeat. For a handshake's it is that of an
  *     earlier connection's heartbeat which it has replaced, or {@link #REPLACED_NONE}
+ * @param gatedBehind for a handshake whose connection writes nothing until its client has pinged,
+ *     the {@linkplain Passwords#fingerprint password} that it showed. Otherwise zero. It needs the
+ *     format of 0.4
  */
-public record HeartbeatDate(long epoch, long tickVersion, int afterMillis, long leastVersionstamp) {
+public record HeartbeatDate(
+    long epoch, long tickVersion, int afterMillis, long leastVersionstamp, long gatedBehind) {
   /** It is before every tick, and so changes no age. */
   public static final long REPLACED_NONE = 1;
+
+  public HeartbeatDate(long epoch, long tickVersion, int afterMillis, long leastVersionstamp) {
+    this(epoch, tickVersion, afterMillis, leastVersionstamp, 0);
+  }
+
+  /** For a handshake's date. */
+  public HeartbeatDate gatedBehind(byte[] shownPassword) {
+    long fingerprint = Passwords.fingerprint(shownPassword);
+    return new HeartbeatDate(epoch, tickVersion, afterMillis, leastVersionstamp, fingerprint);
+  }
 
   boolean isOfHandshake() {
     return leastVersionstamp != 0;
@@ -40,13 +54,16 @@ public record HeartbeatDate(long epoch, long tickVersion, int afterMillis, long 
   }
 
   int bytes() {
-    return Integer.BYTES + (isOfHandshake() ? 3 : 2) * Long.BYTES;
+    return Integer.BYTES + (gatedBehind != 0 ? 4 : isOfHandshake() ? 3 : 2) * Long.BYTES;
   }
 
   void encode(ByteBuffer into) {
     into.putLong(epoch).putLong(tickVersion).putInt(afterMillis);
     if (isOfHandshake()) {
       into.putLong(leastVersionstamp);
+    }
+    if (gatedBehind != 0) {
+      into.putLong(gatedBehind);
     }
   }
 
@@ -55,6 +72,7 @@ public record HeartbeatDate(long epoch, long tickVersion, int afterMillis, long 
         bytes.getLong(),
         bytes.getLong(),
         bytes.getInt(),
+        bytes.hasRemaining() ? bytes.getLong() : 0,
         bytes.hasRemaining() ? bytes.getLong() : 0);
   }
 }

@@ -38,6 +38,11 @@ public final class Passwords {
     return MessageDigest.isEqual(ofConnection(current(state.password()), state.epoch()), shown);
   }
 
+  /** Tells a session's passwords apart, and is never zero. */
+  static long fingerprint(byte[] password) {
+    return ByteBuffer.wrap(password).getLong() | 1;
+  }
+
   public static boolean accept(byte[] stored, byte[] shown) {
     boolean accepted = false;
     for (int from = 0; from < stored.length; from += BYTES) {

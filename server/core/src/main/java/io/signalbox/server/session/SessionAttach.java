@@ -40,9 +40,12 @@ import org.jspecify.annotations.Nullable;
  * of the last connection, neither its password nor any zxid from its time. It then gets the
  * session, but is <i>suspect</i>: see {@link WriteGate}.
  *
- * <p>A client with many addresses gives a handshake less time than a slow commit takes. So a
- * resumption is answered while its commit is under way, if the heartbeat that is in the store
- * covers that frame as it would for a {@link Lease}. Nothing else is served until the commit.
+ * <p>The answer to a handshake says that every earlier write is settled, so it waits for the
+ * commit. But a client with many addresses gives a handshake less time than a slow commit takes.
+ * Its abandoned attempts commit all the same: the first is the fence, and the second is suspect,
+ * and says so in its heartbeat. That shows the third that no write can land. So it is answered
+ * while its commit is under way, if that heartbeat covers the frame as it would for a {@link Lease}
+ * (journal/settled-by-the-reconnect.md). Nothing else is served until the commit.
  */
 final class SessionAttach implements UnitOfWork {
   /** When a handshake came and was read, and a version from before its client can have given up. */
@@ -111,7 +114,7 @@ final class SessionAttach implements UnitOfWork {
   /** The epoch that the session had for the run on which the handshake was answered early. */
   private OptionalLong welcomedOverEpoch = OptionalLong.empty();
 
-  /** For how long the heartbeat that the last run found keeps the session alive from now. */
+  /** For how long the session lives from now, if the last run allows an early answer. */
   private LongSupplier assuredNanos = () -> 0;
 
   /** Null unless the last run gave the session to the connection. */
@@ -166,7 +169,8 @@ final class SessionAttach implements UnitOfWork {
     locked =
         !importLock.admitsClients(migration.awaitImport())
             || (resumes && (mayBeAbandoned(state) || wasToldOf(epoch, state)));
-    assuredNanos = () -> resumes ? assuredNanos(state, heartbeat) : 0;
+    boolean mayBeEarly = resumes && isSettled(state, heartbeat);
+    assuredNanos = () -> mayBeEarly ? assuredNanos(state, heartbeat.getFirst()) : 0;
     isGivenUp = state.live() && !state.canBeResumed();
     grant = null;
     // A client that has hung up may be on another server by now, and must not be taken from it.
@@ -181,9 +185,8 @@ final class SessionAttach implements UnitOfWork {
       secret = migration.exportableSessions() ? ZooKeeperPasswords.of(claim.session) : secret;
       byte[] passwords = Passwords.of(secret, claim.password);
       var attached = new SessionState(true, epoch, claim.timeoutMillis, claim.feed, passwords);
-      grant =
-          new Grant(
-              password(secret, epoch), epoch, state.epoch(), beat(state, epoch, txn), isSuspect);
+      FirstBeat first = beat(state, epoch, isSuspect, txn);
+      grant = new Grant(password(secret, epoch), epoch, state.epoch(), first, isSuspect);
       pauseDetector.guard(txn.builder());
       tables.importLock().dependOn(txn.builder());
       tables.sessions().dependOnEntry(claim.session, txn.builder());
@@ -200,7 +203,7 @@ final class SessionAttach implements UnitOfWork {
    * The last connection may be answering until this commits, on a heartbeat that is later than this
    * one's date. So its row stays for now. Those before it have been fenced, and can go.
    */
-  private FirstBeat beat(SessionState before, long epoch, TreeTransaction txn) {
+  private FirstBeat beat(SessionState before, long epoch, boolean isSuspect, TreeTransaction txn) {
     ExpiryIndex expiry = txn.tables().expiry();
     // A new session may be live by an earlier attempt, but nobody has been served on that.
     boolean hasOwnRow = !claim.isNew;
@@ -221,6 +224,9 @@ final class SessionAttach implements UnitOfWork {
     }
     long dateNanos = date(claim.timeoutMillis);
     var date = pauseDetector.date(dateNanos, epoch, replacedVersionstamp);
+    if (isSuspect && context.tail().format() >= Release.FORMAT_0_4) {
+      date = date.map(it -> it.gatedBehind(claim.password));
+    }
     expiry.writeHeartbeat(claim.session, epoch, claim.timeoutMillis, received, date, txn.builder());
     return new FirstBeat(dateNanos, received, epoch);
   }
@@ -308,13 +314,24 @@ final class SessionAttach implements UnitOfWork {
     return MessageDigest.isEqual(Passwords.ofConnection(secret, epoch), claim.password);
   }
 
-  private long assuredNanos(SessionState state, List<Heartbeat> heartbeat) {
+  /**
+   * Whether no earlier connection can write any more. The last one waits for a ping, and so does
+   * any that is attaching. The client has sent none, since it has read none of their answers: it
+   * shows the same password as before. One that is fixed cannot tell that, but no client pings as
+   * soon as it is in. Nor can one that an application has saved, which comes with no zxid.
+   */
+  private boolean isSettled(SessionState state, List<Heartbeat> heartbeat) {
+    return claim.lastZxidSeen > 0
+        && isSuspect(state)
+        && heartbeat.stream().anyMatch(last -> last.isGatedBehind(state.epoch(), claim.password))
+        && (!isFixed(Passwords.current(state.password()))
+            || pauseDetector.nanosSinceAtMost(state.epoch())
+                < Deadlines.earlyPing(state.timeoutMillis()));
+  }
+
+  private long assuredNanos(SessionState state, Heartbeat heartbeat) {
     int timeoutMillis = Math.min(state.timeoutMillis(), claim.timeoutMillis);
-    return heartbeat.isEmpty()
-        ? 0
-        : heartbeat
-            .getFirst()
-            .nanosAssured(state.epoch(), timeoutMillis, pauseDetector::nanosSinceAtMost);
+    return heartbeat.nanosAssured(state.epoch(), timeoutMillis, pauseDetector::nanosSinceAtMost);
   }
 
   private boolean isSuspect(SessionState state) {
@@ -328,8 +345,11 @@ final class SessionAttach implements UnitOfWork {
 
   /** A session that can go back to ZooKeeper must keep the one password that is accepted there. */
   private byte[] password(byte[] secret, long epoch) {
-    boolean isFixed = Arrays.equals(secret, ZooKeeperPasswords.of(claim.session));
-    return isFixed ? secret : Passwords.ofConnection(secret, epoch);
+    return isFixed(secret) ? secret : Passwords.ofConnection(secret, epoch);
+  }
+
+  private boolean isFixed(byte[] secret) {
+    return Arrays.equals(secret, ZooKeeperPasswords.of(claim.session));
   }
 
   @Override
