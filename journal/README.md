@@ -377,6 +377,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 **Watches across a reconnect**
 - [Where a list of watches ends](where-a-list-of-watches-ends.md), by what the stock clients send and not by time
 - [What the socket shows of events that have arrived](events-that-have-arrived.md), so that a planned move repeats none
+- [A close needs the client's word](a-close-needs-the-clients-word.md), and where no client can give it
 - [One horizon for the events that are kept](one-horizon-for-events.md), in place of three forms and two budgets
 - [Polling the log while watches are redirected](polling-while-redirecting.md), so that 10,000 of them hold up no reply
 - [A refused watch had an old zxid](bug-a-refused-watch-had-an-old-zxid.md)

@@ -105,6 +105,25 @@ class PlannedMoveTest extends MovingWatcher {
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /b", "DATA_CHANGED /a");
   }
 
+  /** The first client stands for the proxy, which takes every frame and closes in order. */
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void aClientThatLacksItsLastReplyGetsWhatItsProxyDropped(boolean likeGo) {
+    watcher.must(addWatch("/a", true));
+    Client behind = watcher.sameSession(watcher.lastZxid);
+    behind.likeGo = likeGo;
+    writer.must(set("/a", "v"));
+    watcher.must(exists("/", false));
+    writer.must(create("/a/x", PERSISTENT));
+    rig.runFor(ofSeconds(1));
+
+    rig.await(drain(1)::isDone);
+    behind.connect(2);
+    behind.must(behind.setPersistentWatches(NONE, List.of("/a")), exists("/", false));
+
+    assertThat(behind.events()).containsExactly("DATA_CHANGED /a", "CREATED /a/x");
+  }
+
   @Test
   void aStoreThatIsTooSlowForThatOnlyRepeatsEventsAndHoldsUpNoDrain() {
     hearOfAChange();

@@ -50,13 +50,22 @@ public final class UnconfirmedEvents {
    * @param mustHaveSeen a client that has seen less may be owed an event that is no longer kept
    * @param shedThrough the same, for its persistent watches only
    * @param arrivedThrough the client has had the events of its persistent watches through here
+   * @param repliedZxid that of the last reply before the close which showed that
    */
   public record Marks(
       long sentThrough,
       long newestAfter,
       long mustHaveSeen,
       long shedThrough,
-      LogPosition arrivedThrough) {}
+      LogPosition arrivedThrough,
+      long repliedZxid) {
+    /** A client that lacks that reply did not close, but a proxy did which had dropped frames. */
+    public LogPosition arrivedAt(long clientsZxid) {
+      return clientsZxid > 0 && clientsZxid >= repliedZxid
+          ? arrivedThrough
+          : new LogPosition.EndOf(0);
+    }
+  }
 
   private final Versionstamps versionstamps;
 
@@ -164,9 +173,10 @@ public final class UnconfirmedEvents {
     }
   }
 
-  public void noteArrived(long session, LogPosition last, TransactionBuilder into) {
-    ByteBuffer place = ByteBuffer.allocate(Long.BYTES + Integer.BYTES);
-    place.putLong(last.zxid()).putInt(last.ordinal());
+  public void noteArrived(
+      long session, LogPosition last, long repliedZxid, TransactionBuilder into) {
+    ByteBuffer place = ByteBuffer.allocate(2 * Long.BYTES + Integer.BYTES);
+    place.putLong(last.zxid()).putInt(last.ordinal()).putLong(repliedZxid);
     into.add(versionstamps.set(Keyspace.log(session).append(MARK, ARRIVED), 0, place.array()));
   }
 
@@ -181,6 +191,7 @@ public final class UnconfirmedEvents {
     long mustHaveSeen = 0;
     long shedThrough = 0;
     LogPosition arrivedThrough = new LogPosition.EndOf(0);
+    long repliedZxid = 0;
     for (Row row : rows) {
       ByteBuffer value = ByteBuffer.wrap(row.value());
       long zxid = versionstamps.get(value);
@@ -191,11 +202,15 @@ public final class UnconfirmedEvents {
         }
         case NEWEST -> newestAfter = value.getLong() == sentThrough ? value.getLong() : sentThrough;
         case SHED -> shedThrough = zxid;
-        case ARRIVED -> arrivedThrough = new LogPosition.At(value.getLong(), value.getInt());
+        case ARRIVED -> {
+          arrivedThrough = new LogPosition.At(value.getLong(), value.getInt());
+          repliedZxid = value.getLong();
+        }
         default -> mustHaveSeen = Math.max(mustHaveSeen, zxid);
       }
     }
-    return new Marks(sentThrough, newestAfter, mustHaveSeen, shedThrough, arrivedThrough);
+    return new Marks(
+        sentThrough, newestAfter, mustHaveSeen, shedThrough, arrivedThrough, repliedZxid);
   }
 
   public void noteTally(long session, Tally tally, TransactionBuilder into) {

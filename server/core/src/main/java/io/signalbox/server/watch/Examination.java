@@ -135,7 +135,7 @@ final class Examination {
         canTell
             && (view.get(marks).mustHaveSeen() > sinceZxid
                 || sharedTrimmed > Math.max(had, trimmed));
-    LogPosition arrived = canTell ? view.get(marks).arrivedThrough() : new LogPosition.EndOf(0);
+    LogPosition arrived = canTell ? view.get(marks).arrivedAt(sinceZxid) : new LogPosition.EndOf(0);
     List<@Nullable Change> evident = new ArrayList<>();
     if (isLong && view.misses() != misses) {
       // Those rows will tell whether any node need be read.
@@ -169,7 +169,7 @@ final class Examination {
   private boolean lacksEvents(UnconfirmedEvents.Marks marks, boolean lacksSharedFeed) {
     return lacksSharedFeed
         || marks.mustHaveSeen() > sinceZxid
-        || marks.shedThrough() > Math.max(sinceZxid, marks.arrivedThrough().zxid());
+        || marks.shedThrough() > Math.max(sinceZxid, marks.arrivedAt(sinceZxid).zxid());
   }
 
   private LocalSubscription localOf(Listed named) {

@@ -437,8 +437,9 @@ public final class Watcher {
     Optional<Watch> anchor = watches.held().filter(Watch::isPersistent).findFirst();
     if (anchor.isPresent() && watches.hasToldAllThrough(last)) {
       long session = identity.session();
+      long repliedZxid = client.answeredZxid();
       Consumer<TransactionBuilder> note =
-          into -> context.tables().unconfirmed().noteArrived(session, last, into);
+          into -> context.tables().unconfirmed().noteArrived(session, last, repliedZxid, into);
       context
           .transactionRunner()
           .submit(new PartingNote(session, anchor.get(), client.cursor(), note, pending.get()));
