@@ -382,6 +382,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [Polling the log while watches are redirected](polling-while-redirecting.md), so that 10,000 of them hold up no reply
 - [A refused watch had an old zxid](bug-a-refused-watch-had-an-old-zxid.md)
 - [The rest of an old list ended a new one](bug-the-rest-of-an-old-list-ended-a-new-one.md), and what else the stock clients were put through
+- [What a list of watches cannot show](what-a-list-of-watches-cannot-show.md): a piece that is surely old, and three pairs of clients that look alike
 
 **Sessions and time**
 - [An early answer to a resumption](an-early-answer-to-a-resumption.md), while its commit is under way

@@ -54,7 +54,7 @@ No session was lost. Java, whose short piece comes first, was in order in all fi
 ## What is left
 
 - Two lists, with a spent watch in doubt that has a change waiting, make Go wait for T. Before, it got a wrong answer at once.
-- An old piece may name a watch that has fired since, which then gets its event again. We saw that once. The client had no watcher for it by then. To go by the handshake's zxid instead would lose the events of a client whose piece is rightly late.
+- An old piece may name a watch that has fired since, which then gets its event again. We saw that once. The client had no watcher for it by then. To go by the handshake's zxid instead would lose the events of a client whose piece is rightly late. A piece that is surely old [is now passed over](what-a-list-of-watches-cannot-show.md).
 - In principle the new list's first piece can cover nearly all of the old one's and nothing else. The old list's end then still passes for the last.
 - The wait of [a client with no list](where-a-list-of-watches-ends.md#the-price) is no rarity for one that keeps setting a single watch on a busy node: Go waited 8 s and Node.js 12 s in most runs. So did Go whose last piece had over 120 kB, and Node.js with 120 to 256 kB.
   We found no shorter wait that is safe. After a stall, Go's first ping may be ahead of any number of requests, and those ahead of its list.

@@ -77,6 +77,25 @@ class InterruptedWatchListTest extends MovingWatcher {
     assertThat(watcher.transcript()).containsSubsequence(owed.getFirst(), "reply " + read);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOldPieceDoesNotFireASpentWatchAgain(boolean comesFirst) {
+    watchAndMove(FULL + 100);
+    Op rest = piece(FULL, FULL + 100);
+    watcher.must(piece(0, FULL), rest);
+    watcher.must(create(PATHS.get(FULL + 99), PERSISTENT));
+    List<String> owed = createMeanwhile(FULL);
+    List<Op> fresh = List.of(piece(0, FULL), piece(FULL, FULL + 99));
+
+    watcher.must(comesFirst ? rest : fresh.getFirst());
+    watcher.must(comesFirst ? fresh.getFirst() : fresh.getLast());
+    watcher.must(comesFirst ? fresh.getLast() : rest);
+    watcher.must(set(PATHS.get(FULL + 99), "v"));
+
+    assertThat(watcher.events())
+        .containsExactly("CREATED " + PATHS.get(FULL + 99), owed.getFirst());
+  }
+
   /** What is unnamed when the old list ends would not fill a piece. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

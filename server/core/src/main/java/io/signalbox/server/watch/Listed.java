@@ -13,8 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param known null if the session did not know of it
  */
 record Listed(Watch watch, boolean wasMissing, @Nullable LocalSubscription known) {
-  /** Leaves out those that could never fire. */
+  /** Leaves out those that could never fire, and all of a piece that is out of date. */
   static List<Listed> in(Request.SetWatches piece, SessionWatches watches) {
+    if (watches.isOutOfDate(piece)) {
+      return List.of();
+    }
     List<Listed> all = new ArrayList<>();
     piece.data().forEach(path -> add(Watch.data(path), false, watches, all));
     piece.exist().forEach(path -> add(Watch.data(path), true, watches, all));

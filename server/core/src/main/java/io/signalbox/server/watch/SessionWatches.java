@@ -7,6 +7,7 @@ import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.LogPosition;
+import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.Tally;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.schema.WatchTables;
@@ -286,6 +287,19 @@ final class SessionWatches implements HeldWatches {
     }
     arm(local, zxid);
     return true;
+  }
+
+  /**
+   * Whether it is the rest of a long list that Go made for an earlier connection. Its watches may
+   * have fired since, and a new list names those that have not.
+   */
+  boolean isOutOfDate(Request.SetWatches piece) {
+    int pieceBytes = watcher.context.settings().tuning().listPieceBytes();
+    return piece.relativeZxid() > 0
+        && piece.relativeZxid() < lastZxidSeen
+        && !watcher.identity.handshake().hasReadOnlyByte()
+        && all().stream().mapToLong(it -> Integer.BYTES + Paths.sizeBytes(it.watch.path())).sum()
+            >= pieceBytes - pieceBytes / 16;
   }
 
   /** Whether the client may yet list a watch whose events wait for that. */
