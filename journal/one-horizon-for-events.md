@@ -27,7 +27,10 @@ what the persistent watches were sent becomes packs, and the log is trimmed. Tha
 The *newest* 4 to 8 kB outlast the horizon for as long as the slowest link could hold them. Two rolling zxids say where they begin. A compaction can overtake a session that has moved, so a new mark tells it that place, and it folds them too.
 A reconnect, the packer and a compaction now share one `LogReader`. One share of one budget counts a session's watches and its kept events, with the room that the two budgets for events had together.
 
-Three guards bound a fold. One that takes a whole round is given up, and so is one that would need a subscription which has gone. Both are marked like any events that had no room. And one zxid with over 64 kB of events is never among the newest.
+Three guards bound a fold. One that takes a whole round is given up, and so is one that would need a subscription which has gone. Both are marked like any events that had no room. And one zxid with over 64 kB of events, a *burst*, stays among the newest only while it has room.
+
+At first a burst was never among them. That lost its last 4 kB in silence, which 0.3 had promised. To keep just those would need a horizon inside a zxid, where keys, marks and trims all go by whole ones. So all of it is kept, and if it must be shed,
+its mark stays for as long as the slowest link could hold it. A compaction, which has no budget, keeps its last 16 kB. `EventBudgetTest` has a case for each guard, and `EventRetentionTest.soTheyAreIfOneRequestMadeFarMore` the promise.
 
 ## What it cost
 

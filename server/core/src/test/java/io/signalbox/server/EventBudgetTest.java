@@ -97,6 +97,58 @@ class EventBudgetTest extends MovingWatcher {
     assertGetsTheNextEvent("/a");
   }
 
+  /** They would take the slowest link over four minutes, and are all among its newest. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theEventsOfOneRequestNeedRoomTooAndAreNotLostInSilence(boolean catchesUp) {
+    List<String> paths = new ArrayList<>(createLongPaths(writer));
+    paths.addAll(createLongPaths(writer));
+    watcher.must(create("/lock", EPHEMERAL), addWatch("/a", true));
+    watcher.fallBehind();
+
+    writer.must(Client.multi(times(paths.size(), i -> set(paths.get(i), "v"))));
+    rig.runFor(ofSeconds(300));
+
+    assertThat(storedBytes(rig)).isLessThan(50_000);
+    if (catchesUp) {
+      watcher.resumeReading();
+      rig.runFor(ofSeconds(40));
+      assertGetsTheNextEvent("/a");
+    } else {
+      assertExpiresAt(watcher.setPersistentWatches(NONE, List.of("/a")));
+    }
+  }
+
+  /** Only a subscription can find its events in the shared feed, to fold them. */
+  @Test
+  void norAreThoseOfAWatchWhoseRemovalItsClientNeverHeardOf() {
+    crowd(9, addWatch("/a", true), addWatch("/b", true));
+    watcher.must(create("/lock", EPHEMERAL), addWatch("/b", true), addWatch("/c", false));
+    watcher.fallBehind();
+    writer.must(times(500, i -> create("/b/" + i, PERSISTENT)));
+    watcher.send(Client.removeWatches("/b"));
+
+    churn(150);
+
+    assertExpiresAt(watcher.setPersistentWatches(List.of("/c"), List.of("/b")));
+  }
+
+  /** Its reads of the log fail. The shared feed must not wait for it, nor its events go unsaid. */
+  @Test
+  void aFoldThatTakesAWholeRoundIsGivenUp() {
+    crowd(9, addWatch("/a", true), addWatch("/b", true));
+    watcher.must(create("/lock", EPHEMERAL), addWatch("/b", true));
+    watcher.fallBehind();
+    writer.must(times(500, i -> create("/b/" + i, PERSISTENT)));
+    String log = "l%016x".formatted(watcher.session);
+    rig.store.setPartialOutage(key -> key.toString().startsWith(log), _ -> false);
+
+    churn(200);
+
+    rig.store.setPartialOutage(_ -> false, _ -> false);
+    assertExpiresAt(watcher.setPersistentWatches(NONE, List.of("/b")));
+  }
+
   @Test
   void hiddenChangesAreCountedAndCostTheListenerNothing() {
     List<String> paths = createLongPaths(writer);

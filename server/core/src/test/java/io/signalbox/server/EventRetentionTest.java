@@ -250,6 +250,30 @@ class EventRetentionTest extends MovingWatcher {
     assertThat(watcher.events()).hasSizeLessThan(300).endsWith(newest.toArray(String[]::new));
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false", "9, false", "0, true", "9, true"})
+  void soTheyAreIfOneRequestMadeFarMore(int others, boolean moves) {
+    crowd(others, addWatch("/a", true));
+    watcher.must(addWatch("/a", true));
+    readMuch();
+    watcher.stopReading();
+    writer.must(Client.multi(times(5000, i -> create("/a/" + i, PERSISTENT))));
+    if (moves) {
+      rig.runFor(ofSeconds(200));
+      watcher.cut();
+      watcher.connect(2);
+      watcher.stopReading();
+      watcher.send(watcher.setPersistentWatches(NONE, List.of("/a")));
+    }
+    rig.runFor(ofSeconds(moves ? 230 : 300));
+
+    moveWith(watcher.setPersistentWatches(NONE, List.of("/a")));
+
+    assertThat(watcher.events())
+        .endsWith(
+            IntStream.range(4900, 5000).mapToObj(i -> "CREATED /a/" + i).toArray(String[]::new));
+  }
+
   /** A server of 0.3 kept them behind the log, or ahead of it once it had sent them again. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

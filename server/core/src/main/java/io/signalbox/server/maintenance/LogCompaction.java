@@ -58,6 +58,10 @@ final class LogCompaction {
   private long trimmedZxid;
   private long afterZxid;
   private long newestAfter;
+
+  /** The last of the newest for which there was no room. It may be amid the events of a multi. */
+  private LogPosition crowdedOut = new LogPosition.EndOf(0);
+
   private LogPosition sentThrough = new LogPosition.EndOf(0);
   private long lostZxid;
 
@@ -183,12 +187,14 @@ final class LogCompaction {
   private void noteSent(Change change) {
     if (!hasItsAcl(change)) {
       newestAfter = Math.max(newestAfter, change.zxid());
-    } else if (change.zxid() > newestAfter && newest.add(change)) {
+    } else if (change.zxid() > newestAfter
+        && change.compareTo(crowdedOut) > 0
+        && newest.add(change)) {
       newestBytes += LogPack.plainBytes(change);
     }
     while (!newest.isEmpty()
         && (newestBytes > MAX_NEWEST_BYTES || newest.first().zxid() <= newestAfter)) {
-      newestAfter = Math.max(newestAfter, newest.first().zxid());
+      crowdedOut = newest.first();
       newestBytes -= LogPack.plainBytes(newest.removeFirst());
     }
   }

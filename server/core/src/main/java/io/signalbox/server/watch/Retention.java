@@ -88,6 +88,14 @@ final class Retention {
   private long nextOlderZxid;
   private long nextOlderBytes;
 
+  /** The same again, from after the last <i>burst</i>: a zxid with a whole pack of events. */
+  private long burstZxid;
+
+  private long burstBytes;
+
+  /** The round of a burst that was among the newest and had no room, while it may be on its way. */
+  private @Nullable Round shedBurst;
+
   /** At the last round. */
   private long lastDelivered;
 
@@ -140,9 +148,10 @@ final class Retention {
     }
     lastEventZxid = Math.max(lastEventZxid, event.zxid());
     allEventBytes += HEADER_BYTES + event.eventBody().length;
-    if (allEventBytes - olderBytes > LogPack.MAX_BYTES) {
-      olderZxid = nextOlderZxid = lastEventZxid;
-      olderBytes = nextOlderBytes = allEventBytes;
+    if (allEventBytes - Math.max(olderBytes, burstBytes) > LogPack.MAX_BYTES
+        || event.zxid() == burstZxid) {
+      burstZxid = lastEventZxid;
+      burstBytes = allEventBytes;
     }
   }
 
@@ -172,6 +181,10 @@ final class Retention {
     savedEvents += saved;
     if (!rounds.isEmpty()) {
       moveHorizon(nowNanos);
+    }
+    if (shedBurst != null
+        && (shedBurst.arrivedByNanos <= nowNanos || shedBurst.sentBytes <= client.takenBytes())) {
+      shedBurst = null;
     }
     if (packThrough() == 0) {
       drop(lastDelivered, 0);
@@ -255,6 +268,18 @@ final class Retention {
     if (last.eventBytes - unloggedBytes < storedBytesAfter(trimmedThrough())) {
       fold(last);
     }
+    shedUntilThereIsRoom(nowNanos);
+    if (burstZxid > Math.max(olderZxid, droppedThrough) && !hasRoom()) {
+      olderZxid = burstZxid;
+      olderBytes = burstBytes;
+      nextOlderZxid = Math.max(nextOlderZxid, burstZxid);
+      nextOlderBytes = Math.max(nextOlderBytes, burstBytes);
+      shedBurst = last;
+      shedUntilThereIsRoom(nowNanos);
+    }
+  }
+
+  private void shedUntilThereIsRoom(long nowNanos) {
     for (int i = 0; i < rounds.size() && !hasRoom(); i++) {
       dropAllButNewest(rounds.get(i), nowNanos);
       lastShed = Math.max(lastShed, Math.min(rounds.get(i).lastEvent, droppedThrough));
@@ -370,6 +395,7 @@ final class Retention {
 
   /** The last event that may be on its way and had no room, or zero. */
   long shedThrough() {
-    return lastShed > Math.max(releasedThrough, takenThrough) ? lastShed : 0;
+    boolean mayBeOnItsWay = shedBurst != null || lastShed > releasedThrough;
+    return mayBeOnItsWay && lastShed > takenThrough ? lastShed : 0;
   }
 }
