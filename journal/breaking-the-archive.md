@@ -32,6 +32,8 @@ We guessed wrongly that many sets of 1 MB at once would share a transaction, and
 
 ## What stays
 
+The first three have since been mended, by [writing ahead](changes-written-ahead.md) and by [a name for each tree](a-tree-has-a-name.md).
+
 - **A value of 8 MB** came back while the archiver ran. Replaced while it was down, it was lost, and the restore said so. To write it ahead in a transaction of its own would mend that, but needs a second commit in the write path.
   The archiver cannot read the node as of the change, since only a version that the store gave out may be read.
 - **Names go back between directories.** Three restores from three directories gave the names 1,011,007, 2,022,008 and 1,034,007, while the zxids rose. With the note copied over, the third gave 3,065,007.

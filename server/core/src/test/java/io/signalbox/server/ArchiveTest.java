@@ -19,17 +19,20 @@ import io.signalbox.server.archive.When;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.quota.QuotaCache;
 import io.signalbox.server.schema.Acls;
+import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.Author;
 import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.Lifespan;
 import io.signalbox.server.schema.NodeChange;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.transfer.Backup;
+import io.signalbox.server.transfer.BackupNote;
 import io.signalbox.server.transfer.Item;
 import io.signalbox.server.transfer.TransferFailure;
 import io.signalbox.server.tree.PutBack;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -317,6 +320,32 @@ class ArchiveTest {
     Archiving elsewhere = new Archiving(new Rig(1));
     elsewhere.files.putAll(archiving.files);
     assertThatThrownBy(elsewhere::start).hasMessageContaining("empty or another");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"new", "unrelated", "restored", "moved"})
+  void aClusterWithHigherZxidsIsItsOwnOnlyAfterAPlannedMove(String kind) throws IOException {
+    archiving.start().awaitBase();
+    Rig other = new Rig(1);
+    other.runFor(Duration.ofSeconds(60));
+    Archiving elsewhere = new Archiving(other);
+    elsewhere.files.putAll(archiving.files);
+    Instant now = elsewhere.clock.instant();
+    Ancestry own = BackupNote.ancestryOf(archiving.store, now);
+    switch (kind) {
+      case "unrelated" -> BackupNote.ancestryOf(elsewhere.store, now);
+      case "restored" -> other.commit(own.restored(1, 0, now)::write);
+      case "moved" -> other.commit(own::write);
+      default -> {}
+    }
+
+    if (kind.equals("moved")) {
+      assertThat(elsewhere.start().archive().gapsAfter(0)).hasSize(1);
+    } else {
+      assertThatThrownBy(elsewhere::start).hasMessageContaining("of another cluster");
+      assertThat(elsewhere.files).usingRecursiveComparison().isEqualTo(archiving.files);
+      assertThat(other.keys(key -> key.startsWith("S"))).isEmpty();
+    }
   }
 
   @Test

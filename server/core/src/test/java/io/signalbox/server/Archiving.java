@@ -81,10 +81,11 @@ final class Archiving implements Archiver.Host, Folder {
 
   @Override
   public CompletableFuture<Base.Written> copyBase() {
+    Ancestry ancestry = BackupNote.ancestryOf(store, clock.instant());
     Copy copy = new Copy(rig);
     return copy.zxid.thenApply(
         zxid -> {
-          var note = new BackupNote(clock.instant(), true, new Ancestry(1970, 0));
+          var note = new BackupNote(clock.instant(), true, ancestry);
           try {
             return Base.write(this, zxid, note, copy.items.values()::forEach);
           } catch (IOException failure) {

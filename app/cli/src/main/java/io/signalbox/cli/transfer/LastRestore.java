@@ -10,21 +10,45 @@ import java.nio.file.Path;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * The note that a restore leaves beside its backup, for the next restore from that directory. There
- * are too few sequential names for a ceiling such as zxids have, so only this can tell how far
- * another backup's counters were raised.
+ * The note that a restore leaves for the next one of the same tree. There are too few sequential
+ * names for a ceiling such as zxids have, so only this can tell how far another backup's counters
+ * were raised. One copy lies beside the backup, for any machine that restores from there. The other
+ * lies with the account, for a backup from anywhere (journal/a-tree-has-a-name.md).
  *
  * @param namesSkipped as in the {@link Ancestry} of the tree that it made
  */
 record LastRestore(Instant date, long backupZxid, long aboveZxid, long namesSkipped) {
   static final String FILE = ".signalbox-last-restore";
 
-  static Optional<LastRestore> in(Path directory) {
-    Path file = directory.resolve(FILE);
+  /** Where this account keeps its notes, one for each tree. */
+  static Path accountsFolder() {
+    Path state = Path.of(System.getenv().getOrDefault("XDG_STATE_HOME", ""));
+    String home = System.getenv().getOrDefault("HOME", System.getProperty("user.home"));
+    return (state.isAbsolute() ? state : Path.of(home, ".local", "state"))
+        .resolve("signalbox", "restores");
+  }
+
+  /** The later of the two. */
+  static Optional<LastRestore> of(Ancestry ancestry, Path directory, Path account) {
+    return files(ancestry, directory, account).stream()
+        .flatMap(file -> read(file).stream())
+        .max(Comparator.comparing(LastRestore::date));
+  }
+
+  void leaveFor(Ancestry ancestry, Path directory, Path account) {
+    files(ancestry, directory, account).forEach(this::write);
+  }
+
+  private static List<Path> files(Ancestry ancestry, Path directory, Path account) {
+    return List.of(directory.resolve(FILE), account.resolve("%016x".formatted(ancestry.tree())));
+  }
+
+  private static Optional<LastRestore> read(Path file) {
     try {
       List<String> lines = Files.readAllLines(file);
       return Optional.of(
@@ -61,9 +85,9 @@ record LastRestore(Instant date, long backupZxid, long aboveZxid, long namesSkip
     return new Leap(Math.max(alone.aboveZxid(), served.aboveZxid()), margin);
   }
 
-  void leaveIn(Path directory) {
-    Path file = directory.resolve(FILE);
+  private void write(Path file) {
     try {
+      Files.createDirectories(file.resolveSibling("."));
       PrivateFiles.write(
           file, "%s\n0x%x\n0x%x\n%s\n".formatted(date, backupZxid, aboveZxid, namesSkipped));
     } catch (IOException _) {

@@ -45,7 +45,7 @@ public final class RaisedItems implements Iterator<Item> {
     Report.warn(
         "a backup cannot prove sequential names unique: they repeat under a parent that got more"
             + " children than that after it, or was itself created after it. They can go back if a backup"
-            + " from another directory has been restored since");
+            + " has been restored since from another directory and by another account");
     if (shortCount > 0) {
       Report.warn(
           ("%,d counters are raised by less, so their names may repeat sooner: %s%s. None gives up"

@@ -55,6 +55,16 @@ public final class Recovery {
               + " second of the backup's age.")
   private @Nullable Long counterMargin;
 
+  private final Path account;
+
+  public Recovery() {
+    this(LastRestore.accountsFolder());
+  }
+
+  Recovery(Path account) {
+    this.account = account;
+  }
+
   public boolean isPlannedMove() {
     return isPlannedMove;
   }
@@ -64,11 +74,12 @@ public final class Recovery {
   }
 
   /** How far to jump ahead of a backup, and what the tree is to remember of that. */
-  public record Plan(long zxid, Leap leap, Ancestry ancestry) {
+  public record Plan(long zxid, Leap leap, Ancestry ancestry, Path account) {
     /** Call it before the tree can be served, with the backup's directory. */
     public void noteIn(Path directory, Instant now) {
       if (!leap.equals(Leap.NONE)) {
-        new LastRestore(now, zxid, leap.aboveZxid(), ancestry.namesSkipped()).leaveIn(directory);
+        new LastRestore(now, zxid, leap.aboveZxid(), ancestry.namesSkipped())
+            .leaveFor(ancestry, directory, account);
       }
     }
   }
@@ -81,7 +92,7 @@ public final class Recovery {
 
   public Plan plan(long zxid, BackupNote note, Path directory, Instant now) {
     if (!isPlannedMove) {
-      return ofALoss(zxid, note, LastRestore.in(directory), now);
+      return ofALoss(zxid, note, LastRestore.of(note.ancestry(), directory, account), now);
     } else if (aboveZxid != null || counterMargin != null) {
       throw new CommandFailure(
           "--planned-move raises nothing, so it takes no --above or --counter-margin");
@@ -90,7 +101,7 @@ public final class Recovery {
           "a server ran during this backup, so later writes may be missing: stop every server and"
               + " back up again, or leave out --planned-move");
     }
-    return new Plan(zxid, Leap.NONE, note.ancestry());
+    return new Plan(zxid, Leap.NONE, note.ancestry(), account);
   }
 
   private Plan ofALoss(long zxid, BackupNote note, Optional<LastRestore> last, Instant now) {
@@ -122,9 +133,8 @@ public final class Recovery {
                 Zxid.above(zxid, aboveZxid == null ? 0 : aboveZxid),
                 fits ? estimate.aboveZxid() : 0),
             counterMargin == null ? estimate.counterMargin() : counterMargin);
-    long skipped = ancestry.namesSkipped() + Math.min(leap.counterMargin(), MAX_COUNTED_MARGIN);
-    return new Plan(
-        zxid, leap, new Ancestry(ancestry.year(), skipped).covering(leap.aboveZxid(), now));
+    long margin = Math.min(leap.counterMargin(), MAX_COUNTED_MARGIN);
+    return new Plan(zxid, leap, ancestry.restored(leap.aboveZxid(), margin, now), account);
   }
 
   /**
@@ -142,7 +152,8 @@ public final class Recovery {
     Instant newest = Instant.ofEpochMilli(newestMillis);
     Instant taken =
         newest.isBefore(FIRST_RELEASE) && now.isAfter(FIRST_RELEASE) ? FIRST_RELEASE : newest;
-    Ancestry usual = new Ancestry(FIRST_RELEASE.atOffset(ZoneOffset.UTC).getYear(), 0);
+    Ancestry usual =
+        Ancestry.ofYear(FIRST_RELEASE.atOffset(ZoneOffset.UTC).getYear(), backup.zxid(), newest);
     boolean isUsual = backup.zxid() <= usual.ceilingAt(now);
     return new BackupNote(taken, false, isUsual ? usual : Ancestry.first(backup.zxid(), taken));
   }

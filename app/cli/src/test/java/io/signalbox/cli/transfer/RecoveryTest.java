@@ -12,8 +12,6 @@ import io.signalbox.server.transfer.Item;
 import io.signalbox.server.transfer.Leap;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -83,16 +81,30 @@ class RecoveryTest {
 
   /** A tree that serves as fast as FoundationDB can, and is backed up and restored at random. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void whateverIsRestoredNoZxidGoesBackNorANameIfTheBackupsShareADirectory(boolean share)
-      throws IOException {
+  @ValueSource(strings = {"nothing", "directory", "account"})
+  void whateverIsRestoredNoZxidGoesBackNorANameIfTheRestoresShareADirectoryOrAnAccount(
+      String shared) {
     for (int seed = 0; seed < 100; seed++) {
-      Files.deleteIfExists(directory.resolve(LastRestore.FILE));
-      backUpAndRestore(new Random(seed), share);
+      backUpAndRestore(new Random(seed), shared, directory.resolve("seed-" + seed));
     }
   }
 
-  private void backUpAndRestore(Random random, boolean share) {
+  @Test
+  void theOperatorsZxidIsRememberedForItsTreeAlone() {
+    Recovery plain = new Recovery(directory.resolve("account"));
+    BackupNote note = note(NOW.minus(DAY), true);
+    CommandLine.populateCommand(
+            new Recovery(directory.resolve("account")), "--above=0x800000000000000")
+        .plan(ZXID, note, directory.resolve("first"), NOW)
+        .noteIn(directory.resolve("first"), NOW);
+
+    assertThat(plain.plan(ZXID, note, directory, NOW.plusSeconds(1)).leap().aboveZxid())
+        .isGreaterThan(1L << 59);
+    assertThat(plain.plan(ZXID, note(NOW.minus(QUIET_FOR), true), directory, NOW).leap())
+        .isEqualTo(atTheCeiling(QUIET_FOR));
+  }
+
+  private void backUpAndRestore(Random random, String shared, Path root) {
     record Tree(long zxid, long counter, BackupNote note) {}
     List<Tree> backups = new ArrayList<>();
     Instant now = NOW;
@@ -110,10 +122,12 @@ class RecoveryTest {
         continue;
       }
       Tree backup = backups.get(random.nextInt(backups.size()));
-      Recovery.Plan plan = new Recovery().plan(backup.zxid, backup.note, directory, now);
+      Path from = root.resolve("directory-" + (shared.equals("directory") ? 0 : step));
+      Path account = root.resolve("account-" + (shared.equals("account") ? 0 : step));
+      Recovery.Plan plan = new Recovery(account).plan(backup.zxid, backup.note, from, now);
       assertThat(plan.leap().aboveZxid()).isGreaterThan(zxid);
-      if (share) {
-        plan.noteIn(directory, now);
+      if (!shared.equals("nothing")) {
+        plan.noteIn(from, now);
         // Margins add up only to 2^40, which is a hundred times the last name of ten digits.
         assertThat(backup.counter + plan.leap().counterMargin())
             .isGreaterThanOrEqualTo(Math.min(counter, 1L << 40));
@@ -151,7 +165,7 @@ class RecoveryTest {
     writer.add(
         new Item.Node("/a", null, List.of(), 0, Lifespan.UNLIMITED, 1, 1, 1, 1, mtime, 0, 0, 0, 0));
     writer.finish();
-    return CommandLine.populateCommand(new Recovery(), options)
+    return CommandLine.populateCommand(new Recovery(directory), options)
         .plan(new BackupReader(new ByteArrayInputStream(bytes.toByteArray())), directory, NOW)
         .leap();
   }

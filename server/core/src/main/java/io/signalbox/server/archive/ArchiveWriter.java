@@ -1,10 +1,12 @@
 package io.signalbox.server.archive;
 
+import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.NodeChange;
 import io.signalbox.server.transfer.TransferFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -63,6 +65,20 @@ final class ArchiveWriter {
 
   boolean isOf(long stream) {
     return !manifest.runs().isEmpty() && stream() == stream;
+  }
+
+  /** That of the tree in its newest base that can be read. */
+  Optional<Ancestry> ancestry() {
+    for (Manifest.Run run : manifest.runs().reversed()) {
+      for (Moment base : run.bases().reversed()) {
+        try {
+          return Optional.of(Base.noteOf(folder, base.zxid()).ancestry());
+        } catch (TransferFailure damage) {
+          host.warn(String.valueOf(damage.getMessage()));
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   boolean canGoOnFrom(StreamState state) {

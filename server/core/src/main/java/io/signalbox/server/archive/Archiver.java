@@ -1,6 +1,7 @@
 package io.signalbox.server.archive;
 
 import io.signalbox.runtime.Release;
+import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.ChangeStream.Cursor;
 import io.signalbox.server.schema.NodeChange;
@@ -95,6 +96,15 @@ public final class Archiver {
       store.transact(StreamState::in, this::takeOver);
       host.say("Going on from " + archive.end());
       return;
+    }
+    if (archive.ancestry().orElse(null) instanceof Ancestry archived
+        && store
+            .look(view -> view.get(Ancestry.stored()))
+            .filter(archived::isOfTheSameCopyAs)
+            .isEmpty()) {
+      throw new TransferFailure(
+          "the archive is of another cluster, or of the one from which this was restored: name a"
+              + " new directory");
     }
     if (state.mode() == ChangeStream.Mode.ON) {
       store.sleep(RIVAL_SILENCE);

@@ -55,11 +55,19 @@ public final class Base {
   }
 
   static BackupNote read(Folder folder, long zxid, Consumer<Item> into) {
+    return open(folder, zxid, backup -> backup.forEachRemaining(into));
+  }
+
+  static BackupNote noteOf(Folder folder, long zxid) {
+    return open(folder, zxid, _ -> {});
+  }
+
+  private static BackupNote open(Folder folder, long zxid, Consumer<BackupReader> reader) {
     String name = nameOf(zxid);
     try (InputStream in = new ZstdInputStream(folder.open(name))) {
       BackupReader backup = new BackupReader(in);
       if (backup.zxid() == zxid && backup.note().isPresent()) {
-        backup.forEachRemaining(into);
+        reader.accept(backup);
         return backup.note().get();
       }
     } catch (TransferFailure | UncheckedIOException _) {

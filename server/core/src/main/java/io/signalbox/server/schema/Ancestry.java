@@ -17,10 +17,13 @@ import java.util.Optional;
  * any store's zxids. Every restore starts at the ceiling of its day. So it starts above all that
  * any copy has given out, whichever backups were restored before it.
  *
+ * @param tree tells unrelated trees apart
+ * @param branch tells its copies apart: the zxid above which this one was restored, or zero. A
+ *     planned move keeps it
  * @param namesSkipped the sum of the counters' margins in the restores that led to this copy
  */
-public record Ancestry(int year, long namesSkipped) {
-  public static final int BYTES = Integer.BYTES + Long.BYTES;
+public record Ancestry(long tree, long branch, int year, long namesSkipped) {
+  public static final int BYTES = Integer.BYTES + 3 * Long.BYTES;
 
   /** FoundationDB's zxids rise the fastest, at 63% of this. */
   private static final long ZXIDS_A_DAY = 1L << 50;
@@ -30,11 +33,26 @@ public record Ancestry(int year, long namesSkipped) {
 
   /** That of a tree which has none yet, and had this zxid at this time. */
   public static Ancestry first(long zxid, Instant time) {
-    Ancestry ancestry = new Ancestry(time.atOffset(ZoneOffset.UTC).getYear(), 0);
+    Ancestry ancestry = ofYear(time.atOffset(ZoneOffset.UTC).getYear(), zxid, time);
     while (ancestry.ceilingAt(time.minus(SLACK)) < zxid) {
-      ancestry = new Ancestry(ancestry.year - 1, 0);
+      ancestry = ofYear(ancestry.year - 1, zxid, time);
     }
     return ancestry;
+  }
+
+  /** The same, with this year's ceiling. */
+  public static Ancestry ofYear(int year, long zxid, Instant time) {
+    return new Ancestry(Long.reverse(zxid) ^ Long.rotateLeft(time.toEpochMilli(), 20), 0, year, 0);
+  }
+
+  /** That of the copy which a restore makes. */
+  public Ancestry restored(long aboveZxid, long counterMargin, Instant time) {
+    return new Ancestry(tree, aboveZxid, year, namesSkipped + counterMargin)
+        .covering(aboveZxid, time);
+  }
+
+  public boolean isOfTheSameCopyAs(Ancestry other) {
+    return tree == other.tree && branch == other.branch;
   }
 
   /** More than any store gives out in that time, or else the highest long. */
@@ -51,7 +69,7 @@ public record Ancestry(int year, long namesSkipped) {
   public Ancestry covering(long zxid, Instant time) {
     return zxid <= ceilingAt(time.plus(SLACK))
         ? this
-        : new Ancestry(first(zxid, time).year, namesSkipped);
+        : new Ancestry(tree, branch, first(zxid, time).year, namesSkipped);
   }
 
   public static RangeRead<Optional<Ancestry>> stored() {
@@ -67,10 +85,15 @@ public record Ancestry(int year, long namesSkipped) {
   }
 
   public byte[] encode() {
-    return ByteBuffer.allocate(BYTES).putInt(year).putLong(namesSkipped).array();
+    return ByteBuffer.allocate(BYTES)
+        .putLong(tree)
+        .putLong(branch)
+        .putInt(year)
+        .putLong(namesSkipped)
+        .array();
   }
 
   public static Ancestry decode(ByteBuffer in) {
-    return new Ancestry(in.getInt(), in.getLong());
+    return new Ancestry(in.getLong(), in.getLong(), in.getInt(), in.getLong());
   }
 }

@@ -94,7 +94,7 @@ class BackupFormatTest {
   @Test
   void aNoteIsReadBackAndChangesNeitherTheHeaderNorTheItems() {
     var note =
-        new BackupNote(Instant.ofEpochMilli(1_800_000_000_123L), true, new Ancestry(2027, 5));
+        new BackupNote(Instant.ofEpochMilli(1_800_000_000_123L), true, new Ancestry(3, 4, 2027, 5));
     var bytes = new ByteArrayOutputStream();
     BackupWriter writer = new BackupWriter(bytes, 77, note);
     read(file).forEach(writer::add);
