@@ -32,8 +32,10 @@ By arithmetic the same follows if Monday's backup is restored and then Tuesday's
 
 **Two servers with one name share an entry of the roster.** The name is the advertised host and the port for clients. With `server.host` at 127.0.0.2 and 127.0.0.3 and one `server.peer-host`, `status` said "1 of 1" after a kill.
 To name a server by `server.host` would give every server behind a local proxy the same name, which is worse.
+That was mended later. A server whose committed entry is taken back by another has a live namesake, and adds its peer port to its name. To go by the other's tick would take a restart with a new peer port for a second server.
 
 **The last server's tick outlives `forget`,** since only a live server removes one. `status` exits with 5 until another has started.
+That too was mended later: a tick that stands still and is not on the roster no longer counts, once no server of 0.3 can run. To have `forget` remove it would give a command a hand in the clock of expiry.
 
 ## What held
 

@@ -44,6 +44,10 @@ final class Rig {
   final SimulatedNetwork network;
   final MeterRegistry meters = new SimpleMeterRegistry();
   final Loop clientLoop;
+
+  /** Where a server that is started on a host listens for the others. */
+  Function<String, Address> peerAddress = host -> new Address(host, 2182);
+
   private final ServerSettings settings;
   private final List<Node> servers = new ArrayList<>();
 
@@ -212,13 +216,14 @@ final class Rig {
         };
     String name = address(number).host();
     Network host = network.host(name);
+    Address peer = peerAddress.apply(name);
     Server server =
         Server.start(
             List.of(loopContext.apply(process)),
             List.of(loopContext.apply(process)),
             loopContext.apply(process),
             loopContext.apply(cleaning),
-            new Server.Peering(host, new Address(name, 2182), name),
+            new Server.Peering(network.host(peer.host()), peer, peer.host()),
             settings,
             clock,
             meters);

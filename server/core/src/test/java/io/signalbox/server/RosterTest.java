@@ -37,6 +37,8 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server that should be there counts as missing until it is back, or has been forgotten. */
 class RosterTest {
@@ -122,6 +124,33 @@ class RosterTest {
 
     assertThat(glance().missing()).hasSize(3);
     assertThat(glance().expected()).isEqualTo(3);
+  }
+
+  @Test
+  void norOnceTheyHaveBeenForgotten() {
+    IntStream.range(0, 3).forEach(number -> rig.server(number).kill());
+    rig.runFor(ofSeconds(1));
+
+    assertThat(forget(_ -> true).forgotten()).hasSize(3);
+
+    assertThat(glance().unanswered()).isEmpty();
+    assertThat(glance().expected()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void eitherOfTwoServersWithOneNameIsMissed(int dying) {
+    rig.peerAddress = _ -> new Address("server-1", 2183);
+    rig.server(rig.startServer()).admin().introduce(2181, "7");
+    rig.runFor(ofSeconds(5));
+    assertMissing();
+
+    rig.server(dying).kill();
+    rig.runFor(ofSeconds(5));
+
+    assertThat(glance().missing()).singleElement().asString().startsWith("server-1:2181");
+    assertThat(rig.server(4 - dying).admin().missingServers()).isEqualTo(glance().missing());
+    assertThat(glance().expected()).isEqualTo(4);
   }
 
   @Test

@@ -1,9 +1,11 @@
 package io.signalbox.server.inspect;
 
+import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.ExpiryIndex.LastTick;
 import io.signalbox.server.schema.Member;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Roster;
+import io.signalbox.server.schema.StoredFormat;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,9 +22,17 @@ record RollCall(List<Member> members, Servers.Replies replies, List<String> miss
   /** A server that has the store commits a tick in this long. */
   private static final Duration TICKING = Duration.ofSeconds(1);
 
-  private record Listed(List<LastTick> ticks, Roster roster) {
+  private record Listed(List<LastTick> ticks, Roster roster, int format) {
     static Listed in(ReadView view) {
-      return new Listed(view.get(view.tables().expiry().membership()).ticks(), Roster.in(view));
+      return new Listed(
+          view.get(view.tables().expiry().membership()).ticks(),
+          Roster.in(view),
+          StoredFormat.check(view).orElse(0));
+    }
+
+    /** Only a server of 0.3 can be off the roster and not have been forgotten. */
+    boolean mayBeUnlisted(Member member) {
+      return format < Release.FORMAT_0_4 && !roster.has(member);
     }
 
     List<Member> members() {
@@ -56,13 +66,17 @@ record RollCall(List<Member> members, Servers.Replies replies, List<String> miss
     List<Member> silent =
         later.ticks.stream()
             .filter(it -> !replies.byServer().containsKey(it.member()))
-            .filter(it -> !first.ticks.contains(it) || !later.roster.has(it.member()))
+            .filter(it -> !first.ticks.contains(it) || later.mayBeUnlisted(it.member()))
             .map(LastTick::member)
             .toList();
     List<Member> present =
         Stream.concat(replies.byServer().keySet().stream(), silent.stream()).toList();
     List<String> unanswered = silent.stream().map(it -> it.address().toString()).toList();
-    List<String> names = replies.byServer().values().stream().map(Inquiry.Reply::name).toList();
+    List<String> names =
+        replies.byServer().entrySet().stream()
+            .filter(it -> !later.roster.has(it.getKey()))
+            .map(it -> it.getValue().name())
+            .toList();
     return new RollCall(
         present,
         new Servers.Replies(replies.byServer(), unanswered),

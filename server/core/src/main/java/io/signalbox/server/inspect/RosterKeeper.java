@@ -1,5 +1,6 @@
 package io.signalbox.server.inspect;
 
+import io.signalbox.contract.Outcome;
 import io.signalbox.runtime.Network;
 import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.ClusterView;
@@ -44,6 +45,12 @@ public final class RosterKeeper {
   private long lookedNanos;
   private boolean isLooking;
   private boolean hasLeft;
+
+  /** The name under which it has last enrolled, and a version that includes that. */
+  private String enrolledName = "";
+
+  private long enrolledVersion;
+  private boolean hasNamesake;
   private volatile List<String> missing = List.of();
 
   /** The name is the server's address for clients. */
@@ -63,7 +70,7 @@ public final class RosterKeeper {
   public void leave() {
     hasLeft = true;
     if (last.tick().version() > 0) {
-      write(into -> Roster.forget(name.get(), into));
+      write(into -> Roster.forget(entryName(), into));
     }
   }
 
@@ -82,7 +89,8 @@ public final class RosterKeeper {
       isLooking = true;
       lookedAmong = view.members();
       lookedNanos = nowNanos;
-      context.readRunner().read(view.tick().version(), () -> true, Roster::in, this::onRoster);
+      long version = view.tick().version();
+      context.readRunner().read(version, () -> true, Roster::in, it -> onRoster(it, version));
     }
   }
 
@@ -112,9 +120,30 @@ public final class RosterKeeper {
         });
   }
 
-  private void onRoster(Roster roster) {
+  private String entryName() {
+    return hasNamesake ? fullName() : name.get();
+  }
+
+  /** Two servers of one host can have one port for clients, on different interfaces. */
+  private String fullName() {
+    return name.get() + "/" + self.address().port();
+  }
+
+  /**
+   * Only a live server takes an entry back. One that has restarted goes by what it found before.
+   */
+  private boolean showsNamesake(Roster.Entry entry, long version) {
+    return entry.member().address().equals(self.address())
+        ? entry.name().equals(fullName())
+        : entry.name().equals(name.get())
+            && entry.name().equals(enrolledName)
+            && version >= enrolledVersion;
+  }
+
+  private void onRoster(Roster roster, long version) {
     isLooking = false;
-    Roster.Entry own = new Roster.Entry(name.get(), self);
+    hasNamesake |= roster.entries().stream().anyMatch(it -> showsNamesake(it, version));
+    Roster.Entry own = new Roster.Entry(entryName(), self);
     List<String> obsolete =
         roster.entries().stream()
             .filter(it -> isObsolete(it, own))
@@ -127,6 +156,12 @@ public final class RosterKeeper {
             obsolete.forEach(it -> Roster.forget(it, into));
             if (isAbsent) {
               Roster.enrol(own, into);
+            }
+          },
+          outcome -> {
+            if (isAbsent && outcome instanceof Outcome.Committed committed) {
+              enrolledName = own.name();
+              enrolledVersion = committed.version();
             }
           });
     }
@@ -166,8 +201,12 @@ public final class RosterKeeper {
   }
 
   private void write(Consumer<TransactionBuilder> changes) {
+    write(changes, _ -> {});
+  }
+
+  private void write(Consumer<TransactionBuilder> changes, Consumer<Outcome> done) {
     TransactionBuilder builder = new TransactionBuilder();
     changes.accept(builder);
-    context.store().commit(builder.toTransaction(0, 1), _ -> {});
+    context.store().commit(builder.toTransaction(0, 1), done);
   }
 }
