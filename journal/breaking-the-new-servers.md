@@ -76,7 +76,7 @@ The simulator's runs end before the four minutes for which events are kept. `Ran
 | `ReadRunnerTest`, dropped | **Its behaviour had only moved.** `ReadsTest` has both cases again. |
 | `theNewestEventsAreKeptWithoutAGap` | **Weaker in one way:** past four minutes a busy path crowds out a quiet one's last event. The guide promises only the last 4 kB. It is stricter about gaps, and has four cases for one. |
 | The guide's new exception for a request with over 50 kB of events | **A smaller promise,** and we found no test that pins it. |
-| Three cases of `OverfullStoreTest`, dropped with the format of 0.2 | **The code that passes over such nodes is still there.** No test of `server/core` with an overfull store reaches it. We do not know whether anything can. |
+| Three cases of `OverfullStoreTest`, dropped with the format of 0.2 | **The code that passes over such nodes is still there.** No test of `server/core` with an overfull store reaches it. We do not know whether anything can. It has since been deleted: `soIsEveryStepOfACleanup` finds no shape whose step is refused. |
 | The costs of a lock's cycle in a crowd | **Looser:** 4.25 trips for 2.26. |
 | `AclRacesTest` | It pins another rule: holds after the first lost race. |
 | The dropped cases of `ExpiryClockTest`, `InheritedTtlTest` and `ShortConnectionsTest` | They needed a server that runs in the format of 0.2. That of `AbsenceTest` has a successor. |

@@ -162,6 +162,41 @@ class OverfullStoreTest {
     assertThat(stranger.events()).filteredOn(it -> !it.startsWith("CREATED")).hasSize(70);
   }
 
+  /** Each node has a watched parent to itself, so that no event serves two deletes. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, 1, 1, false",
+    "30, 1, 1, false",
+    "30, 1, 4, true",
+    "1, 8000, 1, false",
+    "1, 1, 4, false",
+    "1, 1, 15, true",
+    "1, 1, 2400, true",
+    "30, 250, 100, false"
+  })
+  void soIsEveryStepOfACleanup(int depth, int chars, int entries, boolean isOldFormat) {
+    takeTheLockIn(isOldFormat ? Rig.ofOldFormat(1) : new Rig(1));
+    holder.must(times(2500, i -> create("/" + i, EPHEMERAL)));
+    String path = "";
+    for (int level = 0; level < depth; level++) {
+      path += "/" + "p".repeat(chars);
+      holder.must(create(path, PERSISTENT));
+      stranger.must(addWatch(path, true));
+    }
+    int count = chars * entries > 100 ? 20 : 1100;
+    for (int i = 0; i < count; i++) {
+      String parent = path + "/" + i;
+      holder.must(create(parent, PERSISTENT), create(parent + "/e", EPHEMERAL));
+      holder.must(setAcl(parent, aclOf(entries, i % 250, AclTest.ALL)));
+      stranger.must(addWatch(parent, false), list(parent, true));
+    }
+    overfill();
+    holder.cut();
+
+    assertThatTheLockGoes();
+    assertThat(stranger.events()).filteredOn(it -> it.startsWith("DELETED")).hasSize(count);
+  }
+
   @Test
   void aDeadClientsManyNodesGoUnderALongAcl() {
     holder.must(create("/costly", PERSISTENT));

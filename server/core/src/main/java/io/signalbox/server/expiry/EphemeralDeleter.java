@@ -16,7 +16,6 @@ import io.signalbox.server.tree.TreeTransaction;
 import io.signalbox.server.tree.Wants;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -26,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * Deletes the ephemerals of a session that has ended, several bounded steps at a time. It can get
  * no new ones, and each delete checks its node's owner, so the steps need not wait for each other.
- *
- * <p>A node for whose events the store has no room is passed over, so that it holds up no other. At
- * the end one such node is tried again and again, and once it has gone the caller starts afresh.
  */
 final class EphemeralDeleter {
   /** Enough that the loop has a step to decide while others are at the store. */
@@ -48,8 +44,6 @@ final class EphemeralDeleter {
    */
   static final int MAX_ATTEMPTS_WHOLE = 3;
 
-  private static final Duration PAUSE_FOR_ROOM = Duration.ofSeconds(1);
-
   private final StoreContext context;
   private final long session;
   private final AclRaces aclRaces;
@@ -68,15 +62,13 @@ final class EphemeralDeleter {
   private boolean listedAll;
   private int steps;
   private boolean hasConflicted;
-  private Lane lane = Lane.MANY_NODES;
-  private @Nullable String passedOver;
 
   /**
    * @param version shows the session ended
    * @param stepped how many nodes the termination's own step had room for
    * @param hasConflicted whether the termination has, so that the steps ignore watches from the
    *     start
-   * @param finished gets a version that shows none of its ephemerals, but for any passed over
+   * @param finished gets a version that shows none of its ephemerals
    */
   EphemeralDeleter(
       StoreContext context,
@@ -127,12 +119,7 @@ final class EphemeralDeleter {
   }
 
   void advance() {
-    if (listedAll && steps == 0 && passedOver != null) {
-      Step again = new Step(List.of(passedOver), false);
-      passedOver = null;
-      lane = Lane.NO_NODES;
-      context.loop().schedule(PAUSE_FOR_ROOM, () -> begin(again));
-    } else if (listedAll && steps == 0) {
+    if (listedAll && steps == 0) {
       finished.accept(version);
     } else if (!listedAll && !listing && steps < maxSteps()) {
       listing = true;
@@ -153,7 +140,7 @@ final class EphemeralDeleter {
   }
 
   private void submit(long maxBytes, UnitOfWork work) {
-    context.transactionRunner().submitWithin(lane, listed, maxBytes, work);
+    context.transactionRunner().submitWithin(Lane.MANY_NODES, listed, maxBytes, work);
   }
 
   private void onListed(List<String> paths) {
@@ -219,8 +206,6 @@ final class EphemeralDeleter {
     private List<String> paths;
     private boolean holdsUpListing;
     private int attempts;
-    private boolean lacksRoom;
-    private @Nullable String deferred;
     private @Nullable AuditEvent deleted;
 
     Step(List<String> paths, boolean holdsUpListing) {
@@ -253,16 +238,7 @@ final class EphemeralDeleter {
       }
       txn.raceAcls(races);
       txn.nextSlot();
-      deferred = null;
-      List<String> due = new ArrayList<>(paths.size());
-      for (String path : paths) {
-        if (lacksRoom && new DeleteEphemeral(path).isDeferrable(txn, session)) {
-          deferred = path;
-        } else {
-          due.add(path);
-        }
-      }
-      deleted = delete(due, session, txn);
+      deleted = delete(paths, session, txn);
     }
 
     @Override
@@ -273,11 +249,6 @@ final class EphemeralDeleter {
     @Override
     public void putOff() {
       attempts--;
-    }
-
-    @Override
-    public void foundNoRoom() {
-      lacksRoom = true;
     }
 
     @Override
@@ -296,7 +267,6 @@ final class EphemeralDeleter {
     public void done(long committed) {
       version = Math.max(version, committed);
       context.settings().audit().record(requireNonNull(deleted));
-      passedOver = deferred == null ? passedOver : deferred;
       steps--;
       advance();
     }

@@ -17,13 +17,6 @@ public record DeleteEphemeral(String path) {
     wants.view().want(wants.tables().holds().earliest(Holds.Side.REQUEST, parent));
   }
 
-  /** Whether a store that is far past full would refuse this delete alone. It may miss. */
-  public boolean isDeferrable(TreeTransaction txn, long session) {
-    TreeTransaction alone = txn.scratch();
-    alone.nextSlot();
-    return apply(alone, session) && alone.finish(false).isDeferrable();
-  }
-
   /** Tells whether it deleted the node. */
   public boolean apply(TreeTransaction txn, long session) {
     Node node = txn.node(path, Aspect.EXISTENCE);

@@ -89,11 +89,6 @@ public final class TreeTransaction extends Tree {
     this.fanOut = new EventFanOut(wants, registrations, room, builder);
   }
 
-  /** An empty transaction like this one, in which to try something out. */
-  TreeTransaction scratch() {
-    return new TreeTransaction(wants, fanOut.registrations(), nowMillis, room, false);
-  }
-
   /** For asking ahead of need, in the middle of a decision. */
   public Wants wants() {
     return wants;
