@@ -133,15 +133,14 @@ class EventBudgetTest extends MovingWatcher {
     assertExpiresAt(watcher.setPersistentWatches(List.of("/c"), List.of("/b")));
   }
 
-  /** Its reads of the log fail. The shared feed must not wait for it, nor its events go unsaid. */
+  /** It cannot read a history. The shared feed must not wait for it, nor its events go unsaid. */
   @Test
   void aFoldThatTakesAWholeRoundIsGivenUp() {
     crowd(9, addWatch("/a", true), addWatch("/b", true));
     watcher.must(create("/lock", EPHEMERAL), addWatch("/b", true));
     watcher.fallBehind();
     writer.must(times(500, i -> create("/b/" + i, PERSISTENT)));
-    String log = "l%016x".formatted(watcher.session);
-    rig.store.setPartialOutage(key -> key.toString().startsWith(log), _ -> false);
+    rig.store.setPartialOutage(key -> key.toString().matches("(?s)[KL]/b.*"), _ -> false);
 
     churn(200);
 
