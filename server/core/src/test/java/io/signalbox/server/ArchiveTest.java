@@ -193,24 +193,67 @@ class ArchiveTest {
     assertThat(rig.keys(key -> key.matches("(?s)S\\d+\\\\x00l.*"))).isEmpty();
   }
 
-  @Test
-  void dataThatFitATransactionOnlyOnceAreTakenFromTheirNodeOrElseSaidToBeMissing()
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.1})
+  void dataThatFitATransactionOnlyOnceAreArchivedThoughTheyAreReplaced(double faults)
       throws IOException {
-    archiving.start().awaitBase();
-    byte[] data = new byte[8_000_000];
-    QuotaCache quotas = archiving.store.newQuotaCache();
-    for (String path : List.of("/kept", "/lost")) {
-      var node = List.of(new PutBack(path, data, Acls.OPEN, Lifespan.UNLIMITED, 0, 0, 0, false));
-      archiving.store.tryToCommit(
-          archiving.store.look(ReadView::version),
-          List.of(view -> PutBack.transaction(node, Author.REAPER, 0, view, quotas)));
+    archiveOneNode();
+    rig.store.setProbabilityOfEveryFault(faults);
+    for (String letter : List.of("a", "b", "c")) {
+      client.must(set("/big", letter.repeat(8_000_000)));
     }
-    long deleted = client.call(delete("/lost")).zxid();
-    archiving.catchUp();
+    rig.store.setProbabilityOfEveryFault(0);
+    client.must(delete("/big"));
+    QuotaCache quotas = archiving.store.newQuotaCache();
+    byte[] data = new byte[8_000_000];
+    var node = List.of(new PutBack("/big", data, Acls.OPEN, Lifespan.UNLIMITED, 0, 0, 0, false));
+    archiving.store.tryToCommit(
+        archiving.store.look(ReadView::version),
+        List.of(view -> PutBack.transaction(node, Author.REAPER, 0, view, quotas)));
+    client.must(delete("/big"));
 
-    assertThat(changes().getFirst().data().orElseThrow().bytes()).isEqualTo(data);
-    assertThatThrownBy(() -> nodes(treeAt(When.zxid(deleted - 1))))
-        .hasMessageContaining("bytes that /lost got");
+    archiveForHalfAMinute();
+
+    assertThat(lastBytesOfBigData()).containsExactly((int) 'a', (int) 'b', (int) 'c', 0);
+    assertThat(rig.keys(key -> key.startsWith("S0\\x00c"))).isEmpty();
+  }
+
+  /** The archiver's clock jumps, so that it clears out parcels while the write can still commit. */
+  @Test
+  void suchDataAreNotClearedOutFromUnderASlowWrite() throws IOException {
+    archiveOneNode();
+    var write = rig.store.holdNext(Rig.touching("/big"));
+    int xid = client.send(set("/big", "a".repeat(8_000_000)));
+    rig.await(write::hasCaught);
+    for (int i = 0; i < 3; i++) {
+      archiving.clockAhead = archiving.clockAhead.plusSeconds(20);
+      archiving.catchUp();
+    }
+    write.release();
+    assertThat(client.reply(xid).error()).isEqualTo(ErrorCode.OK);
+
+    archiveForHalfAMinute();
+
+    assertThat(lastBytesOfBigData()).containsExactly((int) 'a');
+  }
+
+  private void archiveOneNode() throws IOException {
+    archiving.start().awaitBase();
+    client.must(create("/big", PERSISTENT));
+  }
+
+  private void archiveForHalfAMinute() throws IOException {
+    for (int i = 0; i < 150; i++) {
+      assertThat(archiving.step()).isTrue();
+    }
+  }
+
+  private List<Integer> lastBytesOfBigData() {
+    return changes().stream()
+        .flatMap(it -> it.data().stream())
+        .filter(it -> it.length() == 8_000_000)
+        .map(it -> (int) it.bytes()[it.length() - 1])
+        .toList();
   }
 
   @Test

@@ -32,6 +32,7 @@ final class Archiving implements Archiver.Host, Folder {
   final BlockingStore store;
   final InstantSource clock;
   long maxBacklogBytes = 100 << 20;
+  Duration clockAhead = Duration.ZERO;
   Duration keep = Duration.ofDays(7);
 
   /** The chance that the archiver dies in the middle of a write to a file. */
@@ -44,7 +45,7 @@ final class Archiving implements Archiver.Host, Folder {
   Archiving(Rig rig) {
     this.rig = rig;
     this.store = ChangeStreamTest.blockingStore(rig, rig.clientLoop);
-    this.clock = () -> Instant.ofEpochMilli(rig.now().toMillis());
+    this.clock = () -> Instant.ofEpochMilli(rig.now().plus(clockAhead).toMillis());
   }
 
   /** In place of any earlier one, which is as good as killed. */

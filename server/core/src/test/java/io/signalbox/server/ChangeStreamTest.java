@@ -149,7 +149,7 @@ class ChangeStreamTest {
 
   /** An ACL of "auth" is short in a request, and long in its transaction. */
   @Test
-  void aRequestOfTheUsualLimitIsRecordedWholeOrRefusedHoweverLargeItsTransaction() {
+  void aRequestOfTheUsualLimitIsRecordedWholeHoweverLargeItsTransaction() {
     start();
     client.send(Client.auth("digest", "a".repeat(4000) + ":secret"));
     List<ErrorCode> outcomes = new ArrayList<>();
@@ -171,8 +171,9 @@ class ChangeStreamTest {
     }
 
     assertThat(changes().stream().flatMap(it -> it.data().stream()))
-        .noneMatch(NodeChange.Data::isLeftOut);
-    assertThat(outcomes).containsExactly(ErrorCode.OK, ErrorCode.NO_NODE);
+        .filteredOn(it -> it.bytes() != null && it.bytes().length == 900_000)
+        .hasSize(2);
+    assertThat(outcomes).containsOnly(ErrorCode.OK);
   }
 
   @Test

@@ -28,6 +28,9 @@ public final class Archiver {
   /** Another archiver that does not move the cursor for this long is taken to be dead. */
   private static final Duration RIVAL_SILENCE = Duration.ofSeconds(5);
 
+  /** How often it clears out parcels. A write that has one under way then is tried again. */
+  private static final Duration PARCEL_PERIOD = Duration.ofSeconds(10);
+
   /** What an archiver needs of its process. */
   public interface Host {
     /** Starts to write a {@link Base} of a zxid that is yet to come, and does not wait. */
@@ -59,6 +62,11 @@ public final class Archiver {
 
   /** The limit under which an inherited backlog grew. It holds until that has been read. */
   private long inheritedMaxBytes;
+
+  /** A version from before its last fence of parcels, and the time of that. */
+  private long fencedVersion;
+
+  private long fencedMillis;
 
   public Archiver(
       BlockingStore store,
@@ -153,13 +161,23 @@ public final class Archiver {
         new Moment(stretch.throughZxid(), hasCaughtUp ? Math.max(millis, askedMillis) : millis));
     inheritedMaxBytes = hasCaughtUp ? 0 : inheritedMaxBytes;
     readBytes = hasCaughtUp ? look.appendedBytes : readBytes + stretch.bytes();
+    boolean clearsParcels =
+        hasCaughtUp && Math.abs(askedMillis - fencedMillis) >= PARCEL_PERIOD.toMillis();
     store.transact(
         StreamState::in,
         (state, into) -> {
           if (isMine(state) && archive.canGoOnFrom(state)) {
             advance(into);
+            if (clearsParcels) {
+              ChangeStream.dropParcels(fencedVersion, into);
+              ChangeStream.fenceParcels(into);
+            }
           }
         });
+    if (clearsParcels) {
+      fencedVersion = version;
+      fencedMillis = askedMillis;
+    }
     if (hasCaughtUp) {
       long restMillis = askedMillis + PERIOD.toMillis() - clock.millis();
       store.sleep(Duration.ofMillis(Math.clamp(restMillis, 0, PERIOD.toMillis())));

@@ -6,7 +6,6 @@ import io.signalbox.server.schema.Lifespan;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.NodeChange;
 import io.signalbox.server.transfer.Item;
-import io.signalbox.server.transfer.TransferFailure;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -90,26 +89,17 @@ final class PastNode {
   }
 
   boolean hasDataOf(PastNode other) {
-    return (data.isLeftOut() || other.data.isLeftOut())
-        ? mzxid == other.mzxid
-        : Arrays.equals(data.bytes(), other.data.bytes());
+    return Arrays.equals(data.bytes(), other.data.bytes());
   }
 
-  /** Throws {@link TransferFailure} if the archive lacks them. */
-  byte @Nullable [] wholeData(String path) {
-    if (data.isLeftOut()) {
-      throw new TransferFailure(
-          ("the archive lacks the %,d bytes that %.200s got at zxid 0x%x, which were replaced"
-                  + " before the archiver could read them: choose another moment")
-              .formatted(data.length(), path, mzxid));
-    }
+  byte @Nullable [] data() {
     return data.bytes();
   }
 
   Item toItem(String path) {
     return new Item.Node(
         path,
-        wholeData(path),
+        data(),
         Acls.decode(acl),
         owner,
         lifespan,

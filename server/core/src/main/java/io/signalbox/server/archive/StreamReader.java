@@ -6,9 +6,7 @@ import io.signalbox.contract.Range;
 import io.signalbox.contract.ReadResult;
 import io.signalbox.contract.Row;
 import io.signalbox.server.schema.ChangeStream;
-import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.NodeChange;
-import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.transfer.BlockingStore;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -41,7 +39,7 @@ public final class StreamReader {
 
   /**
    * The changes after the zxid, through the version unless those are too many. The result is empty
-   * if the store did not answer.
+   * if the store did not answer, or has dropped the stream meanwhile.
    *
    * @param version at which the store still has them all
    */
@@ -61,10 +59,10 @@ public final class StreamReader {
       }
       open = open.stream().filter(Stripe::needsMore).toList();
     }
-    return Optional.of(merge(stripes, version));
+    return merge(stripes, version);
   }
 
-  private Stretch merge(List<Stripe> stripes, long version) {
+  private Optional<Stretch> merge(List<Stripe> stripes, long version) {
     List<Commit> commits = new ArrayList<>();
     long through = version;
     for (Stripe stripe : stripes) {
@@ -76,43 +74,23 @@ public final class StreamReader {
     commits.sort(Comparator.comparingLong(Commit::versionstamp));
     List<NodeChange> changes = new ArrayList<>();
     long bytes = 0;
-    long fetchedBytes = 0;
     for (Commit commit : commits) {
-      if (commit.versionstamp > through || bytes + fetchedBytes > STRETCH_BYTES) {
-        return new Stretch(changes, Math.min(through, commit.versionstamp - 1), bytes);
+      if (commit.versionstamp > through || bytes > STRETCH_BYTES) {
+        return Optional.of(new Stretch(changes, Math.min(through, commit.versionstamp - 1), bytes));
       }
-      int first = changes.size();
-      stream.decode(commit.entries, changes);
-      fetchedBytes += fetchWhatWasLeftOut(changes.subList(first, changes.size()));
-      for (Row entry : commit.entries) {
-        bytes += ChangeStream.weightBytes(entry);
+      List<Row> rows = commit.entries;
+      bytes += ChangeStream.weightBytes(rows);
+      var parcel = ChangeStream.parcelOf(rows.getFirst());
+      if (parcel.isPresent()) {
+        rows = store.look(view -> view.get(parcel.get()));
+        bytes += ChangeStream.weightBytes(rows);
       }
-    }
-    return new Stretch(changes, through, bytes);
-  }
-
-  /** Takes one transaction's biggest data from their nodes, if those still have them. */
-  private long fetchWhatWasLeftOut(List<NodeChange> changes) {
-    long bytes = 0;
-    for (int i = 0; i < changes.size(); i++) {
-      NodeChange change = changes.get(i);
-      if (change.data().filter(NodeChange.Data::isLeftOut).isPresent()
-          && changes.subList(i + 1, changes.size()).stream()
-              .noneMatch(later -> later.path().equals(change.path()) && later.data().isPresent())) {
-        changes.set(i, store.look(view -> withDataOfItsNode(change, view)));
-        bytes += change.data().orElseThrow().length();
+      if (rows.isEmpty()) {
+        return Optional.empty();
       }
+      ChangeStream.decode(rows, commit.versionstamp, changes);
     }
-    return bytes;
-  }
-
-  private static NodeChange withDataOfItsNode(NodeChange change, ReadView view) {
-    Node node = view.node(change.path());
-    if (!node.exists() || node.content().mzxid() != change.zxid()) {
-      return change;
-    }
-    byte[] data = view.get(view.tables().nodes().bigData(change.path(), node.content()));
-    return change.with(NodeChange.Data.of(data));
+    return Optional.of(new Stretch(changes, through, bytes));
   }
 
   private record Commit(long versionstamp, List<Row> entries) {}
@@ -144,7 +122,7 @@ public final class StreamReader {
           commits.add(new Commit(versionstamp, new ArrayList<>(1)));
         }
         commits.getLast().entries.add(row);
-        bytes += ChangeStream.weightBytes(row);
+        bytes += ChangeStream.weightBytes(List.of(row));
       }
       hasMore = page.more();
       rest = page.rows().isEmpty() ? rest : rest.after(page.rows().getLast().key());

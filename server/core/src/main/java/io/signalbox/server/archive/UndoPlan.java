@@ -183,7 +183,7 @@ public final class UndoPlan {
     return Optional.of(
         new PutBack(
             to,
-            creates || overwrites ? old.wholeData(path) : null,
+            creates || overwrites ? old.data() : null,
             old.acl,
             old.lifespan,
             next.version(),

@@ -7,17 +7,18 @@ import io.signalbox.contract.Limits;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Range;
 import io.signalbox.contract.Row;
-import io.signalbox.protocol.Call;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.IntStream;
 
 /**
  * Every committed {@link NodeChange}, kept in the store until its one reader has it. A transaction
  * appends its changes to one of a few logs, whose entries the reader merges by versionstamp.
+ *
+ * <p>Changes that have no room in their transaction are a <i>parcel</i>, which is committed ahead
+ * of it. Its entry then only names that (journal/changes-written-ahead.md).
  *
  * <p>While it is off it costs nothing. Writers learn its {@link Mode} from a marker that comes with
  * their tail, and a change of mode aborts them through the key on which they already depend for the
@@ -35,6 +36,14 @@ public final class ChangeStream {
 
   private static final List<Key> LOGS = stripes(Keyspace.LOG);
   private static final List<Key> TOTALS = stripes(Keyspace.BYTES_USED);
+
+  /** Each is under its transaction's read version and a digest. */
+  private static final Key PARCELS = Keyspace.stream(0, 'c');
+
+  /** In place of a chunk's number, ends the key of an entry that names a parcel. */
+  private static final byte[] NAMES_A_PARCEL = {-1, -1};
+
+  private static final Key PARCEL_FENCE = Keyspace.turn("parcels");
   private static final Key MARKER = Keyspace.registrations(Keyspace.STREAMING);
 
   private final Versionstamps versionstamps;
@@ -97,24 +106,64 @@ public final class ChangeStream {
     return sum;
   }
 
-  public static int weightBytes(Row entry) {
-    return ENTRY_OVERHEAD_BYTES + entry.value().length;
+  public static long weightBytes(List<Row> entries) {
+    long bytes = 0;
+    for (Row entry : entries) {
+      bytes += ENTRY_OVERHEAD_BYTES + entry.value().length;
+    }
+    return bytes;
   }
 
   /** Completes a transaction with its changes, of which there is at least one. */
-  public static void append(List<NodeChange> changes, TransactionBuilder into) {
-    boolean hasRoom =
-        into.sizeBytes() + NodeChangeFormat.maxBytes(changes) <= MAX_BYTES_WITH_BIG_DATA;
-    byte[] encoded = NodeChangeFormat.encode(hasRoom ? changes : withoutHugeRequestsData(changes));
+  public static void append(List<NodeChange> changes, long readVersion, TransactionBuilder into) {
+    byte[] encoded = NodeChangeFormat.encode(changes);
     int stripe = Math.floorMod(changes.getFirst().path().hashCode(), STRIPES);
-    long bytes = 0;
-    for (Row chunk : Chunks.split(new Key(Keyspace.PRESENT), encoded)) {
+    List<Row> entries =
+        into.sizeBytes() + encoded.length <= MAX_BYTES_WITH_BIG_DATA
+            ? Chunks.split(new Key(Keyspace.PRESENT), encoded)
+            : List.of(new Row(new Key(NAMES_A_PARCEL), sendAhead(encoded, readVersion, into)));
+    for (Row entry : entries) {
       into.add(
           new Mutation.SetVersionstampedKey(
-              LOGS.get(stripe), 0, chunk.key().bytes(), chunk.value()));
-      bytes += weightBytes(chunk);
+              LOGS.get(stripe), 0, entry.key().bytes(), entry.value()));
     }
-    into.add(new Mutation.Add(TOTALS.get(stripe), bytes));
+    into.add(new Mutation.Add(TOTALS.get(stripe), weightBytes(entries)));
+  }
+
+  /** Gives the parcel's name. */
+  private static byte[] sendAhead(byte[] encoded, long readVersion, TransactionBuilder of) {
+    if (encoded.length > MAX_BYTES_WITH_BIG_DATA) {
+      of.markOversized();
+    }
+    long digest = UUID.nameUUIDFromBytes(encoded).getLeastSignificantBits();
+    Key name = Keyspace.withId(Keyspace.withId(PARCELS, readVersion), digest);
+    List<Row> chunks = Chunks.split(name, encoded);
+    TransactionBuilder parcel = new TransactionBuilder();
+    parcel.dependOn(Keyspace.backup());
+    chunks.forEach(chunk -> parcel.add(new Mutation.Set(chunk.key(), chunk.value())));
+    parcel.add(new Mutation.Add(TOTALS.getFirst(), weightBytes(chunks)));
+    of.follow(parcel);
+    of.dependOn(PARCEL_FENCE);
+    return name.bytes();
+  }
+
+  /** The rows that stand in for this entry, if it names a parcel. */
+  public static Optional<RangeRead<List<Row>>> parcelOf(Row entry) {
+    byte[] key = entry.key().bytes();
+    return key[key.length - NAMES_A_PARCEL.length] == NAMES_A_PARCEL[0]
+        ? Optional.of(
+            new RangeRead<>(Range.startingWith(new Key(entry.value())), RangeRead.ALL, it -> it))
+        : Optional.empty();
+  }
+
+  /** Aborts each transaction under way that names a parcel. */
+  public static void fenceParcels(TransactionBuilder into) {
+    into.add(new Mutation.Clear(PARCEL_FENCE));
+  }
+
+  /** Takes a version from before a fence, through which the reader has all changes. */
+  public static void dropParcels(long version, TransactionBuilder into) {
+    into.add(new Mutation.ClearRange(new Range(PARCELS, Keyspace.withId(PARCELS, version))));
   }
 
   /** Starts a new stream, in place of any other. That aborts each write under way, once. */
@@ -158,32 +207,8 @@ public final class ChangeStream {
   }
 
   /** Adds to a list the changes in all the entries of one transaction. */
-  public void decode(List<Row> entries, List<NodeChange> into) {
-    NodeChangeFormat.decode(Chunks.join(entries), versionstampOf(entries.getFirst()), into);
-  }
-
-  /** A request that a server takes by default is recorded whole, or else is too large. */
-  private static List<NodeChange> withoutHugeRequestsData(List<NodeChange> changes) {
-    Map<Long, Integer> bytesByZxid = new HashMap<>();
-    for (NodeChange change : changes) {
-      bytesByZxid.merge(
-          change.zxid(), change.data().map(NodeChange.Data::length).orElse(0), Integer::sum);
-    }
-    return changes.stream()
-        .map(
-            it ->
-                bytesByZxid.getOrDefault(it.zxid(), 0) > Call.DEFAULT_MAX_FRAME_BYTES
-                    ? withoutBigData(it)
-                    : it)
-        .toList();
-  }
-
-  private static NodeChange withoutBigData(NodeChange change) {
-    return change
-        .data()
-        .filter(data -> Nodes.isBig(data.length()))
-        .map(data -> change.with(new NodeChange.Data(data.length(), null)))
-        .orElse(change);
+  public static void decode(List<Row> entries, long versionstamp, List<NodeChange> into) {
+    NodeChangeFormat.decode(Chunks.join(entries), versionstamp, into);
   }
 
   private static void discardEntries(TransactionBuilder into) {

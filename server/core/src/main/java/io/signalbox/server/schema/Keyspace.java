@@ -89,6 +89,7 @@ import java.nio.ByteBuffer;
  * B     stripe    a vs number     nodes and sessions that changed
  * S               a               how far its reader has come              ChangeStream
  *       stripe    b               bytes ever appended
+ *                 c version id n  a chunk of changes that were sent ahead
  *                 l vs number     a chunk of a transaction's changes
  * </pre>
  *

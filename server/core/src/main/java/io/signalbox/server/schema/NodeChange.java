@@ -43,16 +43,10 @@ public record NodeChange(long zxid, long millis, Author author, String path, Eff
    * A node's data.
    *
    * @param length -1 if they are null
-   * @param bytes null also if they {@linkplain #isLeftOut are left out}
    */
   public record Data(int length, byte @Nullable [] bytes) {
     public static Data of(byte @Nullable [] bytes) {
       return new Data(bytes == null ? -1 : bytes.length, bytes);
-    }
-
-    /** Whether their transaction had no room for a second copy, so that only the node has them. */
-    public boolean isLeftOut() {
-      return bytes == null && length >= 0;
     }
   }
 
@@ -63,19 +57,6 @@ public record NodeChange(long zxid, long millis, Author author, String path, Eff
       case DataSet set -> Optional.of(set.data);
       default -> Optional.empty();
     };
-  }
-
-  /** The same change, with these in place of any {@link #data}. */
-  public NodeChange with(Data data) {
-    Effect changed =
-        switch (effect) {
-          case Created it ->
-              new Created(
-                  data, it.acl, it.owner, it.lifespan, it.version, it.aversion, it.childrenCreated);
-          case DataSet set -> new DataSet(data, set.skippedVersions);
-          default -> effect;
-        };
-    return new NodeChange(zxid, millis, author, path, changed);
   }
 
   public NodeChange at(long otherMillis) {

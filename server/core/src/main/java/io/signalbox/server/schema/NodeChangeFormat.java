@@ -138,12 +138,12 @@ public final class NodeChangeFormat {
 
   private static ByteBuffer putData(ByteBuffer out, Data data) {
     out.putInt(data.length());
-    return data.bytes() == null ? out.put((byte) 0) : out.put((byte) 1).put(data.bytes());
+    return data.bytes() == null ? out : out.put(data.bytes());
   }
 
   private static Data data(ByteBuffer in) {
     int length = in.getInt();
-    return new Data(length, in.get() == 0 ? null : bytes(in, length));
+    return new Data(length, length < 0 ? null : bytes(in, length));
   }
 
   private static ByteBuffer putText(ByteBuffer out, String text) {

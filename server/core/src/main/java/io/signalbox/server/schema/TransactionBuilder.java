@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Limits;
 import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Range;
+import io.signalbox.contract.Store;
 import io.signalbox.contract.Transaction;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Collects one transaction's mutations, and the keys and ranges on which it must conflict. */
@@ -34,6 +37,9 @@ public final class TransactionBuilder {
 
   /** Where among the mutations the change to the {@link NodeCounts} is, or -1. */
   private int nodeCountAt = -1;
+
+  /** What has no room in it, and must be committed first. Nearly always null. */
+  private @Nullable TransactionBuilder ahead;
 
   public TransactionBuilder() {
     this(true);
@@ -184,6 +190,24 @@ public final class TransactionBuilder {
   /** The part of its size that is mutations. */
   public long writtenBytes() {
     return writtenBytes;
+  }
+
+  void follow(TransactionBuilder first) {
+    ahead = first;
+  }
+
+  /**
+   * Commits the transaction that it has made.
+   *
+   * @param earlier a commit that must succeed first, or null
+   */
+  public Store.Pending send(
+      Transaction made, Store store, Store.@Nullable Pending earlier, Consumer<Outcome> done) {
+    Store.Pending last =
+        ahead == null
+            ? earlier
+            : ahead.send(ahead.toTransaction(made.readVersion(), 1), store, earlier, _ -> {});
+    return last == null ? store.commit(made, done) : store.commitAfter(last, made, done);
   }
 
   public Transaction toTransaction(long readVersion, int slots) {

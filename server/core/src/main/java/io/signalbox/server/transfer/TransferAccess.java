@@ -91,7 +91,7 @@ final class TransferAccess {
           } else if (builder.changeNothing()) {
             throw new TransferFailure("the store does not hold what it was known to hold");
           } else {
-            store.commit(builder.toTransaction(readVersion, 1), guarded(done));
+            builder.send(builder.toTransaction(readVersion, 1), store, null, guarded(done));
           }
         },
         () -> done.accept(Outcome.Aborted.REFUSED));

@@ -85,9 +85,9 @@ final class ChangeRecorder {
   }
 
   /** Call it last, when the transaction's size is known. */
-  void appendTo(TransactionBuilder builder) {
+  void appendTo(TransactionBuilder builder, long readVersion) {
     if (!changes.isEmpty() && builder.fits()) {
-      ChangeStream.append(changes, builder);
+      ChangeStream.append(changes, readVersion, builder);
     }
   }
 

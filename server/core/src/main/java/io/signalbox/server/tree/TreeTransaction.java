@@ -306,7 +306,7 @@ public final class TreeTransaction extends Tree {
     builder.putLast(others);
     tables().changeLog().note(builder.listsChanges(), builder);
     if (recorder != null) {
-      recorder.appendTo(builder);
+      recorder.appendTo(builder, view().version());
     }
     return builder;
   }

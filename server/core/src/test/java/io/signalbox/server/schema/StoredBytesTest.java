@@ -377,7 +377,7 @@ class StoredBytesTest {
     Author client = new Author(Author.Kind.CLIENT, SESSION, "sasl:ann", "::1");
     Author restore = new Author(Author.Kind.RESTORE, 0, "root", "host");
     showChange(client, new NodeChange.Created(data, ACL, SESSION, Lifespan.CONTAINER, 1, 2, 3));
-    showChange(client, new NodeChange.DataSet(new NodeChange.Data(5_000_000, null), 1));
+    showChange(client, new NodeChange.DataSet(NodeChange.Data.of(null), 1));
     showChange(client, new NodeChange.AclSet(ACL, 2));
     showChange(Author.endOf(SESSION), new NodeChange.Deleted(true));
     showChange(Author.REAPER, new NodeChange.Deleted(false));
@@ -386,7 +386,7 @@ class StoredBytesTest {
 
   private void showChange(Author author, NodeChange.Effect effect) {
     var change = new NodeChange(Versionstamps.pending(1), 1000, author, "/a", effect);
-    show("A change in the stream", into -> ChangeStream.append(List.of(change), into));
+    show("A change in the stream", into -> ChangeStream.append(List.of(change), 1, into));
   }
 
   private void showTransfers() {
