@@ -17,6 +17,7 @@ import io.signalbox.cli.node.RemoveCommand;
 import io.signalbox.cli.node.ServerCommand;
 import io.signalbox.cli.node.StatusCommand;
 import io.signalbox.cli.node.StoreCommand;
+import io.signalbox.cli.node.TrainCommand;
 import io.signalbox.cli.tls.CertificatesCommand;
 import io.signalbox.cli.transfer.ArchiveCommand;
 import io.signalbox.cli.transfer.BackupCommand;
@@ -67,7 +68,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ArchiveCommand.class,
       HistoryCommand.class,
       ConfigCommand.class,
-      CertificatesCommand.class
+      CertificatesCommand.class,
+      TrainCommand.class
     })
 public final class Signalbox {
   /** The launcher names here the class of a command whose jars no node has on its classpath. */

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Writes a read or a write as a client would, for the server to which it is forwarded. The result
  * is never longer than what the {@link RequestReader} read it from.
  */
-final class RequestWriter {
+public final class RequestWriter {
   /** What bytes are read as that are not UTF-8, and one such byte. */
   private static final char REPLACEMENT = 0xfffd;
 
@@ -19,7 +19,7 @@ final class RequestWriter {
 
   private RequestWriter() {}
 
-  static void write(Request request, ByteBuffer out) {
+  public static void write(Request request, ByteBuffer out) {
     int start = out.position();
     out.putInt(start, body(request, out.putInt(0)));
   }

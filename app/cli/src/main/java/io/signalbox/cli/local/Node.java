@@ -92,11 +92,12 @@ final class Node {
   }
 
   /** Starts the process, in a session of its own so that it outlives the caller's terminal. */
-  Process launch(Plan plan) {
+  Process launch(Plan plan, String... options) {
     List<String> command = new ArrayList<>();
     command.add(isOnPath("setsid") ? "setsid" : "nohup");
     command.add(System.getProperty("signalbox.launcher"));
     command.addAll(arguments);
+    command.addAll(List.of(options));
     command.addAll(List.of("--pid-file=" + runFile(".pid"), "--fault-file=" + runFile(".faults")));
     ProcessBuilder process =
         new ProcessBuilder(command)

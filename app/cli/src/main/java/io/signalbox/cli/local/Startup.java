@@ -43,7 +43,7 @@ final class Startup {
   void startAll() {
     passesOverRemoved = true;
     try {
-      cluster.nodes().forEach(this::launch);
+      cluster.nodes().forEach(node -> launch(node, "--with-all"));
       cluster.nodes().forEach(node -> require(node, Node::isListening));
       cluster.nodes().forEach(node -> require(node, _ -> serves(node) || isShutOut(node)));
       awaitAbandonedProbes();
@@ -102,8 +102,8 @@ final class Startup {
         && process.exitValue() == 0;
   }
 
-  private void launch(Node node) {
-    launched.put(node, node.launch(cluster.plan()));
+  private void launch(Node node, String... options) {
+    launched.put(node, node.launch(cluster.plan(), options));
   }
 
   private boolean serves(Node node) {

@@ -15,11 +15,19 @@ public final class Supervision {
   @Option(names = "--fault-file", hidden = true)
   private @Nullable Path faultPath;
 
+  @Option(names = "--with-all", hidden = true)
+  private boolean startsWithAll;
+
   private @Nullable PidFile pidFile;
 
   /** Whether {@code local} has started the node, from a plan that has every node of the cluster. */
   public boolean isPlanned() {
     return pidPath != null;
+  }
+
+  /** Whether the whole cluster is starting, so that somebody waits for its last node. */
+  public boolean startsWithAll() {
+    return startsWithAll;
   }
 
   public void announceRunning() {

@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -234,9 +235,13 @@ public final class FourLetterWords {
                 runtime.freeMemory() >> 20, runtime.maxMemory() >> 20, runtime.totalMemory() >> 20);
   }
 
+  /** A class from the ahead-of-time cache does not know its jar, once that has been moved. */
   private static String builtOn() {
     String jar =
-        FourLetterWords.class.getProtectionDomain().getCodeSource().getLocation().getPath();
+        Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+            .filter(it -> it.contains("signalbox-cli"))
+            .findFirst()
+            .orElse("");
     return DateTimeFormatter.ofPattern("MM/dd/yyyy HH:mm 'UTC'")
         .format(Instant.ofEpochMilli(new File(jar).lastModified()).atOffset(ZoneOffset.UTC));
   }

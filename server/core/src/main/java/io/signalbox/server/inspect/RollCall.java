@@ -22,7 +22,7 @@ record RollCall(List<Member> members, Servers.Replies replies, List<String> miss
   /** A server that has the store commits a tick in this long. */
   private static final Duration TICKING = Duration.ofSeconds(1);
 
-  private record Listed(List<LastTick> ticks, Roster roster, int format) {
+  record Listed(List<LastTick> ticks, Roster roster, int format) {
     static Listed in(ReadView view) {
       return new Listed(
           view.get(view.tables().expiry().membership()).ticks(),

@@ -6,8 +6,11 @@ import io.signalbox.system.Eventually;
 import io.signalbox.system.PortBlock;
 import io.signalbox.system.clients.Programs;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -69,14 +72,54 @@ class ReleaseTest {
           .contains("5 nodes");
       for (Process node : nodes) {
         assertThat(node.info().command()).contains(home.resolve("jre/bin/java").toString());
-        assertThat(node.info().commandLine().orElseThrow()).contains(" -cp " + home + "/lib/* ");
+        assertThat(classpathOf(node))
+            .isNotEmpty()
+            .allMatch(jar -> jar.matches(Pattern.quote(home + "/lib/") + "[^/]+\\.jar"));
+        assertThat(usesCache(node)).isTrue();
       }
     } finally {
       nodes.forEach(node -> node.destroyForcibly().onExit().join());
     }
   }
 
-  /** The test above shows that the jars directly in lib/ are a node's whole classpath. */
+  @Test
+  void aNodeDoesWithoutACacheThatIsDamaged() throws Exception {
+    Path copy = directory.resolve("damaged");
+    Programs.run(Programs.command("cp", "-a", home, copy));
+    try (var caches = Files.newDirectoryStream(copy.resolve("lib"), "*.aot");
+        var cache = FileChannel.open(caches.iterator().next(), StandardOpenOption.WRITE)) {
+      cache.write(ByteBuffer.allocate(1 << 20), cache.size() / 4);
+    }
+    try (PortBlock ports = PortBlock.reserve()) {
+      Path log = directory.resolve("damaged.log");
+      ProcessBuilder dev =
+          signalboxIn(copy, "dev", "--port", ports.first(), "--dir", copy.resolve("data"));
+      Process node = dev.redirectOutput(log.toFile()).start();
+      try {
+        Eventually.holds(() -> assertThat(log).content().contains("Signalbox is serving"));
+        Clients.create("127.0.0.1:" + ports.first(), "/served");
+        assertThat(usesCache(node)).isFalse();
+      } finally {
+        node.destroyForcibly().onExit().join();
+      }
+    }
+  }
+
+  private static boolean usesCache(Process node) throws IOException {
+    return Files.readString(Path.of("/proc/" + node.pid() + "/maps")).contains(".aot");
+  }
+
+  private List<String> classpathOf(Process node) throws IOException {
+    String key = "java.class.path=";
+    var jcmd = Programs.command(home.resolve("jre/bin/jcmd"), node.pid(), "VM.system_properties");
+    return Programs.run(jcmd)
+        .lines()
+        .filter(line -> line.startsWith(key))
+        .flatMap(line -> Pattern.compile("\\\\:").splitAsStream(line.substring(key.length())))
+        .toList();
+  }
+
+  /** A test above shows that the jars directly in lib/ are a node's whole classpath. */
   @Test
   void aNodesClasspathHasNothingThatOnlyTestsOrMeasures() throws IOException {
     List<String> jars;
@@ -141,10 +184,14 @@ class ReleaseTest {
   }
 
   private ProcessBuilder signalbox(Object... arguments) {
+    return signalboxIn(home, arguments);
+  }
+
+  private ProcessBuilder signalboxIn(Path release, Object... arguments) {
     ProcessBuilder process = Programs.command(arguments).directory(directory.toFile());
     process.command(
         Stream.concat(
-                Stream.of(home.resolve("bin/signalbox").toString()), process.command().stream())
+                Stream.of(release.resolve("bin/signalbox").toString()), process.command().stream())
             .toList());
     process.environment().clear();
     process.environment().put("PATH", "/usr/bin:/bin");

@@ -1,0 +1,176 @@
+package io.signalbox.cli.node;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.turbo.TurboFilter;
+import ch.qos.logback.core.spi.FilterReply;
+import com.sun.management.HotSpotDiagnosticMXBean;
+import io.signalbox.cli.config.ClientSettings;
+import io.signalbox.cli.config.Configuration;
+import io.signalbox.cli.config.Settings;
+import io.signalbox.cli.tls.Networks;
+import io.signalbox.cli.warm.ScratchClient;
+import io.signalbox.cli.warm.ScratchDisk;
+import io.signalbox.cli.warm.ScratchNetwork;
+import io.signalbox.netty.NettyRuntime;
+import io.signalbox.runtime.Address;
+import io.signalbox.runtime.Mark;
+import io.signalbox.runtime.Memory;
+import io.signalbox.runtime.Network;
+import java.lang.foreign.Arena;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Marker;
+
+/**
+ * Has the JVM compile a node's code before the node takes work. A whole scratch cluster with its
+ * clients runs inside the process, and is thrown away. It has threads, ports on loopback, disks and
+ * meters of its own, and none of the node's settings. See journal/warming-up.md.
+ */
+public final class WarmUp {
+  /** Counted from the JVM's start, so that a server is ready within 10 s. */
+  static final Duration SERVER_END = Duration.ofMillis(7_500);
+
+  /** A store node has yet to read its disk and catch up, which warms it further. */
+  static final Duration STORE_NODE_END = Duration.ofSeconds(5);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+  private static final long MIN_HEAP_BYTES = 512 << 20;
+  private static final int CLIENTS = 400;
+
+  private final LongAdder successes = new LongAdder();
+  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private final List<ScratchDisk> disks = Stream.generate(ScratchDisk::new).limit(3).toList();
+
+  private WarmUp() {}
+
+  /** Warms up for as long as the cluster does well without this node, which may be not at all. */
+  static void under(Cover cover, Duration end) {
+    BooleanSupplier goesOn = () -> cover.holds() && isBefore(end);
+    try (cover) {
+      if (!goesOn.getAsBoolean()) {
+        return;
+      }
+      var log = LoggerFactory.getLogger(WarmUp.class);
+      log.info("Warming up for some seconds, since the cluster serves without this node");
+      try {
+        long requests = run(goesOn);
+        if (cover.holds()) {
+          log.info("Warmed up on {} made-up requests", requests);
+        } else {
+          log.info("Starting at once: the cluster needs this node");
+        }
+      } catch (IllegalStateException broken) {
+        log.warn("The warm-up failed, so this node will be slow at first", broken);
+      }
+      // Much of the garbage is old by now, and an idle node might keep it for hours.
+      Thread.ofPlatform().name("after-warm-up").daemon().start(System::gc);
+    }
+  }
+
+  static boolean isBefore(Duration uptime) {
+    return ManagementFactory.getRuntimeMXBean().getUptime() < uptime.toMillis();
+  }
+
+  /** Without its second compiler, a JVM is as fast as it will get within a second. */
+  static boolean canPay() {
+    var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    return jvm.getVMOption("TieredStopAtLevel").getValue().equals("4")
+        && Runtime.getRuntime().maxMemory() >= MIN_HEAP_BYTES;
+  }
+
+  /**
+   * Tells how many requests succeeded.
+   *
+   * @throws IllegalStateException if the scratch cluster broke
+   */
+  static long run(BooleanSupplier goesOn) {
+    WarmUp warmUp = new WarmUp();
+    // Each thread is in the group of the one that started it.
+    ThreadGroup threads = new ThreadGroup("warm-up");
+    var filters = ((LoggerContext) LoggerFactory.getILoggerFactory()).getTurboFilterList();
+    TurboFilter silence = new Silence(threads);
+    filters.add(silence);
+    CompletableFuture.runAsync(
+            () -> warmUp.play(goesOn), Thread.ofPlatform().group(threads).name("warm-up")::start)
+        .handle((_, thrown) -> thrown != null && warmUp.failure.complete(thrown))
+        .join();
+    filters.remove(silence);
+    if (warmUp.failure.isDone()) {
+      throw new IllegalStateException(warmUp.failure.join());
+    }
+    return warmUp.successes.sum();
+  }
+
+  private void play(BooleanSupplier goesOn) {
+    Configuration scratch =
+        new Configuration(Map.of())
+            .with(Settings.CLUSTER_NAME, UUID.randomUUID())
+            .with(Settings.STORE_MEMORY, "128m")
+            .with(Settings.STORE_SHARD_LOOPS, 2)
+            .with(Settings.SERVER_HOST, "127.0.0.1")
+            .with(ClientSettings.SESSION_MIN_TIMEOUT, "1s")
+            .with(Settings.SERVER_PORT, 0)
+            .with(Settings.SERVER_PEER_PORT, 0)
+            .with(Settings.SERVER_LOOPS, 2);
+    List<Address> store = Stream.of(1, 2, 3).map(it -> new Address("127.0.0.1", it)).toList();
+    try (NettyRuntime host = new NettyRuntime(failure::complete)) {
+      Network loopback = Networks.betweenNodes(host, scratch);
+      var nodes = new NodeProcess(scratch, host, new ScratchNetwork(loopback));
+      for (int i = 0; i < store.size(); i++) {
+        nodes.startStore(
+            store, store.get(i), disks.get(i), _ -> new CollectedMemory(), _ -> Mark.inHeap());
+      }
+      List<Address> servers = List.of(nodes.startServer(store), nodes.startServer(store));
+      new ScratchClient.Crowd(host.newLoop("clients"), loopback, servers, successes).start(CLIENTS);
+      while (goesOn.getAsBoolean() && !failure.isDone() && hasRoom()) {
+        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      }
+    }
+  }
+
+  private boolean hasRoom() {
+    long usedBytes = disks.stream().mapToLong(ScratchDisk::usedBytes).sum();
+    return usedBytes < Runtime.getRuntime().maxMemory() / 4;
+  }
+
+  /** Outside the heap like a real node's, but freed once nothing refers to it. */
+  private static final class CollectedMemory implements Memory {
+    @Override
+    public int regionBytes() {
+      return 1 << 20;
+    }
+
+    @Override
+    public ByteBuffer newRegion() {
+      return Arena.ofAuto().allocate(regionBytes(), Long.BYTES).asByteBuffer();
+    }
+  }
+
+  /** What the scratch nodes say would be taken for news of the real one. */
+  private static final class Silence extends TurboFilter {
+    private final ThreadGroup threads;
+
+    Silence(ThreadGroup threads) {
+      this.threads = threads;
+    }
+
+    @Override
+    public FilterReply decide(
+        Marker marker, Logger logger, Level level, String text, Object[] values, Throwable cause) {
+      boolean isScratch = threads.parentOf(Thread.currentThread().getThreadGroup());
+      return isScratch ? FilterReply.DENY : FilterReply.NEUTRAL;
+    }
+  }
+}

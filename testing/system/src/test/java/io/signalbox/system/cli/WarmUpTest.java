@@ -1,0 +1,137 @@
+package io.signalbox.system.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.system.Eventually;
+import io.signalbox.system.Launcher;
+import io.signalbox.system.LocalCluster;
+import io.signalbox.system.PortBlock;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A node warms up before it takes work, unless the cluster needs it. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Tag("deadlines")
+class WarmUpTest {
+  private final PortBlock ports = PortBlock.reserve();
+  private final List<Process> nodes = new ArrayList<>();
+  @TempDir Path directory;
+
+  @AfterEach
+  void stop() {
+    killNodes();
+    ports.close();
+  }
+
+  @Test
+  void aSpareServerWarmsUpWithoutATraceAndANeededOneDoesNot() throws Exception {
+    Path audit = directory.resolve("audit");
+    try (var cluster = LocalCluster.up(directory.resolve("c"), 1, 1, "audit.dir=" + audit)) {
+      String log = readUntil("is listening", startServer(cluster));
+
+      assertThat(log.lines().filter(it -> it.matches("\\d.*")))
+          .satisfiesExactly(
+              first -> assertThat(first).contains("Warming up"),
+              second -> assertThat(second).containsPattern("Warmed up on \\d{4,} "));
+      Eventually.holds(
+          () ->
+              assertThat(
+                      metrics()
+                          .lines()
+                          .filter(it -> it.matches("signalbox_(read|write)_seconds_count.*")))
+                  .isNotEmpty()
+                  .allMatch(it -> it.matches(".* 0(\\.0)?")));
+      assertThat(audit.resolve("audit-" + ports.first() + ".log"))
+          .content()
+          .hasLineCount(1)
+          .contains("serverStart");
+      Clients.create(cluster.connectString(), "/warm-up");
+
+      nodes.getLast().toHandle().destroy();
+      nodes.getLast().onExit().join();
+      Process second = startServer(cluster);
+      readUntil("Warming up", second);
+      cluster.kill("server-1");
+      assertThat(readUntil("is listening", second)).contains("the cluster needs this node");
+    }
+  }
+
+  @Test
+  void aStoreNodeWarmsUpOnlyWhileTheStoreServesWithoutIt() throws IOException {
+    try (var cluster = LocalCluster.up(directory, 3, 0)) {
+      cluster.stop("store-3");
+      Process spare = startThirdStoreNode(cluster);
+      readUntil("Warming up", spare);
+      cluster.kill("store-2");
+      assertThat(readUntil("is listening", spare)).contains("the cluster needs this node");
+
+      killNodes();
+      assertThat(readUntil("is listening", startThirdStoreNode(cluster)))
+          .doesNotContain("Warming up");
+    }
+  }
+
+  @Test
+  void theOnlyServerStartsAtOnceAlsoAfterACrash() throws IOException {
+    try (var cluster = LocalCluster.up(directory, 1, 0)) {
+      for (int start = 0; start < 2; start++) {
+        assertThat(readUntil("is serving", startServer(cluster))).doesNotContain("Warming up");
+        killNodes();
+      }
+    }
+  }
+
+  private Process startServer(LocalCluster cluster) {
+    return start(
+        "server",
+        "--config=" + cluster.configuration(),
+        "--port=" + ports.first(),
+        "--set=server.peer-port=" + (ports.first() + 1),
+        "--set=server.http-port=" + (ports.first() + 2));
+  }
+
+  private Process startThirdStoreNode(LocalCluster cluster) {
+    return start(
+        "store",
+        "--config=" + cluster.configuration(),
+        "--id=3",
+        "--dir=" + cluster.disk("store-3"),
+        "--set=store.http-port=" + ports.first());
+  }
+
+  private Process start(Object... arguments) {
+    nodes.add(Launcher.startWithJavaOption("-XX:TieredStopAtLevel=4", arguments));
+    return nodes.getLast();
+  }
+
+  private void killNodes() {
+    nodes.forEach(node -> node.destroyForcibly().onExit().join());
+  }
+
+  private static String readUntil(String words, Process node) throws IOException {
+    StringBuilder log = new StringBuilder();
+    while (log.indexOf(words) < 0) {
+      String line = node.inputReader().readLine();
+      assertThat(line).as("the line after %s", log).isNotNull();
+      log.append(line).append('\n');
+    }
+    return log.toString();
+  }
+
+  private String metrics() throws IOException {
+    URI page = URI.create("http://127.0.0.1:" + (ports.first() + 2) + "/metrics");
+    try (InputStream in = page.toURL().openStream()) {
+      return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+    }
+  }
+}
