@@ -54,7 +54,7 @@ public interface Disk {
     /** Reads a part of the file, which must all be there, into a new array. */
     ByteBuffer read(long offset, int length);
 
-    /** Adds the buffers' remaining bytes, which nobody may change afterwards. Positions stay. */
+    /** Adds a copy of the buffers' remaining bytes. Positions stay. */
     void append(ByteBuffer... parts);
 
     /** Makes the file exactly this long, and all of it durable. It must not grow. */

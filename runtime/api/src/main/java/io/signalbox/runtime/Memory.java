@@ -1,31 +1,40 @@
 package io.signalbox.runtime;
 
-import java.nio.ByteBuffer;
-
 /**
- * Where a process gets the memory that it manages by itself. That comes in regions of one size,
- * which it keeps until it ends. Any loop may call this.
+ * The memory that a process manages by itself. It comes in regions of one size, which the process
+ * keeps until it ends. No access may cross the end of a region. Numbers are big-endian, and need
+ * not be aligned. Any loop may call this.
+ *
+ * <p>It is no interface, so that a process with only one kind makes these calls without any check.
  */
-public interface Memory {
-  int MIN_REGION_BYTES = 128 << 10;
+public abstract class Memory {
+  public static final int MIN_REGION_BYTES = 128 << 10;
 
-  /** Small arrays, for nodes that come and go by the thousand in one process. */
-  Memory HEAP =
-      new Memory() {
-        @Override
-        public int regionBytes() {
-          return MIN_REGION_BYTES;
-        }
-
-        @Override
-        public ByteBuffer newRegion() {
-          return ByteBuffer.allocate(MIN_REGION_BYTES);
-        }
-      };
+  /** Every address is positive, and less than this. */
+  public static final long MAX_BYTES = 256L << 30;
 
   /** A power of two, and at least {@link #MIN_REGION_BYTES}. */
-  int regionBytes();
+  public abstract int regionBytes();
 
-  /** It may hold any bytes at first. */
-  ByteBuffer newRegion();
+  /** Its address is a multiple of {@link #MIN_REGION_BYTES}. It may hold any bytes at first. */
+  public abstract long newRegion();
+
+  public abstract char getChar(long address);
+
+  public abstract int getInt(long address);
+
+  public abstract long getLong(long address);
+
+  public abstract void putChar(long address, char value);
+
+  public abstract void putInt(long address, int value);
+
+  public abstract void putLong(long address, long value);
+
+  public abstract void get(long address, byte[] target, int offset, int length);
+
+  public abstract void put(long address, byte[] source, int offset, int length);
+
+  /** The two may overlap. */
+  public abstract void copy(long source, long target, int length);
 }

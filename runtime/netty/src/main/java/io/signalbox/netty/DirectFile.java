@@ -3,15 +3,13 @@ package io.signalbox.netty;
 import static io.signalbox.netty.FileDisk.attempt;
 
 import io.signalbox.runtime.Disk;
-import java.io.EOFException;
+import io.signalbox.runtime.DiskException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -21,9 +19,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A file that is read and written only in whole blocks, so that it can bypass the page cache.
  *
- * <p>An append merely keeps its buffers. The next sync writes them, from the start of the block in
- * which the file ended and padded to the end of another, so whoever appends never waits for a disk.
- * The padding is cut off when the file is closed or truncated.
+ * <p>An append copies its bytes into a buffer. That is written when it is full, or by the next
+ * sync, from the start of the block in which the file ended and padded to the end of another. The
+ * padding is cut off when the file is closed or truncated.
  */
 final class DirectFile implements Disk.File {
   static final int BLOCK_BYTES = 4096;
@@ -31,9 +29,6 @@ final class DirectFile implements Disk.File {
 
   /** The size of one system call, and so of the buffers that they need. */
   private static final int TRANSFER_BYTES = 512 << 10;
-
-  /** Past this an append writes what has been kept, though it does not sync it. */
-  private static final int MAX_KEPT_BYTES = 16 << 20;
 
   /**
    * Freeing 64 MB at once held up every sync on the disk for 16 ms, while the file system discarded
@@ -50,18 +45,17 @@ final class DirectFile implements Disk.File {
   private final AtomicLong diskWrittenBytes;
   private final Consumer<DirectFile> onClose;
 
-  /** Its own lock, which is never held while waiting for the disk. */
-  private final List<ByteBuffer> kept = new ArrayList<>();
-
   private volatile boolean unlinked;
   private volatile boolean freesOnClose;
   private volatile long size;
-  private volatile long writtenSize;
 
   // These are guarded by this file's lock.
-  private @Nullable ByteBuffer lastBlock;
-  private ByteBuffer readAhead = ByteBuffer.allocate(0);
-  private long readAheadOffset;
+  private long writtenSize;
+
+  /** The file's last bytes, from the start of a block. Null unless it has been appended to. */
+  private @Nullable ByteBuffer tail;
+
+  private final ReadAhead readAhead;
 
   DirectFile(
       Path path,
@@ -75,6 +69,7 @@ final class DirectFile implements Disk.File {
     this.spareBuffers = spareBuffers;
     this.diskWrittenBytes = diskWrittenBytes;
     this.onClose = onClose;
+    this.readAhead = new ReadAhead(this::readPiece, spareBuffers::add);
     this.size = channel.size();
     this.writtenSize = size;
   }
@@ -86,52 +81,48 @@ final class DirectFile implements Disk.File {
 
   @Override
   public synchronized ByteBuffer read(long offset, int length) {
-    if (offset + length > writtenSize) {
-      write();
-    }
+    write();
     ByteBuffer bytes = ByteBuffer.allocate(length);
-    while (bytes.hasRemaining()) {
-      long at = offset + bytes.position();
-      if (at < readAheadOffset || at >= readAheadOffset + readAhead.limit()) {
-        withBuffer("read", buffer -> readAhead(at, buffer));
+    for (int done = 0, part; done < length; done += part) {
+      long at = offset + done;
+      ByteBuffer ahead = readAhead.get(at / TRANSFER_BYTES, (size - 1) / TRANSFER_BYTES);
+      int start = (int) (at % TRANSFER_BYTES);
+      part = (int) Math.min(size - at, Math.min(length - done, ahead.limit() - start));
+      if (part <= 0) {
+        throw new DiskException("cannot read " + path + ": it ends before byte " + at);
       }
-      int start = (int) (at - readAheadOffset);
-      bytes.put(readAhead.array(), start, Math.min(bytes.remaining(), readAhead.limit() - start));
+      bytes.put(done, ahead, start, part);
     }
-    return bytes.flip();
+    return bytes;
   }
 
   @Override
-  public void append(ByteBuffer... parts) {
-    synchronized (kept) {
-      for (ByteBuffer part : parts) {
-        kept.add(part.duplicate());
-        size += part.remaining();
+  public synchronized void append(ByteBuffer... parts) {
+    ByteBuffer buffer =
+        tail != null ? tail : takeBuffer().put(read(blockStart(size), (int) (size % BLOCK_BYTES)));
+    tail = buffer;
+    for (ByteBuffer part : parts) {
+      for (int at = part.position(), length; at < part.limit(); at += length) {
+        length = Math.min(part.limit() - at, buffer.remaining());
+        buffer.put(buffer.position(), part, at, length).position(buffer.position() + length);
+        size = size + length;
+        if (!buffer.hasRemaining()) {
+          write();
+        }
       }
-    }
-    if (size - writtenSize > MAX_KEPT_BYTES) {
-      write();
     }
   }
 
   @Override
   public synchronized void truncate(long newSize) {
-    write();
+    endAt(newSize);
     attempt("truncate", path, () -> channel.truncate(newSize));
-    size = newSize;
-    writtenSize = newSize;
-    lastBlock = null;
-    readAhead = ByteBuffer.allocate(0);
     sync();
   }
 
   @Override
   public synchronized void rewind() {
-    write();
-    size = 0;
-    writtenSize = 0;
-    lastBlock = null;
-    readAhead = ByteBuffer.allocate(0);
+    endAt(0);
   }
 
   @Override
@@ -146,6 +137,7 @@ final class DirectFile implements Disk.File {
       return;
     }
     write();
+    readAhead.clear();
     onClose.accept(this);
     if (freesOnClose) {
       free();
@@ -155,11 +147,12 @@ final class DirectFile implements Disk.File {
         "close",
         path,
         () -> {
-          if (lastBlock != null) {
+          if (tail != null) {
             channel.truncate(size);
           }
           channel.close();
         });
+    endAt(size);
   }
 
   boolean isNamed(Path name) {
@@ -194,38 +187,28 @@ final class DirectFile implements Disk.File {
     }
   }
 
-  private synchronized void write() {
-    List<ByteBuffer> parts;
-    synchronized (kept) {
-      parts = List.copyOf(kept);
-      kept.clear();
-    }
-    if (!parts.isEmpty()) {
-      withBuffer("write", buffer -> write(parts, buffer));
+  private void endAt(long newSize) {
+    write();
+    size = newSize;
+    writtenSize = newSize;
+    readAhead.clear();
+    if (tail != null) {
+      spareBuffers.add(tail);
+      tail = null;
     }
   }
 
-  private void write(List<ByteBuffer> parts, ByteBuffer buffer) throws IOException {
-    long offset = blockStart(writtenSize);
-    buffer.put(lastBlock != null ? lastBlock : read(offset, (int) (writtenSize - offset)));
-    for (ByteBuffer part : parts) {
-      while (part.hasRemaining()) {
-        int length = Math.min(part.remaining(), buffer.remaining());
-        buffer.put(part.slice(part.position(), length));
-        part.position(part.position() + length);
-        if (!buffer.hasRemaining()) {
-          writeFully(buffer.flip(), offset);
-          offset += buffer.clear().capacity();
-        }
-      }
+  private synchronized void write() {
+    if (tail instanceof ByteBuffer buffer && size > writtenSize) {
+      readAhead.clear();
+      int end = buffer.position();
+      ByteBuffer blocks =
+          buffer.duplicate().put(PADDING, 0, Math.floorMod(-end, BLOCK_BYTES)).flip();
+      FileDisk.perform("write", path, () -> writeFully(blocks, size - end));
+      buffer.flip().position((int) blockStart(end)).compact();
+      diskWrittenBytes.addAndGet(size - writtenSize);
+      writtenSize = size;
     }
-    int end = buffer.position();
-    int lastStart = (int) blockStart(end);
-    lastBlock = lastBlock != null ? lastBlock.clear() : ByteBuffer.allocate(BLOCK_BYTES);
-    lastBlock.put(0, buffer, lastStart, end - lastStart).limit(end - lastStart);
-    writeFully(buffer.put(PADDING, 0, Math.floorMod(-end, BLOCK_BYTES)).flip(), offset);
-    diskWrittenBytes.addAndGet(offset + end - writtenSize);
-    writtenSize = offset + end;
   }
 
   private void writeFully(ByteBuffer buffer, long offset) throws IOException {
@@ -247,32 +230,21 @@ final class DirectFile implements Disk.File {
     }
   }
 
-  private void readAhead(long at, ByteBuffer buffer) throws IOException {
-    long offset = blockStart(at);
-    int length = (int) Math.min(channel.read(buffer, offset), writtenSize - offset);
-    if (offset + length <= at) {
-      throw new EOFException("it ends before byte " + at);
-    }
-    readAhead = readAhead.capacity() < length ? ByteBuffer.allocate(length) : readAhead;
-    readAhead.limit(length).put(0, buffer, 0, length);
-    readAheadOffset = offset;
+  private ByteBuffer readPiece(long number) {
+    ByteBuffer buffer = takeBuffer();
+    attempt("read", path, () -> channel.read(buffer, number * TRANSFER_BYTES));
+    return buffer.flip();
   }
 
-  private void withBuffer(String verb, Transfer transfer) {
-    ByteBuffer spare = spareBuffers.poll();
-    ByteBuffer buffer =
-        spare != null
-            ? spare
-            : ByteBuffer.allocateDirect(TRANSFER_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES);
-    FileDisk.perform(verb, path, () -> transfer.run(buffer.clear()));
-    spareBuffers.add(buffer);
+  private ByteBuffer takeBuffer() {
+    return spareBuffers.poll() instanceof ByteBuffer spare
+        ? spare.clear()
+        : ByteBuffer.allocateDirect(TRANSFER_BYTES + BLOCK_BYTES)
+            .alignedSlice(BLOCK_BYTES)
+            .slice(0, TRANSFER_BYTES);
   }
 
   private static long blockStart(long offset) {
     return offset - offset % BLOCK_BYTES;
-  }
-
-  private interface Transfer {
-    void run(ByteBuffer buffer) throws IOException;
   }
 }

@@ -1,38 +1,51 @@
 package io.signalbox.netty;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.ByteOrder.BIG_ENDIAN;
 
+import io.netty.util.internal.PlatformDependent;
 import io.signalbox.runtime.Memory;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
-import java.nio.ByteBuffer;
+import java.lang.foreign.ValueLayout;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Memory outside the heap, on {@link HugePages} where the kernel gives them. A thread that touches
  * memory for the first time stalls, on a virtual machine for seconds a GB, so one of its own does
  * that a few regions ahead.
+ *
+ * <p>All the regions of a process lie in one range of addresses, which takes no memory where it is
+ * not used. That is a constant to the compiler, so to check an access is one comparison.
  */
-@SuppressWarnings("restricted") // An arena would touch its memory before the kernel is advised.
-public final class NativeMemory implements Memory {
+@SuppressWarnings("restricted") // An arena would touch all of its memory.
+public final class NativeMemory extends Memory {
   private static final int HUGE_PAGE_BYTES = 2 << 20;
   private static final int SMALL_PAGE_BYTES = 4 << 10;
   private static final int MAX_REGION_BYTES = 32 << 20;
   private static final int LEAST_REGIONS = 128;
   private static final int REGIONS_AHEAD = 2;
 
-  private static final MethodHandle ALIGNED_ALLOC =
-      Linker.nativeLinker()
-          .downcallHandle(
-              Linker.nativeLinker().defaultLookup().findOrThrow("aligned_alloc"),
-              FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
+  private static final int READABLE = 1;
+  private static final int WRITABLE = 3;
+  private static final int PRIVATE_ANONYMOUS = PlatformDependent.isOsx() ? 0x1002 : 0x22;
+
+  private static final ValueLayout.OfChar CHAR =
+      ValueLayout.JAVA_CHAR_UNALIGNED.withOrder(BIG_ENDIAN);
+  private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(BIG_ENDIAN);
+  private static final ValueLayout.OfLong LONG =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(BIG_ENDIAN);
+
+  private static final MemorySegment ALL = reserve();
+  private static final AtomicLong NEXT_REGION = new AtomicLong(HUGE_PAGE_BYTES);
 
   private final int regionBytes;
-  private final BlockingQueue<ByteBuffer> touched = new ArrayBlockingQueue<>(REGIONS_AHEAD);
+  private final BlockingQueue<Long> touched = new ArrayBlockingQueue<>(REGIONS_AHEAD);
 
   private NativeMemory(int regionBytes) {
     this.regionBytes = regionBytes;
@@ -52,16 +65,61 @@ public final class NativeMemory implements Memory {
   }
 
   @Override
-  public ByteBuffer newRegion() {
-    return touched.poll() instanceof ByteBuffer region ? region : allocate();
+  public long newRegion() {
+    return touched.poll() instanceof Long region ? region : allocate();
+  }
+
+  @Override
+  public char getChar(long address) {
+    return ALL.get(CHAR, address);
+  }
+
+  @Override
+  public void putChar(long address, char value) {
+    ALL.set(CHAR, address, value);
+  }
+
+  @Override
+  public int getInt(long address) {
+    return ALL.get(INT, address);
+  }
+
+  @Override
+  public void putInt(long address, int value) {
+    ALL.set(INT, address, value);
+  }
+
+  @Override
+  public long getLong(long address) {
+    return ALL.get(LONG, address);
+  }
+
+  @Override
+  public void putLong(long address, long value) {
+    ALL.set(LONG, address, value);
+  }
+
+  @Override
+  public void get(long address, byte[] target, int offset, int length) {
+    MemorySegment.copy(ALL, JAVA_BYTE, address, target, offset, length);
+  }
+
+  @Override
+  public void put(long address, byte[] source, int offset, int length) {
+    MemorySegment.copy(source, offset, ALL, JAVA_BYTE, address, length);
+  }
+
+  @Override
+  public void copy(long source, long target, int length) {
+    MemorySegment.copy(ALL, source, ALL, target, length);
   }
 
   private void touchAhead() {
     try {
       while (true) {
-        ByteBuffer region = allocate();
+        long region = allocate();
         for (int at = 0; at < regionBytes; at += SMALL_PAGE_BYTES) {
-          region.put(at, (byte) 0);
+          putLong(region + at, 0);
         }
         touched.put(region);
       }
@@ -70,18 +128,41 @@ public final class NativeMemory implements Memory {
     }
   }
 
-  private ByteBuffer allocate() {
-    MemorySegment region;
+  private long allocate() {
+    long region = NEXT_REGION.getAndAdd(regionBytes);
+    long start = ALL.asSlice(region, regionBytes).address();
+    var mprotect = FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+    call("mprotect", mprotect, start, (long) regionBytes, WRITABLE);
+    HugePages.askFor(start, regionBytes);
+    return region;
+  }
+
+  /** What cannot be written does not count, even for a kernel that never overcommits. */
+  private static MemorySegment reserve() {
+    var mmap =
+        FunctionDescriptor.of(
+            JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
+    long start =
+        call("mmap", mmap, 0L, MAX_BYTES + HUGE_PAGE_BYTES, READABLE, PRIVATE_ANONYMOUS, -1, 0L);
+    return MemorySegment.ofAddress(start + Math.floorMod(-start, HUGE_PAGE_BYTES))
+        .reinterpret(MAX_BYTES);
+  }
+
+  private static long call(String name, FunctionDescriptor type, Object... arguments) {
+    Linker linker = Linker.nativeLinker();
+    Number result;
     try {
-      region =
-          (MemorySegment) ALIGNED_ALLOC.invokeExact((long) HUGE_PAGE_BYTES, (long) regionBytes);
+      result =
+          (Number)
+              linker
+                  .downcallHandle(linker.defaultLookup().findOrThrow(name), type)
+                  .invokeWithArguments(arguments);
     } catch (Throwable impossible) {
       throw new IllegalStateException(impossible);
     }
-    if (region.address() == 0) {
+    if (result.longValue() == -1) {
       throw new OutOfMemoryError("the system has no more memory for the store's data");
     }
-    HugePages.askFor(region.address(), regionBytes);
-    return region.reinterpret(regionBytes).asByteBuffer();
+    return result.longValue();
   }
 }

@@ -5,7 +5,6 @@ import io.signalbox.runtime.Loop;
 import io.signalbox.store.layout.Layout;
 import io.signalbox.store.layout.Member;
 import io.signalbox.store.order.OrderNode;
-import io.signalbox.store.protocol.ByteWriter;
 import io.signalbox.store.protocol.Codec;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.OrderMessage;
@@ -34,7 +33,7 @@ final class Frontend {
   private static final Duration WARNING_PAUSE = Duration.ofSeconds(10);
 
   private final Loop loop;
-  private final ByteWriter scratch = new ByteWriter(1024);
+  private final ClientLink.Shared shared;
   private final Control control;
   private final String cluster;
   private final RandomGenerator random;
@@ -59,10 +58,11 @@ final class Frontend {
 
   private record Published(NodeComponents components, Layout layout, ByteBuffer news) {}
 
-  Frontend(Loop loop, Control control, String cluster, RandomGenerator random) {
+  Frontend(Loop loop, Control control, StoreSettings settings, RandomGenerator random) {
     this.loop = loop;
     this.control = control;
-    this.cluster = cluster;
+    this.cluster = settings.cluster();
+    this.shared = new ClientLink.Shared(settings.tuning());
     this.random = random;
     this.nextWarningNanos = loop.nowNanos();
   }
@@ -178,7 +178,7 @@ final class Frontend {
     }
 
     private void welcome() {
-      client = Optional.of(new ClientLink(loop, scratch, link, published.orElseThrow().components));
+      client = Optional.of(new ClientLink(loop, shared, link, published.orElseThrow().components));
       clients.add(client.get());
       tell(client.get(), true);
     }

@@ -137,7 +137,7 @@ public final class StoreNode {
     Control control = new Control(task -> built.thenRun(() -> loop.execute(task)));
     for (int i = 0; i < given.frontLoops(); i++) {
       Loop front = i == 0 ? mainLoop : newLoop.apply("store-front-" + i);
-      frontends.add(new Frontend(front, control, given.cluster(), random.split()));
+      frontends.add(new Frontend(front, control, given, random.split()));
     }
     this.listener =
         network.listen(

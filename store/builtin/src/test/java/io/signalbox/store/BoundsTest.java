@@ -86,6 +86,39 @@ class BoundsTest {
   }
 
   @Test
+  void clientsThatReadNothingShareOneBoundOnTheirAnswers() {
+    Story story = new Story(1, SimulatedCluster.TINY);
+    Key key = Story.key(-1);
+    story.commit(
+        Transaction.blind(List.of(new Mutation.Set(key, new byte[Limits.MAX_VALUE_BYTES]))));
+    GossipView view = story.view();
+    int partition =
+        new KeyHasher(view.reports().get(0).clusterId(), view.layout()).partitionOf(key);
+    ByteWriter lookups = new ByteWriter(64);
+    for (int id = 0; id < 30; id++) {
+      Codec.putQuery(
+          lookups.putLong(id).putShort(partition).putByte(LookupFormat.READ_LATEST),
+          new Query.Get(key));
+    }
+    List<Story.Wire> wires = new ArrayList<>();
+    for (int client = 0; client < 30; client++) {
+      Story.Wire wire = story.send(0, new Message.Poll(PROBE));
+      story.letPass(10);
+      wire.link.setReading(false);
+      for (int frame = 0; frame < 3; frame++) {
+        wire.link.send(new Message.Lookups(lookups.finish()).encode());
+      }
+      wires.add(wire);
+    }
+    story.write(20);
+    wires.forEach(wire -> wire.link.setReading(true));
+    story.letPass(1000);
+
+    assertThat(wires.stream().filter(wire -> !wire.closed).count()).isBetween(5L, 16L);
+    story.assertNothingLost();
+  }
+
+  @Test
   void theNodeEnforcesTheLimitsItself() {
     Story story = new Story(1, SimulatedCluster.TINY);
     ByteWriter mutation = new ByteWriter(64).putByte(Codec.SET).putNumber(0);

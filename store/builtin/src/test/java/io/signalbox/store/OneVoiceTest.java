@@ -11,10 +11,10 @@ import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.fakes.Simulation;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.DiskException;
+import io.signalbox.runtime.HeapMemory;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Mark;
-import io.signalbox.runtime.Memory;
 import io.signalbox.runtime.Network;
 import io.signalbox.runtime.Release;
 import io.signalbox.store.layout.Member;
@@ -313,7 +313,7 @@ class OneVoiceTest {
         _ -> process.newLoop(),
         networkOf(host),
         disks.get(host),
-        Memory.HEAP,
+        new HeapMemory(),
         _ -> Mark.inHeap(),
         cluster.simulation.random());
   }

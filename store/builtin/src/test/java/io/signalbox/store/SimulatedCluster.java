@@ -7,9 +7,9 @@ import io.signalbox.fakes.SimulatedMarks;
 import io.signalbox.fakes.SimulatedNetwork;
 import io.signalbox.fakes.Simulation;
 import io.signalbox.runtime.Address;
+import io.signalbox.runtime.HeapMemory;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
-import io.signalbox.runtime.Memory;
 import io.signalbox.store.protocol.StoreTuning;
 import io.signalbox.storechecker.Client;
 import java.nio.ByteBuffer;
@@ -143,7 +143,7 @@ public final class SimulatedCluster implements StoreUnderTest {
                 network.host(host(node)),
                 (loop, link) -> bottleneck.before(loop, link, sender(loop, link))),
             disks[node],
-            Memory.HEAP,
+            new HeapMemory(),
             marks[node],
             simulation.random()));
   }

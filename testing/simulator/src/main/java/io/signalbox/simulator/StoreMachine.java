@@ -4,7 +4,7 @@ import io.signalbox.fakes.InterceptedNetwork;
 import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.fakes.SimulatedMarks;
 import io.signalbox.runtime.Address;
-import io.signalbox.runtime.Memory;
+import io.signalbox.runtime.HeapMemory;
 import io.signalbox.store.StoreNode;
 import io.signalbox.store.StoreSettings;
 import io.signalbox.store.protocol.Message;
@@ -55,7 +55,7 @@ final class StoreMachine extends Machine {
             _ -> newLoop(),
             InterceptedNetwork.tapping(network(), (_, frame) -> count(frame)),
             disk,
-            Memory.HEAP,
+            new HeapMemory(),
             marks,
             world.dice().random());
   }

@@ -2,7 +2,10 @@ package io.signalbox.store.disk;
 
 import io.signalbox.runtime.Disk;
 import io.signalbox.runtime.Release;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.OptionalInt;
 import java.util.function.BiConsumer;
 
@@ -29,6 +32,9 @@ final class Segment {
 
   /** How much is searched for records at a time. A whole segment may not fit in the heap. */
   static final int SEARCHED_BYTES = 64 << 10;
+
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   final String name;
   final Disk.File file;
@@ -143,7 +149,7 @@ final class Segment {
     for (long start = offset; start < file.size(); start += SEARCHED_BYTES) {
       ByteBuffer piece =
           file.read(start, (int) Math.min(SEARCHED_BYTES + HEADER_BYTES - 1, file.size() - start));
-      for (int at = 0; at + HEADER_BYTES <= piece.limit(); at++) {
+      for (int at = 0; (at = nextLikely(piece.array(), at)) >= 0; at++) {
         int synced = piece.getInt(at + 2 * Integer.BYTES);
         if (synced > offset && synced <= start + at && isRecord(piece, at, start + at)) {
           return true;
@@ -151,6 +157,19 @@ final class Segment {
       }
     }
     return false;
+  }
+
+  /** The next place whose length and synced offset could be those of a record, or -1. */
+  private int nextLikely(byte[] bytes, int from) {
+    long size = file.size();
+    for (int at = from; at + HEADER_BYTES <= bytes.length; at++) {
+      int length = (int) INTS.get(bytes, at);
+      int synced = (int) INTS.get(bytes, at + 2 * Integer.BYTES);
+      if ((length | size - length | synced - START | size - synced) >= 0) {
+        return at;
+      }
+    }
+    return -1;
   }
 
   /**

@@ -22,8 +22,11 @@ final class Resolver {
   /** Few enough to stay in a core's own cache until they are used. */
   private static final int MAX_PREFETCHED = 2048;
 
+  private static final int MIN_PREFETCHED = 128;
+
   private final RecentWrites writes;
   private final RecentCounts counts;
+  private final long[] hashes = new long[MAX_PREFETCHED];
   private long oldestKnownRound;
   private long lastWriteRound;
   private long lastWideClearRound;
@@ -60,18 +63,20 @@ final class Resolver {
     return lastCountRound;
   }
 
-  /** Touches the transactions' slots in a tight loop, so that the cache misses overlap. */
+  /** Touches the next few transactions' slots in a tight loop, so that the cache misses overlap. */
   void prefetch(TransactionHeaders headers) {
-    long sum = 0;
-    for (int count = 0; count < MAX_PREFETCHED && headers.next(); ) {
-      for (int i = 0; i < headers.footprintCount() && count++ < MAX_PREFETCHED; i++) {
-        sum += writes.touch(headers.footprint(i) >>> TransactionHeaders.USE_BITS);
+    int count = 0;
+    long oldestRound = Long.MAX_VALUE;
+    while (count < MIN_PREFETCHED && headers.next()) {
+      for (int i = 0; i < headers.footprintCount() && count < MAX_PREFETCHED; i++) {
+        hashes[count++] = headers.footprint(i) >>> TransactionHeaders.USE_BITS;
       }
       for (int i = 0; i < headers.countCount(); i++) {
-        sum += counts.touch(headers.countHashLow(i));
+        sink += counts.touch(headers.countHashLow(i));
       }
+      oldestRound = headers.isBlind() ? oldestRound : Math.min(oldestRound, headers.readRound());
     }
-    sink = sum;
+    sink += writes.touch(hashes, count, oldestRound);
   }
 
   /** If the transaction commits, remembers its writes and adds the sums of its counts. */

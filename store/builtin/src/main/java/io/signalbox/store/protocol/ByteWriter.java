@@ -3,6 +3,7 @@ package io.signalbox.store.protocol;
 import static java.lang.invoke.MethodHandles.byteArrayViewVarHandle;
 import static java.nio.ByteOrder.BIG_ENDIAN;
 
+import io.signalbox.runtime.Memory;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -52,6 +53,9 @@ public final class ByteWriter {
 
   /** Seven bits to a byte, so a small number is short and a negative one is long. */
   public ByteWriter putNumber(long value) {
+    if (value >>> 7 == 0) {
+      return putByte((int) value);
+    }
     int at = take(bytesOfNumber(value));
     fillNumber(at, value);
     return this;
@@ -83,6 +87,12 @@ public final class ByteWriter {
   public ByteWriter put(ByteBuffer bytes, int offset, int length) {
     int at = take(length);
     bytes.get(offset, array, at, length);
+    return this;
+  }
+
+  public ByteWriter put(Memory memory, long address, int length) {
+    int at = take(length);
+    memory.get(address, array, at, length);
     return this;
   }
 

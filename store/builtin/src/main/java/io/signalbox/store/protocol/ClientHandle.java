@@ -4,9 +4,10 @@ package io.signalbox.store.protocol;
 public interface ClientHandle {
   void send(Message.ToClient message);
 
-  /** Runs the task, on any loop, if it turns out to need the message's buffers no more. */
+  /** Runs the task, on any loop, once it needs the message's buffers no more. */
   default void send(Message.ToClient message, Runnable onCopied) {
     send(message);
+    onCopied.run();
   }
 
   /**

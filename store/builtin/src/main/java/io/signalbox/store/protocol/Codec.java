@@ -3,7 +3,6 @@ package io.signalbox.store.protocol;
 import static java.util.Objects.requireNonNull;
 
 import io.signalbox.contract.Key;
-import io.signalbox.contract.Limits;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Query;
 import io.signalbox.contract.Range;
@@ -143,37 +142,6 @@ public final class Codec {
   public static Range wideClear(ByteBuffer in) {
     require(in.get() == CLEAR_RANGE, "a range to clear");
     return range(in);
-  }
-
-  /**
-   * Passes over a mutation whose keys lack a group of this length. It enforces what the contract's
-   * constructors do, without making anything.
-   */
-  public static void checkMutation(ByteBuffer in, int groupLength) {
-    byte kind = in.get();
-    int keyRoom = Limits.MAX_KEY_BYTES - groupLength;
-    int valueRoom = Limits.MAX_VALUE_BYTES;
-    int keyBytes = skip(in, kind == CLEAR_RANGE ? keyRoom + 1 : keyRoom);
-    int keyStart = in.position() - keyBytes;
-    require(
-        keyBytes == 0 ? kind != SET_VERSIONSTAMPED_KEY : in.get(keyStart) == 0,
-        "a key of the group");
-    switch (kind) {
-      case CLEAR -> {}
-      case SET -> skip(in, valueRoom);
-      case ADD -> number(in);
-      case CLEAR_RANGE -> skip(in, keyRoom + 1);
-      case SET_VERSIONSTAMPED_KEY -> {
-        require(isBelow(number(in), Rounds.VERSIONSTAMPS.maxSlots()), "a slot");
-        skip(in, keyRoom - keyBytes - Limits.MAX_VERSIONSTAMP_BYTES);
-        skip(in, valueRoom);
-      }
-      case SET_VERSIONSTAMPED_VALUE -> {
-        require(isBelow(number(in), Rounds.VERSIONSTAMPS.maxSlots()), "a slot");
-        skip(in, valueRoom - Limits.MAX_VERSIONSTAMP_BYTES);
-      }
-      default -> require(false, "a known kind of mutation");
-    }
   }
 
   /** Reads so many elements. */

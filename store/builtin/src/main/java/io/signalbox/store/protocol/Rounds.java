@@ -48,12 +48,12 @@ public final class Rounds {
 
   /** The oldest round that can be read at, or committed from, in the given one. */
   public static long oldestAlive(long round) {
-    return before(round, Limits.VERSION_LIFETIME);
+    return firstOfPeriod(Math.max(0, period(round) - PERIODS_KEPT));
   }
 
   /** The latest start of a period that was at least this long before the round. */
   public static long before(long round, Duration time) {
-    // Every read comes here, and Duration's own division goes through BigDecimal.
+    // Duration's own division goes through BigDecimal.
     return firstOfPeriod(Math.max(0, period(round) - time.toNanos() / PERIOD.toNanos()));
   }
 }

@@ -1,6 +1,7 @@
 package io.signalbox.store.protocol;
 
 import io.signalbox.contract.Key;
+import io.signalbox.contract.Limits;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
@@ -23,16 +24,17 @@ public final class Section {
   public static final int EVERY_PARTITION = -1;
 
   /** Most sections have fewer runs than this suggests, so their index need not grow. */
-  private static final int SHORT_RUN_BYTES = 64;
+  private static final int SHORT_RUN_BYTES = 80;
 
   private final ByteBuffer frame;
   private final Message.Hold message;
   private final SectionId id;
+  private final byte[] bytes;
   private int count;
   private boolean hasWideRun;
   private int transactions;
   private int[] starts;
-  private int[] partitions;
+  private short[] partitions;
   private long[] groupHashes;
 
   /** One run, whose mutations are as {@link Codec#putMutation} wrote them. */
@@ -45,18 +47,20 @@ public final class Section {
     this.frame = frame;
     this.message = message;
     this.id = idOf(message);
+    this.bytes = message.runs().array();
     this.starts = new int[Math.min(1 << 12, 4 + frame.remaining() / SHORT_RUN_BYTES)];
-    this.partitions = new int[starts.length];
+    this.partitions = new short[starts.length];
     this.groupHashes = new long[starts.length];
-    for (ByteBuffer in = message.runs().slice(); in.hasRemaining(); count++) {
-      if (count == starts.length) {
+    for (ByteReader in = new ByteReader(message.runs()); in.hasRemaining(); count++) {
+      if (count + 1 == starts.length) {
         starts = Arrays.copyOf(starts, 2 * count);
         partitions = Arrays.copyOf(partitions, 2 * count);
         groupHashes = Arrays.copyOf(groupHashes, 2 * count);
       }
-      starts[count] = in.position();
+      starts[count] = in.at;
       indexRun(in, hasher);
     }
+    starts[count] = message.runs().arrayOffset() + message.runs().limit();
   }
 
   /** Reads a frame that came from a log, or from a peer. */
@@ -117,16 +121,16 @@ public final class Section {
 
   /** The array in which the runs lie. */
   public byte[] bytes() {
-    return message.runs().array();
+    return bytes;
   }
 
-  /** Where a run begins in {@link #bytes}. */
+  /** Where a run begins in {@link #bytes}, and the one before it ends. */
   public int start(int run) {
-    return message.runs().arrayOffset() + message.runs().position() + starts[run];
+    return starts[run];
   }
 
   public Run run(int run) {
-    ByteBuffer in = message.runs().slice().position(starts[run]);
+    ByteBuffer in = ByteBuffer.wrap(bytes).position(starts[run]);
     int transaction = (int) Codec.number(in);
     int firstSlot = (int) Codec.number(in);
     in.get();
@@ -134,37 +138,61 @@ public final class Section {
     return new Run(transaction, firstSlot, Codec.key(in), Codec.slice(in));
   }
 
-  private void indexRun(ByteBuffer in, KeyHasher hasher) {
-    long transaction = Codec.number(in);
+  private void indexRun(ByteReader in, KeyHasher hasher) {
+    long transaction = in.number();
     Codec.require(
         Codec.isBelow(transaction, TransactionHeaders.MAX_SLOTS), "a transaction of a bundle");
-    Codec.require(
-        Codec.isBelow(Codec.number(in), TransactionHeaders.MAX_SLOTS), "a slot of a bundle");
+    Codec.require(Codec.isBelow(in.number(), TransactionHeaders.MAX_SLOTS), "a slot of a bundle");
     transactions = (int) transaction + 1;
-    boolean isWide = in.get() != 0;
-    int groupBytes = Codec.skip(in, Integer.MAX_VALUE);
-    int groupStart = in.arrayOffset() + in.position() - groupBytes;
-    int mutationBytes = Codec.skip(in, Integer.MAX_VALUE);
-    in.limit(in.position()).position(in.position() - mutationBytes);
-    do {
-      if (isWide) {
-        Codec.wideClear(in);
-      } else {
-        Codec.checkMutation(in, groupBytes);
-      }
-    } while (in.hasRemaining());
-    in.limit(in.capacity());
+    boolean isWide = in.getByte() != 0;
+    int groupStart = in.skip(Integer.MAX_VALUE);
+    int groupBytes = in.at - groupStart;
+    Codec.require(in.nameBytes(groupStart) == groupBytes, "the name of a group");
+    int sectionEnd = in.end;
+    int first = in.skip(Integer.MAX_VALUE);
     if (isWide) {
+      ByteBuffer clears = ByteBuffer.wrap(bytes, first, in.at - first);
+      do {
+        Codec.wideClear(clears);
+      } while (clears.hasRemaining());
       hasWideRun = true;
       partitions[count] = EVERY_PARTITION;
       return;
     }
-    byte[] bytes = in.array();
-    for (int i = 0; i < groupBytes; i++) {
-      Codec.require(bytes[groupStart + i] != 0, "the name of a group");
-    }
+    in.end = in.at;
+    in.at = first;
+    do {
+      checkMutation(in, Limits.MAX_KEY_BYTES - groupBytes);
+    } while (in.hasRemaining());
+    in.end = sectionEnd;
     groupHashes[count] = hasher.hashOfGroup(bytes, groupStart, groupBytes);
     boolean isBroadcast = groupBytes > 0 && bytes[groupStart] == Key.BROADCAST;
-    partitions[count] = hasher.partitionOf(groupHashes[count], isBroadcast);
+    partitions[count] = (short) hasher.partitionOf(groupHashes[count], isBroadcast);
+  }
+
+  /** Enforces what the contract's constructors do, without making anything. */
+  private static void checkMutation(ByteReader in, int keyRoom) {
+    byte kind = in.getByte();
+    int keyStart = in.skip(kind == Codec.CLEAR_RANGE ? keyRoom + 1 : keyRoom);
+    int keyBytes = in.at - keyStart;
+    Codec.require(
+        keyBytes == 0 ? kind != Codec.SET_VERSIONSTAMPED_KEY : in.bytes[keyStart] == 0,
+        "a key of the group");
+    switch (kind) {
+      case Codec.CLEAR -> {}
+      case Codec.SET -> in.skip(Limits.MAX_VALUE_BYTES);
+      case Codec.ADD -> in.number();
+      case Codec.CLEAR_RANGE -> in.skip(keyRoom + 1);
+      case Codec.SET_VERSIONSTAMPED_KEY -> {
+        Codec.require(Codec.isBelow(in.number(), Rounds.VERSIONSTAMPS.maxSlots()), "a slot");
+        in.skip(keyRoom - keyBytes - Limits.MAX_VERSIONSTAMP_BYTES);
+        in.skip(Limits.MAX_VALUE_BYTES);
+      }
+      case Codec.SET_VERSIONSTAMPED_VALUE -> {
+        Codec.require(Codec.isBelow(in.number(), Rounds.VERSIONSTAMPS.maxSlots()), "a slot");
+        in.skip(Limits.MAX_VALUE_BYTES - Limits.MAX_VERSIONSTAMP_BYTES);
+      }
+      default -> Codec.require(false, "a known kind of mutation");
+    }
   }
 }

@@ -111,6 +111,11 @@ public record StoreTuning(
     return Math.max(Math.min(segmentBytes, 4 << 10), segmentBytes / LOG_BYTES_PER_ORDER_BYTE);
   }
 
+  /** Of slow clients that together leave this much unread, the worst loses its link. */
+  public long maxUnreadBytes() {
+    return Math.max(64 << 20, 8 * cacheBytes);
+  }
+
   /** Less is kept for a node that is away, since it may never come back. */
   public long keptSectionBytes(boolean allAreHere) {
     return allAreHere ? keptLogBytes : Math.min(keptLogBytes, 8 * checkpointBytes);

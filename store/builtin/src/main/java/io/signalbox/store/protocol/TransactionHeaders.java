@@ -43,7 +43,7 @@ public final class TransactionHeaders {
   static final int DEFERRABLE = 32;
   static final int FINE = 64;
 
-  private final ByteBuffer in;
+  private final ByteReader in;
   private int index = -1;
   private int firstSlot;
   private int slots;
@@ -59,7 +59,7 @@ public final class TransactionHeaders {
   public record Predecessor(long sequence, int transaction) {}
 
   public TransactionHeaders(ByteBuffer headers) {
-    this.in = headers.slice();
+    this.in = new ByteReader(headers);
   }
 
   static void put(
@@ -79,18 +79,18 @@ public final class TransactionHeaders {
       return false;
     }
     index++;
-    slots = (int) Codec.number(in);
+    slots = (int) in.number();
     Codec.require(slots > 0 && slots <= MAX_SLOTS - firstSlot, "fewer slots");
-    flags = in.get();
-    readRound = Codec.number(in);
+    flags = in.getByte();
+    readRound = in.number();
     predecessor =
         (flags & DEPENDENT) == 0
             ? Optional.empty()
-            : Optional.of(new Predecessor(Codec.number(in), (int) Codec.number(in)));
-    footprintCount = (int) Codec.number(in);
-    footprintsStart = skip(footprintCount, footprintBytes());
-    countCount = (int) Codec.number(in);
-    countsStart = skip(countCount, COUNT_BYTES);
+            : Optional.of(new Predecessor(in.number(), (int) in.number()));
+    footprintCount = (int) in.number();
+    footprintsStart = in.take((long) footprintCount * footprintBytes());
+    countCount = (int) in.number();
+    countsStart = in.take((long) countCount * COUNT_BYTES);
     Codec.require(countCount == 0 || !isBlind(), "a read version to count from");
     return true;
   }
@@ -140,12 +140,13 @@ public final class TransactionHeaders {
   /** The hash, and below it {@link #USE_BITS} for how it was used. */
   public long footprint(int i) {
     int start = footprintsStart + i * footprintBytes();
-    return ((in.getInt(start) & 0xffffffffL) << Byte.SIZE) | (in.get(start + Integer.BYTES) & 0xff);
+    // A header has more bytes before its footprints than this reads.
+    return in.longAt(start + FOOTPRINT_BYTES - Long.BYTES) & (1L << HASH_BITS + USE_BITS) - 1;
   }
 
   /** More bits of the footprint's hash, or zero if they are not known. */
   public byte fineByte(int i) {
-    return (flags & FINE) == 0 ? 0 : in.get(footprintsStart + (i + 1) * footprintBytes() - 1);
+    return (flags & FINE) == 0 ? 0 : in.bytes[footprintsStart + (i + 1) * footprintBytes() - 1];
   }
 
   private int footprintBytes() {
@@ -157,21 +158,14 @@ public final class TransactionHeaders {
   }
 
   public long countHashLow(int i) {
-    return in.getLong(countsStart + i * COUNT_BYTES);
+    return in.longAt(countsStart + i * COUNT_BYTES);
   }
 
   public long countHashHigh(int i) {
-    return in.getLong(countsStart + i * COUNT_BYTES + Long.BYTES);
+    return in.longAt(countsStart + i * COUNT_BYTES + Long.BYTES);
   }
 
   public long countDelta(int i) {
-    return in.getLong(countsStart + i * COUNT_BYTES + 2 * Long.BYTES);
-  }
-
-  private int skip(int count, int bytesEach) {
-    Codec.require(count >= 0 && count <= in.remaining() / bytesEach, "a count that fits");
-    int start = in.position();
-    in.position(start + count * bytesEach);
-    return start;
+    return in.longAt(countsStart + i * COUNT_BYTES + 2 * Long.BYTES);
   }
 }

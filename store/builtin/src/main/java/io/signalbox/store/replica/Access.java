@@ -10,13 +10,13 @@ abstract sealed class Access permits Lookup, Run {
   /** Whether it concerns every group, and so has neither a name nor a hash. */
   boolean isWide;
 
+  /** Whether its first key is a new entry of a log. */
+  boolean isAppend;
+
   long hash;
   int nameStart;
   int nameBytes;
 
   /** Gives the first key that it needs, without the name. */
   abstract void copyKey(KeyBytes key);
-
-  /** Whether that is a new entry of a log. */
-  abstract boolean isAppend();
 }

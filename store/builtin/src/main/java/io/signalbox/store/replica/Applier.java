@@ -47,7 +47,7 @@ final class Applier {
   /** A node that keeps up is never so many periods behind a peer. */
   private static final int BEHIND_PERIODS = 2;
 
-  /** So small a part of the high-water mark still fits in a heap that is exhausted. */
+  /** So small a part of the high-water mark still fits in a memory that is exhausted. */
   private static final int MARK_PER_GROWTH = 5;
 
   private final NodeContext context;
@@ -242,7 +242,7 @@ final class Applier {
 
   /** Hands on whatever is ready, or else nothing at all if a new subscriber is waiting. */
   void advance() {
-    if (!loading && room.heapIsExhausted()) {
+    if (!loading && room.memoryIsExhausted()) {
       lastView.ifPresent(this::stopReplaying);
     }
     while (!loading) {
@@ -263,7 +263,7 @@ final class Applier {
   }
 
   /**
-   * A replay takes as much heap as it takes, whereas copies are made only while they fit. A node
+   * A replay takes as much memory as it takes, whereas copies are made only while they fit. A node
    * whose own disk has nearly all of it keeps its checkpoints: it could not copy all of that back.
    */
   private void stopReplaying(GossipView view) {
@@ -271,7 +271,7 @@ final class Applier {
     copyWhereBehind(
         it -> hasGrown || localPartitions.firstRound(it) == 0,
         view,
-        "their replay would fill the heap");
+        "their replay would fill the memory");
   }
 
   /**
@@ -280,7 +280,7 @@ final class Applier {
    */
   private boolean hasMoreLogThanACopy() {
     StoreTuning tuning = context.tuning();
-    long most = tuning.keptLogBytes() + 2 * tuning.segmentBytes() + shards.heapBytes();
+    long most = tuning.keptLogBytes() + 2 * tuning.segmentBytes() + shards.usedBytes();
     return sections.weight() > most && sections.weightAfter(applied.round()) > most;
   }
 

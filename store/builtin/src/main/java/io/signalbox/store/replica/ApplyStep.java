@@ -46,6 +46,11 @@ final class ApplyStep {
       lacking++;
     }
 
+    boolean isFor(int partition) {
+      return sets.setOf(partition) == id.set()
+          && (without.isEmpty() || !without.contains(partition));
+    }
+
     ApplyStep step() {
       return ApplyStep.this;
     }

@@ -21,8 +21,8 @@ final class Blocks {
   private final Slabs slabs;
   private final int perSlab;
   private final @Nullable Mover mover;
-  private final ArrayDeque<Integer> own = new ArrayDeque<>(0);
-  private int[] holes = {};
+  private final ArrayDeque<Long> own = new ArrayDeque<>(0);
+  private long[] holes = {};
   private int holeCount;
 
   /** How many there are, with the holes. */
@@ -30,7 +30,7 @@ final class Blocks {
 
   /** Hears that a block has been copied to another address. */
   interface Mover {
-    void onMoved(int from, int to);
+    void onMoved(long from, long to);
   }
 
   /** Without a mover its blocks never move, and so it keeps its slabs. */
@@ -41,7 +41,7 @@ final class Blocks {
     this.perSlab = slabs.slabBytes / blockBytes;
   }
 
-  int allocate() {
+  long allocate() {
     if (holeCount > 0) {
       return holes[--holeCount];
     }
@@ -51,7 +51,7 @@ final class Blocks {
     return last();
   }
 
-  void free(int block) {
+  void free(long block) {
     if (holeCount == holes.length) {
       holes = Arrays.copyOf(holes, 2 * holeCount + 1);
     }
@@ -62,14 +62,13 @@ final class Blocks {
   }
 
   private void closeHole(Mover listener) {
-    int last = last();
-    int hole = holes[--holeCount];
-    int offset = slabs.offsetOf(last);
-    int head = slabs.regionOf(last).getInt(offset);
+    long last = last();
+    long hole = holes[--holeCount];
+    int head = slabs.memory.getInt(last);
     if (head < 0) {
       putHole(~head, hole);
     } else {
-      slabs.regionOf(hole).put(slabs.offsetOf(hole), slabs.regionOf(last), offset, blockBytes);
+      slabs.memory.copy(last, hole, blockBytes);
       listener.onMoved(last, hole);
     }
     if (--count % perSlab == 0) {
@@ -77,12 +76,12 @@ final class Blocks {
     }
   }
 
-  private int last() {
-    return own.element() + (int) ((count - 1) % perSlab) * (blockBytes / Slabs.LINE_BYTES);
+  private long last() {
+    return own.element() + (count - 1) % perSlab * blockBytes;
   }
 
-  private void putHole(int place, int block) {
+  private void putHole(int place, long block) {
     holes[place] = block;
-    slabs.regionOf(block).putInt(slabs.offsetOf(block), ~place);
+    slabs.memory.putInt(block, ~place);
   }
 }

@@ -4,6 +4,7 @@ import io.signalbox.runtime.Loop;
 import io.signalbox.store.disk.BlockFile;
 import io.signalbox.store.layout.Layout;
 import io.signalbox.store.layout.Placement;
+import io.signalbox.store.protocol.ByteWriter;
 import io.signalbox.store.protocol.EntryList;
 import io.signalbox.store.protocol.GossipView;
 import io.signalbox.store.protocol.Message;
@@ -61,6 +62,10 @@ final class Checkpoints {
   private final Room room;
   private final Forfeits forfeits;
   private final long[] fileBytes;
+
+  /** Each block of a checkpoint in turn. */
+  private final ByteWriter blocks = new ByteWriter(0);
+
   private final Timeout copyPatience = PartitionCopy.newPatience();
 
   private Optional<GossipView> view = Optional.empty();
@@ -324,7 +329,7 @@ final class Checkpoints {
         .loopOf(partition)
         .execute(
             () -> {
-              ByteBuffer block = source.next();
+              ByteBuffer block = source.next(blocks);
               files.execute(
                   () -> {
                     if (block.hasRemaining()) {

@@ -79,9 +79,7 @@ final class CommittedBatch {
       int partition = section.partition(i);
       if (partition == Section.EVERY_PARTITION) {
         hasAllChanges = false;
-      } else if (tailed.get(bitOf(section.groupHash(i)))
-          && step.sets.setOf(partition) == part.id.set()
-          && !part.without.contains(partition)) {
+      } else if (tailed.get(bitOf(section.groupHash(i))) && part.isFor(partition)) {
         Section.Run run = section.run(i);
         if (!aborted.get(run.transaction())) {
           long firstVersionstamp =

@@ -4,8 +4,8 @@ import static java.lang.invoke.MethodHandles.byteArrayViewVarHandle;
 import static java.nio.ByteOrder.BIG_ENDIAN;
 
 import io.signalbox.contract.Limits;
+import io.signalbox.runtime.Memory;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
 
 /** A key or a name that is being looked for, in an array that is used again and again. */
 final class KeyBytes {
@@ -23,7 +23,12 @@ final class KeyBytes {
   }
 
   void append(byte[] bytes, int start, int count) {
-    System.arraycopy(bytes, start, array, length, count);
+    // Most keys are shorter than a call to copy them.
+    if (count <= Long.BYTES && start + Long.BYTES <= bytes.length) {
+      LONGS.set(array, length, (long) LONGS.get(bytes, start));
+    } else {
+      System.arraycopy(bytes, start, array, length, count);
+    }
     length += count;
   }
 
@@ -32,15 +37,16 @@ final class KeyBytes {
     length += Long.BYTES;
   }
 
-  int compareTo(ByteBuffer bytes, int start, int count) {
+  int compareTo(Memory memory, long start, int count) {
     int common = Math.min(length, count);
-    for (int at = 0; at < common; at += Long.BYTES) {
-      long own = (long) LONGS.get(array, at);
-      long other = bytes.getLong(start + at);
-      if (own != other && at + (Long.numberOfLeadingZeros(own ^ other) >> 3) < common) {
-        return Long.compareUnsigned(own, other);
-      }
-    }
-    return length - count;
+    int at = 0;
+    long own;
+    long other;
+    do {
+      own = (long) LONGS.get(array, at);
+      other = memory.getLong(start + at);
+      at += Long.numberOfLeadingZeros(own ^ other) >> 3;
+    } while (at < common && own == other);
+    return at < common ? Long.compareUnsigned(own, other) : length - count;
   }
 }

@@ -57,7 +57,7 @@ final class KeyGroup {
   }
 
   /** Turns to the group whose root is at this address, and tells whether one is. */
-  boolean openRoot(int address) {
+  boolean openRoot(long address) {
     Page root = path[0].open(address);
     exists = !root.hasName(null);
     if (exists) {
@@ -72,9 +72,9 @@ final class KeyGroup {
     return tag;
   }
 
-  Key wholeKey(PackedRows rows, int row) {
+  Key wholeKey(PackedRows rows, long row) {
     byte[] whole = Arrays.copyOf(name.array, name.length + rows.keyBytes(row));
-    rows.bytes.get(row + PackedRows.HEADER_BYTES, whole, name.length, rows.keyBytes(row));
+    rows.memory.get(row + PackedRows.HEADER_BYTES, whole, name.length, rows.keyBytes(row));
     return new Key(whole);
   }
 
@@ -116,7 +116,7 @@ final class KeyGroup {
    */
   void scan(long round, Predicate<PackedRows> visitor) {
     if (exists) {
-      scan(path[0].at(round), round, visitor);
+      scan(path[0].at(round), limitIfAny(), round, visitor);
     }
   }
 
@@ -127,7 +127,7 @@ final class KeyGroup {
    */
   void clear(long round, @Nullable ShardWatches watches) {
     if (exists) {
-      clear(0, round, watches);
+      clear(0, limitIfAny(), round, watches);
       for (Page root = path[0]; root.isBranch() && root.next(root.start) == root.end; ) {
         Page only = descend(1, root.link(root.start));
         only.moveRows(only.start, root, round);
@@ -135,41 +135,50 @@ final class KeyGroup {
     }
   }
 
-  void onMoved(int from, int to) {
+  void onMoved(long from, long to) {
     fresh.follow(from, to);
     for (Page page : path) {
       page.follow(from, to);
     }
   }
 
-  private boolean scan(Page page, long round, Predicate<PackedRows> visitor) {
-    page.choose(key, limit);
+  /**
+   * Every key but the empty one begins with zero. Only the last page of a range needs its limit.
+   */
+  private @Nullable KeyBytes limitIfAny() {
+    return limit.length > 0 && limit.array[0] != 0 ? null : limit;
+  }
+
+  private boolean scan(
+      Page page, @Nullable KeyBytes end, long round, Predicate<PackedRows> visitor) {
+    page.choose(key, end);
     if (!page.isBranch()) {
       return page.from == page.to || visitor.test(page);
     }
     // The pages below may take the place of this one's old version.
-    int[] links = new int[(page.to - page.from) / (PackedRows.HEADER_BYTES + Integer.BYTES)];
+    int[] links = new int[page.chosenBytes() / (PackedRows.HEADER_BYTES + Integer.BYTES)];
     int count = 0;
-    for (int row = page.from; row < page.to; row = page.next(row)) {
+    for (long row = page.from; row < page.to; row = page.next(row)) {
       links[count++] = page.link(row);
     }
     for (int i = 0; i < count; i++) {
-      if (!scan(descend(1, links[i]).at(round), round, visitor)) {
+      if (!scan(descend(1, links[i]).at(round), i + 1 == count ? end : null, round, visitor)) {
         return false;
       }
     }
     return true;
   }
 
-  private void clear(int level, long round, @Nullable ShardWatches watches) {
+  private void clear(
+      int level, @Nullable KeyBytes end, long round, @Nullable ShardWatches watches) {
     Page page = path[level];
-    page.choose(key, limit);
+    page.choose(key, end);
     if (page.isBranch()) {
       // The page may move meanwhile, so the next link is found from the end of those chosen.
-      for (int left = page.to - page.from; left > 0; ) {
+      for (long left = page.to - page.from; left > 0; ) {
         Page below = descend(level + 1, page.link(page.to - left));
-        clear(level + 1, round, watches);
-        int link = page.to - left;
+        clear(level + 1, page.next(page.to - left) == page.to ? end : null, round, watches);
+        long link = page.to - left;
         left = page.to - page.next(link);
         // Only the first and the last can have rows left, and then they keep their links.
         if (below.size() > 0 && link == page.from) {
@@ -179,7 +188,7 @@ final class KeyGroup {
         }
       }
     } else if (watches != null) {
-      for (int row = page.from; row < page.to; row = page.next(row)) {
+      for (long row = page.from; row < page.to; row = page.next(row)) {
         watches.onChange(wholeKey(page, row));
       }
     }
@@ -198,7 +207,8 @@ final class KeyGroup {
   }
 
   private static boolean find(PageIndex index, Page page, int tag, @Nullable KeyBytes name) {
-    for (int passed = 0, address; (address = index.find(tag, passed)) != Slabs.NOWHERE; passed++) {
+    long address;
+    for (int passed = 0; (address = index.find(tag, passed)) != Slabs.NOWHERE; passed++) {
       if (page.open(address).hasName(name)) {
         return true;
       }
@@ -207,7 +217,7 @@ final class KeyGroup {
   }
 
   private static boolean hasRoom(Page page, int bytes) {
-    int others = page.size() - (page.to - page.from);
+    int others = page.size() - page.chosenBytes();
     return others + bytes <= Page.FULL_BYTES
         || others == 0
         || (others + bytes <= MAX_RECORD_BYTES && page.isRecord());
@@ -234,7 +244,7 @@ final class KeyGroup {
       int leastBytes = page.isRecord() ? 0 : Page.FULL_BYTES;
       moveToFresh(page, page.from, Math.max(bytes, leastBytes), round);
     } else {
-      int middle = page.start;
+      long middle = page.start;
       while (middle < page.start + page.size() / 2 && page.next(middle) < page.end) {
         middle = page.next(middle);
       }
@@ -254,20 +264,20 @@ final class KeyGroup {
             && page.next(page.hint) == page.from);
   }
 
-  private void moveToFresh(Page page, int first, int leastBytes, long round) {
+  private void moveToFresh(Page page, long first, int leastBytes, long round) {
     Partition partition = pages.owner(owner);
     int link;
     do {
       link = partition.nextTag();
     } while (partition.index.find(link, 0) != Slabs.NOWHERE);
-    fresh.create(partition, link, null, Math.max(leastBytes, page.end - first));
+    fresh.create(partition, link, null, Math.max(leastBytes, (int) (page.end - first)));
     page.moveRows(first, fresh, round);
   }
 
   private void addLink(Page branch, long round) {
     branch.to = branch.from;
-    int row = branch.splice(PackedRows.HEADER_BYTES + separator.length + Integer.BYTES, round);
-    int value = branch.writeKey(row, separator, PackedRows.LINK + Integer.BYTES);
-    branch.bytes.putInt(value, fresh.tag());
+    long row = branch.splice(PackedRows.HEADER_BYTES + separator.length + Integer.BYTES, round);
+    long value = branch.writeKey(row, separator, PackedRows.LINK + Integer.BYTES);
+    branch.memory.putInt(value, fresh.tag());
   }
 }

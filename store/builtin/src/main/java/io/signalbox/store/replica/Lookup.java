@@ -3,12 +3,12 @@ package io.signalbox.store.replica;
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Limits;
 import io.signalbox.contract.Query;
+import io.signalbox.store.protocol.ByteReader;
 import io.signalbox.store.protocol.ByteWriter;
 import io.signalbox.store.protocol.Codec;
 import io.signalbox.store.protocol.KeyHasher;
 import io.signalbox.store.protocol.LookupFormat;
 import io.signalbox.store.protocol.Rounds;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -41,12 +41,12 @@ final class Lookup extends Access {
   private int limitEnd;
 
   /** Reads one, as {@link LookupFormat} describes it. Bad input fails as in {@link Codec}. */
-  static Lookup parse(ByteBuffer in, KeyHasher hasher, int partitions) {
+  static Lookup parse(ByteReader in, KeyHasher hasher, int partitions) {
     Lookup lookup = new Lookup();
     lookup.id = in.getLong();
-    lookup.partition = in.getShort();
+    lookup.partition = in.getByte() << Byte.SIZE | in.getByte() & 0xff;
     Codec.require(lookup.partition >= 0 && lookup.partition < partitions, "a partition");
-    lookup.kind = in.get();
+    lookup.kind = in.getByte();
     if (lookup.kind == LookupFormat.READ || lookup.kind == LookupFormat.WATCH) {
       lookup.round = Rounds.ofVersion(in.getLong());
     }
@@ -54,7 +54,8 @@ final class Lookup extends Access {
       case LookupFormat.READ, LookupFormat.READ_LATEST -> lookup.readQuery(in, hasher);
       case LookupFormat.WATCH -> {
         lookup.readKey(in, Limits.MAX_KEY_BYTES, hasher);
-        lookup.value = Codec.valueOrNull(in);
+        long length = in.number() - 1;
+        lookup.value = length == -1 ? null : Arrays.copyOfRange(in.bytes, in.take(length), in.at);
       }
       default -> Codec.require(lookup.kind == LookupFormat.CANCEL, "a known kind of lookup");
     }
@@ -65,7 +66,7 @@ final class Lookup extends Access {
     ByteWriter out = new ByteWriter(64);
     Codec.putQuery(out, query);
     Lookup lookup = new Lookup();
-    lookup.readQuery(out.finish(), hasher);
+    lookup.readQuery(new ByteReader(out.finish()), hasher);
     return lookup;
   }
 
@@ -91,11 +92,6 @@ final class Lookup extends Access {
     key.set(bytes, nameStart + nameBytes, keyEnd - nameStart - nameBytes);
   }
 
-  @Override
-  boolean isAppend() {
-    return false;
-  }
-
   Key wholeLimit() {
     return new Key(Arrays.copyOfRange(bytes, limitStart, limitEnd));
   }
@@ -105,16 +101,15 @@ final class Lookup extends Access {
   }
 
   /** Enforces what the constructors of a {@link Query} do, without making anything. */
-  private void readQuery(ByteBuffer in, KeyHasher hasher) {
+  private void readQuery(ByteReader in, KeyHasher hasher) {
     int rows = in.getInt();
     limit = Math.abs(rows);
     maxBytes = rows < 0 ? in.getInt() : Query.Scan.ANY_BYTES;
     Codec.require(limit >= 0 && maxBytes > 0, "positive limits");
     readKey(in, Limits.MAX_KEY_BYTES + (limit > 0 ? 1 : 0), hasher);
     if (limit > 0) {
-      int length = Codec.skip(in, Limits.MAX_KEY_BYTES + 1);
-      limitEnd = in.arrayOffset() + in.position();
-      limitStart = limitEnd - length;
+      limitStart = in.skip(Limits.MAX_KEY_BYTES + 1);
+      limitEnd = in.at;
       int rest = limitStart + nameBytes;
       isWide =
           rest >= limitEnd
@@ -126,16 +121,11 @@ final class Lookup extends Access {
     }
   }
 
-  private void readKey(ByteBuffer in, int mostBytes, KeyHasher hasher) {
-    int length = Codec.skip(in, mostBytes);
-    bytes = in.array();
-    keyEnd = in.arrayOffset() + in.position();
-    nameStart = keyEnd - length;
-    int nameEnd = nameStart;
-    while (nameEnd < keyEnd && bytes[nameEnd] != 0) {
-      nameEnd++;
-    }
-    nameBytes = nameEnd - nameStart;
+  private void readKey(ByteReader in, int mostBytes, KeyHasher hasher) {
+    bytes = in.bytes;
+    nameStart = in.skip(mostBytes);
+    keyEnd = in.at;
+    nameBytes = in.nameBytes(nameStart);
     hash = hasher.hashOfGroup(bytes, nameStart, nameBytes);
   }
 }

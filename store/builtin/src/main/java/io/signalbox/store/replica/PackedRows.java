@@ -1,10 +1,11 @@
 package io.signalbox.store.replica;
 
-import java.nio.ByteBuffer;
+import io.signalbox.runtime.Memory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A window on a few rows of one group, which lie end to end and in key order. Each is the lengths
- * of its key and its value, then those, and is named by its offset. Keys are without their group.
+ * of its key and its value, then those, and is named by its address. Keys are without their group.
  * Checkpoints hold the same bytes.
  *
  * <p>The rows of a <i>branch</i> are links. A link's value is the tag of the page that has the keys
@@ -18,39 +19,43 @@ sealed class PackedRows permits Page {
   private static final int KEY_SHIFT = 18;
   private static final int MAX_RECORD_ROWS = 6;
 
-  ByteBuffer bytes = ByteBuffer.allocate(0);
-  int start;
-  int end;
+  final Memory memory;
+  long start;
+  long end;
 
   /** Some row: if it can be told, the newest. So a log is appended to without a search. */
-  int hint;
+  long hint;
 
   /** The rows that the last search chose. If it chose none, this is where they would be. */
-  int from;
+  long from;
 
-  int to;
+  long to;
 
-  final void show(ByteBuffer region, int newStart, int size, int hintOffset) {
-    // To store a reference costs a collector's barrier.
-    if (bytes != region) {
-      bytes = region;
-    }
+  PackedRows(Memory memory) {
+    this.memory = memory;
+  }
+
+  final void show(long newStart, int size, int hintOffset) {
     start = newStart;
     end = start + size;
     hint = start + hintOffset;
   }
 
   final int size() {
-    return end - start;
+    return (int) (end - start);
+  }
+
+  final int chosenBytes() {
+    return (int) (to - from);
   }
 
   final boolean isBranch() {
-    return start < end && (bytes.getInt(start) & LINK) != 0;
+    return start < end && (memory.getInt(start) & LINK) != 0;
   }
 
   /** Chooses the key's row. */
   final void choose(KeyBytes key) {
-    int row = nearest(key);
+    long row = nearest(key);
     int order = 1;
     while (row < end && (order = compare(key, row)) > 0) {
       row = next(row);
@@ -68,62 +73,76 @@ sealed class PackedRows permits Page {
     } while (to < end && compare(key, to) >= 0);
   }
 
-  /** Chooses the rows from one key up to another, or the links that lead to those. */
-  final void choose(KeyBytes first, KeyBytes limit) {
+  /**
+   * Chooses the rows from one key up to another, or the links that lead to those. Null is no limit.
+   */
+  final void choose(KeyBytes first, @Nullable KeyBytes limit) {
     if (isBranch()) {
       chooseLink(first);
     } else {
       choose(first);
       to = from;
     }
+    if (limit == null) {
+      to = end;
+      return;
+    }
     while (to < end && compare(limit, to) > 0) {
       to = next(to);
     }
   }
 
-  final int next(int row) {
-    int header = bytes.getInt(row);
+  final long next(long row) {
+    int header = memory.getInt(row);
     return row + HEADER_BYTES + (header >>> KEY_SHIFT) + (header & LINK - 1);
   }
 
-  final int keyBytes(int row) {
-    return bytes.getInt(row) >>> KEY_SHIFT;
+  final int keyBytes(long row) {
+    return keyBytesOf(memory.getInt(row));
   }
 
-  final int valueStart(int row) {
+  static int keyBytesOf(int header) {
+    return header >>> KEY_SHIFT;
+  }
+
+  final int valueBytes(long row) {
+    return memory.getInt(row) & LINK - 1;
+  }
+
+  final long valueStart(long row) {
     return row + HEADER_BYTES + keyBytes(row);
   }
 
-  final int link(int row) {
-    return bytes.getInt(valueStart(row));
+  final int link(long row) {
+    return memory.getInt(valueStart(row));
   }
 
-  final void copyKey(int row, KeyBytes key) {
+  final void copyKey(long row, KeyBytes key) {
     key.length = keyBytes(row);
-    bytes.get(row + HEADER_BYTES, key.array, 0, key.length);
+    memory.get(row + HEADER_BYTES, key.array, 0, key.length);
   }
 
   /** Begins a row in a gap, and tells where its value goes. Add {@link #LINK} to a link's size. */
-  final int writeKey(int row, KeyBytes key, int valueBytes) {
-    bytes.putInt(row, key.length << KEY_SHIFT | valueBytes);
-    bytes.put(row + HEADER_BYTES, key.array, 0, key.length);
+  final long writeKey(long row, KeyBytes key, int valueBytes) {
+    memory.putInt(row, key.length << KEY_SHIFT | valueBytes);
+    memory.put(row + HEADER_BYTES, key.array, 0, key.length);
     return row + HEADER_BYTES + key.length;
   }
 
   /** Whether it has only as many rows as a record has fields. */
   final boolean isRecord() {
-    int row = start;
+    long row = start;
     for (int passed = 0; passed < MAX_RECORD_ROWS && row < end; passed++) {
       row = next(row);
     }
     return row == end;
   }
 
-  private int nearest(KeyBytes key) {
-    return hint > start && hint < end && compare(key, hint) >= 0 ? hint : start;
+  private long nearest(KeyBytes key) {
+    return key.length > 0 && hint > start && hint < end && compare(key, hint) >= 0 ? hint : start;
   }
 
-  private int compare(KeyBytes key, int row) {
-    return key.compareTo(bytes, row + HEADER_BYTES, keyBytes(row));
+  private int compare(KeyBytes key, long row) {
+    return key.compareTo(memory, row + HEADER_BYTES, keyBytes(row));
   }
 }

@@ -1,6 +1,5 @@
 package io.signalbox.store.replica;
 
-import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +12,7 @@ final class Page extends PackedRows {
   static final int FULL_BYTES = 1024;
 
   // The header: the partition's id, the name's length, the tag, the rows' size, the hint, the size
-  // of the block in lines, the round of the last change, and that change's place in the undo log.
+  // of the block in lines, the round of the last change, and that change's record in the undo log.
   private static final int OWNER = 0;
   private static final int NAME_BYTES = 2;
   private static final int TAG = 4;
@@ -24,27 +23,24 @@ final class Page extends PackedRows {
   private static final int PAST = 24;
   private static final int NAME = 32;
 
-  private static final int NO_NAME = -1;
+  private static final char NO_NAME = Character.MAX_VALUE;
 
   /** Rows are often cleared and then set again, which should not take a new block each time. */
   private static final int MAX_SPARE_BYTES = 3 * FULL_BYTES / 4;
 
   private final Pages pages;
-  private final Slabs slabs;
-  private int address;
-  private int base;
+
+  long address;
 
   Page(Pages pages) {
+    super(pages.slabs.memory);
     this.pages = pages;
-    this.slabs = pages.slabs;
   }
 
-  Page open(int newAddress) {
-    ByteBuffer region = slabs.regionOf(newAddress);
+  Page open(long newAddress) {
     address = newAddress;
-    base = slabs.offsetOf(address);
-    int rows = base + NAME + Math.max(0, region.getShort(base + NAME_BYTES));
-    show(region, rows, region.getInt(base + SIZE), region.getChar(base + HINT));
+    long rows = newAddress + NAME + Math.max(0, (short) memory.getChar(newAddress + NAME_BYTES));
+    show(rows, memory.getInt(newAddress + SIZE), memory.getChar(newAddress + HINT));
     return this;
   }
 
@@ -52,15 +48,15 @@ final class Page extends PackedRows {
   void create(Partition partition, int tag, @Nullable KeyBytes name, int roomBytes) {
     int nameBytes = name == null ? 0 : name.length;
     Blocks blocks = pages.blocksFor(NAME + nameBytes + roomBytes);
-    int block = partition.allocate(blocks);
-    ByteBuffer region = slabs.regionOf(block);
-    int at = slabs.offsetOf(block);
-    region.putShort(at + OWNER, partition.id).putInt(at + TAG, tag);
-    region.putShort(at + NAME_BYTES, (short) (name == null ? NO_NAME : nameBytes));
-    region.putInt(at + SIZE, 0).putChar(at + HINT, (char) 0).putLong(at + ROUND, 0);
-    region.putChar(at + LINES, (char) (blocks.blockBytes / Slabs.LINE_BYTES));
+    long block = partition.allocate(blocks);
+    memory.putChar(block + OWNER, (char) partition.id);
+    memory.putChar(block + NAME_BYTES, name == null ? NO_NAME : (char) nameBytes);
+    memory.putInt(block + TAG, tag);
+    memory.putLong(block + SIZE, 0);
+    memory.putChar(block + LINES, (char) (blocks.blockBytes / Slabs.LINE_BYTES));
+    memory.putLong(block + ROUND, 0);
     if (name != null) {
-      region.put(at + NAME, name.array, 0, nameBytes);
+      memory.put(block + NAME, name.array, 0, nameBytes);
     }
     partition.index.add(tag, block);
     open(block);
@@ -75,41 +71,41 @@ final class Page extends PackedRows {
   }
 
   Partition owner() {
-    return pages.owner(bytes.getShort(base + OWNER));
+    return pages.owner(memory.getChar(address + OWNER));
   }
 
   int tag() {
-    return bytes.getInt(base + TAG);
+    return memory.getInt(address + TAG);
   }
 
   long round() {
-    return bytes.getLong(base + ROUND);
+    return memory.getLong(address + ROUND);
   }
 
   long past() {
-    return bytes.getLong(base + PAST);
+    return memory.getLong(address + PAST);
   }
 
   /** Null asks whether it has none. */
   boolean hasName(@Nullable KeyBytes name) {
-    int length = bytes.getShort(base + NAME_BYTES);
+    int length = memory.getChar(address + NAME_BYTES);
     return name == null
         ? length == NO_NAME
-        : length == name.length && name.compareTo(bytes, base + NAME, length) == 0;
+        : length == name.length && name.compareTo(memory, address + NAME, length) == 0;
   }
 
   void copyName(KeyBytes name) {
-    name.length = start - base - NAME;
-    bytes.get(base + NAME, name.array, 0, name.length);
+    name.length = (int) (start - address) - NAME;
+    memory.get(address + NAME, name.array, 0, name.length);
   }
 
   /** Puts a gap in place of the chosen rows, and tells where. Round zero is a checkpoint's. */
-  int splice(int gap, long round) {
+  long splice(int gap, long round) {
     if (round > 0) {
-      bytes.putLong(base + PAST, pages.undoLog.record(this, from, to, round));
-      bytes.putLong(base + ROUND, round);
+      memory.putLong(address + PAST, pages.undoLog.record(this, round));
+      memory.putLong(address + ROUND, round);
     }
-    int growth = gap - (to - from);
+    int growth = gap - chosenBytes();
     if (growth != 0) {
       resize(growth, round);
     }
@@ -117,20 +113,20 @@ final class Page extends PackedRows {
   }
 
   /** Moves the rows from one on to another page, in place of all that it has. */
-  void moveRows(int first, Page other, long round) {
+  void moveRows(long first, Page other, long round) {
     other.from = other.start;
     other.to = other.end;
     from = first;
     to = end;
-    int gap = other.splice(to - from, round);
-    other.bytes.put(gap, bytes, from, to - from);
+    long gap = other.splice(chosenBytes(), round);
+    memory.copy(from, gap, chosenBytes());
     splice(0, round);
   }
 
   /** Stays on its page, with the same rows chosen, if that is the one that has moved. */
-  void follow(int oldAddress, int newAddress) {
+  void follow(long oldAddress, long newAddress) {
     if (address == oldAddress) {
-      int shift = slabs.offsetOf(newAddress) - base;
+      long shift = newAddress - address;
       open(newAddress);
       from += shift;
       to += shift;
@@ -142,14 +138,15 @@ final class Page extends PackedRows {
   }
 
   private int capacity() {
-    return bytes.getChar(base + LINES) * Slabs.LINE_BYTES - KeyBytes.SLACK_BYTES;
+    return memory.getChar(address + LINES) * Slabs.LINE_BYTES - KeyBytes.SLACK_BYTES;
   }
 
   private void resize(int growth, long round) {
-    int newest = (from == to ? from : hint <= from ? hint : hint >= to ? hint + growth : from);
-    int hintOffset = newest - start <= Character.MAX_VALUE ? newest - start : 0;
-    bytes.putInt(base + SIZE, size() + growth).putChar(base + HINT, (char) hintOffset);
-    int used = end + growth - base;
+    long newest = (from == to ? from : hint <= from ? hint : hint >= to ? hint + growth : from);
+    memory.putChar(
+        address + HINT, (char) (newest - start <= Character.MAX_VALUE ? newest - start : 0));
+    memory.putInt(address + SIZE, size() + growth);
+    int used = (int) (end - address) + growth;
     int spare = capacity() - used;
     int mostSpare =
         size() + growth == 0 ? 2 * Slabs.LINE_BYTES : Math.max(MAX_SPARE_BYTES, used / 4);
@@ -157,8 +154,8 @@ final class Page extends PackedRows {
       // A list is likely to go on growing, and a record is not.
       int room = size() + growth == 0 || isRecord() ? 0 : Math.min(used, FULL_BYTES) / 4;
       moveTo(pages.blocksFor(used + room), growth);
-    } else {
-      bytes.put(to + growth, bytes, to, end - to);
+    } else if (to < end) {
+      memory.copy(to, to + growth, (int) (end - to));
     }
     open(address);
     if (start == end) {
@@ -167,14 +164,12 @@ final class Page extends PackedRows {
   }
 
   private void moveTo(Blocks blocks, int growth) {
-    int block = owner().allocate(blocks);
-    ByteBuffer region = slabs.regionOf(block);
-    int shift = slabs.offsetOf(block) - base;
-    region.put(base + shift, bytes, base, from - base);
-    region.put(to + growth + shift, bytes, to, end - to);
-    region.putChar(base + shift + LINES, (char) (blocks.blockBytes / Slabs.LINE_BYTES));
+    long block = owner().allocate(blocks);
+    memory.copy(address, block, (int) (from - address));
+    memory.copy(to, to + growth + block - address, (int) (end - to));
+    memory.putChar(block + LINES, (char) (blocks.blockBytes / Slabs.LINE_BYTES));
     owner().index.replace(tag(), address, block);
-    int old = address;
+    long old = address;
     Blocks oldBlocks = pages.blocksFor(capacity());
     follow(old, block);
     owner().free(oldBlocks, old);

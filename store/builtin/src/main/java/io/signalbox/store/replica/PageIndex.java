@@ -1,9 +1,10 @@
 package io.signalbox.store.replica;
 
 import io.signalbox.runtime.Invariant;
-import java.nio.ByteBuffer;
+import io.signalbox.runtime.Memory;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 
 /**
  * The addresses of a partition's pages by their <i>tags</i>, which look random and which a few
@@ -15,30 +16,32 @@ import java.util.function.IntConsumer;
 final class PageIndex {
   private static final int SLOTS = 1024;
   static final int TABLE_BYTES = SLOTS * Long.BYTES;
+  private static final byte[] EMPTY_TABLE = new byte[TABLE_BYTES];
 
   /** Many lookups find nothing, and should still end within a cache line. */
   private static final int MAX_ENTRIES = SLOTS * 5 / 8;
 
-  private final Slabs slabs;
+  private final Memory memory;
   private final Blocks blocks;
+  private final Prefetch prefetch;
   private final IntConsumer onGrowth;
 
   /** By the top bits of a tag. A table takes up a run of these, whose first has its count. */
-  private int[] tables;
+  private long[] tables;
 
-  private int[] counts = {0};
+  private long[] counts = {0};
   private int shift = Integer.SIZE;
   private int size;
-  int sink;
 
   /**
    * @param onGrowth hears of the bytes that it takes or frees, beyond those of an empty index
    */
   PageIndex(Pages pages, IntConsumer onGrowth) {
-    this.slabs = pages.slabs;
+    this.memory = pages.slabs.memory;
+    this.prefetch = pages.prefetch;
     this.blocks = pages.indexBlocks;
     this.onGrowth = onGrowth;
-    this.tables = new int[] {cleared(blocks.allocate())};
+    this.tables = new long[] {cleared(blocks.allocate())};
   }
 
   static int tagOf(long hashOrEntry) {
@@ -50,24 +53,29 @@ final class PageIndex {
   }
 
   /** The address of a page with this tag, after passing over so many others, or else nowhere. */
-  int find(int tag, int passed) {
-    int table = tables[placeOf(tag)];
-    ByteBuffer region = slabs.regionOf(table);
-    int base = slabs.offsetOf(table);
+  long find(int tag, int passed) {
+    return find(memory, tableOf(tag), tag, passed);
+  }
+
+  static long find(Memory memory, long table, int tag, int passed) {
     for (int slot = tag, left = passed; ; slot++) {
-      long entry = region.getLong(base + (slot & SLOTS - 1) * Long.BYTES);
+      long entry = memory.getLong(slotAddress(table, slot));
       if (entry == 0 || (tagOf(entry) == tag && left-- == 0)) {
-        return (int) entry;
+        return addressOf(entry);
       }
     }
   }
 
-  /** Reads the first slot that {@link #find} would: see {@link Prefetch}. */
-  long touch(int tag) {
-    return get(tables[placeOf(tag)], tag);
+  long tableOf(int tag) {
+    return tables[placeOf(tag)];
   }
 
-  void add(int tag, int address) {
+  /** A tag names the slot from which it is probed. */
+  static long slotAddress(long table, int slot) {
+    return table + (long) (slot & SLOTS - 1) * Long.BYTES;
+  }
+
+  void add(int tag, long address) {
     while (counts[firstPlace(tag)] == MAX_ENTRIES) {
       split(tag);
     }
@@ -75,13 +83,13 @@ final class PageIndex {
     size++;
   }
 
-  void replace(int tag, int address, int newAddress) {
-    int table = tables[placeOf(tag)];
+  void replace(int tag, long address, long newAddress) {
+    long table = tableOf(tag);
     set(table, slotOf(table, tag, entry(tag, address)), entry(tag, newAddress));
   }
 
-  void remove(int tag, int address) {
-    int table = tables[placeOf(tag)];
+  void remove(int tag, long address) {
+    long table = tableOf(tag);
     int gap = slotOf(table, tag, entry(tag, address));
     long entry;
     for (int slot = gap + 1; (entry = get(table, slot)) != 0; slot++) {
@@ -101,23 +109,21 @@ final class PageIndex {
    * the end. Tables never merge, so such a walk can go on whatever has changed in between. The
    * visitor may replace addresses, but neither add nor remove any.
    */
-  int visitTable(int firstTag, IntConsumer visitor) {
+  int visitTable(int firstTag, LongConsumer visitor) {
     int place = placeOf(firstTag);
-    // These cache misses overlap: see Prefetch.
     for (int slot = 0; slot < SLOTS; slot++) {
-      int address = (int) get(tables[place], slot);
-      sink += address == Slabs.NOWHERE ? 0 : slabs.regionOf(address).get(slabs.offsetOf(address));
-    }
-    for (int slot = 0; slot < SLOTS; slot++) {
+      if (slot % Prefetch.WINDOW == 0) {
+        prefetch.fetchSlots(tables[place], slot);
+      }
       long entry = get(tables[place], slot);
       if (entry != 0) {
-        visitor.accept((int) entry);
+        visitor.accept(addressOf(entry));
       }
     }
     return (int) ((long) endOfRun(place) << shift);
   }
 
-  void forEach(IntConsumer visitor) {
+  void forEach(LongConsumer visitor) {
     int tag = 0;
     do {
       tag = visitTable(tag, visitor);
@@ -129,15 +135,20 @@ final class PageIndex {
       blocks.free(tables[place]);
       onGrowth.accept(place == 0 ? 0 : -TABLE_BYTES);
     }
-    tables = new int[0];
+    tables = new long[0];
   }
 
-  private static long entry(int tag, int address) {
-    return (long) tag << Integer.SIZE | Integer.toUnsignedLong(address);
+  /** A page begins at a cache line, whose number fits in the low half. */
+  private static long entry(int tag, long address) {
+    return (long) tag << Integer.SIZE | address / Slabs.LINE_BYTES;
+  }
+
+  static long addressOf(long entry) {
+    return Integer.toUnsignedLong((int) entry) * Slabs.LINE_BYTES;
   }
 
   private void insert(long entry) {
-    int table = tables[placeOf(tagOf(entry))];
+    long table = tableOf(tagOf(entry));
     set(table, slotOf(table, tagOf(entry), 0), entry);
     counts[firstPlace(tagOf(entry))]++;
   }
@@ -163,14 +174,14 @@ final class PageIndex {
     }
   }
 
-  private static int[] doubled(int[] old) {
-    int[] twice = new int[2 * old.length];
+  private static long[] doubled(long[] old) {
+    long[] twice = new long[2 * old.length];
     Arrays.setAll(twice, place -> old[place / 2]);
     return twice;
   }
 
-  private int cleared(int table) {
-    slabs.regionOf(table).put(slabs.offsetOf(table), new byte[TABLE_BYTES]);
+  private long cleared(long table) {
+    memory.put(table, EMPTY_TABLE, 0, TABLE_BYTES);
     return table;
   }
 
@@ -194,7 +205,7 @@ final class PageIndex {
     return end;
   }
 
-  private int slotOf(int table, int tag, long entry) {
+  private int slotOf(long table, int tag, long entry) {
     int slot = tag;
     for (long found; (found = get(table, slot)) != entry; slot++) {
       Invariant.check(found != 0, "every page is in its index");
@@ -202,11 +213,11 @@ final class PageIndex {
     return slot;
   }
 
-  private long get(int table, int slot) {
-    return slabs.regionOf(table).getLong(slabs.offsetOf(table) + (slot & SLOTS - 1) * Long.BYTES);
+  private long get(long table, int slot) {
+    return memory.getLong(slotAddress(table, slot));
   }
 
-  private void set(int table, int slot, long entry) {
-    slabs.regionOf(table).putLong(slabs.offsetOf(table) + (slot & SLOTS - 1) * Long.BYTES, entry);
+  private void set(long table, int slot, long entry) {
+    memory.putLong(slotAddress(table, slot), entry);
   }
 }

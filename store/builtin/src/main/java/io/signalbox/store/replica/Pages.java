@@ -3,7 +3,6 @@ package io.signalbox.store.replica;
 import static java.util.Objects.requireNonNull;
 
 import io.signalbox.runtime.Memory;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -26,11 +25,12 @@ final class Pages {
   private static final int LEAST_TIDIED = 64;
 
   /** No page has this address, not even one that moves to where a freed page was. */
-  private static final int FREED = Slabs.NOWHERE + 1;
+  private static final long FREED = Slabs.LINE_BYTES;
 
   final Slabs slabs;
   final UndoLog undoLog;
   final KeyGroup group;
+  final Prefetch prefetch;
   final Partition.Answer answer = new Partition.Answer();
 
   /** These never move. A partition that is dropped leaves them to the others. */
@@ -48,7 +48,6 @@ final class Pages {
   /** An empty page must stay for as long as versions see it as it was. */
   private final Tape emptied;
 
-  private long nextNote;
   private long blockBytes;
 
   /** How many pages have been emptied since it last tidied, which that must outpace. */
@@ -61,6 +60,7 @@ final class Pages {
     this.indexBlocks = new Blocks(slabs, PageIndex.TABLE_BYTES, null);
     this.page = new Page(this);
     this.group = new KeyGroup(this);
+    this.prefetch = new Prefetch(this);
     int slabLines = slabs.slabBytes / Slabs.LINE_BYTES;
     for (int lines = 1; lines <= MAX_BLOCK_LINES; ) {
       int wanted = Math.min(MAX_BLOCK_LINES, lines + (lines - 1) / SIZES_PER_DOUBLING);
@@ -73,8 +73,7 @@ final class Pages {
   }
 
   long usedBytes() {
-    Tape undone = undoLog.tape;
-    return blockBytes + undone.end() - undone.start() + emptied.end() - emptied.start();
+    return blockBytes + undoLog.tape.usedBytes() + emptied.usedBytes();
   }
 
   /** Gives the partition an id, until it is {@linkplain #remove removed}. */
@@ -110,11 +109,10 @@ final class Pages {
   }
 
   void onEmptied(Page empty, long round) {
-    long place = emptied.append(NOTE_BYTES, round);
-    int note = emptied.offsetOf(place);
-    ByteBuffer notes = emptied.regionOf(place).putLong(note, round);
-    notes.putInt(note + Long.BYTES, empty.owner().id);
-    notes.putInt(note + Long.BYTES + Integer.BYTES, empty.tag());
+    long note = emptied.append(NOTE_BYTES, round);
+    slabs.memory.putLong(note, round);
+    slabs.memory.putInt(note + Long.BYTES, empty.owner().id);
+    slabs.memory.putInt(note + Long.BYTES + Integer.BYTES, empty.tag());
     newNotes++;
   }
 
@@ -122,33 +120,28 @@ final class Pages {
   void tidy(long aliveRound) {
     long oldest =
         pinnedRounds.isEmpty() ? aliveRound : Math.min(aliveRound, Collections.min(pinnedRounds));
-    undoLog.tape.expire(oldest, Long.MAX_VALUE);
+    undoLog.tape.expire(oldest);
     for (long left = LEAST_TIDIED + 2 * newNotes; left > 0 && removeEmptied(oldest); left--) {
-      nextNote += NOTE_BYTES;
+      emptied.take(NOTE_BYTES);
     }
-    emptied.expire(oldest, nextNote);
-    nextNote = Math.max(nextNote, emptied.start());
     newNotes = 0;
   }
 
-  private void onMoved(int from, int to) {
+  private void onMoved(long from, long to) {
     page.open(to).owner().index.replace(page.tag(), from, to);
     group.onMoved(from, to);
   }
 
   /** Tells whether the next note was due. Its page may have been filled or dropped meanwhile. */
   private boolean removeEmptied(long oldestRound) {
-    if (nextNote == emptied.end()) {
+    if (emptied.usedBytes() == 0 || slabs.memory.getLong(emptied.oldest()) > oldestRound) {
       return false;
     }
-    ByteBuffer notes = emptied.regionOf(nextNote);
-    int note = emptied.offsetOf(nextNote);
-    if (notes.getLong(note) > oldestRound) {
-      return false;
-    }
-    if (owners.get(notes.getInt(note + Long.BYTES)) instanceof Partition partition) {
-      int tag = notes.getInt(note + Long.BYTES + Integer.BYTES);
-      for (int n = 0, address; (address = partition.index.find(tag, n)) != Slabs.NOWHERE; n++) {
+    long note = emptied.oldest();
+    if (owners.get(slabs.memory.getInt(note + Long.BYTES)) instanceof Partition partition) {
+      int tag = slabs.memory.getInt(note + Long.BYTES + Integer.BYTES);
+      long address;
+      for (int n = 0; (address = partition.index.find(tag, n)) != Slabs.NOWHERE; n++) {
         if (page.open(address).size() == 0 && page.round() <= oldestRound) {
           partition.index.remove(tag, address);
           page.free();

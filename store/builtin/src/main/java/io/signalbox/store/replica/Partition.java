@@ -64,12 +64,12 @@ final class Partition {
     return new Size(dataBytes, Math.max(0, dataBytes - savedBytes));
   }
 
-  int allocate(Blocks blocks) {
+  long allocate(Blocks blocks) {
     count(blocks.blockBytes);
     return blocks.allocate();
   }
 
-  void free(Blocks blocks, int address) {
+  void free(Blocks blocks, long address) {
     count(-blocks.blockBytes);
     blocks.free(address);
   }
@@ -108,8 +108,8 @@ final class Partition {
   /** Writes the key's value at the end of a round, as {@link Codec#valueOrNull} reads it. */
   void get(Lookup get, long round, ByteWriter out) {
     if (seek(get, round) instanceof Page page) {
-      int value = page.valueStart(page.from);
-      out.putNumber(page.to - value + 1).put(page.bytes, value, page.to - value);
+      int length = page.valueBytes(page.from);
+      out.putNumber(length + 1).put(page.memory, page.to - length, length);
     } else {
       out.putNumber(0);
     }
@@ -169,7 +169,7 @@ final class Partition {
     long[] bytes = {0};
     Predicate<PackedRows> visitor =
         rows -> {
-          for (int at = rows.from; at < rows.to; at = rows.next(at)) {
+          for (long at = rows.from; at < rows.to; at = rows.next(at)) {
             Row row = new Row(pages.group.wholeKey(rows, at), valueOf(rows, at));
             found.add(row);
             bytes[0] += row.sizeBytes();
@@ -187,9 +187,9 @@ final class Partition {
     return found;
   }
 
-  private static byte[] valueOf(PackedRows rows, int row) {
-    byte[] value = new byte[rows.next(row) - rows.valueStart(row)];
-    rows.bytes.get(rows.valueStart(row), value);
+  private static byte[] valueOf(PackedRows rows, long row) {
+    byte[] value = new byte[rows.valueBytes(row)];
+    rows.memory.get(rows.valueStart(row), value, 0, value.length);
     return value;
   }
 
@@ -257,15 +257,16 @@ final class Partition {
     /** Writes the chosen rows as {@link Codec#row} reads them, and tells whether all fitted. */
     @Override
     public boolean test(PackedRows rows) {
-      for (int row = rows.from; row < rows.to; ) {
-        int key = row + PackedRows.HEADER_BYTES;
-        int value = rows.valueStart(row);
-        row = rows.next(row);
-        if (!takesRow(nameBytes + row - key)) {
+      for (long row = rows.from; row < rows.to; ) {
+        int keyBytes = rows.keyBytes(row);
+        int valueBytes = rows.valueBytes(row);
+        if (!takesRow(nameBytes + keyBytes + valueBytes)) {
           return false;
         }
-        out.putNumber(value - key).put(rows.bytes, key, value - key);
-        out.putNumber(row - value).put(rows.bytes, value, row - value);
+        long key = row + PackedRows.HEADER_BYTES;
+        out.putNumber(keyBytes).put(rows.memory, key, keyBytes);
+        out.putNumber(valueBytes).put(rows.memory, key + keyBytes, valueBytes);
+        row = key + keyBytes + valueBytes;
       }
       return true;
     }

@@ -73,18 +73,18 @@ final class PartitionFile {
   static void restore(Partition partition, ByteBuffer block, KeyHasher hasher) {
     KeyGroup group = partition.pages.group;
     KeyBytes name = group.name;
-    PackedRows rows = new PackedRows();
+
     for (ByteBuffer in = block.duplicate(); in.hasRemaining(); ) {
       name.length = (int) Codec.number(in);
       in.get(name.array, 0, name.length);
       group.open(partition, PageIndex.tagOf(hasher.hashOfGroup(name.array, 0, name.length)));
       int size = Codec.skip(in, Integer.MAX_VALUE);
-      rows.show(in, in.position() - size, size, 0);
-      rows.copyKey(rows.start, group.key);
+      int start = in.arrayOffset() + in.position() - size;
+      int keyBytes = PackedRows.keyBytesOf(in.getInt(in.position() - size));
+      group.key.set(in.array(), start + PackedRows.HEADER_BYTES, keyBytes);
       group.seek(0);
       Page page = group.makeRoom(size, 0, 0);
-      int gap = page.splice(size, 0);
-      page.bytes.put(gap, in, rows.start, size);
+      page.memory.put(page.splice(size, 0), in.array(), start, size);
     }
     partition.savedBytes = partition.size().dataBytes();
   }
@@ -95,13 +95,19 @@ final class PartitionFile {
 
   /** The next block, which is empty at the end. */
   ByteBuffer next() {
+    return next(new ByteWriter((int) Math.min(blockBytes + blockBytes / 8, dataBytes)));
+  }
+
+  /** Makes it in place of what the writer has. */
+  ByteBuffer next(ByteWriter out) {
+    out.clear();
     Invariant.check(!closed, "a round is read only while it is pinned");
     if (!begun) {
       begun = true;
-      ByteWriter head = new ByteWriter(16).putInt(position.term()).putLong(position.round());
-      return head.putInt(partition.index.size()).finish();
+      out.putInt(position.term()).putLong(position.round());
+      return out.putInt(partition.index.size()).finish();
     }
-    ByteWriter out = new ByteWriter((int) Math.min(blockBytes + blockBytes / 8, dataBytes));
+
     Predicate<PackedRows> visitor = rows -> put(rows, out);
     while (out.size() < blockBytes && unfinished.poll() instanceof Rest rest) {
       group.name.set(rest.name, 0, rest.name.length);
@@ -149,12 +155,12 @@ final class PartitionFile {
     KeyBytes name = group.name;
     if (out.size() >= blockBytes) {
       byte[] key = new byte[rows.keyBytes(rows.from)];
-      rows.bytes.get(rows.from + PackedRows.HEADER_BYTES, key);
+      rows.memory.get(rows.from + PackedRows.HEADER_BYTES, key, 0, key.length);
       unfinished.push(new Rest(group.tag(), Arrays.copyOf(name.array, name.length), key));
       return false;
     }
     out.putNumber(name.length).put(name.array, 0, name.length);
-    out.putNumber(rows.to - rows.from).put(rows.bytes, rows.from, rows.to - rows.from);
+    out.putNumber(rows.chosenBytes()).put(rows.memory, rows.from, rows.chosenBytes());
     return true;
   }
 }

@@ -1,94 +1,140 @@
 package io.signalbox.store.replica;
 
-import java.nio.ByteBuffer;
-import java.util.List;
+import io.signalbox.runtime.Memory;
+import io.signalbox.store.protocol.Section;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Pulls pages into the processor's cache a little ahead of their use, and changes nothing. To reach
  * a row takes three cache misses, each waiting for the one before: the index, the page's header and
- * its rows. Taking each step for many groups in a tight loop lets their misses overlap.
+ * its rows. So it takes each step for many groups. Their misses overlap only if few instructions
+ * lie between them, so a step first works out all its addresses, and then does nothing but load
+ * them.
  */
 final class Prefetch {
   /** Enough to keep under way as many misses as a core can. */
   static final int WINDOW = 32;
 
+  /** Few searches of the index go further than this. */
+  private static final int PROBED_SLOTS = 3;
+
   private final Pages pages;
+  private final Memory memory;
   private final Page page;
   private final int[] items = new int[WINDOW];
-  private final int[] owners = new int[WINDOW];
   private final int[] tags = new int[WINDOW];
-  private final int[] addresses = new int[WINDOW];
+
+  /** Of each item's table of the index, and then of its page. */
+  private final long[] addresses = new long[WINDOW];
+
+  private final long[] lines = new long[WINDOW * (Page.FULL_BYTES / Slabs.LINE_BYTES + 3)];
 
   /** Keeps the compiler from dropping loads whose results nobody wants. */
   long sink;
 
   Prefetch(Pages pages) {
     this.pages = pages;
+    this.memory = pages.slabs.memory;
     this.page = new Page(pages);
   }
 
+  /** Another processor may have received the section. Most runs lie in so many cache lines. */
+  void fetchRuns(Section section, int[] runs, int count) {
+    byte[] bytes = section.bytes();
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      int first = section.start(runs[i]);
+      int last = section.start(runs[i] + 1) - 1;
+      sum += bytes[first] + bytes[last] + bytes[Math.min(last, first + Slabs.LINE_BYTES)];
+      sum += bytes[Math.min(last, first + 2 * Slabs.LINE_BYTES)];
+      sum += bytes[Math.min(last, first + 3 * Slabs.LINE_BYTES)];
+    }
+    sink += sum;
+  }
+
   /** Fetches for at most a window of the accesses. */
-  void fetch(List<? extends Access> accesses, int from, int to, @Nullable Partition[] partitions) {
+  void fetch(Access[] accesses, int from, int to, @Nullable Partition[] partitions) {
     int count = 0;
     for (int item = from; item < to; item++) {
-      Access access = accesses.get(item);
+      Access access = accesses[item];
       if (!access.isWide && partitions[access.partition] instanceof Partition partition) {
-        items[count] = item;
-        owners[count] = partition.id;
-        tags[count++] = PageIndex.tagOf(access.hash);
+        add(count++, item, partition, PageIndex.tagOf(access.hash));
       }
     }
     while (count > 0) {
-      touchHeaders(count);
-      touchRows(accesses, count);
+      touch(lines, 2 * count);
+      count = findPages(count);
+      fetchPages(accesses, count);
       count = descend(accesses, count);
     }
   }
 
-  private void touchHeaders(int count) {
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += pages.owner(owners[i]).index.touch(tags[i]);
+  /** Fetches the pages of a window of slots of the index. */
+  void fetchSlots(long table, int first) {
+    int count = 0;
+    for (int slot = first; slot < first + WINDOW; slot++) {
+      addresses[count] = PageIndex.addressOf(memory.getLong(PageIndex.slotAddress(table, slot)));
+      count += Long.signum(addresses[count]);
     }
-    for (int i = 0; i < count; i++) {
-      int address = pages.owner(owners[i]).index.find(tags[i], 0);
-      addresses[i] = address;
-      if (address != Slabs.NOWHERE) {
-        sum += pages.slabs.regionOf(address).get(pages.slabs.offsetOf(address));
-      }
-    }
-    sink += sum;
+    fetchPages(null, count);
   }
 
-  private void touchRows(List<? extends Access> accesses, int count) {
-    long sum = 0;
+  private void add(int place, int item, Partition partition, int tag) {
+    items[place] = item;
+    tags[place] = tag;
+    addresses[place] = partition.index.tableOf(tag);
+    lines[2 * place] = PageIndex.slotAddress(addresses[place], tag);
+    lines[2 * place + 1] = PageIndex.slotAddress(addresses[place], tag + PROBED_SLOTS);
+  }
+
+  /** Goes on with those that have a page, and tells how many have. */
+  private int findPages(int count) {
+    int left = 0;
     for (int i = 0; i < count; i++) {
-      if (addresses[i] != Slabs.NOWHERE) {
-        ByteBuffer bytes = page.open(addresses[i]).bytes;
-        int last = Math.min(page.end, page.start + Page.FULL_BYTES);
-        int first = accesses.get(items[i]).isAppend() ? page.hint : page.start;
-        for (int at = first; at < last; at += Slabs.LINE_BYTES) {
-          sum += bytes.get(at);
-        }
-        sum += bytes.get(page.start) + bytes.get(last);
+      items[left] = items[i];
+      addresses[left] = PageIndex.find(memory, addresses[i], tags[i], 0);
+      left += Long.signum(addresses[left]);
+    }
+    return left;
+  }
+
+  private void fetchPages(Access @Nullable [] accesses, int count) {
+    touch(addresses, count);
+    int listed = 0;
+    for (int i = 0; i < count; i++) {
+      page.open(addresses[i]);
+      long last = Math.min(page.end, page.address + Page.FULL_BYTES);
+      long first =
+          accesses != null && accesses[items[i]].isAppend
+              ? page.hint & -Slabs.LINE_BYTES
+              : page.address + Slabs.LINE_BYTES;
+      lines[listed++] = page.start;
+      for (long line = first; line <= last; line += Slabs.LINE_BYTES) {
+        lines[listed++] = line;
       }
     }
-    sink += sum;
+    touch(lines, listed);
   }
 
   /** Goes on with those that have come to a branch, and tells how many have. */
-  private int descend(List<? extends Access> accesses, int count) {
+  private int descend(Access[] accesses, int count) {
     int left = 0;
     for (int i = 0; i < count; i++) {
-      if (addresses[i] != Slabs.NOWHERE && page.open(addresses[i]).isBranch()) {
-        accesses.get(items[i]).copyKey(pages.group.key);
+      // The end of a long log is likely to be in the cache.
+      if (page.open(addresses[i]).isBranch() && !accesses[items[i]].isAppend) {
+        accesses[items[i]].copyKey(pages.group.key);
         page.chooseLink(pages.group.key);
-        items[left] = items[i];
-        owners[left] = owners[i];
-        tags[left++] = page.link(page.from);
+        add(left++, items[i], page.owner(), page.link(page.from));
       }
     }
     return left;
+  }
+
+  private void touch(long[] wanted, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += memory.getLong(wanted[i]);
+    }
+    sink += sum;
   }
 }

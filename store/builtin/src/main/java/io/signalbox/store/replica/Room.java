@@ -32,10 +32,10 @@ final class Room {
   private static final int MEASURE_TICKS = 10;
 
   /** A node has its old and its new partitions together during a move, even in a full store. */
-  private static final double MOST_HEAP_IN_A_MOVE = 4.0 / 3;
+  private static final double MOST_MEMORY_IN_A_MOVE = 4.0 / 3;
 
   /** A replica that has lost its data takes it back for as long as it can live with it. */
-  private static final double MOST_HEAP_IN_A_REPAIR = 1.36;
+  private static final double MOST_MEMORY_IN_A_REPAIR = 1.36;
 
   private final Disk disk;
   private final StoreTuning tuning;
@@ -46,7 +46,7 @@ final class Room {
   private long ticks;
   private long drops;
   private long spareBytes = Long.MAX_VALUE;
-  private boolean heapIsFull;
+  private boolean memoryIsFull;
   private boolean diskIsFull;
   private boolean isExhausted;
 
@@ -59,28 +59,28 @@ final class Room {
   }
 
   void tick() {
-    boolean wasFull = heapIsFull || diskIsFull;
+    boolean wasFull = memoryIsFull || diskIsFull;
     // A node that a move took past its mark is not full once the old partitions have left.
-    double water = heapIsFull && drops == shards.drops() ? LOW_WATER : 1;
+    double water = memoryIsFull && drops == shards.drops() ? LOW_WATER : 1;
     drops = shards.drops();
-    heapIsFull = shards.heapBytes() > tuning.maxDataBytes() * water;
+    memoryIsFull = shards.usedBytes() > tuning.maxDataBytes() * water;
     if (ticks++ % MEASURE_TICKS == 0 || isTight()) {
       measure();
     }
-    if (!wasFull && (heapIsFull || diskIsFull)) {
-      LOG.warn("This node's {} is past its high-water mark", heapIsFull ? "memory" : "disk");
-    } else if (wasFull && !heapIsFull && !diskIsFull) {
+    if (!wasFull && (memoryIsFull || diskIsFull)) {
+      LOG.warn("This node's {} is past its high-water mark", memoryIsFull ? "memory" : "disk");
+    } else if (wasFull && !memoryIsFull && !diskIsFull) {
       LOG.info("This node has room again");
     }
   }
 
-  boolean heapIsFull() {
-    return heapIsFull;
+  boolean memoryIsFull() {
+    return memoryIsFull;
   }
 
-  /** Whether the heap holds more than any copy would have been allowed to bring. */
-  boolean heapIsExhausted() {
-    return shards.heapBytes() > tuning.maxDataBytes() * MOST_HEAP_IN_A_REPAIR;
+  /** Whether the memory holds more than any copy would have been allowed to bring. */
+  boolean memoryIsExhausted() {
+    return shards.usedBytes() > tuning.maxDataBytes() * MOST_MEMORY_IN_A_REPAIR;
   }
 
   boolean diskIsFull() {
@@ -115,8 +115,8 @@ final class Room {
    * @param isReplica false if the copy only helps a move along
    */
   boolean mayCopy(long bytes, boolean isReplica) {
-    double mostHeap = isReplica ? MOST_HEAP_IN_A_REPAIR : MOST_HEAP_IN_A_MOVE;
-    return shards.heapBytes() + bytes <= tuning.maxDataBytes() * mostHeap
+    double mostMemory = isReplica ? MOST_MEMORY_IN_A_REPAIR : MOST_MEMORY_IN_A_MOVE;
+    return shards.usedBytes() + bytes <= tuning.maxDataBytes() * mostMemory
         && disk.freeBytes() - bytes
             >= (isReplica ? markBytes / 32 : markBytes / 2 + unsavedBytes());
   }

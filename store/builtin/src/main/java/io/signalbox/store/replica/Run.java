@@ -3,7 +3,6 @@ package io.signalbox.store.replica;
 import io.signalbox.store.protocol.Codec;
 import io.signalbox.store.protocol.Section;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,9 +15,13 @@ final class Run extends Access {
   /** A run's rows are larger than its mutations, by about two versionstamps and the headers. */
   private static final int ADDED_BYTES = 20;
 
+  private static final int SAVED_HEAD_BYTES = 3 * Long.BYTES + Integer.BYTES;
+
   long round;
 
+  private long bundleVersionstamp;
   private long firstVersionstamp;
+  private int offset;
   private int start;
   private int end;
   private int at;
@@ -27,6 +30,8 @@ final class Run extends Access {
    * Turns to the run that begins at an offset, and tells which transaction of its bundle has it.
    */
   int open(byte[] section, int offset, long bundleVersionstamp) {
+    this.offset = offset;
+    this.bundleVersionstamp = bundleVersionstamp;
     bytes = section;
     at = offset;
     int transaction = (int) number();
@@ -37,6 +42,7 @@ final class Run extends Access {
     int length = (int) number();
     start = at;
     end = start + length;
+    isAppend = bytes[start] == Codec.SET_VERSIONSTAMPED_KEY;
     return transaction;
   }
 
@@ -45,30 +51,26 @@ final class Run extends Access {
     bytes = NOTHING;
   }
 
-  /** The same run, which does not keep its whole section. */
-  Run copy() {
-    Run copy = new Run();
-    copy.bytes = Arrays.copyOfRange(bytes, nameStart, end);
-    copy.partition = partition;
-    copy.isWide = isWide;
-    copy.hash = hash;
-    copy.nameBytes = nameBytes;
-    copy.round = round;
-    copy.firstVersionstamp = firstVersionstamp;
-    copy.start = start - nameStart;
-    copy.end = end - nameStart;
-    return copy;
+  /** Keeps the run outside the heap. */
+  void save(Tape tape) {
+    ByteBuffer head = ByteBuffer.allocate(SAVED_HEAD_BYTES).putLong(round).putLong(hash);
+    tape.write(head.putInt(end - offset).putLong(bundleVersionstamp).array(), 0, SAVED_HEAD_BYTES);
+    tape.write(bytes, offset, end - offset);
+  }
+
+  /** Turns to the oldest of those. */
+  Run restore(Tape tape) {
+    ByteBuffer head = ByteBuffer.wrap(tape.read(SAVED_HEAD_BYTES));
+    round = head.getLong();
+    hash = head.getLong();
+    open(tape.read(head.getInt()), 0, head.getLong());
+    return this;
   }
 
   @Override
   void copyKey(KeyBytes key) {
     at = start;
     nextKey(key);
-  }
-
-  @Override
-  boolean isAppend() {
-    return bytes[start] == Codec.SET_VERSIONSTAMPED_KEY;
   }
 
   void applyTo(Partition target, ShardWatches allWatches) {
@@ -111,12 +113,12 @@ final class Run extends Access {
     int rowBytes = PackedRows.HEADER_BYTES + group.key.length + headBytes + tailBytes;
     Page page =
         group.makeRoom(rowBytes, Math.min(Page.FULL_BYTES, end - start + ADDED_BYTES), round);
-    int row = page.splice(rowBytes, round);
-    int value = page.writeKey(row, group.key, headBytes + tailBytes);
+    long row = page.splice(rowBytes, round);
+    long value = page.writeKey(row, group.key, headBytes + tailBytes);
     if (headBytes > 0) {
-      page.bytes.putLong(value, head);
+      page.memory.putLong(value, head);
     }
-    page.bytes.put(value + headBytes, bytes, skip(tailBytes), tailBytes);
+    page.memory.put(value + headBytes, bytes, skip(tailBytes), tailBytes);
     if (watches != null) {
       watches.onChange(group.wholeKey(page, row));
     }
@@ -127,9 +129,9 @@ final class Run extends Access {
     if (page == null) {
       return 0;
     }
-    int value = page.valueStart(page.from);
-    long number = Long.reverseBytes(page.bytes.getLong(value));
-    int bits = (page.to - value) * Byte.SIZE;
+    long value = page.valueStart(page.from);
+    long number = Long.reverseBytes(page.memory.getLong(value));
+    int bits = (int) (page.to - value) * Byte.SIZE;
     return bits < Long.SIZE ? number & (1L << bits) - 1 : number;
   }
 

@@ -26,6 +26,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,12 +43,22 @@ final class Shard {
   /** Small calls can have large answers. Past this, the rest of a frame's calls are sent back. */
   private static final int MAX_ANSWER_BYTES = 4 << 20;
 
-  private static final int MAX_SPARES = 32;
-  private static final int MAX_SPARE_BYTES = 64 << 10;
+  /** So are all calls while so many answers of all the shards wait for the links to take them. */
+  private static final int MAX_UNSENT_BYTES = 16 << 20;
+
+  private static final int MAX_SPARES = 8;
+  private static final int MAX_SPARE_BYTES = 256 << 10;
 
   private final Loop loop;
   private final KeyHasher hasher;
+  private final AtomicLong unsentBytes;
   private final boolean[] isOwn;
+
+  /** By one more than the partition of a run, 1 if it concerns this shard, and else 0. */
+  private final byte[] concerns;
+
+  /** The numbers of such runs, in a part of a section. */
+  private final int[] picked = new int[256];
 
   /** By number, with null for those that are not loaded here. */
   private final @Nullable Partition[] partitions;
@@ -57,7 +68,7 @@ final class Shard {
   private final Prefetch prefetch;
 
   /** The first so many of these are the next runs to apply. */
-  private final List<Run> window = Stream.generate(Run::new).limit(Prefetch.WINDOW).toList();
+  private final Run[] window = Stream.generate(Run::new).limit(Prefetch.WINDOW).toArray(Run[]::new);
 
   private int runCount;
   private final ShardWatches watches = new ShardWatches();
@@ -83,20 +94,30 @@ final class Shard {
   private record Waiting(ClientHandle caller, List<Lookup> lookups, long sinceNanos) {}
 
   /** What has come of a partition that is being copied, and the writes to it since that began. */
-  private static final class Copy {
-    final List<Run> missed = new ArrayList<>();
+  private final class Copy {
+    final Tape missed = new Tape(pages.slabs);
     @Nullable Partition partition;
   }
 
-  Shard(Loop loop, Slabs slabs, KeyHasher hasher, int partitionCount, IntPredicate owns) {
+  Shard(
+      Loop loop,
+      Slabs slabs,
+      AtomicLong unsentBytes,
+      KeyHasher hasher,
+      int partitionCount,
+      IntPredicate owns) {
     this.loop = loop;
     this.pages = new Pages(slabs);
-    this.prefetch = new Prefetch(pages);
+    this.prefetch = pages.prefetch;
     this.hasher = hasher;
+    this.unsentBytes = unsentBytes;
     this.partitions = new Partition[partitionCount];
     this.isOwn = new boolean[partitionCount];
+    this.concerns = new byte[partitionCount + 1];
+    concerns[Section.EVERY_PARTITION + 1] = 1;
     for (int number = 0; number < partitionCount; number++) {
       isOwn[number] = owns.test(number);
+      concerns[number + 1] = (byte) (isOwn[number] ? 1 : 0);
     }
   }
 
@@ -116,6 +137,9 @@ final class Shard {
       }
     }
     applyWindow();
+    for (int i = 0; i < window.length && window[i].bytes != Access.NOTHING; i++) {
+      window[i].close();
+    }
     applied = through;
     for (TailCursor cursor : cursors) {
       if (isOwn[cursor.partition]) {
@@ -137,7 +161,11 @@ final class Shard {
 
   private void tidy() {
     pages.tidy(Rounds.oldestAlive(applied.round()));
-    usedBytes = pages.usedBytes();
+    long bytes = pages.usedBytes();
+    for (Copy copy : copies.values()) {
+      bytes += copy.missed.usedBytes();
+    }
+    usedBytes = bytes;
   }
 
   Loaded loaded() {
@@ -179,8 +207,11 @@ final class Shard {
   }
 
   void drop(int number) {
-    if (copies.remove(number) instanceof Copy copy && copy.partition != null) {
-      copy.partition.release();
+    if (copies.remove(number) instanceof Copy copy) {
+      copy.missed.expire(Long.MAX_VALUE);
+      if (copy.partition != null) {
+        copy.partition.release();
+      }
     }
     if (partitions[number] instanceof Partition partition) {
       partition.release();
@@ -212,7 +243,11 @@ final class Shard {
   void install(int number) {
     Copy copy = requireNonNull(copies.remove(number));
     partitions[number] = requireNonNull(copy.partition);
-    copy.missed.forEach(this::apply);
+    Run run = new Run();
+    run.partition = number;
+    while (copy.missed.usedBytes() > 0) {
+      apply(run.restore(copy.missed));
+    }
   }
 
   void create(int number) {
@@ -244,6 +279,7 @@ final class Shard {
   }
 
   private void recycle(ByteWriter answers) {
+    unsentBytes.addAndGet(-answers.size());
     if (answers.array().length <= MAX_SPARE_BYTES && spares.size() < MAX_SPARES) {
       spares.add(answers);
     }
@@ -257,31 +293,45 @@ final class Shard {
   private void collect(ApplyStep step, ApplyStep.Part part) {
     Section section = part.section.orElseThrow();
     BitSet aborted = part.bundle.aborted();
+    long round = step.round();
     long versionstamp = step.versionstampOf(part.bundle);
-    for (int i = 0; i < section.runCount(); i++) {
-      int number = section.partition(i);
-      int end = number == Section.EVERY_PARTITION ? partitions.length : number + 1;
-      for (int each = Math.max(0, number); each < end; each++) {
-        // A wide clear is in every section, and must not reach a later write of another's.
-        if (isOwn[each] && step.sets.setOf(each) == part.id.set() && !part.without.contains(each)) {
-          Run run = window.get(runCount);
-          run.partition = each;
-          run.hash = section.groupHash(i);
-          run.round = step.round();
-          int transaction = run.open(section.bytes(), section.start(i), versionstamp);
-          if (!aborted.get(transaction) && ++runCount == Prefetch.WINDOW) {
-            applyWindow();
+    for (int first = 0; first < section.runCount(); first += picked.length) {
+      for (int k = 0, count = pick(section, first); k < count; k++) {
+        int i = picked[k];
+        int number = section.partition(i);
+        int each = Math.max(0, number);
+        do {
+          // A wide clear is in every section, and must not reach a later write of another's.
+          if (isOwn[each] && part.isFor(each)) {
+            Run run = window[runCount];
+            run.partition = each;
+            run.hash = section.groupHash(i);
+            run.round = round;
+            int transaction = run.open(section.bytes(), section.start(i), versionstamp);
+            if (!aborted.get(transaction) && ++runCount == Prefetch.WINDOW) {
+              applyWindow();
+            }
           }
-        }
+        } while (number == Section.EVERY_PARTITION && ++each < partitions.length);
       }
     }
+  }
+
+  /** It has no branch, which the processor would guess wrong for each run. */
+  private int pick(Section section, int first) {
+    int count = 0;
+    for (int i = first, end = Math.min(section.runCount(), first + picked.length); i < end; i++) {
+      picked[count] = i;
+      count += concerns[section.partition(i) + 1];
+    }
+    prefetch.fetchRuns(section, picked, count);
+    return count;
   }
 
   private void applyWindow() {
     prefetch.fetch(window, 0, runCount, partitions);
     for (int i = 0; i < runCount; i++) {
-      apply(window.get(i));
-      window.get(i).close();
+      apply(window[i]);
     }
     runCount = 0;
   }
@@ -292,7 +342,7 @@ final class Shard {
         run.applyTo(partition, watches);
       }
     } else if (copies.get(run.partition) instanceof Copy copy) {
-      copy.missed.add(run.copy());
+      run.save(copy.missed);
     }
   }
 
@@ -300,17 +350,18 @@ final class Shard {
     boolean mayWait = Math.abs(loop.nowNanos() - calls.sinceNanos) < MAX_WAIT.toNanos();
     ByteWriter out = spares.poll() instanceof ByteWriter spare ? spare : new ByteWriter(1024);
     out.clear();
+    long room = Math.min(MAX_ANSWER_BYTES, MAX_UNSENT_BYTES - unsentBytes.get());
     List<Lookup> early = new ArrayList<>();
-    List<Lookup> lookups = calls.lookups;
-    for (int i = 0; i < lookups.size(); i++) {
+    Lookup[] lookups = calls.lookups.toArray(new Lookup[0]);
+    for (int i = 0; i < lookups.length; i++) {
       if (i % Prefetch.WINDOW == 0) {
-        prefetch.fetch(lookups, i, Math.min(lookups.size(), i + Prefetch.WINDOW), partitions);
+        prefetch.fetch(lookups, i, Math.min(lookups.length, i + Prefetch.WINDOW), partitions);
       }
-      Lookup lookup = lookups.get(i);
+      Lookup lookup = lookups[i];
       if (lookup.kind == LookupFormat.CANCEL) {
         watches.cancel(calls.caller, lookup.id);
         withdraw(calls.caller, lookup.id, early);
-      } else if (out.size() > MAX_ANSWER_BYTES) {
+      } else if (out.size() > room) {
         out.putLong(lookup.id).putByte(LookupFormat.BUSY);
       } else if (!tryAnswer(calls.caller, lookup, out)) {
         if (mayWait && partitions[lookup.partition] != null) {
@@ -324,6 +375,7 @@ final class Shard {
       waiting.add(new Waiting(calls.caller, early, calls.sinceNanos));
       setTimer();
     }
+    unsentBytes.addAndGet(out.size());
     return out;
   }
 

@@ -1,83 +1,104 @@
 package io.signalbox.store.replica;
 
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
 
 /**
- * Records that lie end to end in slabs, and expire by the slab, oldest first. A record's
- * <i>place</i> counts bytes from the first that the tape ever had.
+ * Records that lie end to end in slabs, and go oldest first: by the slab as they {@link #expire},
+ * or as they are {@linkplain #take taken}.
  */
 final class Tape {
   private final Slabs slabs;
-  private final int slabShift;
-  private final List<Reel> reels = new ArrayList<>();
-  private long start;
+
+  /** All its slabs but the last. */
+  private final ArrayDeque<Reel> full = new ArrayDeque<>();
+
+  /** The room in the last slab, which are both zero if there is none. */
   private long end;
 
-  private static final class Reel {
-    final int slab;
-    long lastRound;
+  private long limit;
+  private long lastRound;
 
-    Reel(int slab) {
-      this.slab = slab;
-    }
-  }
+  /** Of the first slab. */
+  private int takenBytes;
+
+  private record Reel(long slab, long lastRound) {}
 
   Tape(Slabs slabs) {
     this.slabs = slabs;
-    this.slabShift = Integer.numberOfTrailingZeros(slabs.slabBytes);
   }
 
-  long start() {
-    return start;
+  long usedBytes() {
+    return limit == 0 ? 0 : (full.size() + 1L) * slabs.slabBytes - (limit - end) - takenBytes;
   }
 
-  long end() {
-    return end;
+  /** Whether a record of this size would begin at this address. */
+  boolean goesOnAt(long address, int bytes) {
+    return address == end && end + bytes <= limit;
   }
 
-  /** Whether a record of this size would begin at the {@link #end}. */
-  boolean hasRoomFor(int bytes) {
-    return end + bytes <= limit();
-  }
-
-  /** Gives the place of a new record, which is kept until this round is the oldest alive. */
+  /** Gives the address of a new record, which is kept until this round is the oldest alive. */
   long append(int bytes, long round) {
-    if (!hasRoomFor(bytes)) {
-      end = limit();
-      reels.add(new Reel(slabs.take()));
+    if (end + bytes > limit) {
+      addSlab();
     }
-    Reel last = reels.getLast();
-    last.lastRound = Math.max(last.lastRound, round);
+    lastRound = Math.max(lastRound, round);
     end += bytes;
     return end - bytes;
   }
 
-  ByteBuffer regionOf(long place) {
-    return slabs.regionOf(slabOf(place));
-  }
-
-  int offsetOf(long place) {
-    return slabs.offsetOf(slabOf(place)) + ((int) place & slabs.slabBytes - 1);
-  }
-
-  /** Drops what no round from the given one on needs, as long as it lies before a place. */
-  void expire(long oldestRound, long before) {
-    while (!reels.isEmpty()
-        && reels.getFirst().lastRound <= oldestRound
-        && Math.min(end, start + slabs.slabBytes) <= before) {
-      slabs.giveBack(reels.removeFirst().slab);
-      start += slabs.slabBytes;
+  /** Adds bytes of any length, for {@link #read}. */
+  void write(byte[] bytes, int offset, int length) {
+    for (int done = 0, part; done < length; done += part) {
+      part = Math.min(length - done, end == limit ? slabs.slabBytes : (int) (limit - end));
+      slabs.memory.put(append(part, 0), bytes, offset + done, part);
     }
-    end = Math.max(start, end);
   }
 
-  private long limit() {
-    return start + ((long) reels.size() << slabShift);
+  /** Takes the oldest bytes. */
+  byte[] read(int length) {
+    byte[] bytes = new byte[length];
+    for (int done = 0, part; done < length; done += part) {
+      part = Math.min(length - done, slabs.slabBytes - takenBytes);
+      slabs.memory.get(oldest(), bytes, done, part);
+      take(part);
+    }
+    return bytes;
   }
 
-  private int slabOf(long place) {
-    return reels.get((int) ((place - start) >> slabShift)).slab;
+  long oldest() {
+    return (full.isEmpty() ? limit - slabs.slabBytes : full.element().slab) + takenBytes;
+  }
+
+  /** Drops the oldest record, of a tape whose records fill their slabs. */
+  void take(int bytes) {
+    takenBytes += bytes;
+    if (takenBytes == slabs.slabBytes || usedBytes() == 0) {
+      dropSlab();
+    }
+  }
+
+  /** Drops what no round from the given one on needs. */
+  void expire(long oldestRound) {
+    while (limit != 0 && (full.isEmpty() ? lastRound : full.element().lastRound) <= oldestRound) {
+      dropSlab();
+    }
+  }
+
+  private void addSlab() {
+    if (limit != 0) {
+      full.add(new Reel(limit - slabs.slabBytes, lastRound));
+    }
+    end = slabs.take();
+    limit = end + slabs.slabBytes;
+    lastRound = 0;
+  }
+
+  private void dropSlab() {
+    takenBytes = 0;
+    slabs.giveBack(oldest());
+    if (full.poll() == null) {
+      end = 0;
+      limit = 0;
+    }
   }
 }

@@ -1,6 +1,6 @@
 package io.signalbox.store.replica;
 
-import java.nio.ByteBuffer;
+import io.signalbox.runtime.Memory;
 
 /**
  * Lets a shard's pages be read at the versions of the last few seconds, by recording how to undo
@@ -22,46 +22,49 @@ final class UndoLog {
   final Tape tape;
 
   private final Slabs slabs;
+  private final Memory memory;
 
   /** The slab in which a page is taken back. */
-  private int undone = Slabs.NOWHERE;
+  private long undone = Slabs.NOWHERE;
 
   UndoLog(Slabs slabs) {
     this.slabs = slabs;
+    this.memory = slabs.memory;
     this.tape = new Tape(slabs);
   }
 
-  /** Notes that a part of a page is about to be replaced, and gives the page's last record. */
-  long record(Page page, int from, int to, long round) {
-    int first = from;
-    int last = to;
+  /** Notes that the chosen rows are about to be replaced, and gives the page's last record. */
+  long record(Page page, long round) {
+    long first = page.from;
+    long last = page.to;
     long past = page.past();
-    if (page.round() == round) {
-      ByteBuffer log = tape.regionOf(past);
-      int record = tape.offsetOf(past);
-      int changedFrom = page.start + log.getInt(record + SAME_HEAD);
-      int changedTo = page.end - log.getInt(record + SAME_TAIL);
-      int length = log.getInt(record + LENGTH);
-      int more = to - changedTo;
-      if (from >= changedFrom && more <= 0) {
+    long pastRound = page.round();
+    if (pastRound == round) {
+      long changedFrom = page.start + memory.getInt(past + SAME_HEAD);
+      long changedTo = page.end - memory.getInt(past + SAME_TAIL);
+      int length = memory.getInt(past + LENGTH);
+      int more = (int) (last - changedTo);
+      if (first >= changedFrom && more <= 0) {
         return past;
       }
-      if (from >= changedFrom && past + BYTES + length == tape.end() && tape.hasRoomFor(more)) {
-        tape.append(more, round);
-        log.putInt(record + SAME_TAIL, page.end - to).putInt(record + LENGTH, length + more);
-        log.put(record + BYTES + length, page.bytes, changedTo, more);
+      if (first >= changedFrom && tape.goesOnAt(past + BYTES + length, more)) {
+        memory.putInt(past + SAME_TAIL, (int) (page.end - last));
+        memory.putInt(past + LENGTH, length + more);
+        memory.copy(changedTo, tape.append(more, round), more);
         return past;
       }
-      first = Math.min(from, changedFrom);
-      last = Math.max(to, changedTo);
+      first = Math.min(first, changedFrom);
+      last = Math.max(last, changedTo);
     }
-    long place = tape.append(BYTES + last - first, round);
-    ByteBuffer log = tape.regionOf(place);
-    int record = tape.offsetOf(place);
-    log.putLong(record + PREVIOUS, past).putLong(record + PREVIOUS_ROUND, page.round());
-    log.putInt(record + SAME_HEAD, first - page.start).putInt(record + SAME_TAIL, page.end - last);
-    log.putInt(record + LENGTH, last - first).put(record + BYTES, page.bytes, first, last - first);
-    return place;
+    int length = (int) (last - first);
+    long record = tape.append(BYTES + length, round);
+    memory.putLong(record + PREVIOUS, past);
+    memory.putLong(record + PREVIOUS_ROUND, pastRound);
+    memory.putInt(record + SAME_HEAD, (int) (first - page.start));
+    memory.putInt(record + SAME_TAIL, (int) (page.end - last));
+    memory.putInt(record + LENGTH, length);
+    memory.copy(first, record + BYTES, length);
+    return record;
   }
 
   /**
@@ -72,22 +75,18 @@ final class UndoLog {
     if (undone == Slabs.NOWHERE) {
       undone = slabs.take();
     }
-    ByteBuffer copy = slabs.regionOf(undone);
-    int start = slabs.offsetOf(undone);
     int size = page.size();
-    copy.put(start, page.bytes, page.start, size);
-    for (long place = page.past(), changed = page.round(); changed > round; ) {
-      ByteBuffer log = tape.regionOf(place);
-      int record = tape.offsetOf(place);
-      int head = log.getInt(record + SAME_HEAD);
-      int tail = log.getInt(record + SAME_TAIL);
-      int length = log.getInt(record + LENGTH);
-      copy.put(start + head + length, copy, start + size - tail, tail);
-      copy.put(start + head, log, record + BYTES, length);
+    memory.copy(page.start, undone, size);
+    for (long record = page.past(), changed = page.round(); changed > round; ) {
+      int head = memory.getInt(record + SAME_HEAD);
+      int tail = memory.getInt(record + SAME_TAIL);
+      int length = memory.getInt(record + LENGTH);
+      memory.copy(undone + size - tail, undone + head + length, tail);
+      memory.copy(record + BYTES, undone + head, length);
       size = head + length + tail;
-      place = log.getLong(record + PREVIOUS);
-      changed = log.getLong(record + PREVIOUS_ROUND);
+      changed = memory.getLong(record + PREVIOUS_ROUND);
+      record = memory.getLong(record + PREVIOUS);
     }
-    page.show(copy, start, size, 0);
+    page.show(undone, size, 0);
   }
 }

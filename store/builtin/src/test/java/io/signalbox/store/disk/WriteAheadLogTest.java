@@ -147,7 +147,7 @@ class WriteAheadLogTest {
       var all = new WriteAheadLog.Loops(loops.get(0), loops.get(1), loops.get(2), loops.get(3));
       log = new WriteAheadLog("test", disk, all, 300, () -> synced = recovered + log.syncedCount());
       log.setSecret(secret);
-      log.useSecret();
+
       Map<WriteAheadLog.Location, ByteBuffer> found = new LinkedHashMap<>();
       log.recover(
           found::put,

@@ -7,7 +7,7 @@ import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Range;
 import io.signalbox.contract.Row;
-import io.signalbox.runtime.Memory;
+import io.signalbox.runtime.HeapMemory;
 import io.signalbox.store.protocol.Position;
 import io.signalbox.store.protocol.Rounds;
 import java.nio.ByteBuffer;
@@ -248,20 +248,17 @@ class PagesTest {
     }
   }
 
-  private static final class JunkMemory implements Memory {
+  private static final class JunkMemory extends HeapMemory {
     long takenBytes;
 
     @Override
-    public int regionBytes() {
-      return MIN_REGION_BYTES;
-    }
-
-    @Override
-    public ByteBuffer newRegion() {
+    public long newRegion() {
       takenBytes += MIN_REGION_BYTES;
       byte[] junk = new byte[MIN_REGION_BYTES];
       new SplittableRandom(takenBytes).nextBytes(junk);
-      return ByteBuffer.wrap(junk);
+      long region = super.newRegion();
+      put(region, junk, 0, junk.length);
+      return region;
     }
   }
 }

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.runtime.Address;
+import io.signalbox.runtime.HeapMemory;
 import io.signalbox.runtime.Loop;
-import io.signalbox.runtime.Memory;
 import io.signalbox.store.layout.Layout;
 import io.signalbox.store.layout.Member;
 import io.signalbox.store.layout.Planner;
@@ -70,7 +70,7 @@ class ShardsTest {
             new CountingLoop(),
             null,
             random);
-    Shards shards = new Shards(context, List.<Loop>copyOf(loops), Memory.HEAP);
+    Shards shards = new Shards(context, List.<Loop>copyOf(loops), new HeapMemory());
     List<Lookup> lookups = IntStream.range(0, SHARDS).mapToObj(ShardsTest::lookupOf).toList();
     for (int round = 1; round <= ROUNDS; round++) {
       shards.serve(new Nobody(), lookups, 0);
@@ -109,7 +109,7 @@ class ShardsTest {
     }
   }
 
-  private static final class Nobody implements ClientHandle {
+  static final class Nobody implements ClientHandle {
     @Override
     public void send(Message.ToClient message) {}
 

@@ -6,7 +6,7 @@ import io.signalbox.contract.Query;
 import io.signalbox.contract.Range;
 import io.signalbox.contract.Row;
 import io.signalbox.runtime.Address;
-import io.signalbox.runtime.Memory;
+import io.signalbox.runtime.HeapMemory;
 import io.signalbox.store.layout.Member;
 import io.signalbox.store.layout.Planner;
 import io.signalbox.store.protocol.ByteWriter;
@@ -29,7 +29,7 @@ final class WholeKeys {
   private WholeKeys() {}
 
   static Partition newPartition() {
-    return new Partition(new Pages(new Slabs(Memory.HEAP)), Position.START);
+    return new Partition(new Pages(new Slabs(new HeapMemory())), Position.START);
   }
 
   static void apply(Partition partition, Mutation mutation, long versionstamp) {

@@ -3,11 +3,11 @@ package io.signalbox.system.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.netty.FileDisk;
+import io.signalbox.netty.NativeMemory;
 import io.signalbox.netty.NettyRuntime;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Mark;
-import io.signalbox.runtime.Memory;
 import io.signalbox.store.StoreClient;
 import io.signalbox.store.StoreNode;
 import io.signalbox.store.StoreSettings;
@@ -72,7 +72,7 @@ final class HostedStore extends InRealTime {
           nodeHost::newLoop,
           nodeHost.network(),
           disk,
-          Memory.HEAP,
+          NativeMemory.start(0),
           _ -> Mark.inHeap(),
           new SplittableRandom());
     }
