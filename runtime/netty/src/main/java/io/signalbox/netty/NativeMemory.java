@@ -11,8 +11,10 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -33,6 +35,7 @@ public final class NativeMemory extends Memory {
 
   private static final int READABLE = 1;
   private static final int WRITABLE = 3;
+  private static final int NOT_NEEDED = 4;
   private static final int PRIVATE_ANONYMOUS = PlatformDependent.isOsx() ? 0x1002 : 0x22;
 
   private static final ValueLayout.OfChar CHAR =
@@ -47,16 +50,29 @@ public final class NativeMemory extends Memory {
   private final int regionBytes;
   private final BlockingQueue<Long> touched = new ArrayBlockingQueue<>(REGIONS_AHEAD);
 
+  private final Queue<Long> regions = new ConcurrentLinkedQueue<>();
+  private final Thread toucher =
+      Thread.ofPlatform().name("store-memory").daemon().unstarted(this::touchAhead);
+
   private NativeMemory(int regionBytes) {
     this.regionBytes = regionBytes;
   }
 
-  /** For a process that will take up to about so much, and keeps it until it ends. */
-  public static Memory start(long mostBytes) {
+  /** For a node that will take up to about so much. */
+  public static NativeMemory start(long mostBytes) {
     long share = Long.highestOneBit(mostBytes / LEAST_REGIONS);
     NativeMemory memory = new NativeMemory(Math.clamp(share, HUGE_PAGE_BYTES, MAX_REGION_BYTES));
-    Thread.ofPlatform().name("store-memory").daemon().start(memory::touchAhead);
+    memory.toucher.start();
     return memory;
+  }
+
+  /** Gives all of it back to the system, once its node has stopped. */
+  public void release() {
+    toucher.interrupt();
+    while (toucher.isAlive()) {
+      Thread.onSpinWait();
+    }
+    regions.forEach(region -> change("madvise", region, NOT_NEEDED));
   }
 
   @Override
@@ -130,11 +146,15 @@ public final class NativeMemory extends Memory {
 
   private long allocate() {
     long region = NEXT_REGION.getAndAdd(regionBytes);
-    long start = ALL.asSlice(region, regionBytes).address();
-    var mprotect = FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
-    call("mprotect", mprotect, start, (long) regionBytes, WRITABLE);
-    HugePages.askFor(start, regionBytes);
+    change("mprotect", region, WRITABLE);
+    HugePages.askFor(ALL.address() + region, regionBytes);
+    regions.add(region);
     return region;
+  }
+
+  private void change(String call, long region, int how) {
+    var type = FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+    call(call, type, ALL.asSlice(region, regionBytes).address(), (long) regionBytes, how);
   }
 
   /** What cannot be written does not count, even for a kernel that never overcommits. */

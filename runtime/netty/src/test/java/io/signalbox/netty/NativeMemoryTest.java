@@ -7,9 +7,11 @@ import io.signalbox.runtime.Memory;
 import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 class NativeMemoryTest {
-  private final Memory memory = NativeMemory.start(0);
+  private final NativeMemory memory = NativeMemory.start(0);
 
   /** The store's own tests run on buffers. */
   @Test
@@ -35,6 +37,17 @@ class NativeMemoryTest {
       assertThat(memory.getInt(region + at)).isEqualTo(model.getInt(at));
       assertThat(memory.getChar(region + at)).isEqualTo(model.getChar(at));
     }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void whatIsReleasedGoesBackToTheSystem() {
+    long region = memory.newRegion();
+    memory.putLong(region, 1);
+
+    memory.release();
+
+    assertThat(memory.getLong(region)).isZero();
   }
 
   @Test

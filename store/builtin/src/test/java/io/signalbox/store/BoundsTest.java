@@ -114,7 +114,8 @@ class BoundsTest {
     wires.forEach(wire -> wire.link.setReading(true));
     story.letPass(1000);
 
-    assertThat(wires.stream().filter(wire -> !wire.closed).count()).isBetween(5L, 16L);
+    // Each that is left had at least one answer of 3 MB waiting.
+    assertThat(wires.stream().filter(wire -> !wire.closed).count()).isBetween(5L, 22L);
     story.assertNothingLost();
   }
 

@@ -83,7 +83,7 @@ class ShardTest {
   void callsAreSentBackWhileTooManyAnswersWaitForTheLinks() {
     shard.create(0);
     Key key = new Key(new byte[] {1});
-    apply(List.of(new Mutation.Set(key, new byte[100_000])));
+    apply(List.of(new Mutation.Set(key, new byte[99_000])));
     List<ByteWriter> answers = new ArrayList<>();
     for (int i = 0; i < 400; i++) {
       answers.add(get(key));
