@@ -13,14 +13,12 @@ import io.signalbox.cli.tls.Networks;
 import io.signalbox.cli.warm.ScratchClient;
 import io.signalbox.cli.warm.ScratchDisk;
 import io.signalbox.cli.warm.ScratchNetwork;
+import io.signalbox.netty.NativeMemory;
 import io.signalbox.netty.NettyRuntime;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Mark;
-import io.signalbox.runtime.Memory;
 import io.signalbox.runtime.Network;
-import java.lang.foreign.Arena;
 import java.lang.management.ManagementFactory;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -125,37 +123,26 @@ public final class WarmUp {
             .with(Settings.SERVER_PEER_PORT, 0)
             .with(Settings.SERVER_LOOPS, 2);
     List<Address> store = Stream.of(1, 2, 3).map(it -> new Address("127.0.0.1", it)).toList();
+    NativeMemory memory = NativeMemory.start(0);
     try (NettyRuntime host = new NettyRuntime(failure::complete)) {
       Network loopback = Networks.betweenNodes(host, scratch);
       var nodes = new NodeProcess(scratch, host, new ScratchNetwork(loopback));
       for (int i = 0; i < store.size(); i++) {
-        nodes.startStore(
-            store, store.get(i), disks.get(i), _ -> new CollectedMemory(), _ -> Mark.inHeap());
+        nodes.startStore(store, store.get(i), disks.get(i), _ -> memory, _ -> Mark.inHeap());
       }
       List<Address> servers = List.of(nodes.startServer(store), nodes.startServer(store));
       new ScratchClient.Crowd(host.newLoop("clients"), loopback, servers, successes).start(CLIENTS);
       while (goesOn.getAsBoolean() && !failure.isDone() && hasRoom()) {
         LockSupport.parkNanos(POLL_INTERVAL.toNanos());
       }
+    } finally {
+      memory.release();
     }
   }
 
   private boolean hasRoom() {
     long usedBytes = disks.stream().mapToLong(ScratchDisk::usedBytes).sum();
     return usedBytes < Runtime.getRuntime().maxMemory() / 4;
-  }
-
-  /** Outside the heap like a real node's, but freed once nothing refers to it. */
-  private static final class CollectedMemory implements Memory {
-    @Override
-    public int regionBytes() {
-      return 1 << 20;
-    }
-
-    @Override
-    public ByteBuffer newRegion() {
-      return Arena.ofAuto().allocate(regionBytes(), Long.BYTES).asByteBuffer();
-    }
   }
 
   /** What the scratch nodes say would be taken for news of the real one. */
