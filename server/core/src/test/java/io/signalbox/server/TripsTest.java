@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * How many trips to the store a request waits for. The store's times are exact, in virtual time,
@@ -98,6 +100,36 @@ class TripsTest {
     assertTakesBehind(get("/a", false), FRESH, get("/b", false));
     assertTakesBehind(get("/a", false), READ.plus(COMMIT), set("/a", "v"));
     assertTakesBehind(set("/a", "v"), READ.plus(COMMIT), set("/b", "v"));
+  }
+
+  @Test
+  void aWriteDoesNotWaitForTheOneAheadThoughItsLoopHasTwoHundredUnderWay() {
+    List<Client> crowd = IntStream.range(0, 200).mapToObj(_ -> new Client(rig, 30_000)).toList();
+    crowd.forEach(each -> each.beginToConnect(0));
+    rig.await(() -> crowd.stream().allMatch(Client::wasAnswered));
+    client.must(get("/a", false));
+    crowd.forEach(each -> each.send(set("/", "v")));
+
+    assertTakesBehind(set("/a", "v"), READ.plus(COMMIT), set("/b", "v"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLocksDeleteCommitsApartOnlyIfSomebodyWaits(boolean isWanted) {
+    Client bystander = rig.connect(0);
+    client.must(create("/a/lock-", SEQUENTIAL + EPHEMERAL));
+    if (isWanted) {
+      other.must(create("/a/lock-", SEQUENTIAL + EPHEMERAL));
+    }
+    double grouped = rig.count("commit.grouped");
+    rig.server(0).process().pause();
+    int release = client.send(delete("/a/lock-0000000000"));
+    int set = bystander.send(set("/b", "v"));
+    rig.runFor(MARGIN);
+    rig.server(0).process().resume();
+    rig.await(() -> client.hasReply(release) && bystander.hasReply(set));
+
+    assertThat(rig.count("commit.grouped") - grouped).isEqualTo(isWanted ? 0 : 1);
   }
 
   @Test

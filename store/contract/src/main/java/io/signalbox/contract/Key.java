@@ -92,12 +92,21 @@ public final class Key implements Comparable<Key> {
 
   /** This key with another last byte. */
   public Key withLastByte(int last) {
-    Key sibling = new Key(bytes.clone());
-    sibling.bytes[bytes.length - 1] = (byte) last;
-    if (groupLength() < bytes.length - 1) {
-      sibling.groupLengthPlusOne = groupLengthPlusOne;
+    return withByte(bytes.length - 1, last);
+  }
+
+  /** This key with another first byte. */
+  public Key withFirstByte(int first) {
+    return withByte(0, first);
+  }
+
+  private Key withByte(int at, int value) {
+    Key other = new Key(Arrays.copyOf(bytes, bytes.length));
+    other.bytes[at] = (byte) value;
+    if (bytes[at] != 0 && other.bytes[at] != 0) {
+      other.groupLengthPlusOne = groupLength() + 1;
     }
-    return sibling;
+    return other;
   }
 
   /** The least key that is greater than this one. */

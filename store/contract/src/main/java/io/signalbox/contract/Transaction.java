@@ -30,8 +30,8 @@ public record Transaction(
     if (slots < 1 || mutations.isEmpty()) {
       throw new IllegalArgumentException("a transaction needs a slot and a mutation");
     }
-    for (Key key : readKeys) {
-      Limits.require("a key", key.length(), Limits.MAX_KEY_BYTES);
+    for (int i = 0; i < readKeys.size(); i++) {
+      Limits.require("a key", readKeys.get(i).length(), Limits.MAX_KEY_BYTES);
     }
     for (Mutation mutation : mutations) {
       int slot =

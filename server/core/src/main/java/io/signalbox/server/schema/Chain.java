@@ -11,19 +11,25 @@ import org.jspecify.annotations.Nullable;
  * handful, for which a map would cost more than they do, so it is indexed only once it is long.
  */
 public final class Chain<T extends Chain.Link<T>> {
-  private static final int MAX_UNINDEXED = 12;
+  private static final int MAX_UNINDEXED = 32;
 
   /** It is in one chain at most. */
   public abstract static class Link<T extends Link<T>> {
     private final Object name;
+    private final int hash;
     private @Nullable T next;
 
     protected Link(Object name) {
       this.name = name;
+      this.hash = name.hashCode();
     }
 
     protected final Object name() {
       return name;
+    }
+
+    private boolean isNamed(Object other, int itsHash) {
+      return hash == itsHash && Objects.equals(name, other);
     }
 
     public final @Nullable T next() {
@@ -35,7 +41,7 @@ public final class Chain<T extends Chain.Link<T>> {
   private @Nullable Link<T> last;
   private int size;
 
-  /** The last that was found or added, which is most often the next to be asked for. */
+  /** The last that was found or added. Most often it is asked for again, or else the next. */
   private @Nullable T recent;
 
   private @Nullable Map<Object, T> index;
@@ -44,19 +50,27 @@ public final class Chain<T extends Chain.Link<T>> {
     return first;
   }
 
-  public @Nullable T find(Object name) {
-    if (recent == null || !name.equals(recent.name())) {
-      recent = index == null ? search(name) : index.get(name);
-    }
-    return recent;
+  public int size() {
+    return size;
   }
 
-  private @Nullable T search(Object name) {
-    T link = first;
-    while (link != null && !name.equals(link.name())) {
-      link = link.next();
+  public @Nullable T find(Object name) {
+    int hash = name.hashCode();
+    T found = search(recent, 2, name, hash);
+    if (found == null) {
+      found = index == null ? search(first, size, name, hash) : index.get(name);
     }
-    return link;
+    recent = found == null ? recent : found;
+    return found;
+  }
+
+  private @Nullable T search(@Nullable T from, int count, Object name, int hash) {
+    for (T link = from; link != null && count-- > 0; link = link.next()) {
+      if (((Link<T>) link).isNamed(name, hash)) {
+        return link;
+      }
+    }
+    return null;
   }
 
   /** Its name must be new. */
@@ -68,10 +82,11 @@ public final class Chain<T extends Chain.Link<T>> {
     }
     last = link;
     recent = link;
+    size++;
     if (index != null) {
       index.put(link.name(), link);
-    } else if (++size > MAX_UNINDEXED) {
-      index = HashMap.newHashMap(8 * MAX_UNINDEXED);
+    } else if (size > MAX_UNINDEXED) {
+      index = HashMap.newHashMap(3 * MAX_UNINDEXED);
       for (T each = first; each != null; each = each.next()) {
         index.put(each.name(), each);
       }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * The logs in the store through which servers learn of changes that concern their sessions. They
@@ -42,6 +43,9 @@ public final class ChangeFeeds {
 
   /** The feed that every server tails, for changes to watches with a high fan-out. */
   public static final int SHARED = COUNT;
+
+  private static final List<Key> LOGS =
+      IntStream.rangeClosed(0, SHARED).mapToObj(feed -> Keyspace.feed(feed, LOG)).toList();
 
   /** Ends the key of a fence, where that of a change has a zero. */
   private static final byte FENCE = -1;
@@ -86,7 +90,7 @@ public final class ChangeFeeds {
 
   /** Appends a change as one row, however many watches it is an entry for. */
   public void append(int feed, List<Watch> watches, Change change, TransactionBuilder into) {
-    into.add(WatchTables.entry(Keyspace.feed(feed, LOG), change, suffix(watches, change)));
+    into.add(WatchTables.entry(LOGS.get(feed), change, suffix(watches, change)));
   }
 
   /**

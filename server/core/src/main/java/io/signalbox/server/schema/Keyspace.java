@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Range;
 import io.signalbox.contract.Row;
+import io.signalbox.protocol.Bytes;
 import java.nio.ByteBuffer;
 
 /**
@@ -146,6 +147,9 @@ final class Keyspace {
   static final char TICK = 'p';
   static final char ROSTER = 'r';
 
+  /** A space whose keys begin as those of a list of children do. */
+  static final char SUBSCRIBERS_OF_NUMBERED = 'N';
+
   /** The item of a group that holds only one kind. */
   private static final char MEMBER = 'a';
 
@@ -156,6 +160,11 @@ final class Keyspace {
   private static final int SESSION_DIGITS = 16;
 
   private static final int SESSION_KEY_BYTES = SESSION_DIGITS + 3;
+
+  private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(UTF_8);
+
+  /** The zero that ends a key's group, and its item. */
+  static final int ITEM_BYTES = 2;
 
   private Keyspace() {}
 
@@ -169,11 +178,27 @@ final class Keyspace {
 
   /** The entry of a valid path among its parent's {@link #children}. */
   static Key child(String path) {
-    int nameAt = path.lastIndexOf('/') + 1;
-    int nameBytes = Paths.sizeBytes(path, nameAt, path.length());
-    byte[] key = key('c', path, Math.max(1, nameAt - 1), MEMBER, nameBytes);
-    Paths.put(path, nameAt, path.length(), nameBytes, key, key.length - nameBytes);
+    return childOf(node(path, IDENTITY));
+  }
+
+  /** The same, given any of the node's keys that has no tail. */
+  static Key childOf(Key node) {
+    byte[] from = node.bytes();
+    int end = from.length - ITEM_BYTES;
+    int nameAt = end;
+    while (from[nameAt - 1] != '/') {
+      nameAt--;
+    }
+    int parentBytes = Math.max(1, nameAt - 2);
+    byte[] key = framed('c', parentBytes, MEMBER, end - nameAt);
+    System.arraycopy(from, 1, key, 1, parentBytes);
+    System.arraycopy(from, nameAt, key, 1 + parentBytes + ITEM_BYTES, end - nameAt);
     return new Key(key);
+  }
+
+  /** The length of the path in such a key. */
+  static int pathBytes(Key node) {
+    return node.length() - 1 - ITEM_BYTES;
   }
 
   static Key nodeCount(int stripe) {
@@ -197,18 +222,20 @@ final class Keyspace {
   }
 
   static Key subscribers(Watch watch) {
-    char space =
-        switch (watch.kind()) {
-          case DATA -> 'D';
-          case CHILDREN -> 'C';
-          case PERSISTENT -> 'P';
-          case RECURSIVE -> 'R';
-        };
-    return key(space, watch.path(), MEMBER);
+    return key(spaceOfSubscribers(watch.kind()), watch.path(), MEMBER);
+  }
+
+  static char spaceOfSubscribers(Watch.Kind kind) {
+    return switch (kind) {
+      case DATA -> 'D';
+      case CHILDREN -> 'C';
+      case PERSISTENT -> 'P';
+      case RECURSIVE -> 'R';
+    };
   }
 
   static Key subscribersOfNumbered(String parent) {
-    return key('N', parent, MEMBER);
+    return key(SUBSCRIBERS_OF_NUMBERED, parent, MEMBER);
   }
 
   static Key history(Watch watch) {
@@ -268,9 +295,12 @@ final class Keyspace {
   }
 
   static Key ephemeral(long session, String path) {
-    int bytes = Paths.sizeBytes(path);
-    byte[] key = ofSession('o', session, EPHEMERAL, bytes);
-    Paths.put(path, 0, path.length(), bytes, key, SESSION_KEY_BYTES);
+    return ephemeralOf(session, node(path, IDENTITY));
+  }
+
+  static Key ephemeralOf(long session, Key node) {
+    byte[] key = ofSession('o', session, EPHEMERAL, pathBytes(node));
+    System.arraycopy(node.bytes(), 1, key, SESSION_KEY_BYTES, pathBytes(node));
     return new Key(key);
   }
 
@@ -381,21 +411,16 @@ final class Keyspace {
   }
 
   private static Key key(char space, String group, char item) {
-    return new Key(key(space, group, group.length(), item, 0));
-  }
-
-  /** Its group is the text's first characters, and it has room for a tail. */
-  private static byte[] key(char space, String text, int chars, char item, int tailBytes) {
-    int groupBytes = Paths.sizeBytes(text, 0, chars);
-    byte[] key = framed(space, groupBytes, item, tailBytes);
-    Paths.put(text, 0, chars, groupBytes, key, 1);
-    return key;
+    byte[] name = group.getBytes(UTF_8);
+    byte[] key = framed(space, name.length, item, 0);
+    Bytes.put(key, 1, name);
+    return new Key(key);
   }
 
   private static byte[] ofSession(char space, long id, char item, int tailBytes) {
     byte[] key = framed(space, SESSION_DIGITS, item, tailBytes);
     for (int at = SESSION_DIGITS; at > 0; at--, id >>>= 4) {
-      key[at] = (byte) "0123456789abcdef".charAt((int) id & 15);
+      key[at] = HEX_DIGITS[(int) id & 15];
     }
     return key;
   }

@@ -10,9 +10,6 @@ import java.util.List;
 
 /** The rows that a client's read scans, and how their bytes go straight into its reply. */
 public final class NodeRows {
-  /** The zero that ends a key's group, and its item. */
-  private static final int ITEM_BYTES = 2;
-
   private NodeRows() {}
 
   /** A node, perhaps with the chunks of big data. */
@@ -53,7 +50,7 @@ public final class NodeRows {
       bytes += Paths.sizeBytes(name);
     }
     for (Row child : children) {
-      bytes += child.keyAfterGroup().remaining() - ITEM_BYTES;
+      bytes += child.keyAfterGroup().remaining() - Keyspace.ITEM_BYTES;
     }
     byte[] listing = new byte[bytes];
     ByteBuffer out = ByteBuffer.wrap(listing).putInt(names.size() + children.size());
@@ -62,7 +59,8 @@ public final class NodeRows {
     }
     for (Row child : children) {
       ByteBuffer key = child.keyAfterGroup();
-      out.putInt(key.remaining() - ITEM_BYTES).put(key.position(key.position() + ITEM_BYTES));
+      out.putInt(key.remaining() - Keyspace.ITEM_BYTES)
+          .put(key.position(key.position() + Keyspace.ITEM_BYTES));
     }
     return listing;
   }

@@ -108,10 +108,7 @@ public final class Nodes {
   }
 
   public RangeRead<Node> node(String path) {
-    return new RangeRead<>(
-        Keyspace.through(Keyspace.node(path, IDENTITY), CHILDREN_RESERVED),
-        RangeRead.ALL,
-        rows -> decode(path, rows));
+    return new RangeRead<>(NodeRows.of(path, false), RangeRead.ALL, rows -> decode(path, rows));
   }
 
   /**
@@ -148,17 +145,32 @@ public final class Nodes {
         });
   }
 
-  /** The names of the first nodes from one path through a sibling's. */
-  public RangeRead<List<String>> namesBetween(String first, String last, int limit) {
+  /** The names of the first children in one of the {@link #numbered} ranges. */
+  public RangeRead<List<String>> namesIn(Range numbered, int limit) {
+    return new RangeRead<>(numbered, limit, rows -> names(rows, 0));
+  }
+
+  /**
+   * The entries in their parent's list of a valid path that has a suffix, and of all that have the
+   * same prefix and a higher one.
+   */
+  public static Range numbered(String first) {
     Key begin = Keyspace.child(first);
-    int known = begin.groupLength() + 2;
-    return new RangeRead<>(
-        new Range(begin, Keyspace.child(last).successor()),
-        limit,
-        rows ->
-            rows.isEmpty()
-                ? List.of()
-                : rows.stream().map(row -> Keyspace.textAfter(known, row.key())).toList());
+    byte[] end = begin.bytes().clone();
+    Arrays.fill(end, end.length - Paths.SUFFIX_DIGITS, end.length, (byte) '9');
+    end[end.length - 1]++;
+    return new Range(begin, new Key(end));
+  }
+
+  /** What follows the item in each row's key, but for so many bytes at its end. */
+  static List<String> names(List<Row> rows, int tailBytes) {
+    List<String> names = rows.isEmpty() ? List.of() : new ArrayList<>(rows.size());
+    for (int i = 0; i < rows.size(); i++) {
+      Key key = rows.get(i).key();
+      int known = key.groupLength() + 2;
+      names.add(new String(key.bytes(), known, key.length() - known - tailBytes, UTF_8));
+    }
+    return names;
   }
 
   /** The paths of a session's first ephemerals after the given one, which may be empty. */
@@ -233,16 +245,16 @@ public final class Nodes {
     boolean sameNode = before.isSameNodeAs(after);
     if (before.exists() && !sameNode) {
       into.add(new Mutation.ClearRange(Keyspace.through(key, CHUNK)));
-      into.add(new Mutation.Clear(Keyspace.child(path)));
+      into.add(new Mutation.Clear(Keyspace.childOf(key)));
       if (before.identity().owner() != 0) {
-        into.add(new Mutation.Clear(Keyspace.ephemeral(before.identity().owner(), path)));
+        into.add(new Mutation.Clear(Keyspace.ephemeralOf(before.identity().owner(), key)));
       }
     }
     if (after.exists()) {
       if (!sameNode) {
-        into.add(new Mutation.Set(Keyspace.child(path), PRESENT));
+        into.add(new Mutation.Set(Keyspace.childOf(key), PRESENT));
         if (after.identity().owner() != 0) {
-          into.add(new Mutation.Set(Keyspace.ephemeral(after.identity().owner(), path), PRESENT));
+          into.add(new Mutation.Set(Keyspace.ephemeralOf(after.identity().owner(), key), PRESENT));
         }
       }
       update(key, sameNode ? before : Node.NONE, after, sameNode ? version : 0, into);
@@ -251,7 +263,7 @@ public final class Nodes {
     if (after.outgrows(before)) {
       into.grow();
     }
-    into.free(freedBytes(path, before, after));
+    into.free(freedBytes(path, key, before, after));
     NodeCounts.note(path, before, after, into);
     quotas.noteChange(path, before, after, into);
   }
@@ -260,7 +272,7 @@ public final class Nodes {
    * It must not be rated high, or deletes could exhaust a store. That keeps a group's name once, so
    * a node has one copy of its path, its name in the parent's list, and a path in its owner's.
    */
-  private static long freedBytes(String path, Node before, Node after) {
+  private static long freedBytes(String path, Key key, Node before, Node after) {
     if (!before.exists()) {
       return 0;
     }
@@ -270,8 +282,8 @@ public final class Nodes {
     }
     long copies = before.identity().owner() == 0 ? 1 : 2;
     return OVERHEAD_BYTES
-        + copies * Paths.sizeBytes(path)
-        + Paths.sizeBytes(path, path.lastIndexOf('/') + 1, path.length())
+        + copies * Keyspace.pathBytes(key)
+        + Paths.sizeBytes(Paths.name(path))
         + before.identity().acl().length
         + dataBytes;
   }

@@ -2,7 +2,9 @@ package io.signalbox.server.schema;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.signalbox.protocol.Bytes;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -16,8 +18,10 @@ public final class Paths {
   /** Clients rely on the width of a suffix, so a parent that has used up ten digits is full. */
   public static final int SUFFIX_DIGITS = 10;
 
-  /** To encode a longer text is far quicker than to go through it, though that makes a copy. */
-  private static final int MAX_COUNTED_CHARS = 128;
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private static final long EACH_BYTE = 0x0101010101010101L;
 
   private static final List<String> ZEROS =
       IntStream.range(0, SUFFIX_DIGITS).mapToObj("0"::repeat).toList();
@@ -26,9 +30,32 @@ public final class Paths {
 
   /** Whether a node could have this path. */
   public static boolean isValid(String path) {
-    if (!path.startsWith(ROOT) || isTooLong(path)) {
-      return false;
+    byte[] bytes = path.getBytes(UTF_8);
+    return bytes.length > 0
+        && bytes[0] == '/'
+        && bytes.length <= MAX_PATH_BYTES
+        && (isPlain(bytes) || hasOnlyNames(path));
+  }
+
+  /**
+   * Printable ASCII, where no name is empty or begins with a dot. It takes eight bytes at a time.
+   */
+  private static boolean isPlain(byte[] path) {
+    int lastAt = path.length - 1 - Long.BYTES;
+    long highBits = 0;
+    for (int at = 0; lastAt >= 0 && at < lastAt + Long.BYTES; at += Long.BYTES) {
+      long before = (long) WORDS.get(path, Math.min(at, lastAt));
+      long word = (long) WORDS.get(path, Math.min(at, lastAt) + 1);
+      // This has a zero byte where a slash is followed by a slash or by a dot, which is one less.
+      long pairs = (before ^ ('/' * EACH_BYTE)) | ((word | EACH_BYTE) ^ ('/' * EACH_BYTE));
+      highBits |= word | (word + EACH_BYTE) | (word - ' ' * EACH_BYTE) | (pairs - EACH_BYTE);
+      // A question mark may stand for half of a surrogate pair.
+      highBits |= (word ^ ('?' * EACH_BYTE)) - EACH_BYTE;
     }
+    return lastAt >= 0 && (highBits & (EACH_BYTE << 7)) == 0 && path[path.length - 1] != '/';
+  }
+
+  private static boolean hasOnlyNames(String path) {
     int nameStart = 1;
     for (int i = 1; i < path.length(); i++) {
       char c = path.charAt(i);
@@ -54,25 +81,7 @@ public final class Paths {
 
   /** Its length on the wire and in the store. */
   public static int sizeBytes(String path) {
-    return sizeBytes(path, 0, path.length());
-  }
-
-  static int sizeBytes(String path, int from, int to) {
-    boolean isShortAscii = to - from <= MAX_COUNTED_CHARS;
-    for (int i = from; isShortAscii && i < to; i++) {
-      isShortAscii = path.charAt(i) <= Byte.MAX_VALUE;
-    }
-    return isShortAscii ? to - from : path.substring(from, to).getBytes(UTF_8).length;
-  }
-
-  /** Writes a part of a path, given its {@link #sizeBytes}, and returns where that ends. */
-  @SuppressWarnings("deprecation") // It is right for ASCII, and alone in making no copy.
-  public static int put(String path, int from, int to, int sizeBytes, byte[] into, int at) {
-    if (sizeBytes != to - from) {
-      return Bytes.put(into, at, path.substring(from, to).getBytes(UTF_8));
-    }
-    path.getBytes(from, to, into, at);
-    return at + sizeBytes;
+    return path.getBytes(UTF_8).length;
   }
 
   /** What comes before the last slash. The root is its own parent. */

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects one transaction's mutations, and the keys and ranges on which it must conflict. */
 public final class TransactionBuilder {
-  private final List<Key> keys = new ArrayList<>();
-  private final List<Range> ranges = new ArrayList<>();
-  private final List<Mutation> mutations = new ArrayList<>();
+  private final ArrayList<Key> keys = new ArrayList<>();
+  private final ArrayList<Range> ranges = new ArrayList<>();
+  private final ArrayList<Mutation> mutations = new ArrayList<>();
 
   /** Null if no backup will want to know. */
   private final @Nullable List<ItemId> changed;
@@ -55,6 +55,13 @@ public final class TransactionBuilder {
     probe.add(new Mutation.Clear(Keyspace.turn("room")));
     probe.grow();
     return probe;
+  }
+
+  /** Makes room for what so many requests usually add. */
+  public void expect(int requests) {
+    keys.ensureCapacity(4 + 4 * requests);
+    ranges.ensureCapacity(2 + 2 * requests);
+    mutations.ensureCapacity(4 + 5 * requests);
   }
 
   /**

@@ -8,6 +8,7 @@ import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Range;
 import io.signalbox.contract.Row;
+import io.signalbox.protocol.Bytes;
 import io.signalbox.protocol.EventType;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -79,16 +80,18 @@ public final class WatchTables {
 
   /** The first sessions that subscribe to a watch. */
   public RangeRead<List<Subscriber>> subscribers(Watch watch, int limit) {
-    Key prefix = Keyspace.subscribers(watch);
     return new RangeRead<>(
-        Range.startingWith(prefix),
-        limit,
-        rows ->
-            rows.isEmpty() ? List.of() : rows.stream().map(WatchTables::decodeSubscriber).toList());
+        Range.startingWith(Keyspace.subscribers(watch)), limit, WatchTables::decodeSubscribers);
   }
 
-  private static Subscriber decodeSubscriber(Row row) {
-    return new Subscriber(Keyspace.lastId(row.key()), ByteBuffer.wrap(row.value()).getShort());
+  static List<Subscriber> decodeSubscribers(List<Row> rows) {
+    List<Subscriber> subscribers = rows.isEmpty() ? List.of() : new ArrayList<>(rows.size());
+    for (int i = 0; i < rows.size(); i++) {
+      ByteBuffer key = rows.get(i).keyAfterGroup();
+      long session = key.getLong(key.limit() - Long.BYTES);
+      subscribers.add(new Subscriber(session, rows.get(i).valueBuffer().getShort()));
+    }
+    return subscribers;
   }
 
   public void dependOnSubscribers(Watch watch, TransactionBuilder into) {
@@ -104,21 +107,13 @@ public final class WatchTables {
         Range.startingWith(Keyspace.subscribersOfNumbered(parent)), 1, rows -> !rows.isEmpty());
   }
 
-  /**
-   * Of the numbered paths from one through a sibling, the first names, once for each subscriber.
-   */
-  public RangeRead<List<String>> subscribedBetween(String first, String last, int limit) {
-    int known = Keyspace.subscribersOfNumbered(Paths.parent(first)).length();
+  /** Of one of the {@link Nodes#numbered} ranges, the first names, once for each subscriber. */
+  public RangeRead<List<String>> subscribedIn(Range numbered, int limit) {
+    char space = Keyspace.SUBSCRIBERS_OF_NUMBERED;
     return new RangeRead<>(
-        new Range(underParent(first), Range.startingWith(underParent(last)).end()),
+        new Range(numbered.begin().withFirstByte(space), numbered.end().withFirstByte(space)),
         limit,
-        rows ->
-            rows.isEmpty()
-                ? List.of()
-                : rows.stream()
-                    .map(row -> row.key().bytes())
-                    .map(key -> new String(key, known, key.length - known - Long.BYTES, UTF_8))
-                    .toList());
+        rows -> Nodes.names(rows, Long.BYTES));
   }
 
   public void dependOnSubscriptionsToNumbered(String parent, TransactionBuilder into) {
@@ -264,10 +259,10 @@ public final class WatchTables {
 
   /** The change must go to the shared feed too. Only that keeps its ACL, and a long path. */
   public void appendToHistory(Watch watch, Change change, TransactionBuilder into) {
-    byte[] below = change.path().substring(watch.path().length()).getBytes(UTF_8);
+    String below = change.path().substring(watch.path().length());
     byte[] value =
-        below.length > MAX_HISTORY_PATH_BYTES
-            ? value(change, PRESENT, ACL_IS_IN_FEED)
+        Paths.sizeBytes(below) > MAX_HISTORY_PATH_BYTES
+            ? value(change, "", ACL_IS_IN_FEED)
             : value(change, below, change.acl().length == 0 ? Acls.OPEN : ACL_IS_IN_FEED);
     into.add(entry(Keyspace.history(watch), change, ordinal(change), value));
   }
@@ -324,15 +319,17 @@ public final class WatchTables {
   }
 
   static byte[] value(Change change) {
-    return value(change, change.path().getBytes(UTF_8), change.acl());
+    return value(change, change.path(), change.acl());
   }
 
   /** The type and the path. Any ACL but the open one follows, after a zero byte. */
-  private static byte[] value(Change change, byte[] path, byte[] acl) {
-    ByteBuffer value =
-        ByteBuffer.allocate(1 + path.length + (acl.length == 0 ? 0 : 1 + acl.length));
-    value.put((byte) change.type().code()).put(path);
-    return (acl.length == 0 ? value : value.put((byte) 0).put(acl)).array();
+  private static byte[] value(Change change, String path, byte[] acl) {
+    byte[] text = path.getBytes(UTF_8);
+    byte[] value = new byte[1 + text.length + (acl.length == 0 ? 0 : 1 + acl.length)];
+    value[0] = (byte) change.type().code();
+    Bytes.put(value, 1, text);
+    Bytes.put(value, value.length - acl.length, acl);
+    return value;
   }
 
   static Change decode(Row entry, Versionstamps versionstamps) {
@@ -378,8 +375,7 @@ public final class WatchTables {
   }
 
   private static Key underParent(String path) {
-    return Keyspace.subscribersOfNumbered(Paths.parent(path))
-        .append(Paths.name(path).getBytes(UTF_8));
+    return Keyspace.child(path).withFirstByte(Keyspace.SUBSCRIBERS_OF_NUMBERED);
   }
 
   private static Key keyUnderSession(long session, Watch watch) {

@@ -1,5 +1,7 @@
 package io.signalbox.server.tree;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.signalbox.protocol.Bytes;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.EventType;
@@ -83,9 +85,10 @@ record Create(Request.Create request, String parentPath) implements Operation {
     if (!request.isSequential()) {
       txn.noteNamed(path);
     }
-    int pathBytes = Paths.sizeBytes(path);
-    byte[] body = new byte[Integer.BYTES + pathBytes + (request.withStat() ? Reply.STAT_BYTES : 0)];
-    int end = Paths.put(path, 0, path.length(), pathBytes, body, Bytes.putInt(body, 0, pathBytes));
+    byte[] text = path.getBytes(UTF_8);
+    byte[] body =
+        new byte[Integer.BYTES + text.length + (request.withStat() ? Reply.STAT_BYTES : 0)];
+    int end = Bytes.put(body, Bytes.putInt(body, 0, text.length), text);
     if (!request.withStat()) {
       return Reply.of(body);
     }

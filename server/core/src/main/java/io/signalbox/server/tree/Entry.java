@@ -3,13 +3,19 @@ package io.signalbox.server.tree;
 import io.signalbox.contract.Key;
 import io.signalbox.server.schema.Chain;
 import io.signalbox.server.schema.Node;
+import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Nodes.Aspect;
+import io.signalbox.server.schema.Site;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link TreeTransaction} has seen of one path, and made of it. */
 final class Entry extends Chain.Link<Entry> {
   final Key key;
   final Node stored;
+
+  /** Null if it {@link #wasVacant}, and so was not read. */
+  final @Nullable Site site;
+
   Node node;
 
   /** The {@linkplain Aspect#bit bits} of what has been looked at. */
@@ -30,10 +36,7 @@ final class Entry extends Chain.Link<Entry> {
 
   boolean isReserved;
 
-  /** Ruled out by {@link NumberedNames}, so that its parent's conflicts stand for its own. */
-  boolean wasVacant;
-
-  /** The same for the subscribers of its data. */
+  /** Whether its parent's conflicts also stand for those on the subscribers of its data. */
   boolean hasNoSubscribers;
 
   /** Whether it is the parent of such a node. */
@@ -48,15 +51,21 @@ final class Entry extends Chain.Link<Entry> {
   @Nullable Entry previousSibling;
   private boolean isListed;
 
-  Entry(String path, Key key, Node stored) {
+  Entry(String path, @Nullable Site site, Node stored) {
     super(path);
-    this.key = key;
+    this.key = site == null ? Nodes.key(path) : site.key();
+    this.site = site;
     this.stored = stored;
     this.node = stored;
   }
 
   String path() {
     return (String) name();
+  }
+
+  /** Ruled out by {@link NumberedNames}, so that its parent's conflicts stand for its own. */
+  boolean wasVacant() {
+    return site == null;
   }
 
   boolean countsSets() {

@@ -2,7 +2,9 @@ package io.signalbox.server.tree;
 
 import static java.util.Objects.requireNonNull;
 
+import io.signalbox.contract.Range;
 import io.signalbox.server.schema.Chain;
+import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.RangeRead;
 import io.signalbox.server.schema.ReadView;
@@ -23,8 +25,6 @@ final class NumberedNames extends Chain.Link<NumberedNames> {
   /** Enough for all but the busiest locks, even when the scan has to begin at zero. */
   private static final int MAX_NAMES = 32;
 
-  private static final String LAST_SUFFIX = "9".repeat(Paths.SUFFIX_DIGITS);
-
   private final long first;
 
   /** The first names that have a node, and that have a subscriber. Null if there can be none. */
@@ -39,10 +39,10 @@ final class NumberedNames extends Chain.Link<NumberedNames> {
     super(prefix);
     first = reservation == null ? 0 : reservation.created();
     String from = Paths.numbered(prefix, first);
-    String last = prefix + LAST_SUFFIX;
-    if (from.length() == last.length() && Paths.isValid(last)) {
-      nodes = tables.nodes().namesBetween(from, last, MAX_NAMES);
-      subscribed = tables.watchTables().subscribedBetween(from, last, MAX_NAMES);
+    if (from.length() == prefix.length() + Paths.SUFFIX_DIGITS && Paths.isValid(from)) {
+      Range numbered = Nodes.numbered(from);
+      nodes = tables.nodes().namesIn(numbered, MAX_NAMES);
+      subscribed = tables.watchTables().subscribedIn(numbered, MAX_NAMES);
       if (reservation != null) {
         anySubscribed = tables.watchTables().subscribesToNumbered(Paths.parent(prefix));
       }

@@ -32,9 +32,11 @@ public record Read(Request.Lookup request) implements ReadOperation {
     return request.path().isEmpty() ? Paths.ROOT : request.path();
   }
 
-  /** If not, it may be given {@link Node#NONE}. */
+  /**
+   * If not, it may be given {@link Node#NONE}. To look for a path that is not valid does no harm.
+   */
   public boolean needsNode() {
-    return !(request instanceof Request.Sync) && Paths.isValid(path());
+    return !(request instanceof Request.Sync) && Paths.hasParent(path());
   }
 
   /** Whether its node reports on a quota, and so is made from other rows than its own. */

@@ -2,7 +2,6 @@ package io.signalbox.server.tree;
 
 import static java.util.Objects.requireNonNull;
 
-import io.signalbox.contract.Key;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.EventType;
 import io.signalbox.runtime.Invariant;
@@ -18,6 +17,7 @@ import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.PersistentWatchRegistry;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.SharedReceipt;
+import io.signalbox.server.schema.Site;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.schema.Versionstamps;
 import io.signalbox.server.schema.Watch;
@@ -274,7 +274,7 @@ public final class TreeTransaction extends Tree {
     Nodes nodes = tables().nodes();
     for (Entry entry = entries.first(); entry != null; entry = entry.next()) {
       String path = entry.path();
-      if (!entry.wasVacant || entry.uses(Aspect.EVERYTHING)) {
+      if (!entry.wasVacant() || entry.uses(Aspect.EVERYTHING)) {
         nodes.dependOn(entry.key, entry.used, builder);
       }
       if (entry.coversSubscribers) {
@@ -366,8 +366,7 @@ public final class TreeTransaction extends Tree {
     String path = Paths.numbered(prefix, number);
     NumberedNames names = wants.namesWith(parentPath, prefix);
     if (names.ruleOut(view, number, path) && entries.find(path) == null) {
-      Entry vacant = new Entry(path, Nodes.key(path), Node.NONE);
-      vacant.wasVacant = true;
+      Entry vacant = new Entry(path, null, Node.NONE);
       vacant.hasNoSubscribers = names.coverSubscribers(view);
       parent.coversSubscribers |= vacant.hasNoSubscribers;
       entries.add(vacant);
@@ -389,20 +388,19 @@ public final class TreeTransaction extends Tree {
     if (entries.find(path) instanceof Entry known) {
       return known;
     }
-    Key key = view.keyOf(path);
-    if (key == null) {
+    if (!(view.site(path) instanceof Site site)) {
       return null;
     }
-    Node node = view.node(path);
+    Node node = view.node(site);
     Entry entry;
     if (wants.reservations.get(path) instanceof SequenceReservation reservation
         && reservation.holds(node)) {
-      entry = new Entry(path, key, reservation.bringUpToDate(node));
+      entry = new Entry(path, site, reservation.bringUpToDate(node));
       entry.isNumbering = true;
       entry.isReserved = true;
       entry.used = Aspect.COMMON_SEQUENCE.bit();
     } else {
-      entry = new Entry(path, key, node);
+      entry = new Entry(path, site, node);
     }
     entries.add(entry);
     return entry;

@@ -4,6 +4,7 @@ import io.signalbox.protocol.EventType;
 import io.signalbox.server.quota.QuotaCache;
 import io.signalbox.server.schema.Chain;
 import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.Site;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.schema.WatchFilter;
@@ -62,13 +63,14 @@ public final class Wants {
 
   /** A node, and the subscribers of a change that may be made to it. */
   void change(String path, EventType type) {
-    if (view.wantNode(path)) {
+    if (view.site(path) instanceof Site site) {
+      view.wantNode(site);
       int oneShots = EventFanOut.oneShotsOf(type);
       if ((oneShots & EventFanOut.DATA) != 0) {
-        subscribers(Watch.data(path));
+        view.wantSubscribers(site, Watch.Kind.DATA, fanOutLimit + 1);
       }
       if ((oneShots & EventFanOut.CHILDREN) != 0) {
-        subscribers(Watch.children(path));
+        view.wantSubscribers(site, Watch.Kind.CHILDREN, fanOutLimit + 1);
       }
       persistentSubscribers(type, path);
     }
@@ -76,7 +78,7 @@ public final class Wants {
 
   /** All that a sequential create with this prefix will read. */
   void numbered(String parent, String prefix) {
-    if (view.wantNode(parent)) {
+    if (view.site(parent) != null) {
       change(parent, EventType.CHILDREN_CHANGED);
       persistentSubscribers(EventType.CREATED, parent);
       namesWith(parent, prefix).want(view);
@@ -86,12 +88,8 @@ public final class Wants {
   private void persistentSubscribers(EventType type, String path) {
     List<Watch> watches = persistentWatches.firedBy(type, path);
     for (int i = 0; i < watches.size(); i++) {
-      subscribers(watches.get(i));
+      view.want(tables().watchTables().subscribers(watches.get(i), fanOutLimit + 1));
     }
-  }
-
-  private void subscribers(Watch watch) {
-    view.subscribers(watch, fanOutLimit + 1);
   }
 
   NumberedNames namesWith(String parent, String prefix) {

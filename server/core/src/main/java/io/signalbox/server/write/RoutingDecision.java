@@ -1,5 +1,6 @@
 package io.signalbox.server.write;
 
+import io.signalbox.server.schema.Chain;
 import io.signalbox.server.schema.ClusterView;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Node.ContentionMark;
@@ -58,6 +59,21 @@ record RoutingDecision(
   /** Ancestors above the parents that one decision may read, since no allowance covers them. */
   private static final int MAX_STEPS_UP = 128;
 
+  /** A node that the batch needs to have marked, for all its writers if whole. */
+  private static final class Need extends Chain.Link<Need> {
+    private final Node node;
+    private boolean isWhole;
+
+    Need(String path, Node node) {
+      super(path);
+      this.node = node;
+    }
+
+    String path() {
+      return (String) name();
+    }
+  }
+
   /**
    * @param sentTo the route by which the batch came to this loop
    * @param metOthers whether it found other work in that route's queue
@@ -74,7 +90,7 @@ record RoutingDecision(
     long abortedVersion = history == null ? History.NEVER_ABORTED : history.abortedVersion();
     // What has changed since the session last looked is being written by someone else.
     long quietSince = Math.min(batch.minVersion(), abortedVersion);
-    Map<String, ContentionMark> needed = Map.of();
+    Chain<Need> needed = null;
     boolean metRival = false;
     for (int i = 0; i < accesses.size(); i++) {
       NodeAccess access = accesses.get(i);
@@ -99,16 +115,16 @@ record RoutingDecision(
       }
       metRival |= disturbed;
       if (disturbed || (mark != null && access.honours(mark))) {
-        boolean isSecond = !needed.isEmpty() && !needed.containsKey(access.path());
+        boolean isSecond = needed != null && needed.find(access.path()) == null;
         if (isSecond && Batching.endsBeforeSecondOwner(batch, access.call())) {
           return of(metOthers, access.call(), needed, clusterView, txn);
         }
-        needed = needed.isEmpty() ? new LinkedHashMap<>(2) : needed;
-        need(access.path(), newAcl || (disturbed && access.role().concernsData()), needed);
+        needed = needed == null ? new Chain<>() : needed;
+        need(access.path(), node, newAcl || (disturbed && access.role().concernsData()), needed);
       }
     }
     if (history != null && batch.calls().size() == 1 && abortedVersion != History.NEVER_ABORTED) {
-      needed = new LinkedHashMap<>(needed);
+      needed = needed == null ? new Chain<>() : needed;
       if (!metRival && history.conflicts() >= CONFLICTS_TO_MARK_PARENT) {
         needParentsOfFleeting(accesses, abortedVersion, needed, txn);
       }
@@ -118,17 +134,14 @@ record RoutingDecision(
         needAll(accesses, needed, txn);
       }
     }
-    return needed.isEmpty()
+    return needed == null || needed.size() == 0
         ? ANYWHERE
         : of(metOthers, batch.calls().size(), needed, clusterView, txn);
   }
 
   /** Only the nearest ancestor that has stayed shows that a node has come and gone. */
   private static void needParentsOfFleeting(
-      List<NodeAccess> accesses,
-      long sinceVersion,
-      Map<String, ContentionMark> needed,
-      TreeTransaction txn) {
+      List<NodeAccess> accesses, long sinceVersion, Chain<Need> needed, TreeTransaction txn) {
     int steps = 0;
     for (NodeAccess access : accesses) {
       String path = access.path();
@@ -140,7 +153,7 @@ record RoutingDecision(
         continue;
       }
       if (hasStayed(txn.stored(path), sinceVersion) && txn.stored(path).pzxid() > sinceVersion) {
-        need(path, true, needed);
+        need(path, txn.stored(path), true, needed);
       }
     }
   }
@@ -149,17 +162,21 @@ record RoutingDecision(
     return node.exists() && node.identity().czxid() <= sinceVersion;
   }
 
-  private static void needAll(
-      List<NodeAccess> accesses, Map<String, ContentionMark> needed, TreeTransaction txn) {
+  private static void needAll(List<NodeAccess> accesses, Chain<Need> needed, TreeTransaction txn) {
     for (NodeAccess access : accesses) {
       if (access.role().canBeDisturbed() && txn.stored(access.path()).exists()) {
-        need(access.path(), access.role().concernsData(), needed);
+        need(access.path(), txn.stored(access.path()), access.role().concernsData(), needed);
       }
     }
   }
 
-  private static void need(String path, boolean whole, Map<String, ContentionMark> needed) {
-    needed.merge(path, ContentionMark.drafted(false, whole), ContentionMark::with);
+  private static void need(String path, Node node, boolean isWhole, Chain<Need> needed) {
+    Need need = needed.find(path);
+    if (need == null) {
+      need = new Need(path, node);
+      needed.add(need);
+    }
+    need.isWhole |= isWhole;
   }
 
   /** Whether the calls may run on a loop that they were sent to by this route. */
@@ -177,18 +194,17 @@ record RoutingDecision(
   private static RoutingDecision of(
       boolean metOthers,
       int calls,
-      Map<String, ContentionMark> needed,
+      @Nullable Chain<Need> needed,
       ClusterView clusterView,
       TreeTransaction txn) {
-    boolean colocates = needed.size() > 1;
+    boolean colocates = needed != null && needed.size() > 1;
     Route route = Route.ANYWHERE;
     Map<String, ContentionMark> moves = Map.of();
     Map<String, ContentionMark> renewals = Map.of();
-    for (Map.Entry<String, ContentionMark> need : needed.entrySet()) {
-      String path = need.getKey();
-      Node node = txn.stored(path);
-      ContentionMark mark = node.liveMark(clusterView);
-      ContentionMark wanted = ContentionMark.drafted(colocates, need.getValue().whole());
+    for (Need need = needed == null ? null : needed.first(); need != null; need = need.next()) {
+      String path = need.path();
+      ContentionMark mark = need.node.liveMark(clusterView);
+      ContentionMark wanted = ContentionMark.drafted(colocates, need.isWhole);
       wanted = mark == null ? wanted : wanted.with(mark);
       route = wanted.colocated() ? Route.COLOCATED : new Route.OfNode(path);
       if (mark == null || !mark.includes(wanted)) {
