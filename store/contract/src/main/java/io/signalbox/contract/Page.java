@@ -18,6 +18,18 @@ public record Page(List<Row> rows, boolean more, int nextRowBytes) {
     this(rows, more, 0);
   }
 
+  /** The sum of its rows' {@linkplain Row#sizeBytes sizes}. */
+  public int sizeBytes() {
+    if (rows instanceof MessageRows lying) {
+      return lying.sizeBytes();
+    }
+    int bytes = 0;
+    for (int i = 0; i < rows.size(); i++) {
+      bytes += rows.get(i).sizeBytes();
+    }
+    return bytes;
+  }
+
   /** As much of it as fits. */
   public Page within(int maxBytes) {
     long bytes = 0;

@@ -61,11 +61,15 @@ public final class Row {
     return value;
   }
 
-  /** Its key from the zero that ends the group, without a copy. Nobody may keep it. */
-  public ByteBuffer keyAfterGroup() {
-    int start = key == null ? restStart : key.groupLength();
-    return ByteBuffer.wrap(
-        key == null ? bytes : key.bytes(), start, key == null ? restLength : key.length() - start);
+  /** The length of its key from the zero that ends the group. */
+  public int keyLengthAfterGroup() {
+    return key == null ? restLength : key.length() - key.groupLength();
+  }
+
+  /** Copies the last bytes of its key, which must lie after the group. */
+  public void copyEndOfKey(int length, byte[] to, int at) {
+    int end = key == null ? restStart + restLength : key.length();
+    System.arraycopy(key == null ? bytes : key.bytes(), end - length, to, at, length);
   }
 
   /** A byte of its key, counted from the zero that ends the group. */

@@ -2,9 +2,11 @@ package io.signalbox.server.schema;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.signalbox.contract.Key;
 import io.signalbox.contract.Page;
 import io.signalbox.contract.Range;
 import io.signalbox.contract.Row;
+import io.signalbox.protocol.Bytes;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -33,6 +35,13 @@ public final class NodeRows {
     return new RangeRead<>(ofChildren(path), RangeRead.ALL, rows -> rows);
   }
 
+  /** The chunks of big data of this length, undecoded. */
+  public static RangeRead<List<Row>> chunks(String path, int length) {
+    Key prefix = Keyspace.node(path, Keyspace.CHUNK);
+    Range all = new Range(Chunks.key(prefix, 0), Chunks.key(prefix, Chunks.count(length)));
+    return new RangeRead<>(all, Chunks.count(length), rows -> rows);
+  }
+
   /** Copies big data. Chunks past their length were left by a set that raced with a longer one. */
   public static void copyChunks(List<Row> rows, int length, byte[] to, int at) {
     ByteBuffer out = ByteBuffer.wrap(to, at, length);
@@ -49,18 +58,21 @@ public final class NodeRows {
     for (String name : names) {
       bytes += Paths.sizeBytes(name);
     }
-    for (Row child : children) {
-      bytes += child.keyAfterGroup().remaining() - Keyspace.ITEM_BYTES;
+    for (int i = 0; i < children.size(); i++) {
+      bytes += children.get(i).keyLengthAfterGroup() - Keyspace.ITEM_BYTES;
     }
     byte[] listing = new byte[bytes];
-    ByteBuffer out = ByteBuffer.wrap(listing).putInt(names.size() + children.size());
+    int at = Bytes.putInt(listing, 0, names.size() + children.size());
     for (String name : names) {
-      out.putInt(Paths.sizeBytes(name)).put(name.getBytes(UTF_8));
+      at =
+          Bytes.put(
+              listing, Bytes.putInt(listing, at, Paths.sizeBytes(name)), name.getBytes(UTF_8));
     }
-    for (Row child : children) {
-      ByteBuffer key = child.keyAfterGroup();
-      out.putInt(key.remaining() - Keyspace.ITEM_BYTES)
-          .put(key.position(key.position() + Keyspace.ITEM_BYTES));
+    for (int i = 0; i < children.size(); i++) {
+      Row child = children.get(i);
+      int length = child.keyLengthAfterGroup() - Keyspace.ITEM_BYTES;
+      child.copyEndOfKey(length, listing, Bytes.putInt(listing, at, length));
+      at += Integer.BYTES + length;
     }
     return listing;
   }

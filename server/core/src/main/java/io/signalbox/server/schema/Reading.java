@@ -60,10 +60,7 @@ sealed class Reading extends Chain.Link<Reading> permits Site, Site.Subscribers 
 
   /** Returns the page's weight. */
   long add(Page page) {
-    int rowBytes = 0;
-    for (int i = 0; i < page.rows().size(); i++) {
-      rowBytes += page.rows().get(i).sizeBytes();
-    }
+    int rowBytes = page.sizeBytes();
     long bytes = (long) ROW_OVERHEAD_BYTES * page.rows().size() + (long) ReadView.COPIES * rowBytes;
     weightBytes += bytes;
     if (!rows.isEmpty()) {

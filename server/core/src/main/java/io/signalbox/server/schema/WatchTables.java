@@ -87,9 +87,10 @@ public final class WatchTables {
   static List<Subscriber> decodeSubscribers(List<Row> rows) {
     List<Subscriber> subscribers = rows.isEmpty() ? List.of() : new ArrayList<>(rows.size());
     for (int i = 0; i < rows.size(); i++) {
-      ByteBuffer key = rows.get(i).keyAfterGroup();
-      long session = key.getLong(key.limit() - Long.BYTES);
-      subscribers.add(new Subscriber(session, rows.get(i).valueBuffer().getShort()));
+      Row row = rows.get(i);
+      byte[] session = new byte[Long.BYTES];
+      row.copyEndOfKey(Long.BYTES, session, 0);
+      subscribers.add(new Subscriber(Bytes.getLong(session, 0), row.valueBuffer().getShort()));
     }
     return subscribers;
   }

@@ -9,6 +9,7 @@ import io.signalbox.server.auth.Permission;
 import io.signalbox.server.quota.QuotaLedger;
 import io.signalbox.server.schema.Acls;
 import io.signalbox.server.schema.Node;
+import io.signalbox.server.schema.NodeRows;
 import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Nodes.Aspect;
 import io.signalbox.server.schema.Paths;
@@ -63,8 +64,12 @@ public record Read(Request.Lookup request) implements ReadOperation {
       return Reply.refusal(error);
     }
     tree.view().expect(weightBytes(node));
-    if (tree.view().isOverweight()) {
-      // The look that asked is over, and its result is thrown away.
+    long misses = tree.view().misses();
+    if (request instanceof Request.GetData && !node.content().isAtHand()) {
+      tree.view().want(NodeRows.chunks(path(), node.content().length()));
+    }
+    if (tree.view().isOverweight() || tree.view().misses() != misses) {
+      // The result of the look that asked is thrown away, so no large reply is made for it.
       return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
     }
     return reply(node.exists() ? QuotaLedger.shown(path(), node, tree.view()) : node, caller, tree);

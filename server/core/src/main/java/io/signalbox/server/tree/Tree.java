@@ -1,7 +1,5 @@
 package io.signalbox.server.tree;
 
-import static java.util.Objects.requireNonNull;
-
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.NodeRows;
 import io.signalbox.server.schema.Nodes;
@@ -50,8 +48,8 @@ public abstract sealed class Tree implements Read.Source permits TreeTransaction
 
   @Override
   public final void copyBigData(String path, Node node, byte[] to, int at) {
-    byte[] data = requireNonNull(data(path, node));
-    System.arraycopy(data, 0, to, at, data.length);
+    int length = node.content().length();
+    NodeRows.copyChunks(view().get(NodeRows.chunks(path, length)), length, to, at);
   }
 
   /** The data of a node that has been looked at. */

@@ -1,10 +1,11 @@
 package io.signalbox.store.protocol;
 
 import io.signalbox.contract.Key;
+import io.signalbox.contract.MessageRows;
 import io.signalbox.contract.Page;
 import io.signalbox.contract.Row;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -56,28 +57,33 @@ public final class LookupFormat {
   public static final byte MORE = 1;
   public static final byte DID_NOT_FIT = 2;
 
-  /** Rows keep the message in which they lie, so those of a longer one are copied out of it. */
+  /** Rows keep the message in which they lie, so a small part of a longer one is copied out. */
   private static final int MAX_KEPT_MESSAGE_BYTES = 128 << 10;
 
   private LookupFormat() {}
 
   /** Reads rows whose keys lack the group of the given one, and copies as little as it can. */
   public static Page rowsInPlace(ByteBuffer in, Key ofGroup) {
-    byte[] message = in.array();
-    if (message.length > MAX_KEPT_MESSAGE_BYTES) {
-      return rows(in, ofGroup.group().bytes());
-    }
     int count = in.getInt();
-    Codec.require(Codec.isBelow(count, in.remaining() + 1L), "a count that the input can hold");
-    List<Row> rows = count == 0 ? List.of() : new ArrayList<>(count);
-    for (int i = 0; i < count; i++) {
-      int restLength = Codec.skip(in, Integer.MAX_VALUE);
-      int restStart = in.arrayOffset() + in.position() - restLength;
-      int valueLength = Codec.skip(in, Integer.MAX_VALUE);
-      int valueStart = in.arrayOffset() + in.position() - valueLength;
-      rows.add(new Row(message, ofGroup, restStart, restLength, valueStart, valueLength));
+    Codec.require(Codec.isBelow(count, in.remaining() / 2 + 1L), "a count that the input can hold");
+    if (count == 0) {
+      return pageOf(List.of(), in);
     }
-    return pageOf(rows, in);
+    int start = in.arrayOffset() + in.position();
+    int[] places = new int[MessageRows.INTS_A_ROW * count];
+    for (int at = 0; at < places.length; at += 2) {
+      places[at + 1] = Codec.skip(in, Integer.MAX_VALUE);
+      places[at] = in.arrayOffset() + in.position() - places[at + 1];
+    }
+    int end = in.arrayOffset() + in.position();
+    byte[] message = in.array();
+    if (message.length > Math.max(MAX_KEPT_MESSAGE_BYTES, 2L * (end - start))) {
+      message = Arrays.copyOfRange(message, start, end);
+      for (int at = 0; at < places.length; at += 2) {
+        places[at] -= start;
+      }
+    }
+    return pageOf(new MessageRows(message, ofGroup, places), in);
   }
 
   /** Reads rows whose keys lack their first bytes. */
