@@ -11,6 +11,73 @@ async function whilePaused(pid, action) {
   await action().finally(() => process.kill(Number(pid), 'SIGCONT'));
 }
 
+/** The holder floods the children of /secret meanwhile. */
+async function tourOfUse(page, { see, follow, rowOf }) {
+  await follow('Load');
+  assert.match(await rowOf(holder), /127\.0\.0\.1:\d+\s+digest:ops\s+[1-9]/);
+  await follow('By path');
+  assert.match(await rowOf('hidden by ACLs'), /below\s+\/\s+[1-9]/);
+  assert.doesNotMatch(await page.content(), /secret/);
+  await follow('By user');
+  await follow('digest:ops');
+  await see('1 connected session');
+  for (const [search, found] of [['127.0.0.0/8', '2 connected sessions'], ['127.0.0.2', '0 connected sessions'], [holder, 'Ephemeral nodes (1)']]) {
+    await page.getByLabel('Search').fill(search);
+    await page.getByLabel('Search').press('Enter');
+    await see(found);
+  }
+
+  await follow('Sizes');
+  assert.match(await rowOf('/many'), /301\s+600 B/);
+  assert.match(await rowOf('/secret'), /^\/secret\s+hidden by its ACL\s*$/);
+  await page.getByRole('button', { name: 'Log in' }).click();
+  await page.getByRole('button', { name: 'Cancel' }).click();
+  await follow('/<img src=x onerror=alert(1)>');
+  await see('1 node and 25 B of data');
+}
+
+async function tourOnAPhone(page, { see, follow }) {
+  const widthOf = async (locator) => (await locator.boundingBox()).width;
+  const isScrolledTo = (y) => page.waitForFunction((wanted) => Math.abs(scrollY - wanted) < 2, y);
+  await page.setViewportSize({ width: 390, height: 700 });
+  for (const hash of ['', 'top', 'du', 'sessions', 'lock?path=/routes/']) {
+    await page.goto(`http://127.0.0.1:${port}/#/${hash}`);
+    await page.locator(`nav .here[data-page="${hash.split('?')[0]}"]`).waitFor();
+    await page.locator('td').first().waitFor();
+    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390, hash);
+  }
+  assert.ok((await page.getByText('lock-0000000000').boundingBox()).height < 25, 'a name takes one line');
+  await page.locator('.scroll').evaluate((table) => table.scrollTo(200, 0));
+  await page.waitForFunction((old) => document.querySelector('table').innerText !== old, await page.locator('table').innerText());
+  assert.equal(await page.locator('.scroll').evaluate((table) => table.scrollLeft), 200);
+
+  await page.goto(`http://127.0.0.1:${port}/#/tree?path=/many/`);
+  await see('1 to 100 of 300');
+  await follow('Next page →');
+  await see('101 to 200 of 300');
+  await follow('Next page →');
+  await see('201 to 300 of 300');
+  assert.equal(await page.getByText('Next page').count(), 0);
+  const widths = await Promise.all((await page.locator('td code', { hasText: 'z' }).all()).map(widthOf));
+  assert.equal(new Set(widths).size, 4, 'names that differ in spaces look different');
+  await page.getByLabel('Go to a name').fill('150');
+  await page.getByLabel('Go to a name').press('Enter');
+  await see('151 to 250 of 300');
+  await follow('← Previous page');
+  await see('51 to 150 of 300');
+
+  await page.getByRole('link', { name: '120' }).scrollIntoViewIfNeeded();
+  const y = await page.evaluate(() => scrollY);
+  assert.ok(y > 1000);
+  await follow('120');
+  await see('Children (0)');
+  await isScrolledTo(0);
+  await page.goBack();
+  await isScrolledTo(y);
+  await page.reload();
+  await isScrolledTo(y);
+}
+
 async function tour(browser) {
   const page = await browser.newPage();
   page.setDefaultTimeout(60_000);
@@ -69,6 +136,9 @@ async function tour(browser) {
   await page.getByLabel('Path').fill('/secret');
   await page.getByRole('button', { name: 'Show' }).click();
   await see('The ACL of /secret does not let you read it');
+
+  await tourOfUse(page, { see, follow, rowOf });
+  await tourOnAPhone(page, { see, follow });
 
   // By any name but its loopback address, the console shows nothing until one has logged in.
   await page.goto(`http://console.test:${port}/#/tree?path=/secret`);

@@ -4,7 +4,9 @@ import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonSerializer;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** Writes records as JSON. An {@link Optional} is its value, or is left out. */
 public final class Json {
@@ -20,14 +22,34 @@ public final class Json {
   private Json() {}
 
   public static String of(Record value) {
-    return GSON.toJson(value);
+    return harmless(GSON.toJson(value));
   }
 
   /** The same, with one more field. */
   public static String of(Record value, String name, Record more) {
     JsonObject object = GSON.toJsonTree(value).getAsJsonObject();
     object.add(name, GSON.toJsonTree(more));
-    return GSON.toJson(object);
+    return harmless(GSON.toJson(object));
+  }
+
+  /**
+   * With its nulls, and laid out as ZooKeeper's AdminServer does it, since scripts search that for
+   * lines.
+   */
+  public static String spacious(Map<String, ?> fields) {
+    String text = GSON.newBuilder().serializeNulls().setPrettyPrinting().create().toJson(fields);
+    return text.lines()
+        .map(line -> harmless(line.replaceFirst("^( *\"[^\"\\\\]*\"): ", "$1 : ")))
+        .collect(Collectors.joining("\n"));
+  }
+
+  /** JSON itself escapes only some of what a terminal obeys. */
+  private static String harmless(String json) {
+    return Table.CONTROL
+        .matcher(json)
+        .replaceAll(
+            it ->
+                it.group().chars().mapToObj("\\\\u%04x"::formatted).collect(Collectors.joining()));
   }
 
   /** Reads back a record that has no {@link Optional}. */

@@ -7,7 +7,8 @@ import java.util.regex.Pattern;
 
 /** Rows of text in columns that are as wide as they need to be. */
 public final class Table {
-  private static final Pattern CONTROL = Pattern.compile("\\p{Cc}");
+  /** What commands a terminal, breaks a line, or changes the direction of text. */
+  static final Pattern CONTROL = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
 
   private final List<List<String>> rows = new ArrayList<>();
 

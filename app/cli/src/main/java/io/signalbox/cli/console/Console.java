@@ -14,12 +14,15 @@ import io.signalbox.cli.inspect.Questions;
 import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.auth.PasswordCheck;
 import io.signalbox.server.inspect.InspectionFailure;
+import io.signalbox.server.report.Load;
+import io.signalbox.server.report.LoadQuery;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.time.InstantSource;
 import java.util.Arrays;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -38,17 +41,28 @@ public final class Console implements HttpHandler {
   /** However many people look, they take little of the store and of the HTTP port's connections. */
   private static final int MAX_QUESTIONS_AT_ONCE = 8;
 
+  private static final int MAX_BUSIEST = 30;
+
   private static final String SCRIPT = "text/javascript; charset=utf-8";
 
   private static final Map<String, String> TYPES_OF_FILES =
       Map.of(
-          "index.html", "text/html; charset=utf-8",
-          "console.css", "text/css; charset=utf-8",
-          "icon.svg", "image/svg+xml",
-          "console.js", SCRIPT,
-          "elements.js", SCRIPT,
-          "overview.js", SCRIPT,
-          "pages.js", SCRIPT);
+          "index.html",
+          "text/html; charset=utf-8",
+          "console.css",
+          "text/css; charset=utf-8",
+          "icon.svg",
+          "image/svg+xml",
+          "console.js",
+          SCRIPT,
+          "elements.js",
+          SCRIPT,
+          "load.js",
+          SCRIPT,
+          "overview.js",
+          SCRIPT,
+          "pages.js",
+          SCRIPT);
 
   /** Clients choose the paths and data that the page shows, so it may run no script but its own. */
   private static final String POLICY =
@@ -60,13 +74,12 @@ public final class Console implements HttpHandler {
 
   private final String cluster;
   private final Logins logins;
-  private final Supplier<Questions> connect;
+  private final Supplier<Questions> questions;
   private final Semaphore room = new Semaphore(MAX_QUESTIONS_AT_ONCE);
-  private Optional<Questions> questions = Optional.empty();
+  private final Surveys surveys = new Surveys();
 
-  /** It connects at the first question, so a server whose console is never opened pays nothing. */
   public Console(
-      Configuration configuration, Supplier<PasswordCheck> users, Supplier<Questions> connect) {
+      Configuration configuration, Supplier<PasswordCheck> users, Supplier<Questions> questions) {
     this.cluster = configuration.get(Settings.CLUSTER_NAME);
     this.logins =
         new Logins(
@@ -74,7 +87,7 @@ public final class Console implements HttpHandler {
             configuration.get(SecuritySettings.CONSOLE_ACCESS).equals("local-or-login")
                 && admitsAnyClient(configuration),
             InstantSource.system());
-    this.connect = connect;
+    this.questions = questions;
   }
 
   /** If not, the console would show this machine's users what they could not read as clients. */
@@ -97,9 +110,8 @@ public final class Console implements HttpHandler {
           send(exchange, 200, TYPES_OF_FILES.get(file), content.readAllBytes());
         }
       } else if (path.startsWith("/api/")) {
-        var peer = exchange.getRemoteAddress().getAddress();
-        Logins.Viewer viewer = logins.identify(peer, exchange.getRequestHeaders());
-        send(exchange, 200, answerIfThereIsRoom(exchange.getRequestURI(), viewer));
+
+        send(exchange, 200, answerIfThereIsRoom(exchange.getRequestURI(), identify(exchange)));
       } else {
         throw new Refusal(Refusal.NOT_FOUND, "there are /, /live, /ready and /metrics");
       }
@@ -111,6 +123,19 @@ public final class Console implements HttpHandler {
       }
       send(exchange, refusal.status(), new Failure(refusal.getMessage()));
     }
+  }
+
+  /** The ids of whoever is asking, if they may use the console. */
+  public Optional<Credentials> viewerOf(HttpExchange exchange) {
+    try {
+      return Optional.of(identify(exchange).ids());
+    } catch (Refusal _) {
+      return Optional.empty();
+    }
+  }
+
+  private Logins.Viewer identify(HttpExchange exchange) {
+    return logins.identify(exchange.getRemoteAddress().getAddress(), exchange.getRequestHeaders());
   }
 
   private Record answerIfThereIsRoom(URI uri, Logins.Viewer viewer) {
@@ -133,22 +158,38 @@ public final class Console implements HttpHandler {
 
   private Record answer(URI uri, Logins.Viewer viewer) {
     Credentials ids = viewer.ids();
-    String path = parameter(uri, "path");
+    String path = Questions.path(parameter(uri, "path"));
     return switch (uri.getPath()) {
       case "/api/hello" -> new Greeting(cluster, Version.text(), viewer.name());
-      case "/api/overview" -> questions().ask(it -> it.overview(ids));
-      case "/api/store" -> questions().store();
-      case "/api/node" -> questions().ask(it -> it.node(ids, path, parameter(uri, "after")));
-      case "/api/lock" -> questions().ask(it -> it.lock(ids, path));
-      case "/api/watchers" -> questions().ask(it -> it.watchers(ids, path));
-      case "/api/session" -> questions().ask(it -> it.session(ids, parameter(uri, "id")));
+      case "/api/overview" -> questions.get().ask(it -> it.overview(ids));
+      case "/api/store" -> questions.get().store();
+      case "/api/node" -> questions.get().ask(it -> it.node(ids, path, parameter(uri, "after")));
+      case "/api/place" -> questions.get().ask(it -> it.place(ids, path, parameter(uri, "name")));
+      case "/api/du" -> surveys.ask(questions.get(), ids, path);
+      case "/api/top" -> {
+        var query =
+            new LoadQuery(
+                choice(uri, "by", LoadQuery.By.SESSION),
+                choice(uri, "sort", Load.Measure.REQUESTS));
+        yield questions.get().ask(it -> it.top(ids, query, MAX_BUSIEST));
+      }
+      case "/api/sessions" -> questions.get().ask(it -> it.sessions(ids, parameter(uri, "search")));
+      case "/api/lock" -> questions.get().ask(it -> it.lock(ids, path));
+      case "/api/watchers" -> questions.get().ask(it -> it.watchers(ids, path));
+      case "/api/session" -> questions.get().ask(it -> it.session(ids, parameter(uri, "id")));
       default -> throw new Refusal(Refusal.NOT_FOUND, "there is no such question");
     };
   }
 
-  private synchronized Questions questions() {
-    questions = questions.or(() -> Optional.of(connect.get()));
-    return questions.get();
+  private static <T extends Enum<T>> T choice(URI uri, String name, T usual) {
+    String given = parameter(uri, name);
+    try {
+      return given.isEmpty()
+          ? usual
+          : Enum.valueOf(usual.getDeclaringClass(), given.toUpperCase(Locale.ROOT));
+    } catch (IllegalArgumentException _) {
+      throw new Refusal(Refusal.BAD_REQUEST, "'" + name + "' cannot be '" + given + "'");
+    }
   }
 
   /** Empty if it is not given. */

@@ -9,9 +9,12 @@ import io.signalbox.store.StoreOperator;
 import io.signalbox.store.StoreStatus;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Puts questions to an {@link Inspector} and to the store's nodes, for threads that can wait. */
 public final class Questions {
@@ -40,6 +43,12 @@ public final class Questions {
                     access.network(),
                     configuration.get(Settings.CLUSTER_NAME),
                     storeNodes));
+  }
+
+  /** Makes them at the first question, so that a server which is never asked pays nothing. */
+  public static Supplier<Questions> onDemand(Supplier<Questions> make) {
+    Map<Boolean, Questions> made = new ConcurrentHashMap<>();
+    return () -> made.computeIfAbsent(true, _ -> make.get());
   }
 
   /** Lends them to a command, which knows of servers only what the store says. */

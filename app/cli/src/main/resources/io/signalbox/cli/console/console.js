@@ -1,8 +1,9 @@
 // Chooses the page, logs the viewer in, and keeps the page fresh. A page is a function that asks its
 // questions and returns its elements. Where one is in the console is in the URL, after the '#'.
-import { age, card, element, notice, update } from './elements.js';
+import { age, card, element, hashOf, notice, update } from './elements.js';
+import { sizesPage, topPage } from './load.js';
 import { overviewPage } from './overview.js';
-import { lockPage, sessionPage, treePage, watchersPage } from './pages.js';
+import { lockPage, sessionPage, sessionsPage, treePage, watchersPage } from './pages.js';
 
 const REFRESH_MILLIS = 2000;
 const PATIENCE_MILLIS = 12000;
@@ -12,9 +13,12 @@ const UNAUTHORIZED = 401;
 
 const PAGES = {
   '': { show: overviewPage },
+  top: { show: topPage },
+  du: { show: sizesPage, field: 'path', label: 'Path', usual: '/' },
   tree: { show: treePage, field: 'path', label: 'Path', usual: '/' },
   lock: { show: lockPage, field: 'path', label: 'Lock', hint: "A lock's or an election's path" },
-  session: { show: sessionPage, field: 'id', label: 'Session', hint: 'A session id, such as 0x1f3a' },
+  sessions: { show: sessionsPage, field: 'search', label: 'Search', hint: 'An address, a subnet, a user or a session id' },
+  session: { show: sessionPage, within: 'sessions' },
   watchers: { show: watchersPage, field: 'path', label: 'Path', hint: 'Any path, even of a node to come' },
 };
 
@@ -27,6 +31,9 @@ let visit = 0;
 
 /** When the answers on the page came, if it has any. */
 let shownAt;
+
+/** Names the present entry of the browser's history, once its page has been scrolled to where it was. */
+let scrolledEntry;
 
 /** The login lasts as long as the tab, and no other tab or site can use it. */
 async function ask(question, parameters = {}, login = sessionStorage.getItem('login')) {
@@ -47,19 +54,23 @@ function sentence(failure) {
   return `${failure.message[0].toUpperCase()}${failure.message.slice(1)}.`;
 }
 
-function showLogin() {
+/** One who may also look without a login can go back to that. */
+function showLogin(isOptional) {
   visit++;
+  scrolledEntry = undefined;
   noteShown(undefined);
   sessionStorage.removeItem('login');
   account.hidden = true;
   const user = element('input', { name: 'user', autocomplete: 'username', required: '' });
   const password = element('input', { name: 'password', type: 'password', autocomplete: 'current-password' });
   const complaint = element('div', { role: 'alert' });
+  const cancel = Object.assign(element('button', { type: 'button' }, 'Cancel'), { onclick: route });
   const form = element('form', { class: 'login' },
     element('p', {}, 'You will see what the ACLs let this user read.'),
     element('label', {}, 'User', user),
     element('label', {}, 'Password', password),
     element('button', { class: 'primary' }, 'Log in'),
+    isOptional && cancel,
     complaint);
   form.onsubmit = async (event) => {
     event.preventDefault();
@@ -84,7 +95,20 @@ async function greet() {
   document.querySelector('footer').textContent = `Signalbox ${version}. The console only reads.`;
   account.hidden = false;
   account.textContent = user ? `Log out ${user}` : 'Log in';
-  account.onclick = user ? () => { sessionStorage.removeItem('login'); route(); } : showLogin;
+  account.onclick = user ? () => { sessionStorage.removeItem('login'); route(); } : () => showLogin(true);
+}
+
+/** Shows a page, and afresh if it is the present one. */
+function go(hash) {
+  if (hash === location.hash) route();
+  else location.hash = hash;
+}
+
+/** A browser would restore the scroll before the answers have come, while the page is still short. */
+function restoreScroll() {
+  if (!history.state) history.replaceState(`scroll ${Math.random()}`, '');
+  scrolledEntry = history.state;
+  scrollTo(0, Number(sessionStorage.getItem(scrolledEntry)));
 }
 
 function searchForm(name, page, value) {
@@ -95,7 +119,7 @@ function searchForm(name, page, value) {
     element('label', {}, page.label, input), element('button', { class: 'primary' }, 'Show'));
   form.onsubmit = (event) => {
     event.preventDefault();
-    location.hash = `/${name}?${new URLSearchParams({ [page.field]: input.value })}`;
+    go(hashOf(name, { [page.field]: input.value }));
   };
   return form;
 }
@@ -114,35 +138,38 @@ function showStaleness() {
 
 async function route() {
   const thisVisit = ++visit;
+  scrolledEntry = undefined;
   noteShown(undefined);
   const [, name = '', query = ''] = location.hash.match(/^#\/(\w*)\??(.*)$/) ?? [];
   const page = Object.hasOwn(PAGES, name) ? PAGES[name] : PAGES[''];
   const parameters = Object.fromEntries(new URLSearchParams(query));
   const content = element('div', { class: 'page' }, element('p', { class: 'empty' }, 'Asking…'));
-  document.querySelectorAll('nav a').forEach((link) => link.classList.toggle('here', link.dataset.page === name));
+  document.querySelectorAll('nav a').forEach((link) => link.classList.toggle('here', link.dataset.page === (page.within ?? name)));
   if (page.field) {
     parameters[page.field] ||= page.usual ?? '';
     main.replaceChildren(searchForm(name, page, parameters[page.field]), content);
   } else {
     main.replaceChildren(content);
   }
-  for (let greeted = false; thisVisit === visit;) {
+  for (let greeted = false, isFinal = false; thisVisit === visit && !isFinal;) {
     let shown;
     try {
       if (!greeted) {
         await greet();
         greeted = true;
       }
-      shown = await page.show(ask, parameters);
+      shown = await page.show(ask, parameters, () => { isFinal = true; });
     } catch (failure) {
       if (failure.status === UNAUTHORIZED && thisVisit === visit) {
-        showLogin();
+        showLogin(sessionStorage.getItem('login') !== null);
       }
       shown = [notice('bad', sentence(failure))];
     }
     if (thisVisit === visit) {
-      update(content, shown.filter(Boolean));
-      noteShown(Date.now());
+      // A part that is absent keeps its place, so that those after it stay as they are.
+      update(content, shown.map((part) => part || new Comment()));
+      noteShown(isFinal ? undefined : Date.now());
+      if (!scrolledEntry) restoreScroll();
     }
     do {
       await new Promise((wake) => setTimeout(wake, REFRESH_MILLIS));
@@ -150,6 +177,11 @@ async function route() {
   }
 }
 
+history.scrollRestoration = 'manual';
+addEventListener('scroll', () => scrolledEntry && sessionStorage.setItem(scrolledEntry, scrollY));
+document.querySelectorAll('header a').forEach((link) => {
+  link.onclick = () => { if (link.hash === location.hash) route(); };
+});
 addEventListener('hashchange', route);
 document.addEventListener('visibilitychange', showStaleness);
 setInterval(showStaleness, 500);

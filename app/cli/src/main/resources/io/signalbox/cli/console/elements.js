@@ -37,14 +37,53 @@ export const empty = (text) => element('p', { class: 'empty' }, text);
 
 export const dim = (text) => element('span', { class: 'dim' }, text);
 
-export const code = (text) => element('code', {}, text);
+/** Marks what would not show, so that names which differ look different. A copy has no marks. */
+export const code = (text) => element('code', {}, text.split(/([\p{Z}\p{Cc}\p{Cf}])/u).map((part, i) => {
+  if (i % 2 === 0) return part;
+  const name = `U+${part.codePointAt(0).toString(16).toUpperCase().padStart(4, '0')}`;
+  return element('span', part === ' ' ? { class: 'space' } : { class: 'unseen', 'data-name': name }, part);
+}));
 
-export const link = (page, parameters, text) =>
-  element('a', { href: `#/${page}?${new URLSearchParams(parameters)}` }, text);
+export const hashOf = (page, parameters) => `#/${page}?${new URLSearchParams(parameters)}`;
 
-export const pathLink = (path, text = path) => link('tree', { path }, element('code', { class: 'path' }, text));
+export const link = (page, parameters, text) => element('a', { href: hashOf(page, parameters) }, text);
 
-export const sessionLink = (id) => link('session', { id }, code(id));
+export const pathLink = (path, text = path) => link('tree', { path }, code(text));
+
+/** A session has no id here if that would open it. */
+export const sessionLink = (id) => (id ? link('session', { id }, code(id)) : dim('hidden'));
+
+/** A path whose load is hidden stands for those of its children that the viewer may not read. */
+export const busyPath = (path, isHidden) => [isHidden && [badge('plain', 'hidden by ACLs'), dim(' below ')], pathLink(path)];
+
+export const users = (connection) =>
+  (connection?.ids.length ? connection.ids.map((id) => element('div', {}, code(id))) : dim('–'));
+
+export const gaps = ({ unanswered }) => unanswered.length > 0
+  && notice('warn', `Could not ask the servers at ${unanswered.join(', ')}, so their connections are left out.`);
+
+export const rest = (all, shown) => all > shown && empty(`And ${number(all - shown)} more.`);
+
+/** Each part is its share of the whole bar, and its class. */
+export const bar = (...parts) => element('div', { class: 'bar' }, parts.map(([share, style]) => {
+  const made = element('span', { class: style });
+  made.style.width = `${100 * (share || 0)}%`;
+  return made;
+}));
+
+/** Ways to look at one thing. Each is its text, whether it is the present one, and its page and parameters. */
+export const views = (all) => element('div', { class: 'views' }, all.map(([text, isHere, page, parameters]) =>
+  (isHere ? element('span', {}, text) : link(page, parameters, text))));
+
+/** A path whose every part leads to that node, and the ways to look at it. */
+export function heading(path, here) {
+  const names = path.split('/').slice(1).filter(Boolean);
+  const part = (depth, text) => link(here === 'du' ? here : 'tree', { path: `/${names.slice(0, depth).join('/')}` }, code(text));
+  const pages = { tree: 'Node', du: 'Its size', lock: 'As a lock', watchers: 'Who watches it' };
+  return element('div', { class: 'heading' },
+    element('h1', {}, part(0, '/'), names.flatMap((name, i) => [i > 0 && code('/'), part(i + 1, name)])),
+    views(Object.entries(pages).map(([page, text]) => [text, page === here, page, { path }])));
+}
 
 /** A heading that begins with '>' is that of a column of numbers. */
 export function table(headings, rows) {
@@ -61,6 +100,11 @@ export const facts = (pairs) =>
 export const number = (value) => Math.round(value).toLocaleString('en');
 
 export const count = (value, thing) => `${number(value)} ${thing}${value === 1 ? '' : 's'}`;
+
+export function size(bytes) {
+  const power = Math.floor(Math.log2(bytes || 1) / 10);
+  return power === 0 ? `${bytes} B` : `${(bytes / 1024 ** power).toFixed(1)} ${'kMGTP'[power - 1]}B`;
+}
 
 export const millis = (value) => `${value < 100 ? value.toFixed(1) : number(value)} ms`;
 

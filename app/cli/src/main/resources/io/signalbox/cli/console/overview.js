@@ -1,6 +1,6 @@
 // The cluster's health, layout and load. The charts hold what this tab has seen since it was opened.
 import {
-  age, badge, card, code, count, dim, element, empty, millis, notice, number, pathLink, shape, table,
+  age, badge, bar, busyPath, card, code, count, dim, element, empty, link, millis, notice, number, shape, table,
 } from './elements.js';
 
 const CHART_MILLIS = 120_000;
@@ -138,15 +138,11 @@ function storeCard({ verdict: summary, notes, nodes }) {
 }
 
 function hotPathsCard({ hotPaths: paths, tree }) {
-  const bar = (rate, style) => {
-    const made = element('span', { class: style });
-    made.style.width = `${(100 * rate) / (paths[0].reads + paths[0].writes)}%`;
-    return made;
-  };
-  return card('Hottest paths', paths.length === 0
-    ? empty(tree ? 'No path that you may see was busy in the last ten seconds.' : 'Their ACLs cannot be read now.')
-    : table(['Path', '', '>Writes/s', '>Reads/s'], paths.slice(0, MAX_HOT_PATHS).map(({ path, reads, writes }) => [
-      pathLink(path), element('div', { class: 'bar' }, bar(writes, 'writes'), bar(reads, 'reads')),
+  const share = (rate) => rate / (paths[0].reads + paths[0].writes);
+  return card(['Hottest paths', link('top', {}, 'Who is busiest?')], paths.length === 0
+    ? empty(tree ? 'No path was busy in the last second.' : 'Their ACLs cannot be read now.')
+    : table(['Path', '', '>Writes/s', '>Reads/s'], paths.slice(0, MAX_HOT_PATHS).map(({ path, isHidden, reads, writes }) => [
+      busyPath(path, isHidden), bar([share(writes), 'writes'], [share(reads), 'reads']),
       number(writes), number(reads),
     ])));
 }

@@ -1,34 +1,49 @@
-// The pages about one thing: a node, a lock, a session, and those who watch a path.
+// The pages about one thing: a node, a lock, a session, and the sessions that watch a path or fit a search.
 import {
-  age, badge, card, code, count, dim, element, empty, facts, link, moment, notice, number, pathLink, sessionLink, table,
+  age, badge, card, code, count, dim, element, empty, facts, gaps, hashOf, heading, link, moment, notice, number,
+  pathLink, rest, sessionLink, table, users,
 } from './elements.js';
 
 const WATCH_KINDS = { DATA: 'data', CHILDREN: 'children', PERSISTENT: 'persistent', RECURSIVE: 'recursive' };
+
+/** By the parameters of a visit, where its page of children begins. */
+const places = new WeakMap();
 
 const nameOf = (path) => path.slice(path.lastIndexOf('/') + 1);
 
 const childOf = (path, name) => `${path === '/' ? '' : path}/${name}`;
 
-const gaps = ({ unanswered }) => unanswered.length > 0
-  && notice('warn', `Could not ask the servers at ${unanswered.join(', ')}, so their connections are left out.`);
-
-const rest = (all, shown) => all > shown && empty(`And ${number(all - shown)} more.`);
-
-const users = (connection) => (connection?.ids.length ? connection.ids.join(', ') : dim('–'));
-
-/** A path whose every part leads to that node, and the ways to look at it. */
-function heading(path, here) {
-  const names = path.split('/').slice(1).filter(Boolean);
-  const views = [['tree', 'Node'], ['lock', 'As a lock'], ['watchers', 'Who watches it']];
-  return element('div', { class: 'heading' },
-    element('h1', {}, pathLink('/'), names.flatMap((name, i) =>
-      [i > 0 && code('/'), pathLink(`/${names.slice(0, i + 1).join('/')}`, name)])),
-    element('div', { class: 'views' }, views.map(([page, text]) =>
-      (page === here ? element('span', {}, text) : link(page, { path }, text)))));
+/** Where the page of children is, the ways to its neighbours, and a way to any name. */
+async function paging(ask, parameters, { path, stat, children, next }) {
+  if (!parameters.after && next === undefined) return false;
+  // This reads all the names before the page, so it is asked once for each visit.
+  if (parameters.after && !places.has(parameters)) {
+    places.set(parameters, await ask('place', { path, name: children[0]?.name ?? `${parameters.after} ` }));
+  }
+  const { before = 0, previous } = places.get(parameters) ?? {};
+  const input = element('input', { 'aria-label': 'Go to a name', placeholder: 'Go to a name', spellcheck: 'false' });
+  const form = element('form', { class: 'paging' },
+    input,
+    dim(children.length === 0 ? '' : `${number(before + 1)} to ${number(before + children.length)} of ${number(stat.children)}`),
+    previous !== undefined && [link('tree', { path }, 'First page'), link('tree', { path, after: previous }, '← Previous page')],
+    next !== undefined && link('tree', { path, after: next }, 'Next page →'));
+  input.oninput = () => input.setCustomValidity('');
+  form.onsubmit = async (event) => {
+    event.preventDefault();
+    try {
+      location.hash = hashOf('tree', { path, after: (await ask('place', { path, name: input.value })).page });
+    } catch (failure) {
+      input.setCustomValidity(failure.message);
+      input.reportValidity();
+    }
+  };
+  return form;
 }
 
-export async function treePage(ask, { path, after = '' }) {
-  const { stat, acl, data, children, next } = await ask('node', { path, after });
+export async function treePage(ask, parameters) {
+  const { after = '' } = parameters;
+  const node = await ask('node', { path: parameters.path, after });
+  const { path, stat, acl, data, children } = node;
   const row = ({ name, stat: child }) => (child
     ? [pathLink(childOf(path, name), name), child.owner ? sessionLink(child.owner) : '',
       number(child.children), number(child.bytes), dim(`${age(Math.max(0, Date.now() - child.modified))} ago`)]
@@ -37,12 +52,10 @@ export async function treePage(ask, { path, after = '' }) {
     heading(path, 'tree'),
     element('div', { class: 'split' },
       card(`Children (${number(stat.children)})`,
+        await paging(ask, parameters, node),
         children.length === 0
           ? empty(after ? 'It has no more.' : 'It has none.')
-          : table(['Name', 'Ephemeral owner', '>Children', '>Bytes', '>Modified'], children.map(row)),
-        (after || next !== undefined) && element('p', { class: 'paging' },
-          after !== '' && link('tree', { path }, '← First page'),
-          next !== undefined && link('tree', { path, after: next }, 'Next page →'))),
+          : table(['Name', 'Ephemeral owner', '>Children', '>Bytes', '>Modified'], children.map(row))),
       element('div', { class: 'page' },
         card('Stat', facts([
           stat.owner && ['Owner', sessionLink(stat.owner)],
@@ -89,9 +102,28 @@ export async function lockPage(ask, { path }) {
   ];
 }
 
+export async function sessionsPage(ask, { search }) {
+  if (/^(0x[0-9a-f]+|-?\d{10,})$/i.test(search.trim())) {
+    return sessionPage(ask, { id: search.toLowerCase() });
+  }
+  const found = await ask('sessions', { search });
+  return [
+    gaps(found),
+    card(count(found.count, 'connected session'),
+      found.count === 0
+        ? empty(search ? 'No connected client has such an address or user.' : 'No client is connected.')
+        : table(['Session', 'Client', 'User', 'Server', '>Connected for', '>Watches', '>Waiting'],
+          found.sessions.map(({ session, watchCount, connection }) => [
+            sessionLink(session), code(connection.address), users(connection), code(connection.server),
+            age(connection.connectedMillis), number(watchCount), number(connection.outstanding),
+          ])),
+      rest(found.count, found.sessions.length)),
+  ];
+}
+
 export async function sessionPage(ask, { id }) {
   if (!id) {
-    return [empty('Give a session id, or follow one from a lock or an ephemeral node, to see its client and what it owns.')];
+    return sessionsPage(ask, { search: '' });
   }
   const session = await ask('session', { id: id.trim() });
   const { connection, ephemerals, watches } = session;
@@ -135,8 +167,8 @@ export async function watchersPage(ask, { path }) {
   }
   const answer = await ask('watchers', { path });
   const describe = (watch) => element('div', {},
-    WATCH_KINDS[watch.kind], watch.path !== path && [' on ', pathLink(watch.path)],
-    watch.path !== path && watch.kind !== 'RECURSIVE' && dim(', if it is created or deleted'));
+    WATCH_KINDS[watch.kind], watch.path !== answer.path && [' on ', pathLink(watch.path)],
+    watch.path !== answer.path && watch.kind !== 'RECURSIVE' && dim(', if it is created or deleted'));
   return [
     heading(path, 'watchers'),
     gaps(answer),
@@ -144,7 +176,7 @@ export async function watchersPage(ask, { path }) {
       answer.count === 0
         ? empty('A change to it would notify nobody who is connected.')
         : table(['Session', 'Client', 'User', 'Server', 'Watch'], answer.watchers.map(({ session, connection, watches }) => [
-          session ? sessionLink(session) : dim('hidden'), code(connection.address), users(connection), code(connection.server), watches.map(describe),
+          sessionLink(session), code(connection.address), users(connection), code(connection.server), watches.map(describe),
         ])),
       rest(answer.count, answer.watchers.length)),
   ];

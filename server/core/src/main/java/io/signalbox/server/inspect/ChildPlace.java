@@ -1,5 +1,6 @@
 package io.signalbox.server.inspect;
 
+import io.signalbox.server.schema.Nodes;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -9,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
  * Where a name is, or would be, among a node's children. A {@link NodeView}'s page is named by the
  * child after which it begins.
  *
- * @param before how many children come before it, less those that are built in
+ * @param before how many children come before it. Those that are built in come first.
  * @param page the one that begins with it, or the last if it is past the end
  * @param previous the page that ends just before it
  */
@@ -18,7 +19,8 @@ public record ChildPlace(long before, String page, String previous) {
 
   /** A store scans only forwards, so this reads all the names before it. */
   static CompletableFuture<ChildPlace> find(Lookups lookups, String path, String name) {
-    return goOn(lookups, path, name, 0, new ArrayDeque<>(List.of("")));
+    return goOn(
+        lookups, path, name, Nodes.builtInChildren(path).size(), new ArrayDeque<>(List.of("")));
   }
 
   private static CompletableFuture<ChildPlace> goOn(

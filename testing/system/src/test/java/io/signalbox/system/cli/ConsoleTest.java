@@ -17,6 +17,10 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooKeeper;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -37,6 +41,7 @@ class ConsoleTest {
   private Probes probes;
   private ZooKeeper holder;
   private ZooKeeper waiter;
+  private Thread flood;
 
   @BeforeAll
   void startCluster(@TempDir Path directory) throws Exception {
@@ -51,10 +56,25 @@ class ConsoleTest {
         bytes("<script>alert(2)</script>"),
         OPEN_ACL_UNSAFE,
         PERSISTENT);
+    holder.create("/many", null, OPEN_ACL_UNSAFE, PERSISTENT);
+    holder.multi(
+        Stream.concat(
+                IntStream.range(0, 296).mapToObj("%03d"::formatted),
+                Stream.of("z z", "z  z", "z\u00a0z", "z z  "))
+            .map(name -> Op.create("/many/" + name, bytes("ab"), OPEN_ACL_UNSAFE, PERSISTENT))
+            .toList());
+    flood = Thread.ofPlatform().start(this::flood);
     holder.create("/routes", null, OPEN_ACL_UNSAFE, PERSISTENT);
     String held = holder.create("/routes/lock-", null, OPEN_ACL_UNSAFE, EPHEMERAL_SEQUENTIAL);
     waiter.create("/routes/lock-", null, OPEN_ACL_UNSAFE, EPHEMERAL_SEQUENTIAL);
     waiter.exists(held, true);
+  }
+
+  private void flood() {
+    for (int i = 0; !Thread.interrupted(); i++) {
+      holder.exists("/secret/" + i, false, (_, _, _, _) -> {}, null);
+      LockSupport.parkNanos(5_000_000);
+    }
   }
 
   LocalCluster up(Path directory, String setting) {
@@ -63,6 +83,7 @@ class ConsoleTest {
 
   @AfterAll
   void stopCluster() throws InterruptedException {
+    flood.interrupt();
     holder.close();
     waiter.close();
     cluster.close();
@@ -102,9 +123,20 @@ class ConsoleTest {
     assertThat(inspect("watchers", "/routes/lock-0000000000", "--json").orThrow())
         .contains("\"session\":\"" + id(waiter), "\"count\":1");
     assertThat(inspect("cluster").orThrow())
-        .contains("9 nodes, 2 of them ephemeral", cluster.server(1), cluster.server(2));
+        .contains("310 nodes, 2 of them ephemeral", cluster.server(1), cluster.server(2));
     assertThat(inspect("lock", "/absent"))
         .isEqualTo(new Launcher.Result(1, "signalbox: there is no /absent\n"));
+  }
+
+  @Test
+  void topAndDuAreBoundByNoAcl() {
+    assertThat(
+            Launcher.run("top", "--by", "path", "--json", "--config", cluster.configuration())
+                .orThrow())
+        .contains("\"rows\":[{\"name\":\"/secret\"");
+    assertThat(Launcher.run("du", "/", "--dir", cluster.directory()).orThrow())
+        .containsPattern("301 +600 +600 B +/many\n")
+        .containsPattern("1 +16 +16 B +/secret\n");
   }
 
   @Test

@@ -1,0 +1,61 @@
+// The pages that say who uses the cluster: its busiest clients and paths, and its largest subtrees.
+import {
+  age, badge, bar, busyPath, card, code, count, dim, element, empty, gaps, heading, link, notice, number, rest,
+  sessionLink, size, table, users, views,
+} from './elements.js';
+
+const MEASURES = ['requests', 'writes', 'reads', 'bytes', 'watches', 'events'];
+
+const capitalised = (word) => word[0].toUpperCase() + word.slice(1);
+
+const searchLink = (search) => link('sessions', { search }, code(search));
+
+/** For each way to add load up, the cells that name a row. */
+const NAMES = {
+  session: ({ name, connection }) => [sessionLink(name), connection ? code(connection.address) : '', users(connection)],
+  address: ({ name }) => [searchLink(name)],
+  user: ({ name }) => [name ? searchLink(name) : dim('not logged in')],
+  path: ({ name, isHidden }) => [busyPath(name, isHidden)],
+};
+
+export async function topPage(ask, { by = 'session', sort = 'requests' }) {
+  const top = await ask('top', { by, sort });
+  const kind = top.by.toLowerCase();
+  const headings = [capitalised(kind), ...(kind === 'session' ? ['Client', 'User'] : []), 'Share'];
+  const row = (each) => [
+    ...NAMES[kind](each), bar([each[sort] / top.total[sort], 'writes']),
+    ...MEASURES.map((measure) => (measure === 'bytes' ? size : number)(each[measure])),
+  ];
+  return [
+    element('div', { class: 'heading' },
+      views(Object.keys(NAMES).map((each) => [`By ${each}`, each === kind, 'top', { by: each, sort }])),
+      views(MEASURES.map((each) => [capitalised(each), each === sort, 'top', { by, sort: each }]))),
+    gaps(top),
+    card(`All clients, a second: ${count(top.total.writes, 'write')}, ${count(top.total.reads, 'read')} and ${size(top.total.bytes)}`,
+      top.rows.length === 0
+        ? empty(`There were no ${sort} in the last second.`)
+        : table([...headings, ...MEASURES.map((each) => `>${capitalised(each)}/s`)], top.rows.map(row)),
+      kind === 'path' && element('p', { class: 'note plain' }, "A path's figures include all that is below it.")),
+  ];
+}
+
+/** It reads a whole subtree, so it does not refresh once that is done. */
+export async function sizesPage(ask, { path }, finish) {
+  const sizes = await ask('du', { path });
+  if (sizes.isComplete) finish();
+  const row = (child) => (child.nodes === 0 && child.hidden > 0
+    ? [code(child.path), '', badge('plain', 'hidden by its ACL'), '', '']
+    : [link('du', { path: child.path }, code(child.path)), number(child.nodes), bar([child.nodes / sizes.nodes, 'reads']),
+      size(child.bytes), bar([child.bytes / sizes.bytes, 'writes'])]);
+  return [
+    heading(sizes.path, 'du'),
+    !sizes.isComplete && notice('warn', 'Still adding up. This is what has been found so far.'),
+    sizes.hidden > 0 && notice('plain',
+      `ACLs hide ${count(sizes.hidden, 'subtree')} from you, which these figures leave out. 'signalbox du' counts everything.`),
+    card(`${count(sizes.nodes, 'node')} and ${size(sizes.bytes)} of data`,
+      sizes.childCount === 0 ? empty('It has no children.') : table(['Child', '>Nodes', '', '>Data', ''], sizes.children.map(row)),
+      rest(sizes.childCount, sizes.children.length),
+      sizes.isComplete && element('p', { class: 'note plain' },
+        `Added up at ${new Date().toLocaleTimeString()}, in ${age(sizes.tookMillis)}. Press Show to do so again.`)),
+  ];
+}
