@@ -15,12 +15,14 @@ import io.signalbox.server.report.ServerStatus;
 import io.signalbox.server.report.SessionQuery;
 import io.signalbox.server.report.TreeSizeEstimator;
 import io.signalbox.server.schema.Member;
+import io.signalbox.server.schema.Watch;
 import io.signalbox.server.session.Admission;
 import io.signalbox.server.session.ConnectionRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -205,6 +207,11 @@ public final class ServerAdmin implements PeerPort.Reporter {
     serving.<SessionQuery.Matches>ask(
         (registry, answer) -> answer.accept(registry.find(query)),
         all -> done.accept(SessionQuery.Matches.sum(all)));
+  }
+
+  /** For each serving loop, the watches of its sessions. */
+  public void watches(Consumer<List<Map<Long, List<Watch>>>> done) {
+    serving.<Map<Long, List<Watch>>>ask(ConnectionRegistry::listWatches, done);
   }
 
   @Override

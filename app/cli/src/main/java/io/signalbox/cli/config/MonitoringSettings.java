@@ -5,17 +5,20 @@ import java.util.List;
 /** The settings for looking at a node: its log, its HTTP port and the four-letter words. */
 public final class MonitoringSettings {
   /**
-   * The word {@code cons} tells which session each connection has. It is off because the password
-   * of an imported or exportable session follows from its id. Turn it on if you have no such
-   * session, or trust all who reach the port. See journal/session-ids-are-keys.md.
+   * The words cons, dump, wchs, wchc and wchp serve tools that list sessions and watches. They are
+   * off, as in ZooKeeper, because each takes time for all that it lists, and three name paths
+   * whatever their ACLs. Turn on those that your tools need. Their cost was not measured. See
+   * journal/session-ids-are-keys.md.
    */
   public static final Setting<List<String>> SERVER_WORDS =
       Setting.reloadable(
           "server.four-letter-words",
-          Values.someOf("ruok", "isro", "srvr", "stat", "cons", "mntr", "conf", "envi"),
+          Values.someOf(
+              "ruok", "isro", "srvr", "stat", "cons", "mntr", "conf", "envi", "dump", "wchs",
+              "wchc", "wchp"),
           "ruok,isro,srvr,stat,mntr,conf,envi",
-          "The words that a server answers, to anyone who reaches its port for clients. Add cons"
-              + " only if no session is imported or exportable: its ids open those.");
+          "The words that a server answers to anyone, on its port for clients and as /commands. There are"
+              + " also cons and wchs, and dump, wchc and wchp, which name paths whatever their ACLs.");
 
   public static final Setting<String> HTTP_HOST =
       new Setting<>(

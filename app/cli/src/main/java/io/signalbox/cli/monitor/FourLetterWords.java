@@ -11,11 +11,11 @@ import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.MonitoringSettings;
 import io.signalbox.cli.config.Settings;
 import io.signalbox.server.ServerAdmin;
+import io.signalbox.server.inspect.InspectionFailure;
 import io.signalbox.server.report.ClientStats;
 import io.signalbox.server.report.Latencies;
 import io.signalbox.server.report.TreeSizeEstimator;
 import java.io.File;
-import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * What a server says to the words that an operator may send in place of a handshake. Tools parse
@@ -36,16 +37,16 @@ import java.util.function.Supplier;
  */
 public final class FourLetterWords {
   /** Clients choose their features by this number. Its form is the one that every parser takes. */
-  private static final String VERSION = "3.9.0-signalbox, built on " + builtOn();
+  static final String VERSION = "3.9.0-signalbox, built on " + builtOn();
 
-  private static final String NOT_SERVING =
-      "This ZooKeeper instance is not currently serving requests\n";
+  static final String NOT_SERVING = "This ZooKeeper instance is not currently serving requests\n";
 
   private static final List<String> PROPERTIES =
       List.of("java.version", "java.vendor", "os.name", "os.arch", "os.version");
 
   private final ServerAdmin server;
   private final StoreWatch store;
+  private final SessionWords sessions;
   private final Supplier<Configuration> configuration;
   private final MeterRegistry meters;
   private final CompletableFuture<Integer> clientPort;
@@ -54,11 +55,13 @@ public final class FourLetterWords {
   public FourLetterWords(
       ServerAdmin server,
       StoreWatch store,
+      SessionLists lists,
       Supplier<Configuration> configuration,
       MeterRegistry meters,
       CompletableFuture<Integer> clientPort) {
     this.server = server;
     this.store = store;
+    this.sessions = new SessionWords(lists);
     this.configuration = configuration;
     this.meters = meters;
     this.clientPort = clientPort;
@@ -74,9 +77,12 @@ public final class FourLetterWords {
     answers.put("srvr", ifServing(figures -> summary(figures, "")));
     answers.put(
         "stat",
-        ifServing(
-            figures -> summary(figures, "Clients:\n" + clients(figures.clientStats(), false))));
-    answers.put("cons", ifServing(figures -> clients(figures.clientStats(), true)));
+        ifServing(figures -> summary(figures, "Clients:\n" + clients(figures.clientStats()))));
+    answers.put("cons", ifServing(it -> sessions.connections(it.clientStats())));
+    answers.put("dump", ifServing(it -> sessions.dump(it.clientStats())));
+    answers.put("wchs", ifServing(it -> sessions.watchSummary(it.clientStats())));
+    answers.put("wchc", ifServing(it -> sessions.watchesBySession(it.clientStats())));
+    answers.put("wchp", ifServing(it -> sessions.watchesByPath(it.clientStats())));
     answers.put("mntr", ifServing(this::monitor));
     answers.replaceAll(
         (word, answer) ->
@@ -96,8 +102,16 @@ public final class FourLetterWords {
     return new SharedAnswer(
             () ->
                 ServerMetrics.gather(server)
-                    .thenApplyAsync(it -> it.status().isReady() ? render.apply(it) : NOT_SERVING))
+                    .thenApplyAsync(it -> answer(it, render), Thread::startVirtualThread))
         ::get;
+  }
+
+  private static String answer(ServerMetrics figures, Function<ServerMetrics, String> render) {
+    try {
+      return figures.status().isReady() ? render.apply(figures) : NOT_SERVING;
+    } catch (InspectionFailure failure) {
+      return "This is not executed because " + failure.getMessage() + ".\n";
+    }
   }
 
   /** The mean is a whole number, as it was until 3.6: older parsers take no other. */
@@ -130,31 +144,18 @@ public final class FourLetterWords {
             figures.tree().map(TreeSizeEstimator.Size::nodes).orElse(0L));
   }
 
-  private static String clients(ClientStats clientStats, boolean withSessions) {
-    StringBuilder text = new StringBuilder();
-    for (ClientStats.Client client : clientStats.clients()) {
-      text.append(
-          " /%s[%s](queued=%s,recved=%s,sent=%s%s)\n"
-              .formatted(
-                  client.peer(),
-                  client.reading() ? 1 : 0,
-                  client.outstanding(),
-                  client.received(),
-                  client.sent(),
-                  withSessions && client.session() != 0
-                      ? ",sid=0x" + Long.toHexString(client.session())
-                      : ""));
-    }
-    return text + "\n";
+  private static String clients(ClientStats clientStats) {
+    return clientStats.clients().stream()
+        .map(it -> ConnectionFields.line(it, ConnectionFields.of(it)))
+        .collect(Collectors.joining("", "", "\n"));
   }
 
-  private String monitor(ServerMetrics figures) {
+  String monitor(ServerMetrics figures) {
     List<String> lines = new ArrayList<>();
     lines.add("zk_version\t" + VERSION);
     lines.add("zk_server_state\t" + figures.mode());
     for (ServerMetrics.Metric metric : figures.asInZooKeeper()) {
-      String value = BigDecimal.valueOf(metric.value()).stripTrailingZeros().toPlainString();
-      lines.add("zk_" + metric.name() + "\t" + value);
+      lines.add("zk_" + metric.name() + "\t" + metric.text());
     }
     lines.addAll(ensemble(figures));
     lines.addAll(ownMeters());
@@ -204,6 +205,10 @@ public final class FourLetterWords {
         .toList();
   }
 
+  String configured() {
+    return configured(clientPort.join());
+  }
+
   /** Only what ZooKeeper has a name for, so that no setting, and no secret, gets here by chance. */
   private String configured(int port) {
     long minTimeoutMillis = configuration.get().get(ClientSettings.SESSION_MIN_TIMEOUT).toMillis();
@@ -225,7 +230,7 @@ public final class FourLetterWords {
             configuration.get().get(ClientSettings.SESSION_MAX_TIMEOUT).toMillis());
   }
 
-  private static String environment() {
+  static String environment() {
     StringBuilder text = new StringBuilder("Environment:\nzookeeper.version=" + VERSION + "\n");
     PROPERTIES.forEach(key -> text.append(key + "=" + System.getProperty(key) + "\n"));
     Runtime runtime = Runtime.getRuntime();

@@ -15,6 +15,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.signalbox.cli.common.CommandFailure;
+import io.signalbox.cli.common.Json;
 import io.signalbox.cli.common.Version;
 import io.signalbox.netty.Descriptors;
 import io.signalbox.runtime.Address;
@@ -22,6 +23,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -33,8 +35,8 @@ import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 
 /**
- * Liveness, readiness, metrics and the console, over HTTP. It has threads of its own, and changes
- * nothing.
+ * Liveness, readiness, metrics, ZooKeeper's commands and the console, over HTTP. It has threads of
+ * its own, and changes nothing.
  */
 public final class HttpPort {
   /** A loop that has no turn for this long is stuck, not busy. */
@@ -47,7 +49,26 @@ public final class HttpPort {
 
   private static final String TEXT = "text/plain; version=0.0.4; charset=utf-8";
 
-  private record Response(int status, String text) {}
+  record Response(int status, String text, String type) {
+    Response(int status, String text) {
+      this(status, text, TEXT);
+    }
+
+    static Response json(int status, Map<String, ?> fields) {
+      return new Response(status, Json.spacious(fields) + "\n", "application/json");
+    }
+
+    void send(HttpExchange exchange) throws IOException {
+      byte[] body = text.getBytes(UTF_8);
+      boolean isHead = exchange.getRequestMethod().equals("HEAD");
+      exchange.getResponseHeaders().set("Content-Type", type);
+      exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
+      exchange.sendResponseHeaders(status, isHead ? -1 : body.length);
+      if (!isHead) {
+        exchange.getResponseBody().write(body);
+      }
+    }
+  }
 
   private static final Response NOT_FOUND =
       new Response(404, "There are /live, /ready and /metrics\n");
@@ -69,7 +90,8 @@ public final class HttpPort {
       Optional<SSLContext> tls,
       List<Role> roles,
       PrometheusMeterRegistry meters,
-      Optional<HttpHandler> console) {
+      Optional<HttpHandler> console,
+      Optional<AdminCommands> commands) {
     HttpPort port = new HttpPort(List.copyOf(roles), meters, console);
     new JvmMemoryMetrics().bindTo(meters);
     new JvmGcMetrics().bindTo(meters);
@@ -88,6 +110,7 @@ public final class HttpPort {
       HttpServer server = tls.isPresent() ? secured(tls.get()) : HttpServer.create();
       server.bind(new InetSocketAddress(address.host(), address.port()), 0);
       server.createContext("/", port::serve);
+      commands.ifPresent(it -> server.createContext(AdminCommands.ROOT, it));
       server.setExecutor(
           Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("http").factory()));
       server.start();
@@ -109,14 +132,8 @@ public final class HttpPort {
       Response response = respondTo(exchange.getRequestURI().getPath());
       if (response == NOT_FOUND && console.isPresent()) {
         console.get().handle(exchange);
-        return;
-      }
-      byte[] body = response.text.getBytes(UTF_8);
-      boolean isHead = exchange.getRequestMethod().equals("HEAD");
-      exchange.getResponseHeaders().set("Content-Type", TEXT);
-      exchange.sendResponseHeaders(response.status, isHead ? -1 : body.length);
-      if (!isHead) {
-        exchange.getResponseBody().write(body);
+      } else {
+        response.send(exchange);
       }
     }
   }
@@ -153,9 +170,10 @@ public final class HttpPort {
   }
 
   private <T> List<T> askAll(Function<Role, CompletableFuture<T>> question) {
-    return roles.stream()
-        .map(question)
-        .map(answer -> answer.orTimeout(MAX_WAIT.toMillis(), TimeUnit.MILLISECONDS).join())
-        .toList();
+    return roles.stream().map(question).map(HttpPort::await).toList();
+  }
+
+  static <T> T await(CompletableFuture<T> answer) {
+    return answer.orTimeout(MAX_WAIT.toMillis(), TimeUnit.MILLISECONDS).join();
   }
 }

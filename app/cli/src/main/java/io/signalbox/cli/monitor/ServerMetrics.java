@@ -10,6 +10,7 @@ import io.signalbox.server.report.Latencies;
 import io.signalbox.server.report.ServerStatus;
 import io.signalbox.server.report.TreeSizeEstimator;
 import java.lang.management.ManagementFactory;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -23,7 +24,11 @@ record ServerMetrics(
     ClientStats clientStats) {
 
   /** A number that ZooKeeper reports too, by ZooKeeper's name for it. */
-  record Metric(String name, String help, double value) {}
+  record Metric(String name, String help, double value) {
+    String text() {
+      return BigDecimal.valueOf(value).stripTrailingZeros().toPlainString();
+    }
+  }
 
   /** Completes on none of the server's loops, so that they spend no time on text. */
   static CompletableFuture<ServerMetrics> gather(ServerAdmin server) {

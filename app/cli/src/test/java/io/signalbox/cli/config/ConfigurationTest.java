@@ -36,7 +36,7 @@ class ConfigurationTest {
   void noWordThatListsSessionsIsOnByDefault() {
     assertThat(new Configuration(Map.of()).get(MonitoringSettings.SERVER_WORDS))
         .contains("srvr")
-        .doesNotContain("cons");
+        .doesNotContain("cons", "dump", "wchc", "wchp");
   }
 
   @Test

@@ -22,6 +22,11 @@ public final class InspectionFailure extends RuntimeException {
     return new InspectionFailure(Kind.STORE_UNREACHABLE, "the store does not answer");
   }
 
+  public static InspectionFailure tooMuch() {
+    return new InspectionFailure(
+        Kind.BAD_QUESTION, "there is too much to list: use 'signalbox inspect'");
+  }
+
   public Kind kind() {
     return kind;
   }

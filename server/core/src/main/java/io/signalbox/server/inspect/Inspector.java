@@ -135,6 +135,10 @@ public final class Inspector {
         .thenApply(_ -> SizeSurvey.start(servers.loop(), lookups, viewer, path, limit));
   }
 
+  public Disclosure disclosure() {
+    return new Disclosure(lookups);
+  }
+
   /** Where a name is, or would be, among a node's children. */
   public CompletableFuture<ChildPlace> place(Credentials viewer, String path, String name) {
     return look(viewer, tree -> tree.require(path))

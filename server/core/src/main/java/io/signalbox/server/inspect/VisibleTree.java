@@ -8,6 +8,7 @@ import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Passwords;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.SessionState;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -118,13 +119,16 @@ final class VisibleTree {
 
   /**
    * A session's id, for a viewer who did not read it in a Stat. Only a super user is told one from
-   * which the password follows.
+   * which the password follows, or that of an ended session: ZooKeeper numbers its sessions in a
+   * row, so that might give its neighbours away.
    */
   Optional<String> nameOfSession(long id) {
+    if (viewer.isSuper()) {
+      return Optional.of(Ids.text(id));
+    }
+    SessionState state = view.get(view.tables().sessions().state(id));
     boolean isSecret =
-        !viewer.isSuper()
-            && Passwords.accept(
-                view.get(view.tables().sessions().state(id)).password(), ZooKeeperPasswords.of(id));
+        !state.canBeResumed() || Passwords.accept(state.password(), ZooKeeperPasswords.of(id));
     return isSecret ? Optional.empty() : Optional.of(Ids.text(id));
   }
 

@@ -27,11 +27,29 @@ public record ClientStats(
       int backlogged,
       long received,
       long sent,
-      int watches) {
+      int watches,
+      long connectedMillis,
+      int lastOpCode,
+      Replies replies) {
     public int outstanding() {
       return decoded + backlogged;
     }
   }
+
+  /**
+   * What one connection has been answered.
+   *
+   * @param quietMillis since it was last sent anything
+   * @param lastMillis the latency of its last call
+   */
+  public record Replies(
+      int lastXid,
+      long zxid,
+      long quietMillis,
+      long lastMillis,
+      long minMillis,
+      long meanMillis,
+      long maxMillis) {}
 
   public ClientStats plus(ClientStats other) {
     return new ClientStats(

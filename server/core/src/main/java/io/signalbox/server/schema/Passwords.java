@@ -29,8 +29,13 @@ public final class Passwords {
 
   /** The password for the connection that has this epoch. Servers of 0.2 do not accept it. */
   public static byte[] ofConnection(byte[] secret, long epoch) {
-    byte[] name = digest(secret, ByteBuffer.allocate(Long.BYTES).putLong(epoch).array());
+    byte[] name = sign(secret, epoch);
     return signed(secret, Arrays.copyOf(name, NAME_BYTES));
+  }
+
+  /** Bytes that say nothing of the number to one who lacks the secret. */
+  public static byte[] sign(byte[] secret, long number) {
+    return digest(secret, ByteBuffer.allocate(Long.BYTES).putLong(number).array());
   }
 
   /** Whether the password was told to the connection that had the session last, and to no other. */

@@ -11,7 +11,9 @@ import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.report.ClientStats;
 import io.signalbox.server.report.ConnectedSession;
 import io.signalbox.server.report.SessionQuery;
+import io.signalbox.server.schema.Watch;
 import io.signalbox.server.watch.HeldWatches;
+import java.util.List;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +78,10 @@ final class ClientProfile {
             : query.watches().stream().filter(watches::holds).toList());
   }
 
+  List<Watch> watches() {
+    return watches.held().toList();
+  }
+
   ClientStats.Client describe() {
     return new ClientStats.Client(
         connection.link.peer(),
@@ -85,6 +91,9 @@ final class ClientProfile {
         connection.backloggedFrames(),
         connection.receivedFrames(),
         connection.sentFrames(),
-        watches.count());
+        watches.count(),
+        (connection.nowNanos() - openedNanos) / 1_000_000,
+        connection.lastOpCode(),
+        connection.replies(connection.nowNanos()));
   }
 }

@@ -52,6 +52,7 @@ final class Connection extends Inbox implements Link.Receiver {
 
   private long receivedFrames;
   private long receivedCalls;
+  private int lastOpCode = OpCode.ERROR;
   private long pingedNanos;
   private boolean hasPinged;
 
@@ -121,6 +122,7 @@ final class Connection extends Inbox implements Link.Receiver {
 
   private void receive(byte[] bytes, int offset, int length) {
     int opCode = Call.opCode(bytes, offset, length);
+    lastOpCode = opCode;
     if (opCode == OpCode.PING) {
       liveness.notePing(nowNanos(), hasCalls() && !isSettingUp);
       hasPinged = true;
@@ -281,6 +283,10 @@ final class Connection extends Inbox implements Link.Receiver {
 
   long receivedFrames() {
     return receivedFrames;
+  }
+
+  int lastOpCode() {
+    return lastOpCode;
   }
 
   ClientProfile profile() {

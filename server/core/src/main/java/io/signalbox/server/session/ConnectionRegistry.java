@@ -21,13 +21,17 @@ import io.signalbox.server.report.SessionQuery;
 import io.signalbox.server.schema.Acls;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.LongAcls;
+import io.signalbox.server.schema.Watch;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -277,6 +281,25 @@ public final class ConnectionRegistry {
           count.end(loop.nowNanos());
           done.accept(count);
         });
+  }
+
+  /** Gives the watches of each session that holds any. Other tasks have their turns meanwhile. */
+  public void listWatches(Consumer<Map<Long, List<Watch>>> done) {
+    listWatches(List.copyOf(connections).iterator(), new HashMap<>(), done);
+  }
+
+  private void listWatches(
+      Iterator<Connection> left,
+      Map<Long, List<Watch>> found,
+      Consumer<Map<Long, List<Watch>>> done) {
+    for (int turns = 0; turns < MAX_TURNS_AT_ONCE && left.hasNext(); turns++) {
+      Connection each = left.next();
+      List<Watch> held = each.isServing() ? each.profile().watches() : List.of();
+      if (!held.isEmpty()) {
+        found.put(each.liveness().session(), held);
+      }
+    }
+    loop.execute(left.hasNext() ? () -> listWatches(left, found, done) : () -> done.accept(found));
   }
 
   public SessionQuery.Matches find(SessionQuery query) {

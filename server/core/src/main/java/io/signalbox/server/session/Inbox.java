@@ -5,6 +5,7 @@ import static io.signalbox.server.session.WaitingCalls.NONE;
 import io.signalbox.protocol.Call;
 import io.signalbox.protocol.Reply;
 import io.signalbox.runtime.Link;
+import io.signalbox.server.report.ClientStats;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
@@ -21,6 +22,14 @@ abstract class Inbox extends Outbox {
   private int last = NONE;
   private int callCount;
   private long waitingBytes;
+
+  /** These five are only for an operator, and are about the calls that have been answered. */
+  private int lastXid;
+
+  private int lastMillis;
+  private int minMillis = Integer.MAX_VALUE;
+  private int maxMillis;
+  private long totalMillis;
 
   Inbox(ConnectionRegistry registry, Link link, long openedNanos) {
     super(registry, link, openedNanos);
@@ -65,7 +74,23 @@ abstract class Inbox extends Outbox {
   /** Takes out the oldest call, and gives the outbox its reply. */
   final void replyToOldest(long zxid, Reply reply, long nowNanos) {
     long heardNanos = registry.calls().heardNanos(first);
-    addReply(removeOldest().xid(), zxid, reply, heardNanos, nowNanos);
+    lastMillis = (int) ((nowNanos - oldestArrivalNanos()) / 1_000_000);
+    minMillis = Math.min(minMillis, lastMillis);
+    maxMillis = Math.max(maxMillis, lastMillis);
+    totalMillis += lastMillis;
+    lastXid = removeOldest().xid();
+    addReply(lastXid, zxid, reply, heardNanos, nowNanos);
+  }
+
+  final ClientStats.Replies replies(long nowNanos) {
+    return new ClientStats.Replies(
+        lastXid,
+        answeredZxid(),
+        (nowNanos - sentNanos()) / 1_000_000,
+        lastMillis,
+        Math.min(minMillis, maxMillis),
+        totalMillis / Math.max(1, answeredCalls()),
+        maxMillis);
   }
 
   final Call removeOldest() {

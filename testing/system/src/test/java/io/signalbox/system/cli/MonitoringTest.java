@@ -8,12 +8,18 @@ import io.signalbox.system.Eventually;
 import io.signalbox.system.LocalCluster;
 import io.signalbox.system.clients.Programs;
 import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZKUtil;
 import org.apache.zookeeper.ZooDefs.Ids;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.FourLetterWordMain;
@@ -36,7 +42,10 @@ class MonitoringTest {
   void startCluster(@TempDir Path directory) throws Exception {
     cluster =
         LocalCluster.up(
-            directory, 1, 2, "server.four-letter-words=ruok,isro,srvr,stat,cons,mntr,conf");
+            directory,
+            1,
+            2,
+            "server.four-letter-words=ruok,isro,srvr,stat,cons,mntr,conf,dump,wchs,wchc");
     probes = new Probes(cluster);
     client = Clients.connect(cluster.server(1));
     client.create("/hot", new byte[0], Ids.OPEN_ACL_UNSAFE, CreateMode.EPHEMERAL);
@@ -97,6 +106,82 @@ class MonitoringTest {
         .contains("maxClientCnxns=30000");
     assertThat(probes.word(1, "envi")).contains("not executed");
     assertThat(probes.word(1, "what")).isEmpty();
+  }
+
+  @Test
+  void sessionsAndWatchesAreListedAsWordsAndAsCommands() throws Exception {
+    String id = "0x" + Long.toHexString(client.getSessionId());
+    // Go's parser needs each line to be so.
+    assertThat(probes.word(1, "cons"))
+        .matches(
+            " /127.0.0.1:\\d+\\[1]\\(queued=0,recved=\\d+,sent=\\d+,sid="
+                + id
+                + ",lop=[A-Z]{4},est=\\d{13},to=[1-9]\\d+,lcxid=0x[1-9a-f]\\w*,lzxid=0x[1-9a-f]\\w*,"
+                + "lresp=\\d{13},llat=\\d+,minlat=\\d+,avglat=\\d+,maxlat=\\d+\\)\n\n");
+    assertThat(probes.word(1, "wchs"))
+        .isEqualTo("1 connections watching 1 paths\nTotal watches:1\n");
+    assertThat(probes.word(1, "wchc")).isEqualTo(id + "\n\t/absent\n\n");
+    assertThat(probes.word(1, "wchp")).contains("not in the whitelist");
+    assertThat(probes.word(2, "dump"))
+        .contains("Sessions with Ephemerals (1):\n" + id + ":\n\t/hot\n");
+
+    assertThat(command("mntr")).contains("\"watch_count\" : 1,", "\"command\" : \"monitor\"");
+    assertThat(command("conf")).contains("\"max_session_timeout\" : 40000");
+    assertThat(command("watches_by_path"))
+        .containsIgnoringWhitespaces("\"/absent\":[" + client.getSessionId() + "]");
+    assertThat(command("stat_reset")).contains("Unknown command");
+    var names = Pattern.compile(" {4}\"(\\w+)\"").matcher(command("")).results().toList();
+    assertThat(names).hasSize(22);
+    for (var name : names) {
+      assertThat(command(name.group(1))).contains("\"error\" : null");
+    }
+    var proxied =
+        HttpRequest.newBuilder(
+                URI.create("http://" + probes.httpAddress("server-1") + "/commands/wchp"))
+            .header("X-Forwarded-For", "192.0.2.1");
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      assertThat(http.send(proxied.build(), HttpResponse.BodyHandlers.ofString()).statusCode())
+          .isEqualTo(403);
+    }
+  }
+
+  private String command(String name) throws Exception {
+    return probes.get("server-1", "/commands/" + name).body();
+  }
+
+  @Test
+  void noListLeadsToAnIdFromWhichThePasswordFollows() throws Exception {
+    String before = Files.readString(cluster.configuration());
+    Files.writeString(cluster.configuration(), before + "session.exportable=true\n");
+    cluster.stop("server-2");
+    cluster.start("server-2");
+    Files.writeString(cluster.configuration(), before);
+    ZooKeeper owner = Clients.connect(cluster.server(2));
+    try {
+      owner.addAuthInfo("digest", "ann:secret".getBytes(UTF_8));
+      owner.create("/private", null, Ids.CREATOR_ALL_ACL, CreateMode.PERSISTENT);
+      owner.create("/private/lock", null, Ids.OPEN_ACL_UNSAFE, CreateMode.EPHEMERAL);
+      owner.exists("/private/lock", true);
+      owner.exists("/private/plan", true);
+      String alias = probes.word(2, "wchc").lines().findFirst().orElseThrow();
+
+      assertThat(probes.word(2, "wchc")).startsWith("0x7fff").endsWith("\n\t/private/plan\n\n");
+      for (String word : List.of("cons", "dump", "wchc")) {
+        assertThat(probes.word(2, word) + probes.get("server-2", "/commands/" + word).body())
+            .contains(alias)
+            .doesNotContain(
+                Long.toHexString(owner.getSessionId()),
+                Long.toString(owner.getSessionId()),
+                "/private/lock");
+      }
+      assertThat(probes.get("server-2", "/commands/wchp").body())
+          .as("its word is not allowed")
+          .contains("path_to_session_ids")
+          .doesNotContain("/private");
+    } finally {
+      ZKUtil.deleteRecursive(owner, "/private");
+      owner.close();
+    }
   }
 
   @Test
