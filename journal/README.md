@@ -117,6 +117,8 @@ The third round only [fixed bugs](#the-bugs-of-version-02), and left 43 known is
 **Running it**
 - [Import and restore](import.md), and [a consistent backup while serving](backup.md)
 - [Monitoring that costs a write nothing](monitoring.md)
+- [Counting load only while somebody looks, and sizes by a walk](top-and-du.md)
+- [Reloading settings at SIGHUP](reloading-settings.md)
 - [Stopping a node](stopping-a-node.md) without the cost of a crash
 - [The launcher](launcher.md): when it builds, and how much heap a node takes
 - [A gate that answers in minutes](a-gate-in-minutes.md), and [planted defects that outlast a rewrite](defects-that-outlast-a-rewrite.md)

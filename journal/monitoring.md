@@ -37,7 +37,7 @@ test of liveness, because a stuck loop never answers.
 **The hottest paths come from a sample** of one request in 16, in a Misra-Gries summary of 128 paths. The sample steps
 by the golden ratio, since a plain "every 16th" would lock on to a client that cycles through 16 requests. The clock,
 the latency bucket and the sample together cost **41 ns a request** (processor time, in a loop over cold paths), where a
-server spends over 100,000 on a write. We did not try to find that in the main job, since it is far below its noise.
+server spends over 100,000 on a write. We did not try to find that in the main job, since it is far below its noise. That sample has been [replaced](top-and-du.md).
 
 **The live server with the lowest id says that it is the leader.** Nobody is, but Solr's status page turns red on two
 standalones or on no leader, and so do common alerts. We dislike this, and prefer it to an alarm that everyone learns to

@@ -23,4 +23,12 @@ The cost is one read of the store for each watcher listed, at most 200.
 
 The benchmark's `words` now asks `stat`, whose answer also has a line for each connection.
 
-**Tests.** `InspectorTest.aStrangerIsNotToldAnIdFromWhichThePasswordFollows`, `ConfigurationTest.noWordThatListsSessionsIsOnByDefault`.
+## Aliases, for the words that are turned on
+
+Tools need `cons`, `dump`, `wchc` and `wchp` most just after a migration, when every id is a key. Leaving the id out breaks parsers, and zero for all would merge the sessions in a map.
+So such a session has an alias: 48 bits of a hash with a key that only that process knows. An ended session has one too, since ZooKeeper's ids are consecutive.
+A path is left out if a stranger could not have found it and its Stat has such an id, since one `exists` would undo the alias.
+
+That takes a read of the store for each session and path, on the console's loop. With 15,000 sessions and 180,000 watches under load, `cons` took 0.8 s, `wchs` 0.4, `wchc` 1.2, `wchp` 1.6 and `dump` 1.4, once each.
+
+**Tests.** `MonitoringTest.noListLeadsToAnIdFromWhichThePasswordFollows`, `InspectorTest.aStrangerIsNotToldAnIdFromWhichThePasswordFollows`, `ConfigurationTest.noWordThatListsSessionsIsOnByDefault`.

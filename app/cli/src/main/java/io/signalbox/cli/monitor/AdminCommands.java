@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import io.signalbox.server.ServerAdmin;
 import io.signalbox.server.auth.Credentials;
+import io.signalbox.server.inspect.Ids;
 import io.signalbox.server.inspect.InspectionFailure;
 import io.signalbox.server.report.TreeSizeEstimator;
 import java.io.IOException;
@@ -99,7 +100,7 @@ public final class AdminCommands implements HttpHandler {
                 key -> key.replaceFirst("^zk_", ""),
                 AdminCommands::numberOrText));
     add("server_stats srvr", "srvr", (it, _) -> summary(it));
-    add("leader lead", "srvr", (it, _) -> Map.of("is_leader", !it.mode().equals("follower")));
+    add("leader lead", "srvr", (it, _) -> Map.of("is_leader", isLeader(it)));
     add(
         "zabstate",
         "srvr",
@@ -107,12 +108,12 @@ public final class AdminCommands implements HttpHandler {
             Map.of(
                 "voting",
                 true,
-                "peerstate",
-                it.mode().equals("follower") ? "following" : "leading",
+                "is_leader",
+                isLeader(it),
                 "zabstate",
                 "broadcast",
                 "last_zxid",
-                it.status().version()));
+                Ids.text(it.status().version())));
     add(
         "stats stat",
         "stat",
@@ -211,8 +212,9 @@ public final class AdminCommands implements HttpHandler {
         words.allows(command.word) ? Optional.of(OPERATOR) : viewers.apply(exchange);
     int permits = WORDS_THAT_LIST.contains(command.word) ? 1 : 0;
     if (viewer.isEmpty()) {
-      String advice = "Log in as for the console, or add %s to server.four-letter-words";
-      response(403, name, Map.of(), advice.formatted(command.word)).send(exchange);
+      String advice =
+          "Log in as for the console, or add " + command.word + " to server.four-letter-words";
+      response(403, name, Map.of(), advice).send(exchange);
     } else if (room.tryAcquire(permits)) {
       try {
         answer(command, viewer.get()).send(exchange);
@@ -244,6 +246,10 @@ public final class AdminCommands implements HttpHandler {
     return HttpPort.Response.json(status, all);
   }
 
+  private static boolean isLeader(ServerMetrics figures) {
+    return !figures.mode().equals("follower");
+  }
+
   private static Map<String, Object> summary(ServerMetrics figures) {
     Map<String, Object> stats = new TreeMap<>();
     figures.asInZooKeeper().forEach(it -> stats.put(it.name(), numberOrText(it.text())));
@@ -260,6 +266,8 @@ public final class AdminCommands implements HttpHandler {
         false,
         "server_stats",
         stats,
+        "client_response",
+        Map.of("last_buffer_size", -1, "min_buffer_size", -1, "max_buffer_size", -1),
         "node_count",
         figures.tree().map(TreeSizeEstimator.Size::nodes).orElse(0L));
   }

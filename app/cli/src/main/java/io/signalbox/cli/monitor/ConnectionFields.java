@@ -1,6 +1,7 @@
 package io.signalbox.cli.monitor;
 
 import io.signalbox.protocol.OpCode;
+import io.signalbox.server.inspect.Ids;
 import io.signalbox.server.report.ClientStats;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,7 +19,7 @@ final class ConnectionFields {
    */
   record Field(String brief, String name, Object value) {
     String text() {
-      return brief + "=" + (brief.endsWith("id") ? "0x%x".formatted(value) : value);
+      return brief + "=" + (brief.endsWith("id") ? Ids.text(((Number) value).longValue()) : value);
     }
   }
 
