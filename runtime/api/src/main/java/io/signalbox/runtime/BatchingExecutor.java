@@ -21,7 +21,7 @@ public final class BatchingExecutor implements Executor {
   @Override
   public void execute(Runnable task) {
     if (tasks.isEmpty()) {
-      from.execute(this::leave);
+      from.executeLast(this::leave);
     }
     tasks.add(task);
   }

@@ -28,6 +28,14 @@ public interface Loop extends Executor {
     execute(task);
   }
 
+  /**
+   * As {@link #execute}, for a task that hands on what a turn has gathered. It may run after tasks
+   * that are given later, but before the loop rests. Only this loop may call it.
+   */
+  default void executeLast(Runnable task) {
+    execute(task);
+  }
+
   /** Runs the task no sooner than {@code delay} from now, unless it is cancelled first. */
   Timer schedule(Duration delay, Runnable task);
 
@@ -40,6 +48,14 @@ public interface Loop extends Executor {
    */
   default long patienceNanos() {
     return 0;
+  }
+
+  /**
+   * Whether a patient loop is in the part of its turn before {@link #executeLast}, so that it is
+   * worth waiting for. It is only a hint, and any loop may ask.
+   */
+  default boolean isGathering() {
+    return false;
   }
 
   /** A scheduled task. */

@@ -9,6 +9,9 @@ import java.time.Duration;
  *
  * <p>A client that asks again as soon as it is answered loses speed by every wait. So only those
  * that had been quiet make the beat longer, in proportion to their rate.
+ *
+ * <p>At its longest, the loops of a process keep it in step. Their calls to the store are then
+ * ready together, and share a packet without waiting for it.
  */
 final class Beat {
   private static final long SHORTEST_NANOS = Duration.ofNanos(500_000).toNanos();
@@ -21,6 +24,7 @@ final class Beat {
   private static final int QUIET_CLIENTS_OF_A_CROWD = 200;
 
   private final long longestNanos;
+  private final long originNanos;
   private long turnBeganNanos;
   private int socketsOfTurn;
   private long countBeganNanos;
@@ -28,10 +32,19 @@ final class Beat {
   private long patienceNanos;
 
   /** If the longest is zero, it never rests. */
-  Beat(Duration longest, long nowNanos) {
+  Beat(Duration longest, long originNanos) {
     this.longestNanos = longest.toNanos();
-    this.turnBeganNanos = nowNanos;
-    this.countBeganNanos = nowNanos;
+    this.originNanos = originNanos;
+    this.turnBeganNanos = originNanos;
+    this.countBeganNanos = originNanos;
+  }
+
+  boolean isKept() {
+    return longestNanos > 0;
+  }
+
+  boolean isLongest() {
+    return isKept() && patienceNanos == longestNanos;
   }
 
   void noteReady(int sockets) {
@@ -45,10 +58,12 @@ final class Beat {
 
   /** How long to rest before the next turn. */
   long restNanos(long nowNanos) {
+    if (socketsOfTurn < MIN_SOCKETS_OF_A_BUSY_TURN || !isKept()) {
+      return 0;
+    }
     long beatNanos = Math.clamp(SHORTEST_NANOS, patienceNanos, longestNanos);
-    return socketsOfTurn < MIN_SOCKETS_OF_A_BUSY_TURN
-        ? 0
-        : Math.max(0, turnBeganNanos + beatNanos - nowNanos);
+    long lateNanos = isLongest() ? (turnBeganNanos - originNanos) % beatNanos : 0;
+    return Math.max(0, turnBeganNanos - lateNanos + beatNanos - nowNanos);
   }
 
   void beginTurn(long nowNanos) {

@@ -19,6 +19,7 @@ public final class NettyRuntime implements AutoCloseable {
   private static final int BROKEN_STATUS = 70;
 
   private final List<NettyLoop> loops = new CopyOnWriteArrayList<>();
+  private final long startNanos = System.nanoTime();
   private final Transport transport;
   private final Consumer<Throwable> onBroken;
   private final NettyNetwork network;
@@ -61,7 +62,7 @@ public final class NettyRuntime implements AutoCloseable {
   }
 
   private NettyLoop start(String name, Duration longestBeat) {
-    NettyLoop loop = new NettyLoop(name, transport, longestBeat, onBroken);
+    NettyLoop loop = new NettyLoop(name, transport, new Beat(longestBeat, startNanos), onBroken);
     loops.add(loop);
     return loop;
   }

@@ -54,10 +54,12 @@ class CostOfARoundTest {
 
     assertThat(rounds)
         .as("rounds in 300 ms")
-        .isBetween(patienceMillis > 0 ? 90.0 : 270.0, patienceMillis > 0 ? 160.0 : 450.0);
+        .isBetween(patienceMillis > 0 ? 135.0 : 270.0, patienceMillis > 0 ? 225.0 : 450.0);
     assertThat(counts.get("Synced") / rounds).isLessThan(3.1 * (nodes - 1));
-    assertThat(counts.get("Held") / rounds).isLessThan(1.3 * (nodes - 1));
-    assertThat(counts.get("sync") / rounds).isLessThan(3 + 1.3 * nodes);
+    // Patience doubles the gap between rounds, but not that between the syncs of sections.
+    double sectionSyncs = patienceMillis > 0 ? 2.6 : 1.3;
+    assertThat(counts.get("Held") / rounds).isLessThan(sectionSyncs * (nodes - 1));
+    assertThat(counts.get("sync") / rounds).isLessThan(3 + sectionSyncs * nodes);
   }
 
   @Test

@@ -181,6 +181,7 @@ public final class Simulation {
     private final Process process;
     private long stalledUntilNanos;
     private long patienceNanos;
+    private boolean isGathering;
     private int queued;
     private boolean running;
 
@@ -194,6 +195,15 @@ public final class Simulation {
 
     public void setPatience(Duration patience) {
       patienceNanos = patience.toNanos();
+    }
+
+    public void setGathering(boolean gathering) {
+      isGathering = gathering;
+    }
+
+    @Override
+    public boolean isGathering() {
+      return isGathering;
     }
 
     @Override

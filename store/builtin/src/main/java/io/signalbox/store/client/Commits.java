@@ -267,9 +267,7 @@ final class Commits {
         && layout.format() >= Release.FORMAT_0_4) {
       hasPatientCaller = false;
       saidPatientNanos = nowNanos;
-      layout
-          .ids()
-          .forEach(node -> nodes.alive(node).ifPresent(it -> it.send(new Message.Patient())));
+      nodes.leader().ifPresent(it -> it.send(new Message.Patient()));
     }
   }
 

@@ -2,16 +2,20 @@ package io.signalbox.store.client;
 
 import io.signalbox.runtime.Loop;
 import java.time.Duration;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a client sends. A packet costs both its ends far more than the calls in it, so a
  * busy client leaves a gap between sends, in which calls gather. The gap grows with what is under
  * way, so a caller that is alone never waits, and with the time that answers take, so it is never
  * more than half of that. But callers whose loops are {@linkplain Loop#patienceNanos patient} share
- * one send for each beat.
+ * one send for each beat, which leaves as soon as the last of them has ended its turn.
  */
 final class Pacer {
   private static final long GAP_PER_REQUEST_NANOS = Duration.ofNanos(50_000).toNanos();
@@ -38,6 +42,9 @@ final class Pacer {
 
   private final AtomicLong patienceNanos = new AtomicLong();
 
+  private final List<Loop> callers = new CopyOnWriteArrayList<>();
+  private volatile long gapNanos;
+  private Loop.@Nullable Timer timer;
   private long sentNanos;
   private long meanAnswerNanos;
 
@@ -47,15 +54,26 @@ final class Pacer {
     this.sentNanos = loop.nowNanos() - MAX_GAP_NANOS;
   }
 
-  /** Runs the task on this loop before the next send. Any loop may call it. */
-  void post(Runnable task, long callersPatienceNanos) {
+  /** What runs one other loop's tasks on this loop, before the next send. Any thread may ask. */
+  Executor inboxFor(Loop caller) {
+    callers.add(caller);
+    return task -> post(task, caller.patienceNanos());
+  }
+
+  private void post(Runnable task, long callersPatienceNanos) {
     // A loop without clients, such as an owner, has no patience and must not end that of the rest.
     patienceNanos.updateAndGet(
         it -> Math.max(callersPatienceNanos, it - Math.ceilDiv(it, IMPATIENT_POSTS)));
     inbox.add(task);
-    if (!scheduled) {
+    if (callersPatienceNanos > gapNanos && haveAllPosted()) {
+      loop.execute(this::sendEarly);
+    } else if (!scheduled) {
       loop.execute(this::emptyInbox);
     }
+  }
+
+  private boolean haveAllPosted() {
+    return callers.stream().noneMatch(Loop::isGathering);
   }
 
   /** Notes how long a node took to answer a read. One stall must not widen the gap for long. */
@@ -71,16 +89,28 @@ final class Pacer {
     }
     scheduled = true;
     long widestNanos = Math.min(MAX_GAP_NANOS, meanAnswerNanos / GAPS_PER_ANSWER);
-    long gapNanos = Math.min(widestNanos, (requestsUnderWay - 1) * GAP_PER_REQUEST_NANOS);
-    long waitNanos = sentNanos + Math.max(gapNanos, patienceNanos.get()) - loop.nowNanos();
+    gapNanos = Math.clamp((requestsUnderWay - 1) * GAP_PER_REQUEST_NANOS, 0, widestNanos);
+    // A turn that ends a little late is still waited for.
+    long beatNanos = patienceNanos.get() * 5 / 4;
+    long waitNanos = sentNanos + Math.max(gapNanos, beatNanos) - loop.nowNanos();
     if (waitNanos > 0) {
-      loop.schedule(Duration.ofNanos(waitNanos), this::sendNow);
+      timer = loop.schedule(Duration.ofNanos(waitNanos), this::sendNow);
     } else {
       loop.execute(this::sendNow);
     }
   }
 
+  /** Loops that are out of step would otherwise have a send each. */
+  private void sendEarly() {
+    emptyInbox();
+    if (timer != null && loop.nowNanos() - sentNanos >= patienceNanos.get() / 2) {
+      timer.cancel();
+      sendNow();
+    }
+  }
+
   private void sendNow() {
+    timer = null;
     emptyInbox();
     sentNanos = loop.nowNanos();
     scheduled = false;

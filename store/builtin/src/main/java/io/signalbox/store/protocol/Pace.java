@@ -8,7 +8,7 @@ import java.time.Duration;
  * first of each entry does not count, so a client that is alone never waits, however quick it is.
  *
  * <p>Callers that ask again as soon as they are answered lose speed by every wait. So the bound is
- * short, unless some server has lately said that it has a crowd of others.
+ * short, unless some server has lately told the leader that it has a crowd of others.
  */
 public final class Pace {
   /** How long a {@link Message.Patient} counts. */
@@ -21,7 +21,7 @@ public final class Pace {
   private static final double QUIET_TRANSACTIONS = 20;
 
   private static final long MAX_GAP_NANOS = Duration.ofMillis(1).toNanos();
-  private static final long MAX_PATIENT_GAP_NANOS = Duration.ofMillis(3).toNanos();
+  private static final long MAX_PATIENT_GAP_NANOS = Duration.ofMillis(2).toNanos();
 
   private double recentTransactions;
   private long entryNanos;
