@@ -421,6 +421,8 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [A flat connection](a-flat-connection.md), and [an ACL that is judged in its stored bytes](judging-an-acl-in-place.md)
 - [Watches off the common path](watches-off-the-common-path.md), and events that leave only numbers behind
 - [A server's turns, threads and collector](turns-threads-and-collectors.md), which led to [a longer beat](a-longer-beat.md) and [huge pages for the heap](huge-pages-for-the-heap.md)
+- [Tracing a write](tracing-a-write.md), and taking turns in step
+- [The redesign on separate machines](the-redesign-on-separate-machines.md)
 - [What the redesign gained](what-the-redesign-gained.md): half the CPU, and a third more writes
 - [Raising a tree of 0.2 when it is opened](raising-an-old-tree.md)
 - [One receipt for a transaction](one-receipt-for-a-transaction.md), and what else a write asks of the store; [one read for a turn](one-read-for-a-turn.md), and which writes are slow

@@ -78,7 +78,7 @@ Six more clusters, with all that we chose, ran these at 85,000 in changing order
 | 1 ms; 3 ms | 19, 16, 16 | 34, 27, 29 | 118, 121, 117 | 64, 66, 63 |
 | 1 ms; 1 ms | 24, 15, 15 | 60, 29, 27 | 126, 125, 116 | 70, 72, 69 |
 
-So the shorter beat's bad p99 above had another cause, and it may well be the better one. But none holds 85,000, and cutting every wait by half or more takes only 3 ms off. **The other 15 must be traced before any more tuning.**
+So the shorter beat's bad p99 above had another cause, and it may well be the better one. But none holds 85,000, and cutting every wait by half or more takes only 3 ms off. **The other 15 must be [traced](tracing-a-write.md) before any more tuning.**
 
 ## Wrong guesses
 
