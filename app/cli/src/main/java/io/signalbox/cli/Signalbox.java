@@ -11,6 +11,7 @@ import io.signalbox.cli.inspect.RebalanceCommand;
 import io.signalbox.cli.inspect.TopCommand;
 import io.signalbox.cli.inspect.UpgradeCommand;
 import io.signalbox.cli.local.LocalCommand;
+import io.signalbox.cli.node.CopiesCommand;
 import io.signalbox.cli.node.DevCommand;
 import io.signalbox.cli.node.ForceRejoinCommand;
 import io.signalbox.cli.node.RemoveCommand;
@@ -56,6 +57,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       LocalCommand.class,
       StatusCommand.class,
       RemoveCommand.class,
+      CopiesCommand.class,
       ForgetCommand.class,
       RebalanceCommand.class,
       UpgradeCommand.class,

@@ -140,6 +140,13 @@ final class StatusText {
     } else if (members.stream().anyMatch(member -> !member.zone().isEmpty())) {
       lines.add("Its layout can survive the loss of any one zone.");
     }
+    int copies = view.layout().fewestCopies();
+    if (copies > 1) {
+      lines.add(
+          copies == view.layout().copies()
+              ? "It keeps %d copies of everything.".formatted(copies)
+              : "It is changing from %d copies to %d.".formatted(copies, view.layout().copies()));
+    }
     lines.add(describeFormat(view));
     for (List<Integer> pair : status.unlinkedVoters()) {
       lines.add(

@@ -502,6 +502,8 @@ public final class StoreNode {
               case Message.Remove it -> parts.ifPresent(own -> own.order().remove(it.node()));
               case Message.RaiseFormat it ->
                   parts.ifPresent(own -> own.order().raiseFormat(it.format()));
+              case Message.SetCopies it ->
+                  parts.ifPresent(own -> own.order().setCopies(it.copies()));
               case Message.ForceRejoin _ ->
                   parts.ifPresentOrElse(NodeComponents::force, identity::force);
             }

@@ -63,6 +63,14 @@ public record StoreOperator(Loop loop, Network network, String cluster, List<Add
     new Asking(this, new Message.RaiseFormat(format), done).begin();
   }
 
+  /**
+   * Asks for the store to keep so many copies. Ask again until the layout shows it, since a leader
+   * may be lost first. {@link GossipView#objectionToCopies} tells if it never will.
+   */
+  public void setCopies(int copies, Consumer<StoreStatus> done) {
+    new Asking(this, new Message.SetCopies(copies), done).begin();
+  }
+
   /** One request, on its way to all the nodes. */
   private static final class Asking {
     private final StoreOperator operator;

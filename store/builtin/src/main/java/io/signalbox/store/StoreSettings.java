@@ -14,7 +14,7 @@ import java.util.List;
  * @param address where it listens, and where the others reach it
  * @param zone what may fail together with it, or empty
  * @param holdsData false for a node that is to keep only the order log
- * @param copies how many copies of everything a store that it founds has, for good
+ * @param copies how many copies of everything a store that it founds has at first
  * @param growth what a store of this node alone may become
  * @param frontLoops how many loops talk to clients and peers, of which the first is the main loop
  * @param shardLoops how many loops hold data

@@ -124,6 +124,8 @@ public final class StoreStatus {
     Layout layout = layout();
     int spare =
         layout.electorate().voterSets().stream().mapToInt(this::spareVoters).min().orElseThrow();
+    // Until five new replicas have checkpoints, a write may be on only two of the three old ones.
+    spare = Math.min(spare, layout.fewestCopies() / 2);
     for (int partition = 0; partition < layout.partitions(); partition++) {
       int number = partition;
       List<Integer> replicas = layout.replicas(partition);
@@ -182,25 +184,9 @@ public final class StoreStatus {
             || data.fileRound(partition) >= Math.max(1, report.order().baseRound()));
   }
 
-  /** The zones whose loss would stop the store, even if all the other nodes were well. */
+  /** See {@link Planner#fatalZones}. */
   public List<String> fatalZones() {
-    Layout layout = layout();
-    return layout.members().stream()
-        .map(Member::zone)
-        .filter(zone -> !zone.isEmpty())
-        .distinct()
-        .sorted()
-        .filter(
-            zone ->
-                Stream.concat(
-                        layout.electorate().voterSets().stream(),
-                        layout.placements().stream().map(Placement::replicas))
-                    .anyMatch(
-                        nodes ->
-                            Planner.losesMajority(
-                                nodes,
-                                node -> layout.member(node).orElseThrow().zone().equals(zone))))
-        .toList();
+    return Planner.fatalZones(layout());
   }
 
   /** Whether the node follows the order log, and has all its partitions durably up to date. */

@@ -120,6 +120,11 @@ final class Story {
     this.<StoreStatus>await(done -> storeOperator().remove(node, done));
   }
 
+  void setCopies(int copies) {
+    this.<StoreStatus>await(done -> storeOperator().setCopies(copies, done));
+    letPass(300);
+  }
+
   void raiseFormat(int format) {
     this.<StoreStatus>await(done -> storeOperator().raiseFormat(format, done));
   }

@@ -196,7 +196,7 @@ final class BuiltInBackend implements Backend {
   /** Five copies must survive the loss of two disks at once. */
   private void replaceDisks(ProcessFaults processes, boolean withOldOnes) {
     if (!isReplacingDisks()) {
-      for (int count = world.dice().from(1, world.shape().copies() / 2); count > 0; count--) {
+      for (int count = world.dice().from(1, resizing.fewestCopies() / 2); count > 0; count--) {
         replaceDisk(processes, withOldOnes);
       }
     }

@@ -4,6 +4,7 @@ import io.signalbox.history.Reach;
 import io.signalbox.store.StoreStatus;
 import io.signalbox.store.layout.Layout;
 import io.signalbox.store.layout.Planner;
+import io.signalbox.store.protocol.GossipView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,22 +24,34 @@ final class Resizing {
   private final List<StoreMachine> leaving = new ArrayList<>();
   private Episodes episodes;
   private int looking;
+  private int copies;
+
+  /** Differs from that while they change. */
+  private int wantedCopies;
 
   Resizing(World world, BuiltInBackend store) {
     this.world = world;
     this.store = store;
+    this.copies = world.shape().copies();
+    this.wantedCopies = copies;
   }
 
   List<Fault> faults(Episodes recorded) {
     episodes = recorded;
     return List.of(
         new Fault("grow", this::grow),
+        new Fault("copies", this::changeCopies),
         new Fault("shrink", () -> withVictim(this::shrink)),
         new Fault("replace", () -> withVictim(this::replace)));
   }
 
   boolean isOver() {
-    return leaving.isEmpty() && looking == 0;
+    return leaving.isEmpty() && looking == 0 && copies == wantedCopies;
+  }
+
+  /** How many copies can be counted on. */
+  int fewestCopies() {
+    return Math.min(copies, wantedCopies);
   }
 
   /** With an empty disk such a node might come back after its removal, and be admitted anew. */
@@ -52,6 +65,41 @@ final class Resizing {
         note("grow", store.addMachine());
       }
     }
+  }
+
+  private void changeCopies() {
+    int lacking = Math.max(0, 5 - staying());
+    if (copies == wantedCopies
+        && !store.isReplacingDisks()
+        && store.machines().size() + lacking <= MAX_NODES) {
+      for (int i = 0; i < lacking; i++) {
+        store.addMachine();
+      }
+      wantedCopies = copies == 3 ? 5 : 3;
+      note("copies", store.machines().getFirst());
+      askForCopies();
+    }
+  }
+
+  private void askForCopies() {
+    store
+        .operator()
+        .setCopies(
+            wantedCopies,
+            status -> {
+              if (status.allHaveCaughtUp()
+                  && status
+                      .view()
+                      .map(GossipView::layout)
+                      .filter(
+                          it -> it.copies() == wantedCopies && it.fewestCopies() == wantedCopies)
+                      .isPresent()) {
+                copies = wantedCopies;
+                world.counters().count("store: changed to " + copies + " copies");
+              } else {
+                store.operator().loop().schedule(POLL_PAUSE, this::askForCopies);
+              }
+            });
   }
 
   private interface Removal {
@@ -86,7 +134,7 @@ final class Resizing {
 
   /** It may be the node that has just come, whose moves are then undone. */
   private void shrink(StoreMachine victim, int node, Layout layout) {
-    if (staying() > world.shape().copies() && Planner.objectionToRemoving(layout, node).isEmpty()) {
+    if (staying() > wantedCopies && Planner.objectionToRemoving(layout, node).isEmpty()) {
       note("shrink", victim);
       leaving.add(victim);
       remove(victim, node);
@@ -98,7 +146,7 @@ final class Resizing {
    * away for good: a node that crashes meanwhile may rightly wait for it.
    */
   private void replace(StoreMachine victim, int node, Layout layout) {
-    if (store.machines().size() >= MAX_NODES || staying() < world.shape().copies()) {
+    if (store.machines().size() >= MAX_NODES || staying() < wantedCopies) {
       return;
     }
     leaving.add(victim);

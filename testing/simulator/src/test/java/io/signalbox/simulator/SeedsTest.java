@@ -102,6 +102,8 @@ class SeedsTest {
           "store: removed a node that was out",
           "store: removed a running node",
           "store: sealed its log",
+          "store: changed to 5 copies",
+          "store: changed to 3 copies",
           "store message: AskSections",
           "store message: Sections",
           "store message: Piece",

@@ -63,8 +63,8 @@ public final class Settings {
           "store.copies",
           Values.oneOf("3", "5").andThen(Integer::parseInt),
           "3",
-          "How many copies a new store keeps of everything, for good: 3 survive any one failure, and"
-              + " 5 any two. A node of a store with another number refuses to start.");
+          "How many copies a new store keeps of everything: 3 survive any one failure, and"
+              + " 5 any two. For a store that exists, run 'signalbox copies'.");
 
   public static final Setting<Boolean> STORE_HOLDS_DATA =
       new Setting<>(

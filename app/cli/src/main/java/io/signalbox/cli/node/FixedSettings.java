@@ -50,12 +50,20 @@ final class FixedSettings {
   }
 
   private static void compare(Configuration given, Founding founding, boolean isLocal) {
-    String way = "Remove that setting, or move to a new store by backup and restore";
-    require(
-        given,
-        Settings.STORE_COPIES,
-        founding.copies(),
-        "in a store that was founded with %d. %s".formatted(founding.copies(), way));
+    if (given.isGiven(Settings.STORE_COPIES)
+        && given.get(Settings.STORE_COPIES) != founding.copies()) {
+      if (founding.self().isEmpty()) {
+        throw IdleSettings.refusal(
+            given,
+            Settings.STORE_COPIES,
+            "in a store that keeps %d. Remove that setting, and run 'signalbox copies' to change them"
+                .formatted(founding.copies()));
+      }
+      // A file that was right before the copies changed must not keep a member from coming back.
+      System.err.printf(
+          "signalbox: store.copies counts only for a new store. This one keeps %d, which 'signalbox copies' changes%n",
+          founding.copies());
+    }
     founding
         .self()
         .ifPresent(
@@ -71,7 +79,7 @@ final class FixedSettings {
           given,
           Settings.STORE_MAY_GROW,
           false,
-          "in a store that was founded to stay alone. " + way);
+          "in a store that was founded to stay alone. Remove that setting, or move to a new store by backup and restore");
     }
   }
 

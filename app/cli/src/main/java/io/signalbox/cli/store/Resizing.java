@@ -13,6 +13,7 @@ import io.signalbox.store.layout.Planner;
 import io.signalbox.store.protocol.Capacities;
 import io.signalbox.store.protocol.GossipView;
 import io.signalbox.store.protocol.Report;
+import java.io.PrintStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -23,8 +24,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Follows a store while a node comes or goes, and prints its progress. The store's leader does the
- * work, so a command that is interrupted stops only the following.
+ * Follows a store while a node comes or goes or its copies change, and prints its progress. The
+ * store's leader does the work, so a command that is interrupted stops only the following.
  */
 public final class Resizing {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
@@ -32,12 +33,18 @@ public final class Resizing {
   /** Copying takes as long as it takes. Only a move that is held up by a fault is given up on. */
   private static final Duration MAX_STALL = Duration.ofMinutes(1);
 
+  private final PrintStream progress;
   private Configuration configuration;
   private Optional<Layout> newest = Optional.empty();
   private String printed = "";
 
   public Resizing(Configuration configuration) {
+    this(configuration, System.out);
+  }
+
+  public Resizing(Configuration configuration, PrintStream progress) {
     this.configuration = configuration;
+    this.progress = progress;
   }
 
   /** How the store stands. Fails unless one of its members answers. */
@@ -78,6 +85,42 @@ public final class Resizing {
         });
   }
 
+  /** Returns once everything has so many copies, and as many nodes vote. */
+  public StoreStatus setCopies(int copies) {
+    if (!isAccepted(copies, status())) {
+      follow((operator, done) -> operator.setCopies(copies, done), it -> isAccepted(copies, it));
+    }
+    // It asks no more, or two commands could undo each other for ever.
+    return follow(
+        StoreOperator::status,
+        status -> {
+          Layout layout = newest.orElseThrow();
+          if (layout.copies() != copies) {
+            throw new CommandFailure("somebody has since asked for " + layout.copies() + " copies");
+          }
+          return isNewest(status) && status.isBalanced();
+        });
+  }
+
+  /** Without a leader, those that answer may know only an old layout. */
+  private boolean isNewest(StoreStatus status) {
+    return status.leader().isPresent() && status.view().map(GossipView::layout).equals(newest);
+  }
+
+  /** A store of one copy names a number too, for when it has the nodes. */
+  private boolean isAccepted(int copies, StoreStatus status) {
+    if (!isNewest(status)) {
+      return false;
+    }
+    GossipView view = status.view().orElseThrow();
+    boolean isAccepted = view.layout().copies() == copies;
+    if ((!isAccepted || view.layout().fewestCopies() == 1)
+        && view.objectionToCopies(copies).orElse(null) instanceof String why) {
+      throw new CommandFailure("cannot change to %d copies: %s".formatted(copies, why));
+    }
+    return isAccepted;
+  }
+
   private void refuseIfUnsafe(int node, StoreStatus status) {
     Layout layout = newest.orElseThrow();
     Optional<String> objection =
@@ -100,8 +143,10 @@ public final class Resizing {
         return status;
       }
       Optional<String> fault = faultIn(status);
-      print(progressOf(status) + fault.map(it -> " But " + it + ".").orElse(""));
-      if (fault.isEmpty() || !newest.equals(before)) {
+      String progressed = progressOf(status);
+      boolean hasMoved = !newest.equals(before) || !printed.startsWith(progressed);
+      print(progressed + fault.map(it -> " But " + it + ".").orElse(""));
+      if (fault.isEmpty() || hasMoved) {
         movedNanos = System.nanoTime();
       } else if (System.nanoTime() - movedNanos > MAX_STALL.toNanos()) {
         throw new CommandFailure(
@@ -186,7 +231,7 @@ public final class Resizing {
 
   private void print(String line) {
     if (!line.equals(printed)) {
-      System.out.println(line);
+      progress.println(line);
       printed = line;
     }
   }

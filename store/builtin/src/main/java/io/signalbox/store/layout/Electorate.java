@@ -9,10 +9,11 @@ import java.util.stream.Stream;
  * The voters of the order log, and which of them are a quorum. That is a majority, except while a
  * vote passes from one node to another. Those two then share it, and a quorum is a majority of the
  * voters with the one and also of those with the other. This is Raft's joint consensus. Two whole
- * votes would give their zone half of four.
+ * votes would give their zone half of four. For the same reason three voters become five, or five
+ * three, by a pair that comes or goes together. A quorum is then a majority of both.
  *
- * @param seats the voters' ids. The two that share a vote come last, each as its complement, which
- *     is a form of format 0.3.
+ * @param seats the voters' ids. The pair comes last, each as its complement. After an even number
+ *     of others it shares a vote, in format 0.3. After three it comes or goes, in format 0.4.
  */
 public record Electorate(List<Integer> seats) {
   public Electorate {
@@ -27,11 +28,22 @@ public record Electorate(List<Integer> seats) {
 
   /** These voters, while the vote of one passes to a node that has none. */
   public Electorate sharing(int from, int to) {
-    return new Electorate(
-        Stream.concat(seats.stream().filter(it -> it != from), Stream.of(~from, ~to)).toList());
+    return pairing(List.of(from, to));
   }
 
-  /** The two that share a vote, or none. */
+  /** These voters, while two nodes get or lose their votes together. */
+  public Electorate pairing(List<Integer> pair) {
+    return new Electorate(
+        Stream.concat(seats.stream().filter(it -> !pair.contains(it)), pair.stream().map(it -> ~it))
+            .toList());
+  }
+
+  /** Whether it is between three voters and five. */
+  public boolean isPairing() {
+    return isJoint() && seats.size() % 2 == 1;
+  }
+
+  /** The two that share a vote, or come or go together, or none. */
   public List<Integer> sharers() {
     return isJoint() ? seats.stream().filter(it -> it < 0).map(it -> ~it).toList() : List.of();
   }
@@ -42,6 +54,9 @@ public record Electorate(List<Integer> seats) {
 
   /** A quorum has a majority of each. */
   public List<List<Integer>> voterSets() {
+    if (isPairing()) {
+      return List.of(seats.subList(0, seats.size() - 2), voters());
+    }
     return isJoint() ? sharers().reversed().stream().map(this::without).toList() : List.of(seats);
   }
 

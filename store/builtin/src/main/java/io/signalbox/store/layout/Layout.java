@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * A store's members, and which of them vote and hold each partition. A new layout is an entry of
@@ -103,6 +104,18 @@ public record Layout(
     return placements.get(partition).replicas();
   }
 
+  /** How many copies everything has now, the order log included. A move counts once it is over. */
+  public int fewestCopies() {
+    return Stream.of(
+            electorate.voterSets().stream(),
+            placements.stream().map(Placement::replicas),
+            placements.stream().map(Placement::outgoing))
+        .flatMapToInt(sets -> sets.mapToInt(List::size))
+        .filter(size -> size > 0)
+        .min()
+        .orElseThrow();
+  }
+
   /** Whether the node gets the partition's writes, as a replica or not. */
   public boolean holds(int node, int partition) {
     return placements.get(partition).includes(node)
@@ -165,6 +178,10 @@ public record Layout(
 
   public Layout withPlacements(List<Placement> next) {
     return new Layout(epoch + 1, format, copies, nextId, members, electorate, next);
+  }
+
+  public Layout withCopies(int next) {
+    return new Layout(epoch + 1, format, next, nextId, members, electorate, placements);
   }
 
   public Layout withFormat(int next) {

@@ -43,8 +43,7 @@ public final class Planner {
             members,
             List.of(members.size()),
             Collections.nCopies(partitions + 1, nowhere));
-    List<Placement> placements = replicas(blank).stream().map(Placement::on).toList();
-    return new Layout(1, format, copies, members.size(), members, voters(blank), placements);
+    return new Layout(1, format, copies, members.size(), members, voters(blank), placements(blank));
   }
 
   /** Why the node may not be removed, in the operator's words. Empty if it may. */
@@ -52,7 +51,9 @@ public final class Planner {
     if (layout.member(node).isEmpty()) {
       return Optional.of("the store has no node " + (node + 1));
     }
-    int copies = layout.placements().stream().mapToInt(it -> it.replicas().size()).max().orElse(1);
+    // Even before they are made, since the plan for too few nodes has one copy.
+    boolean isSingle = layout.placements().stream().allMatch(it -> it.replicas().size() == 1);
+    int copies = isSingle ? 1 : layout.copies();
     long left = staying(layout).filter(it -> it.holdsData() && it.id() != node).count();
     return left >= copies
         ? Optional.empty()
@@ -61,10 +62,57 @@ public final class Planner {
                 .formatted(left, copies));
   }
 
+  /** Why the store may not change to so many copies, likewise. */
+  public static Optional<String> objectionToCopies(Layout layout, int copies, IntPredicate isDead) {
+    List<Member> nodes = staying(layout).filter(Member::holdsData).toList();
+    long living = nodes.stream().filter(it -> !isDead.test(it.id())).count();
+    if (copies != 3 && copies != 5) {
+      return Optional.of("a store keeps 3 or 5");
+    } else if (layout.format() < Release.FORMAT_0_4) {
+      return Optional.of("the upgrade to 0.4 must be confirmed first: see 'signalbox upgrade'");
+    } else if (nodes.size() < copies) {
+      return Optional.of(
+          "that takes %d nodes that hold data, and the store has %d: add %d more first"
+              .formatted(copies, nodes.size(), copies - nodes.size()));
+    } else if (living < copies) {
+      return Optional.of(
+          "only %d of its %d nodes that hold data answer: bring the others back first"
+              .formatted(living, nodes.size()));
+    }
+    Layout next = layout.withCopies(copies);
+    return fatalZones(next.withVoters(voters(next)).withPlacements(placements(next))).stream()
+        .findFirst()
+        .filter(_ -> fatalZones(layout).isEmpty())
+        .map(
+            "losing zone %s would then stop the store: first add a node in another zone"
+                ::formatted);
+  }
+
+  /** The zones whose loss would stop the store, even if all the other nodes were well. */
+  public static List<String> fatalZones(Layout layout) {
+    return layout.members().stream()
+        .map(Member::zone)
+        .filter(zone -> !zone.isEmpty())
+        .distinct()
+        .sorted()
+        .filter(
+            zone -> isFatal(layout, node -> layout.member(node).orElseThrow().zone().equals(zone)))
+        .toList();
+  }
+
+  private static boolean isFatal(Layout layout, IntPredicate fails) {
+    return layout.electorate().voterSets().stream().anyMatch(it -> losesMajority(it, fails))
+        || layout.placements().stream().anyMatch(it -> losesMajority(it.replicas(), fails));
+  }
+
+  private static List<Placement> placements(Layout layout) {
+    return replicas(layout).stream().map(Placement::on).toList();
+  }
+
   /** Who should vote. */
   public static List<Integer> voters(Layout layout, IntPredicate isDead) {
     List<Integer> plan = voters(layout);
-    return waitsForTheDead(layout.voters(), plan, isDead)
+    return countsOnTheDead(layout.voters(), plan, isDead)
         ? withoutTheDead(layout, isDead).map(Planner::voters).orElse(plan)
         : plan;
   }
@@ -73,7 +121,7 @@ public final class Planner {
   public static List<List<Integer>> replicas(Layout layout, IntPredicate isDead) {
     List<List<Integer>> plan = replicas(layout);
     return IntStream.range(0, plan.size())
-            .anyMatch(it -> waitsForTheDead(layout.replicas(it), plan.get(it), isDead))
+            .anyMatch(it -> countsOnTheDead(layout.replicas(it), plan.get(it), isDead))
         ? withoutTheDead(layout, isDead).map(Planner::replicas).orElse(plan)
         : plan;
   }
@@ -82,6 +130,12 @@ public final class Planner {
   public static boolean waitsForTheDead(
       List<Integer> now, List<Integer> next, IntPredicate isDead) {
     return next.stream().anyMatch(node -> isDead.test(node) && !now.contains(node));
+  }
+
+  /** The same, or else whether a dead one would be among the fewer that remain. */
+  private static boolean countsOnTheDead(
+      List<Integer> now, List<Integer> next, IntPredicate isDead) {
+    return waitsForTheDead(next.size() < now.size() ? List.of() : now, next, isDead);
   }
 
   /** Nodes without data come first, and then those that vote already. */

@@ -53,6 +53,7 @@ final class Rebalancer {
   private final Map<Integer, Integer> silentViews = new HashMap<>();
   private final Set<Integer> removals = new TreeSet<>();
   private int requestedFormat;
+  private int requestedCopies;
   private long viewsSinceStep;
   private long viewsSinceMembersChanged;
 
@@ -76,6 +77,10 @@ final class Rebalancer {
     requestedFormat = format;
   }
 
+  void setCopies(int copies) {
+    requestedCopies = copies;
+  }
+
   /**
    * The layout's next step, if one is due.
    *
@@ -93,7 +98,7 @@ final class Rebalancer {
     layout.ids().stream()
         .filter(view::isSilent)
         .forEach(node -> silentViews.merge(node, 1, Integer::sum));
-    Optional<Layout> next = changeMembers(layout, view);
+    Optional<Layout> next = changeMembers(layout, view).or(() -> changeCopies(layout, view));
     if (next.isPresent()) {
       viewsSinceMembersChanged = 0;
     } else if (requestedFormat > layout.format()) {
@@ -121,6 +126,20 @@ final class Rebalancer {
     }
     LOG.info("Raising the store's format to {}", Release.nameOf(format));
     return Optional.of(layout.withFormat(format));
+  }
+
+  /** This too is judged once. */
+  private Optional<Layout> changeCopies(Layout layout, GossipView view) {
+    int copies = requestedCopies;
+    requestedCopies = 0;
+    if (copies == 0
+        || copies == layout.copies()
+        || view.layout().epoch() != layout.epoch()
+        || view.objectionToCopies(copies).isPresent()) {
+      return Optional.empty();
+    }
+    LOG.info("Changing to {} copies", copies);
+    return Optional.of(layout.withCopies(copies));
   }
 
   /** The plan, unless it hangs on whether a member that has only just gone silent is dead. */
@@ -191,10 +210,24 @@ final class Rebalancer {
     IntPredicate isOut = node -> !view.order(node).isJoined() || !isNearTheEnd(view, node);
     List<Integer> sharers = layout.electorate().sharers();
     Optional<Electorate> next;
-    if (!sharers.isEmpty()) {
+    if (layout.electorate().isPairing()) {
+      List<List<Integer>> ends = layout.electorate().voterSets();
+      List<Integer> voters =
+          Collections.disjoint(sharers, wanted) ? ends.getFirst() : ends.getLast();
+      next = Optional.of(new Electorate(voters)).filter(_ -> voters.contains(self));
+    } else if (!sharers.isEmpty()) {
       // Whatever the plan is by now: without any other voter, a majority could miss a quorum.
       List<Integer> unwanted = except(sharers, wanted);
       next = removeVoter(layout, unwanted.isEmpty() ? sharers : unwanted, isOut);
+    } else if (isToPair(layout, wanted)) {
+      List<Integer> pair =
+          layout.voters().size() > wanted.size()
+              ? except(layout.voters(), wanted)
+              : except(wanted, layout.voters()).stream()
+                  .filter(isOut.negate()::test)
+                  .limit(2)
+                  .toList();
+      next = Optional.of(pair).filter(it -> it.size() == 2).map(layout.electorate()::pairing);
     } else if (layout.voters().containsAll(wanted)) {
       next = removeVoter(layout, except(layout.voters(), wanted), isOut);
     } else {
@@ -205,6 +238,14 @@ final class Rebalancer {
               .map(node -> addVoter(layout, wanted, node, isOut));
     }
     return next.filter(it -> it.isQuorum(isOut.negate())).map(layout::withElectorate);
+  }
+
+  /** Whether three voters are to become five, or five are to become three of themselves. */
+  private static boolean isToPair(Layout layout, List<Integer> wanted) {
+    List<Integer> voters = layout.voters();
+    return layout.format() >= Release.FORMAT_0_4
+        && ((voters.size() == 3 && wanted.size() == 5)
+            || (voters.size() == 5 && wanted.size() == 3 && voters.containsAll(wanted)));
   }
 
   private Optional<Electorate> removeVoter(Layout layout, List<Integer> among, IntPredicate isOut) {
@@ -218,7 +259,8 @@ final class Rebalancer {
   private static Electorate addVoter(
       Layout layout, List<Integer> wanted, int node, IntPredicate isOut) {
     List<Integer> voters = layout.voters();
-    if (layout.format() < Release.FORMAT_0_3 || voters.size() != layout.copies()) {
+    boolean isComplete = voters.size() >= layout.copies() && voters.size() % 2 == 1;
+    if (layout.format() < Release.FORMAT_0_3 || !isComplete) {
       return new Electorate(Stream.concat(voters.stream(), Stream.of(node)).sorted().toList());
     }
     String zone = layout.member(node).orElseThrow().failureDomain();

@@ -92,6 +92,15 @@ public record GossipView(
     return capacities.objectionTo(layout, wantedReplicas());
   }
 
+  /** Why the store may not change to so many copies, in the operator's words. Empty if it may. */
+  public Optional<String> objectionToCopies(int copies) {
+    return Planner.objectionToCopies(layout, copies, this::isSilent)
+        .or(
+            () ->
+                capacities.objectionTo(
+                    layout, Planner.replicas(layout.withCopies(copies), this::isSilent)));
+  }
+
   public boolean hearsAll() {
     return reports.size() == layout.members().size();
   }

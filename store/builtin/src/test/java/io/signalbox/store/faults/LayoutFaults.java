@@ -6,6 +6,7 @@ import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.fakes.SimulatedMarks;
 import io.signalbox.store.Shape;
 import io.signalbox.store.SimulatedCluster;
+import io.signalbox.store.layout.Layout;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -93,11 +94,52 @@ final class LayoutFaults {
     trial.awaitBalance(NetworkFaults.MAX_GAP);
   }
 
+  /** The copies change, perhaps back and forth part way, and must then be as good as they say. */
+  static void changeCopies(Trial trial) {
+    for (int changes = trial.random.nextInt(1, 4); changes > 0; changes--) {
+      beginChangingCopies(trial);
+    }
+    trial.awaitBalance(ProcessFaults.MAX_GAP);
+    trial.awaitRecovery();
+    Layout layout = trial.layout();
+    assertThat(layout.voters()).hasSize(layout.copies());
+    assertThat(layout.placements()).allMatch(it -> it.replicas().size() == layout.copies());
+    loseAllThatMay(trial, layout.copies());
+  }
+
+  /** At any step of the change, whatever three copies survive may fail. */
+  static void changeCopiesBesideAFailure(Trial trial) {
+    beginChangingCopies(trial);
+    loseAllThatMay(trial, 3);
+    trial.awaitBalance(ProcessFaults.MAX_GAP);
+  }
+
+  static void changeCopiesInStorm(Trial trial) {
+    beginChangingCopies(trial);
+    Storm storm = new Storm(trial, trial.anyOf(trial.allNodes()));
+    storm.rage();
+    storm.uncoverDamage();
+    trial.awaitBalance(NetworkFaults.MAX_GAP);
+  }
+
+  private static void beginChangingCopies(Trial trial) {
+    while (trial.allNodes().size() < 5) {
+      trial.addNode();
+      trial.awaitRecovery();
+    }
+    trial.setCopies(trial.layout().copies() == 3 ? 5 : 3);
+    trial.expectCommitsFor(trial.between(0, 7000), ProcessFaults.MAX_GAP);
+  }
+
   /** As many nodes as the layout says may fail together do: a zone, or any two of five copies. */
   static void loseAllThatMay(Trial trial) {
+    loseAllThatMay(trial, trial.cluster.shape.copies());
+  }
+
+  private static void loseAllThatMay(Trial trial, int copies) {
     Shape shape = trial.cluster.shape;
     List<Integer> lost = new ArrayList<>(List.of(trial.victim()));
-    if (shape.copies() == 5) {
+    if (copies == 5) {
       lost.add(
           trial.anyOf(trial.allNodes().stream().filter(node -> !lost.contains(node)).toList()));
     } else if (shape.zones() > 0) {

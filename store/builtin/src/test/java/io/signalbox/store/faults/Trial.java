@@ -201,6 +201,20 @@ final class Trial {
     return node;
   }
 
+  /** Returns once the change has begun. */
+  void setCopies(int copies) {
+    note("%d copies", copies);
+    awaitStatus(
+        "the start of a change of copies",
+        status -> {
+          boolean hasBegun = status.view().filter(it -> it.layout().copies() == copies).isPresent();
+          if (!hasBegun) {
+            operator.execute(() -> storeOperator().setCopies(copies, _ -> {}));
+          }
+          return hasBegun;
+        });
+  }
+
   /** Waits for all moves to end, with no longer than the gap between any two commits. */
   void awaitBalance(Duration maxGap) {
     long endNanos = simulation.nowNanos() + MAX_REBALANCE.toNanos();

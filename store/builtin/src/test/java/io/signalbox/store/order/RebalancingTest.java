@@ -71,6 +71,19 @@ class RebalancingTest {
   }
 
   @Test
+  void threeVotersBecomeFiveAndFiveThreeByWayOfAQuorumOfBoth() {
+    List<Integer> five = List.of(0, 1, 2, 3, 4);
+    Layout growing = step(layout(5).withCopies(5), Set.of()).orElseThrow();
+    Layout grown = step(growing, Set.of()).orElseThrow();
+    Layout shrinking = step(grown.withCopies(3), Set.of()).orElseThrow();
+
+    assertThat(growing.electorate().voterSets()).containsExactly(FIRST_THREE, five);
+    assertThat(grown.electorate().voterSets()).containsExactly(five);
+    assertThat(shrinking.electorate().voterSets()).containsExactly(FIRST_THREE, five);
+    assertThat(step(shrinking, Set.of()).orElseThrow().voters()).isEqualTo(FIRST_THREE);
+  }
+
+  @Test
   void aNodeGetsAVoteOnlyOnceItHasCaughtUp() {
     assertThat(step(layout(4, 1), Set.of(3)).orElseThrow().voters()).isEqualTo(FIRST_THREE);
   }

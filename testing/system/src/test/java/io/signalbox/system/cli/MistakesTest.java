@@ -8,7 +8,6 @@ import io.signalbox.system.LocalCluster;
 import io.signalbox.system.PortBlock;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,15 +72,14 @@ class MistakesTest {
               directory.resolve("new"),
               "--address=127.0.0.1:1",
               "--set=store.copies=5");
-      assertThat(joiner.output()).contains("store.copies=5 cannot take effect", "founded with 3");
+      assertThat(joiner.output()).contains("store.copies=5 cannot take effect", "that keeps 3");
 
       cluster.stop("store-1");
-      for (String setting : List.of("store.copies=5", "store.holds-data=false")) {
-        Launcher.Result member =
-            Launcher.run("store", file, "--dir", cluster.disk("store-1"), "--set", setting);
-        assertThat(member.output()).contains(setting + " cannot take effect");
-        assertThat(member.status()).isEqualTo(1);
-      }
+      String setting = "store.holds-data=false";
+      Launcher.Result member =
+          Launcher.run("store", file, "--dir", cluster.disk("store-1"), "--set", setting);
+      assertThat(member.output()).contains(setting + " cannot take effect");
+      assertThat(member.status()).isEqualTo(1);
       cluster.start("store-1");
     }
   }

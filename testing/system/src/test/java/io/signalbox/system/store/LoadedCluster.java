@@ -30,7 +30,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
-/** Three store processes under recorded load. Nodes count from zero. */
+/** Store processes under recorded load. Nodes count from zero. */
 final class LoadedCluster implements AutoCloseable {
   static final int NODES = 3;
 
@@ -49,8 +49,8 @@ final class LoadedCluster implements AutoCloseable {
   private final Client operator;
   private final RecordedRun run;
 
-  LoadedCluster(Path directory) {
-    processes = LocalCluster.up(directory, NODES, 0);
+  LoadedCluster(Path directory, String... settings) {
+    processes = LocalCluster.up(directory, NODES, 0, settings);
     Configuration configuration = new Configuration(Configuration.read(processes.configuration()));
     clusterName = configuration.get(Settings.CLUSTER_NAME);
     addresses = configuration.get(Settings.STORE_NODES);
