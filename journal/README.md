@@ -40,7 +40,7 @@ The third round only [fixed bugs](#the-bugs-of-version-02), and left 43 known is
 1. [The store contract](store-contract.md). The layer may use only what FoundationDB can also do, and a zxid is the store's
    own commit versionstamp.
 2. [Replicas log the bytes, and one thin log orders them](order-log.md). No commit waits for a slow node, and
-   [the layout can change](layout.md) while the store serves. It replaced [several Raft logs merged into one order](store-design.md).
+   [the layout can change](layout.md) while the store serves, and so can [the number of copies](changing-the-copies.md). It replaced [several Raft logs merged into one order](store-design.md).
 3. [The order log has its own Raft](consensus.md). We first [took one from a library](raft-library.md), and had to work against its grain.
 4. [A disk is not trusted after a restart](rejoin.md). A replica repairs its log from its peers before it may vote. But [a crash on a machine that stays up is only a pause](a-crash-is-a-pause.md).
 5. [The key layout](key-layout.md). What changes for different reasons has different keys, so siblings never conflict.

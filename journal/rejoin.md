@@ -1,6 +1,6 @@
 # Coming back with an old or empty disk
 
-2027-01-04 · current, but it is now [part of our own Raft](consensus.md), and [a clean stop can be proved](layout.md)
+2027-01-04 · current, but it is now [part of our own Raft](consensus.md), and [a clean stop](layout.md) or [a crash without a reboot](a-crash-is-a-pause.md) can be proved
 
 ## Problem
 

@@ -358,7 +358,6 @@ public final class StoreNode {
 
   private void learn(Layout layout, boolean isFromOwnLog) {
     if (identity.learn(layout, isFromOwnLog, backgroundLoop)) {
-      parts.ifPresent(it -> it.order().useFormat(layout.format()));
       directory = directory();
       mailboxes.forEach(mailbox -> mailbox.update(directory));
       tellClients();
@@ -402,7 +401,6 @@ public final class StoreNode {
             new NodeComponents(identity.clusterId(), identity.node(), hasher, orderNode, dataNode));
     Layout latest = identity.layout().orElseThrow();
     dataNode.start(!latest.isOnlyHolder(identity.node()));
-    orderNode.useFormat(latest.format());
     orderNode.start(!latest.voters().equals(List.of(identity.node())));
     LOG.info("This is node {} of the store", identity.node() + 1);
   }

@@ -209,7 +209,7 @@ public final class Resizing {
     List<Placement> placements = layout.placements();
     int[] copying =
         IntStream.range(0, placements.size())
-            .filter(it -> !placements.get(it).incoming().isEmpty())
+            .filter(it -> !layout.replicas(it).containsAll(placements.get(it).incoming()))
             .toArray();
     if (copying.length > 0) {
       long copied = IntStream.of(copying).filter(it -> isCopied(view, it)).count();

@@ -1,6 +1,5 @@
 package io.signalbox.store.order;
 
-import io.signalbox.runtime.Release;
 import io.signalbox.store.layout.Layout;
 import io.signalbox.store.protocol.Incarnation;
 import io.signalbox.store.protocol.Message;
@@ -32,9 +31,6 @@ import java.util.TreeMap;
  *
  * <p>The heir of a {@link CrashMark} takes the very next number, so it loses to whoever has beaten
  * its predecessor. It takes one more before it promises, so that no mark works twice.
- *
- * <p>Until the store's format has stamps, a process joins without anybody learning its number. So
- * that number has a count of zero, and loses to that of any process which joins later.
  */
 final class Incarnations implements PeerSender {
   /** A number is a count, and then these random bits, so that no two processes choose the same. */
@@ -49,7 +45,6 @@ final class Incarnations implements PeerSender {
   private final Map<Integer, Long> highest = new TreeMap<>();
 
   private long own = Incarnation.UNNUMBERED;
-  private boolean isStamping;
   private boolean isSaved;
   private long inherited = Incarnation.UNNUMBERED;
   private boolean isMarked;
@@ -69,7 +64,7 @@ final class Incarnations implements PeerSender {
   boolean start() {
     log.incarnations().forEach(this::learn);
     long number = mark.heirsNumber();
-    if (!isStamping || number <= highestOf(context.self())) {
+    if (number <= highestOf(context.self())) {
       mark.erase();
       takeNextNumber();
       return false;
@@ -83,22 +78,10 @@ final class Incarnations implements PeerSender {
 
   /** Only a process that has forgotten no promise may have an heir. */
   void setMarked(boolean remembersAll) {
-    if (isMarked != (remembersAll && isStamping)) {
-      isMarked = !isMarked;
+    if (isMarked != remembersAll) {
+      isMarked = remembersAll;
       writeMark();
     }
-  }
-
-  /**
-   * The store's format has stamps. A process that has run without them keeps its place only if it
-   * has followed the log into that format. Otherwise another may have done so in its stead.
-   */
-  void beginStamping(boolean isJoined) {
-    boolean hasFollowed = isJoined && log.layout().format() >= Release.FORMAT_0_3;
-    if (!isStamping && own != Incarnation.UNNUMBERED && !hasFollowed) {
-      learn(new Incarnation(context.self(), own + 1));
-    }
-    isStamping = true;
   }
 
   /** Tells whether it is news. */
@@ -126,7 +109,7 @@ final class Incarnations implements PeerSender {
 
   /** Whether one who knew these takes this process for the member, and rightly. */
   boolean isRecognisedIn(List<Incarnation> known) {
-    return !isSuperseded() && (!isStamping || known.contains(new Incarnation(context.self(), own)));
+    return !isSuperseded() && known.contains(new Incarnation(context.self(), own));
   }
 
   /** Takes the member's place back, unless it has only just done so. Tells whether it did. */
@@ -152,19 +135,19 @@ final class Incarnations implements PeerSender {
     if (own == inherited) {
       take(own + 1);
     }
-    if (isStamping && !isSaved) {
+    if (!isSaved) {
       isSaved = true;
       log.saveIncarnations(ofMembers());
     }
   }
 
   Message.ToClient stamp(Message.PollAnswer answer) {
-    return isStamping ? new Message.StampedPollAnswer(answer, own, of(answer.voters())) : answer;
+    return new Message.StampedPollAnswer(answer, own, of(answer.voters()));
   }
 
   @Override
   public void send(int node, Message message) {
-    if (isStamping && message instanceof OrderMessage order) {
+    if (message instanceof OrderMessage order) {
       if (last.filter(it -> it.message() == order).isEmpty()) {
         last = Optional.of(new Message.Stamped(order, own, knownFor(order)));
       }
@@ -208,9 +191,8 @@ final class Incarnations implements PeerSender {
   }
 
   private void takeNextNumber() {
-    long last = highestOf(context.self());
-    long count = isStamping || last != Incarnation.UNNUMBERED ? (last >>> RANDOM_BITS) + 1 : 0;
-    take(Math.max(1, count << RANDOM_BITS | context.random().nextLong(1L << RANDOM_BITS)));
+    long count = (highestOf(context.self()) >>> RANDOM_BITS) + 1;
+    take(count << RANDOM_BITS | context.random().nextLong(1L << RANDOM_BITS));
   }
 
   private void take(long number) {

@@ -143,7 +143,7 @@ public final class Rehearsal {
 
     @Override
     public void send(int peer, Message message) {
-      actors.get(peer).node.receive(id, (OrderMessage) Message.CODEC.decode(message.encode()));
+      actors.get(peer).node.receive(id, (Message.Stamped) Message.CODEC.decode(message.encode()));
     }
 
     @Override

@@ -79,7 +79,6 @@ class InheritanceTest {
     log.recover(true);
     mark = new CrashMark(memory, log);
     incarnations = new Incarnations(context, log, mark);
-    incarnations.beginStamping(false);
     return incarnations.start();
   }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.store.layout.Layout;
 import io.signalbox.store.protocol.Entry;
-import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.OrderMessage;
 import io.signalbox.store.protocol.Position;
 import java.util.List;
@@ -157,7 +156,7 @@ class RejoinTest {
     voter.restart();
     voter.receive(2, 7, new OrderMessage.AskPreVote(0, 2, true, FIRST));
 
-    assertThat(voter.sentTo(2, Message.Stamped.class).getLast().message())
+    assertThat(voter.sentTo(2, OrderMessage.class).getLast())
         .isEqualTo(new OrderMessage.Superseded());
   }
 

@@ -12,6 +12,7 @@ import io.signalbox.store.layout.Member;
 import io.signalbox.store.layout.Planner;
 import io.signalbox.store.protocol.Entry;
 import io.signalbox.store.protocol.GossipView;
+import io.signalbox.store.protocol.Incarnation;
 import io.signalbox.store.protocol.KeyHasher;
 import io.signalbox.store.protocol.LogUpdate;
 import io.signalbox.store.protocol.Message;
@@ -44,6 +45,7 @@ final class ScriptedVoter {
   private SimulatedLoop syncs;
   private OrderNode node;
   private long commitRound;
+  private long ownNumber;
 
   private record Sent(int to, Message message) {}
 
@@ -146,13 +148,13 @@ final class ScriptedVoter {
   }
 
   void receive(int peer, OrderMessage message) {
-    node.receive(peer, message);
-    letPass(STEP_MILLIS);
+    receive(peer, Incarnation.UNNUMBERED, message);
   }
 
   /** The message comes from the peer's process of that number. */
   void receive(int peer, long incarnation, OrderMessage message) {
-    node.receive(peer, new Message.Stamped(message, incarnation, List.of()));
+    List<Incarnation> known = List.of(new Incarnation(self, ownNumber));
+    node.receive(peer, new Message.Stamped(message, incarnation, known));
     letPass(STEP_MILLIS);
   }
 
@@ -214,7 +216,7 @@ final class ScriptedVoter {
     RecordingCaller client = new RecordingCaller();
     node.poll(client, new Message.Poll(1), 0);
     letPass(STEP_MILLIS);
-    return client.messages.stream().map(Message.PollAnswer.class::cast).findAny();
+    return client.messages.stream().map(it -> ((Message.StampedPollAnswer) it).answer()).findAny();
   }
 
   /** What the present process has sent to the peer, oldest first. */
@@ -250,7 +252,9 @@ final class ScriptedVoter {
   private final class Surroundings implements PeerSender, OrderNode.Listener {
     @Override
     public void send(int peer, Message message) {
-      sent.add(new Sent(peer, message));
+      Message.Stamped stamped = (Message.Stamped) message;
+      ownNumber = stamped.sender();
+      sent.add(new Sent(peer, stamped.message()));
     }
 
     @Override
