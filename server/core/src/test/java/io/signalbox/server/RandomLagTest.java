@@ -177,12 +177,10 @@ class RandomLagTest {
       listener.cut();
       pass(ofMillis(random.nextInt(1000)));
       place = 1 - place;
-      // A fault in a handshake may end in a hang-up, which a client that is behind would not see.
-      rig.store.setProbabilityOfEveryFault(0);
+      rig.store.setProbabilityOfEveryFault(random.nextBoolean() ? 0.03 : 0);
       if (!listener.connect(servers[place])) {
         return false;
       }
-      rig.store.setProbabilityOfEveryFault(random.nextBoolean() ? 0.03 : 0);
       List<String> none = List.of();
       listener.send(
           new Op(
