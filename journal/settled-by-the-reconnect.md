@@ -25,6 +25,19 @@ A third that shows the same password has read neither answer, and so has pinged 
 
 Two kinds of password cannot show that. One that an application has saved comes with no zxid, and waits for its commit. One from ZooKeeper never changes, and is answered early only while the gated attach is younger than a client's first ping can be, which is 2.7 s at T = 10 s.
 
+## Measured
+
+Three store nodes and two servers as processes, on six cores of a crowded machine. Each client lists each server ten times, and has T = 10 s and an ephemeral. A third of the Curator clients were idle, a third wrote in turn, and a third sent five writes a second without waiting.
+Half the kazoo clients had a login. Each row is one run.
+
+| Syncs, fault | Curator 5.9: moved, lost its session | Longest suspension | kazoo 2.8: moved, back |
+|---|---|---|---|
+| 200 ms, kill | 12, 0 | 5.7 s | 6, 6 |
+| 500 ms, kill | 14, 0 | 6.5 s | 8, 8 |
+| 200 ms, pause | 10, 0 | 6.9 s | 5, 5 |
+
+At 500 ms, the four that moved and did not wait for their writes were suspended every 6 to 8 s until the run ended, and had only four or five writes in all. At 200 ms two of eight were suspended once more, and then wrote.
+
 ## What it costs
 
 - A client whose share of the timeout is less than three syncs needs three attempts in place of one. With 100 ms for each and syncs of up to 500 ms, it is still back within the 4 s that `EarlyWelcomeTest` allowed before.
@@ -35,3 +48,4 @@ Two kinds of password cannot show that. One that an application has saved comes 
 A patient client gains: it is no longer answered and then hung up on when two of its reconnects fall within one slow commit.
 
 **The tests.** `EarlyWelcomeTest.aWriteThatLostItsConnectionIsSettledOnceTheSessionIsBack` and `soIsOneBehindAnEarlyAnswer`. That class's other cases now give up two attempts first.
+The history checker had never checked this part of *durable*, which is why no seed found it. It does now.

@@ -48,6 +48,23 @@ class TreePromisesTest {
   }
 
   @Test
+  void anUnansweredWriteLandsAfterItsSessionHasReconnected() {
+    assertCaught(
+        DURABLE,
+        (script, lie) -> {
+          Peer a = script.open();
+          Peer b = script.open();
+          a.create("/n", "a", 1);
+          a.send(set("/n", "b"));
+          if (lie) {
+            a.reconnect(1);
+          }
+          b.read("/n", 2, "a", stat(1, 1, 0));
+          b.read("/n", 3, "b", stat(1, 3, 1));
+        });
+  }
+
+  @Test
   void anUnansweredWriteIsAppliedTwice() {
     assertCaught(
         DURABLE,

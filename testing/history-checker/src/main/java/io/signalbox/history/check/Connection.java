@@ -28,6 +28,7 @@ final class Connection {
   long closedNanos = Session.NEVER;
   boolean wasDropped;
   boolean wasWelcomed;
+  long welcomeNanos = Session.NEVER;
 
   /** Null unless the handshake succeeded, or had a request behind it and named a known session. */
   Session session;

@@ -159,6 +159,7 @@ final class Transcript {
     Session session = sessions.computeIfAbsent(welcome.getSessionId(), Session::new);
     connection.join(session);
     connection.wasWelcomed = true;
+    connection.welcomeNanos = nanos;
     session.timeoutNanos =
         Math.min(session.timeoutNanos, TimeUnit.MILLISECONDS.toNanos(welcome.getTimeOut()));
     session.welcomedNanos = Math.max(session.welcomedNanos, connection.handshakeNanos);

@@ -132,7 +132,24 @@ final class Writes {
               .formatted(call, zxid, call.floorZxid, latestZxid));
       return latestZxid;
     }
+    checkSettled(call, zxid);
     return zxid;
+  }
+
+  /** Whatever anybody asks once the write's session is back must see it. */
+  private void checkSettled(Call call, long zxid) {
+    long backNanos = Session.NEVER;
+    for (Connection later : call.session().connections) {
+      if (later.handshakeNanos > call.sentNanos) {
+        backNanos = Math.min(backNanos, later.welcomeNanos);
+      }
+    }
+    if (zxid > timeline.zxidCeilingAt(backNanos)) {
+      verdict.violated(
+          Promise.DURABLE,
+          backNanos,
+          "%s took effect at zxid %d, after its session had reconnected".formatted(call, zxid));
+    }
   }
 
   private boolean leftNoMark(Call call, Step step, long latestZxid) {
