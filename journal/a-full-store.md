@@ -2,6 +2,8 @@
 
 2027-01-05 · current
 
+Some small growth has since been given [a reserve](a-full-store-still-coordinates.md).
+
 ## Problem
 
 An independent check of `c05ab9a` put every replica of a store with 768 MB heaps into a crash loop, once with 701 creates of 1 MB and once

@@ -4,6 +4,10 @@ import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.common.HelpOption;
 import io.signalbox.cli.common.Version;
 import io.signalbox.cli.config.ConfigCommand;
+import io.signalbox.cli.control.BanCommand;
+import io.signalbox.cli.control.LimitCommand;
+import io.signalbox.cli.control.LockCommand;
+import io.signalbox.cli.control.SessionCommand;
 import io.signalbox.cli.inspect.DuCommand;
 import io.signalbox.cli.inspect.ForgetCommand;
 import io.signalbox.cli.inspect.InspectCommand;
@@ -64,6 +68,10 @@ import picocli.CommandLine.UnmatchedArgumentException;
       InspectCommand.class,
       TopCommand.class,
       DuCommand.class,
+      LimitCommand.class,
+      BanCommand.class,
+      SessionCommand.class,
+      LockCommand.class,
       ForceRejoinCommand.class,
       BackupCommand.class,
       RestoreCommand.class,

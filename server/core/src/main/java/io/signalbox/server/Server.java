@@ -21,12 +21,14 @@ import io.signalbox.server.inspect.PeerPort;
 import io.signalbox.server.inspect.RosterKeeper;
 import io.signalbox.server.limits.ServerLimits;
 import io.signalbox.server.limits.StoreAlarm;
+import io.signalbox.server.quota.Reserve;
 import io.signalbox.server.report.TreeSizeEstimator;
 import io.signalbox.server.schema.ChangeFeeds;
 import io.signalbox.server.schema.ClusterView;
 import io.signalbox.server.schema.Member;
 import io.signalbox.server.session.Admission;
 import io.signalbox.server.session.LoadShedder;
+import io.signalbox.server.tenants.RuleKeeper;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.TailReader;
 import io.signalbox.server.write.OwnerPool;
@@ -117,12 +119,14 @@ public final class Server {
     var _ = tailOf.apply(timekeeping);
     var _ = tailOf.apply(bulk);
     List<TailReader> tailed = List.copyOf(tails.values());
+    Reserve reserve = new Reserve();
     Function<LoopContext, StoreContext> open =
         loopContext ->
             StoreContext.of(
                 loopContext.loop,
                 loopContext.store,
                 tailOf.apply(loopContext),
+                reserve,
                 () -> server.settings,
                 wallClock,
                 meters);
@@ -132,7 +136,7 @@ public final class Server {
     StoreContext keeping =
         open.apply(
             new LoopContext(timekeeping.loop, stuckReads, timekeeping.random, timekeeping.uplink));
-    StoreAlarm alarm = new StoreAlarm(keeping);
+    StoreAlarm alarm = new StoreAlarm(keeping, id);
     StoreContext bulky = open.apply(bulk);
     ServerLimits limits = ServerLimits.of(serving.size(), bulky, alarm);
     List<Scheduler> schedulers = new ArrayList<>(List.of(bulky.scheduler()));
@@ -165,6 +169,12 @@ public final class Server {
             () -> schedulers.stream().mapToLong(Scheduler::timesHeldBack).sum(),
             settings.rebalance());
     var roster = new RosterKeeper(keeping, peering.network, self, () -> server.admin().name());
+    var rules =
+        new RuleKeeper(
+            keeping,
+            id,
+            wallClock,
+            inForce -> server.admissions.forEach(it -> it.setRules(inForce)));
     Timekeeper timekeeper =
         new Timekeeper(
             keeping,
@@ -177,6 +187,7 @@ public final class Server {
             new PeerProbes(keeping.loop(), peering.network),
             view -> {
               server.announce(view);
+              rules.onTick(view);
               roster.onTick(view, loadMonitor.others());
             });
     server.admin =

@@ -129,6 +129,10 @@ final class Client {
   boolean pinging = true;
   Duration lastSent;
   Duration lastHeard;
+
+  /** The same, but for a refusal of its handshake. */
+  Duration lastAssured;
+
   private Wire wire;
 
   /** The last xid. The C library begins at the Unix time. */
@@ -401,6 +405,7 @@ final class Client {
       answered = true;
       granted = response.getTimeOut() > 0;
       if (granted) {
+        lastAssured = lastHeard;
         session = response.getSessionId();
         password = response.getPasswd();
         pingSoon();
@@ -410,6 +415,7 @@ final class Client {
     @Override
     public void onFrame(io.signalbox.wireclient.Frame frame) {
       lastHeard = rig.now();
+      lastAssured = lastHeard;
       Frame got = new Frame(frame.xid(), frame.zxid(), errorOf(frame), frame.body());
       if (got.xid == PING_XID) {
         assertThat(awaitedPongs--).as("only a ping gets such an answer").isPositive();

@@ -47,7 +47,7 @@ class FullStoreTest {
                 create("/new", PERSISTENT),
                 create("/a", PERSISTENT),
                 set("/a", "0123456789"),
-                setAcl("/a"),
+                setAcl("/a", LargeAclTest.LARGE),
                 set("/a", "less"),
                 delete("/b"),
                 exists("/new", false),

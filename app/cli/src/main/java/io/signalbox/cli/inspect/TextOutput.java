@@ -103,7 +103,7 @@ public final class TextOutput {
     if (lock.count() == 0) {
       return "Nobody holds " + lock.path() + ": it has no sequential children.";
     }
-    Table table = new Table("STATE", "AGE", "SESSION", "CLIENT", "USER", "SERVER", "NODE");
+    Table table = new Table("STATE", "AGE", "SESSION", "CLIENT", "USER", "SERVER", "NODE", "CZXID");
     for (Answers.Contender each : lock.contenders()) {
       table.add(
           each.holds() ? "holds" : "waits",
@@ -112,7 +112,8 @@ public final class TextOutput {
           each.connection().map(Answers.Connection::address).orElse(UNKNOWN),
           each.connection().flatMap(TextOutput::users).orElse(UNKNOWN),
           each.connection().map(Answers.Connection::server).orElse(UNKNOWN),
-          Paths.name(each.path()));
+          Paths.name(each.path()),
+          each.czxid().orElse(UNKNOWN));
     }
     return "%s has %s%s.\n"
             .formatted(

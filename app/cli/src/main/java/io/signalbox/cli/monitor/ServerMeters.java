@@ -24,6 +24,7 @@ public final class ServerMeters {
       commit.conflicts: Transactions that the store refused because another had changed what they read.
       commit.grouped: Batches of writes that shared a transaction with another, by group commit.
       commit.pipelined: Transactions that committed without having waited for the one before.
+      connections.banned: Connections closed or turned away because of a ban.
       connections.overrun: Connections closed because they held too much of the server's memory.
       connections.shed: Connections closed so that their clients would move to another server.
       contention.reroutes: Times that a contended node's writes were routed to a new place.

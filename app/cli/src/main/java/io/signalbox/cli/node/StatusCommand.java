@@ -1,12 +1,17 @@
 package io.signalbox.cli.node;
 
+import io.signalbox.cli.common.Table;
 import io.signalbox.cli.inspect.Questions;
 import io.signalbox.cli.inspect.StoreSummary;
 import io.signalbox.cli.inspect.TextOutput;
 import io.signalbox.cli.store.ClusterOptions;
+import io.signalbox.cli.transfer.Target;
 import io.signalbox.server.inspect.Inspector;
 import io.signalbox.server.inspect.Overview;
+import io.signalbox.server.limits.Growers;
 import io.signalbox.store.StoreOperator;
+import io.signalbox.store.StoreStatus;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,17 +29,32 @@ public final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    StoreSummary summary = StoreSummary.of(cluster.ask(StoreOperator::status));
+    StoreStatus status = cluster.ask(StoreOperator::status);
+    StoreSummary summary = StoreSummary.of(status);
     System.out.print(summary.text());
     return switch (summary.health()) {
       case UNAVAILABLE -> 1;
       case UNKNOWN, EXTERNAL -> 4;
       case REDUNDANT, FRAGILE -> {
+        if (status.view().orElseThrow().isFull()) {
+          nameGrowers();
+        }
         Overview servers = Questions.lend(cluster.configuration(), it -> it.ask(Inspector::glance));
         System.out.print(TextOutput.ofServers(servers));
         boolean allServe = servers.tree().isPresent() && servers.serving() == servers.expected();
         yield !summary.isWhole() ? 3 : allServe ? 0 : 5;
       }
     };
+  }
+
+  private void nameGrowers() {
+    try (Target target = new Target(cluster.configuration())) {
+      List<String> growers = target.blocking().look(Growers::in);
+      System.out.println(
+          growers.isEmpty()
+              ? "No subtree is known to have filled it. See what is large with 'signalbox du /'."
+              : "What grew, and is refused first: %s. See 'signalbox du'."
+                  .formatted(Table.cell(String.join(", ", growers))));
+    }
   }
 }

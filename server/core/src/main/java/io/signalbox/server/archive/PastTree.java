@@ -9,6 +9,7 @@ import io.signalbox.server.transfer.TransferFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +43,11 @@ public record PastTree(
     }
     nodes.forEach((path, node) -> raise(node, later.nodes().get(path), later.highestAt(path)));
     return new PastTree(
-        () -> nodes.entrySet().stream().map(it -> it.getValue().toItem(it.getKey())).iterator(),
+        () ->
+            Stream.concat(
+                    nodes.entrySet().stream().map(it -> it.getValue().toItem(it.getKey())),
+                    then.rules().stream())
+                .iterator(),
         ephemerals,
         end,
         note.ancestry());

@@ -9,6 +9,7 @@ import io.signalbox.server.transfer.TransferFailure;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /** The nodes at and under one path, in memory: a base's, and then as each change leaves them. */
@@ -20,6 +21,9 @@ public final class Subtree {
   private final Map<String, Highest> highestOfDeleted = new HashMap<>();
 
   private Predicate<String> isOfInterest = _ -> true;
+
+  /** The base's, since the change stream has only nodes. */
+  private Optional<Item> rules = Optional.empty();
 
   Subtree(String root) {
     this.root = root;
@@ -49,7 +53,12 @@ public final class Subtree {
     highestOfDeleted.keySet().removeIf(paths.negate());
   }
 
+  Optional<Item> rules() {
+    return rules;
+  }
+
   void add(Item item) {
+    rules = item instanceof Item.Rules ? Optional.of(item) : rules;
     if (item instanceof Item.Node node && contains(root, node.path())) {
       nodes.put(node.path(), new PastNode(node));
     }

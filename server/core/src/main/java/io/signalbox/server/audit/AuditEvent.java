@@ -42,6 +42,14 @@ public sealed interface AuditEvent {
   /** A session was closed by its client, or expired. */
   record Ended(long session, boolean expired) implements AuditEvent {}
 
+  /**
+   * A limit or a ban was changed, or a session was evicted.
+   *
+   * @param operator the account and the machine that ran the command, or empty if a rule did it
+   */
+  record Ordered(String operator, String operation, String target, String detail)
+      implements AuditEvent {}
+
   /** The server deleted nodes of a session that had ended. */
   record EphemeralsDeleted(long session, List<String> paths) implements AuditEvent {
     @Override

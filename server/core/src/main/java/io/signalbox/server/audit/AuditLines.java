@@ -68,6 +68,13 @@ public final class AuditLines {
         paths.forEach(
             path -> lines.accept(session(session) + operation + field("znode", path) + SUCCESS));
       }
+      case AuditEvent.Ordered(String operator, String operation, String target, String detail) ->
+          lines.accept(
+              (operator.isEmpty() ? "" : field("operator", operator))
+                  + field("operation", operation)
+                  + field("target", target)
+                  + (detail.isEmpty() ? "" : field("detail", detail))
+                  + SUCCESS);
       case AuditEvent.Reaped(String path) ->
           lines.accept(field("operation", "reap") + field("znode", path) + SUCCESS);
     }

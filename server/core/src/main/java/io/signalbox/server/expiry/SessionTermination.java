@@ -183,6 +183,11 @@ public final class SessionTermination implements UnitOfWork {
     new SessionTermination(context, session, minVersion, request, closed).submit();
   }
 
+  /** Deletes what is left of a session that an operator has ended, without waiting for expiry. */
+  public static void clearUp(StoreContext context, long session, long minVersion) {
+    new SessionTermination(context, session, minVersion, (_, _) -> false, _ -> {}).submit();
+  }
+
   /**
    * Expires a session, if the store still shows no heartbeat for its whole timeout.
    *

@@ -1,6 +1,8 @@
 package io.signalbox.server.flow;
 
+import io.signalbox.protocol.Call;
 import io.signalbox.runtime.Link;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,9 @@ public abstract class Account {
   private final Accounts accounts;
   private final Scheduler scheduler;
   private @Nullable Holding holding;
+
+  /** Null unless some limit may apply. */
+  protected @Nullable Throttle throttle;
 
   /** How many short batches it must yet have to count as modest. */
   private byte pipelining;
@@ -96,6 +101,20 @@ public abstract class Account {
   /** How many reads may be served together now. */
   public final int maxBatchReads() {
     return scheduler.readPipelines.maxBatchBytes() / READ_CALL_BYTES;
+  }
+
+  /**
+   * Cuts the oldest calls down to those that the operator's limits let begin now, which may be
+   * none. Every batch passes here before it asks for room.
+   */
+  public final List<Call> withinLimits(List<Call> calls) {
+    int count = throttle == null ? calls.size() : throttle.admit(calls);
+    return count == calls.size() ? calls : calls.subList(0, count);
+  }
+
+  /** The same for a call that would overlap the one before it. */
+  public final boolean isSecondWithinLimits(Call call) {
+    return throttle == null || throttle.admitsSecond(call);
   }
 
   /**
@@ -184,6 +203,13 @@ public abstract class Account {
     }
   }
 
+  /** Settles with the limits for the oldest call. */
+  public final void noteAnswered(Call call, int replyBytes) {
+    if (throttle != null) {
+      throttle.noteAnswered(call, replyBytes);
+    }
+  }
+
   /** Gives the task to run if the connection closes, in place of the last one. */
   public final void whenClosed(@Nullable Runnable giveUp) {
     holding().giveUp = giveUp;
@@ -236,7 +262,6 @@ public abstract class Account {
     }
   }
 
-  /** Every batch of a client passes here, so a limit on a tenant's rate would say no here. */
   private boolean tryEnter(OrdinaryRoom room, long bytes) {
     if (!room.isOpen()) {
       if (pipelining > 0 || !room.admitsAhead(holding().dueIn(room))) {

@@ -25,6 +25,10 @@
  * take turns, byte for byte, so one that asks for little goes first. A client is a session, or a
  * {@link Lane}: a kind of work, which may take only its share of its class. Heartbeats and ticks
  * wait nowhere.
+ *
+ * <p><b>Limits.</b> Before a batch asks for room, its {@link Throttle} cuts it down to what the
+ * operator's limits allow, if any may apply. The loop's {@link Tariff} says what each call costs at
+ * which {@link Tap}, and a tap draws its tokens from the server's {@link Bucket} for that rate.
  */
 @NullMarked
 package io.signalbox.server.flow;

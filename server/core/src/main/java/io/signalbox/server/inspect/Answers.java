@@ -46,6 +46,7 @@ public final class Answers {
       String path,
       boolean holds,
       Optional<Long> ageMillis,
+      Optional<String> czxid,
       Optional<String> session,
       Optional<Connection> connection) {}
 

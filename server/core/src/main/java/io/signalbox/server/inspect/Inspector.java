@@ -216,6 +216,7 @@ public final class Inspector {
               place.path(),
               place.holds(),
               place.node().map(node -> Math.max(0, nowMillis - node.identity().ctime())),
+              place.node().map(node -> Ids.text(node.identity().czxid())),
               place.session().map(Ids::text),
               place.session().map(located::get).map(Located::connection)));
     }

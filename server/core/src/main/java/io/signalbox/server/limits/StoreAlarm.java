@@ -22,11 +22,13 @@ public final class StoreAlarm {
   private static final Duration LATELY = Duration.ofHours(1);
 
   private final StoreContext context;
+  private final Growers growers;
   private volatile boolean isRaised;
   private volatile boolean wasRaisedLately;
   private long raisedNanos;
 
-  public StoreAlarm(StoreContext context) {
+  public StoreAlarm(StoreContext context, long server) {
+    this.growers = new Growers(context, server);
     this.context = context;
     Gauge.builder("signalbox.store.full", () -> isRaised ? 1 : 0)
         .description("1 while the store refuses whatever would make it grow")
@@ -60,12 +62,13 @@ public final class StoreAlarm {
   private void set(boolean isFull) {
     if (isFull && !isRaised) {
       LOG.warn(
-          "The store is full. Creates, sets and most new watches get SYSTEMERROR, while reads,"
+          "The store is full. Most creates, sets and new watches get SYSTEMERROR, while locks, reads,"
               + " deletes and expiry go on. Delete some nodes, or give the store more memory or disk");
     } else if (isRaised && !isFull) {
       LOG.info("The store has room again");
     }
     isRaised = isFull;
+    growers.onProbe(isFull);
     long nowNanos = context.loop().nowNanos();
     raisedNanos = isFull ? nowNanos : raisedNanos;
     wasRaisedLately = isFull || (wasRaisedLately && nowNanos - raisedNanos < LATELY.toNanos());

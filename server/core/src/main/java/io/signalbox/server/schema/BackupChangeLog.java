@@ -152,6 +152,7 @@ public final class BackupChangeLog {
 
   private static byte[] encode(ItemId itemId) {
     return switch (itemId) {
+      case ItemId.Rules _ -> throw new IllegalArgumentException("every round reads the rules");
       case ItemId.Session(long id) ->
           ByteBuffer.allocate(Short.BYTES + Long.BYTES).putShort(SESSION).putLong(id).array();
       case ItemId.Path(String path) -> {

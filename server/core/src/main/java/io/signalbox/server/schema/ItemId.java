@@ -5,4 +5,6 @@ public sealed interface ItemId {
   record Path(String path) implements ItemId {}
 
   record Session(long id) implements ItemId {}
+
+  record Rules() implements ItemId {}
 }

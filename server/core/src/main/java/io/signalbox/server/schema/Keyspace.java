@@ -57,6 +57,7 @@ import java.nio.ByteBuffer;
  *                 n               how many of those have lapsed
  *                 p               (a backup is running)                    BackupChangeLog
  *                 q               vs of the last quota's change            Quotas
+ *                 r               the number of the last order             RuleTable
  *                 s               (changes are streamed), or dropped       ChangeStream
  *                 u               vs of the mark below
  *                 v               the format that the servers use          StoredFormat
@@ -81,6 +82,11 @@ import java.nio.ByteBuffer;
  *       time      a, b            vs, store time; that of some versions    StoreTime
  *                 c               vs, the wall clocks' time at its zero
  *                 d               vs, the last time of the last load's source
+ *       rules     a, b            limits and bans; the last order logged   RuleTable
+ *                 l number        an operator's order
+ *       rates     a server        what its clients use of each limit       ServerNotes
+ *       growth    a server        the subtrees that it saw fill the store
+ * p     limit     a session, b    (counts against that limit); how many    SeatTable
  * g               a               the loader at work, the zxid loaded      ImportLock
  *                 b               vs of the end of the last load
  *                 c               its year, the names that were skipped    Ancestry
@@ -130,6 +136,7 @@ final class Keyspace {
 
   static final char BACKING_UP = 'p';
   static final char QUOTAS_CHANGED = 'q';
+  static final char LAST_ORDER = 'r';
   static final char STREAMING = 's';
   static final char MARKED = 'u';
   static final char FORMAT = 'v';
@@ -335,6 +342,18 @@ final class Keyspace {
 
   static Key storeTime(char item) {
     return key('y', "time", item);
+  }
+
+  static Key rules(char item) {
+    return key('y', "rules", item);
+  }
+
+  static Key notes(String table) {
+    return key('y', table, MEMBER);
+  }
+
+  static Key seats(long limit, char item) {
+    return key('p', Long.toHexString(limit), item);
   }
 
   static Key opened() {

@@ -268,6 +268,22 @@ public final class Nodes {
     quotas.noteChange(path, before, after, into);
   }
 
+  /** About how much more a store holds with the one node at the path than with the other. */
+  public static long growthBytes(String path, Node before, Node after) {
+    return before.exists() && after.sharesIdentityWith(before)
+        ? (long) after.content().length() - before.content().length()
+        : sizeBytes(path, after) - sizeBytes(path, before);
+  }
+
+  private static long sizeBytes(String path, Node node) {
+    return node.exists()
+        ? (long) OVERHEAD_BYTES
+            + path.length()
+            + node.identity().acl().length
+            + node.content().length()
+        : 0;
+  }
+
   /**
    * It must not be rated high, or deletes could exhaust a store. That keeps a group's name once, so
    * a node has one copy of its path, its name in the parent's list, and a path in its owner's.

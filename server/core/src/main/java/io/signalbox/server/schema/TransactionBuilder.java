@@ -72,6 +72,15 @@ public final class TransactionBuilder {
     grows = true;
   }
 
+  public boolean grows() {
+    return grows;
+  }
+
+  /** All that it adds has room in a full store. */
+  public void excuseGrowth() {
+    grows = false;
+  }
+
   /**
    * Whatever an essential transaction leaves in the store for a while, such as events, is counted
    * here, against what it {@linkplain #free frees}.

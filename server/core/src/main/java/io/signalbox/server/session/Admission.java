@@ -6,6 +6,7 @@ import io.signalbox.server.flow.Lane;
 import io.signalbox.server.limits.ServerLimits;
 import io.signalbox.server.schema.ClusterView;
 import io.signalbox.server.schema.StoredFormat;
+import io.signalbox.server.tenants.RuleKeeper;
 import io.signalbox.server.txn.ReadRunner;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.watch.FeedReader;
@@ -35,6 +36,7 @@ public final class Admission {
   private final Heartbeats heartbeats;
   private final FeedReader feedReader;
   private final Router router;
+  private final Enforcer enforcer;
   private final RandomGenerator random;
 
   /** Passwords are drawn from the random source. */
@@ -52,6 +54,7 @@ public final class Admission {
     this.pauseDetector = new PauseDetector(context, server);
     this.heartbeats = new Heartbeats(context, pauseDetector, random);
     this.random = random;
+    this.enforcer = new Enforcer(context, limits.seats(), random);
   }
 
   public ConnectionRegistry registry() {
@@ -63,7 +66,13 @@ public final class Admission {
   }
 
   public void onClusterView(ClusterView clusterView) {
+    enforcer.reportUse();
     pauseDetector.onTick(clusterView.tick());
+  }
+
+  /** Any loop may call it. */
+  public void setRules(RuleKeeper.InForce rules) {
+    context.loop().execute(() -> enforcer.setRules(rules, registry.greetedConnections()));
   }
 
   /**
@@ -98,11 +107,11 @@ public final class Admission {
   }
 
   public Link.Receiver accept(Link link) {
-    return new Connection(registry, heartbeats, link, this::greet);
+    return new Connection(registry, heartbeats, enforcer, link, this::greet);
   }
 
   private void greet(Connection connection, Handshake handshake) {
-    if (shedder.isIsolated()) {
+    if (shedder.isIsolated() || enforcer.turnsAway(connection)) {
       connection.close();
       return;
     }
@@ -177,6 +186,15 @@ public final class Admission {
 
           @Override
           public void attached(SessionAttach.Grant grant, long version) {
+            if (isNew) {
+              enforcer.whenSeated(
+                  connection, id, grant.epoch(), version, () -> serve(grant, version));
+            } else {
+              serve(grant, version);
+            }
+          }
+
+          private void serve(SessionAttach.Grant grant, long version) {
             connection.liveness().admit(id, timeoutMillis, grant);
             Session session =
                 new Session(context, router, feedReader, connection, handshake, grant.isSuspect());

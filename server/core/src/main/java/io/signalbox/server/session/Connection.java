@@ -75,6 +75,7 @@ final class Connection extends Inbox implements Link.Receiver {
 
   private final ClientProfile profile = new ClientProfile(this);
   private final BiConsumer<Connection, Handshake> greeter;
+  private final Enforcer enforcer;
 
   /** Null unless it is attaching. */
   private @Nullable EarlyWelcome earlyWelcome;
@@ -84,10 +85,12 @@ final class Connection extends Inbox implements Link.Receiver {
   Connection(
       ConnectionRegistry registry,
       Heartbeats heartbeats,
+      Enforcer enforcer,
       Link link,
       BiConsumer<Connection, Handshake> greeter) {
     super(registry, link, registry.loop().nowNanos());
     this.greeter = greeter;
+    this.enforcer = enforcer;
     this.liveness = new Liveness(heartbeats, this, link);
     registry.add(this);
   }
@@ -132,6 +135,9 @@ final class Connection extends Inbox implements Link.Receiver {
       liveness.noteCall(nowNanos());
       receivedCalls++;
       isSettingUp = opCode == OpCode.AUTH || OpCode.isWatchList(opCode);
+      if (opCode == OpCode.CLOSE_SESSION && throttle instanceof Restraint restraint) {
+        restraint.noteAskedToClose();
+      }
       if (retiring) {
         // It is dropped, but still renews the lease that the answers ahead of it need.
       } else if (length < Call.HEADER_BYTES) {
@@ -229,6 +235,7 @@ final class Connection extends Inbox implements Link.Receiver {
     session = attached;
     earlyWelcome = null;
     profile.showWatches(attached.watcher().held());
+    enforcer.noteAdmitted(this);
     flush();
   }
 
@@ -300,8 +307,32 @@ final class Connection extends Inbox implements Link.Receiver {
   /** Takes a login ahead of its turn. If it says no, it will fail again when it is answered. */
   boolean foresee(Request.Auth auth) {
     boolean isAccepted = profile.login().foresee(auth);
-    credentials = profile.login().credentials();
+    takeCredentials();
     return isAccepted;
+  }
+
+  private void takeCredentials() {
+    Credentials before = credentials;
+    credentials = profile.login().credentials();
+    if (isServing() && !credentials.equals(before)) {
+      enforcer.noteLogin(this);
+    }
+  }
+
+  /** Null unless some limit or ban may apply. */
+  @Nullable Restraint restraint() {
+    return (Restraint) throttle;
+  }
+
+  void restrain(@Nullable Restraint restraint) {
+    if (throttle instanceof Restraint old) {
+      old.end();
+    }
+    throttle = restraint;
+  }
+
+  boolean hasDelayedCalls() {
+    return throttle instanceof Restraint restraint && restraint.hasDelayedCalls();
   }
 
   private Session session() {
@@ -324,7 +355,7 @@ final class Connection extends Inbox implements Link.Receiver {
     Call call = requireNonNull(nextCall(), "no call is waiting");
     Request request = call.request();
     if (request instanceof Request.Proof) {
-      credentials = profile.login().credentials();
+      takeCredentials();
     }
     if (registry.settings().audit() != AuditLog.OFF || request instanceof Request.Proof) {
       profile.audit().answered(call, zxid, reply);
@@ -334,6 +365,7 @@ final class Connection extends Inbox implements Link.Receiver {
       count.noteAnswered(liveness.session(), credentials, call, reply);
     }
     noteReply(reply.body().length);
+    noteAnswered(call, reply.body().length);
     replyToOldest(zxid, ClientLibrary.adapt(request, reply, hasShortHandshake), nowNanos);
   }
 
@@ -468,6 +500,7 @@ final class Connection extends Inbox implements Link.Receiver {
     while (callCount() > 0) {
       profile.audit().abandoned(removeOldest());
     }
+    restrain(null);
     closeAccount();
     if (link.unsentBytes() <= 2 * Link.MAX_UNSENT_BYTES || owesLastReply) {
       link.close();

@@ -148,7 +148,10 @@ final class Session extends StepQueue {
     if (isIdle() && connection.nextCall() instanceof Call call && isReady()) {
       serve(call);
     }
-    if (stepToOverlap() instanceof Step ahead && connection.isReady() && writeGate == null) {
+    if (stepToOverlap() instanceof Step ahead
+        && connection.isReady()
+        && writeGate == null
+        && connection.isSecondWithinLimits(connection.lastCall())) {
       overlap(ahead, List.of(connection.lastCall()));
     }
   }
@@ -158,10 +161,16 @@ final class Session extends StepQueue {
     if (!(request instanceof Request.Read || request instanceof Request.Write)) {
       serveOther(call);
     } else if (writeGate == null || request instanceof Request.Read) {
-      serve(
-          connection.callCount() == 1
-              ? List.of(call)
-              : batching.next(connection.calls(), connection));
+      List<Call> calls =
+          connection.withinLimits(
+              connection.callCount() == 1
+                  ? List.of(call)
+                  : batching.next(connection.calls(), connection));
+      if (!calls.isEmpty()) {
+        serve(calls);
+      } else if (connection.restraint() instanceof Restraint it && it.givesUpCalls()) {
+        refuse(call, ErrorCode.CONNECTION_LOSS);
+      }
     } else if (!writeGate.hold()) {
       // The refusal's zxid is from this connection, so the client's next handshake is not suspect.
       refuse(call, ErrorCode.CONNECTION_LOSS);

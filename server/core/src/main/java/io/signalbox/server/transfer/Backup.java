@@ -243,6 +243,7 @@ public final class Backup {
                 sink.revise(itemId, item);
                 progress.accept(new Progress(stage, ++itemsRead, changed.size()));
               });
+      changed.add(new ItemId.Rules());
       changed.forEach(scan::add);
       scan.run(this::end);
     }

@@ -11,6 +11,7 @@ import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.ImportLock;
 import io.signalbox.server.schema.ItemId;
+import io.signalbox.server.schema.RuleTable;
 import io.signalbox.server.schema.StoredFormat;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.TransactionBuilder;
@@ -48,7 +49,7 @@ public final class BulkLoad {
 
   private static final int SESSION_BYTES = 128;
 
-  private record Ending(ImportLock.State importLock, OptionalInt format) {}
+  private record Ending(ImportLock.State importLock, OptionalInt format, long lastOrder) {}
 
   private record Turn(ImportLock.State importLock, long batches) {}
 
@@ -191,6 +192,9 @@ public final class BulkLoad {
               progress.accept(new Progress("Verifying", found.size(), expected.size()));
             });
     scan.addTree();
+    if (expected.hasRules()) {
+      scan.add(new ItemId.Rules());
+    }
     expected.sessions().forEach(session -> scan.add(new ItemId.Session(session.id())));
     scan.run(
         () -> {
@@ -242,7 +246,11 @@ public final class BulkLoad {
 
   private void releaseLock(Runnable done) {
     access.transact(
-        view -> new Ending(view.get(tables.importLock().state()), StoredFormat.check(view)),
+        view ->
+            new Ending(
+                view.get(tables.importLock().state()),
+                StoredFormat.check(view),
+                view.get(RuleTable.lastOrder())),
         ending -> {
           ImportLock.State importLock = ending.importLock;
           TransactionBuilder builder = new TransactionBuilder();
@@ -251,6 +259,9 @@ public final class BulkLoad {
             tables.importLock().open(expected.zxid(), isRestore, ending.format.orElse(0), builder);
             tables.storeTime().writeSource(expected.lastMillis(), builder);
             expected.ancestry().ifPresent(it -> it.write(builder));
+            if (expected.hasRules()) {
+              RuleTable.announce(ending.lastOrder + 1, builder);
+            }
           }
           return builder;
         },

@@ -34,6 +34,7 @@ public final class Inventory {
   private long lastSetZxid;
   private long lastSetMillis;
   private long sourceMillis;
+  private boolean hasRules;
   private Optional<Ancestry> ancestry = Optional.empty();
 
   /** An empty one, for items that show the moment of this zxid. */
@@ -77,6 +78,7 @@ public final class Inventory {
     switch (item) {
       case Item.Node node -> addNode(node);
       case Item.Session session -> addSession(session);
+      case Item.Rules _ -> hasRules = true;
     }
     sumOfHashes += hash(item);
   }
@@ -110,6 +112,10 @@ public final class Inventory {
     return nodes + sessions.size();
   }
 
+  boolean hasRules() {
+    return hasRules;
+  }
+
   Collection<Item.Session> sessions() {
     return sessions.values();
   }
@@ -138,6 +144,7 @@ public final class Inventory {
         }
       }
       case Item.Session session -> sessions.remove(session.id());
+      case Item.Rules _ -> hasRules = false;
     }
     sumOfHashes -= hash(item);
   }

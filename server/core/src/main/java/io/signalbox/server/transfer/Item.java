@@ -6,9 +6,17 @@ import java.util.List;
 import org.apache.zookeeper.data.ACL;
 import org.jspecify.annotations.Nullable;
 
-/** A node or a session, whole, and apart from how any store keeps it. */
+/** A node, a session or the rules, whole, and apart from how any store keeps it. */
 public sealed interface Item {
   ItemId itemId();
+
+  /** All the limits and bans, if there are any. */
+  record Rules(byte[] bytes) implements Item {
+    @Override
+    public ItemId itemId() {
+      return new ItemId.Rules();
+    }
+  }
 
   /**
    * A node with its data, its ACL and its Stat.

@@ -25,6 +25,9 @@ final class ItemFormat {
   /** Since 0.3. The same, for one that was restored. */
   private static final byte RESTORED_SESSION = 'R';
 
+  /** Since 0.4. */
+  private static final byte RULES = 'T';
+
   /** More than the fields of a fixed size take, in either kind. */
   private static final int FIXED_BYTES = 128;
 
@@ -35,6 +38,8 @@ final class ItemFormat {
   static ByteBuffer encode(Item item) {
     return switch (item) {
       case Item.Node node -> encodeNode(node).flip();
+      case Item.Rules(byte[] bytes) ->
+          putBytes(ByteBuffer.allocate(FIXED_BYTES + bytes.length).put(RULES), bytes).flip();
       case Item.Session session -> {
         ByteBuffer out = ByteBuffer.allocate(FIXED_BYTES + session.password().length);
         byte limited = session.isRestored() ? RESTORED_SESSION : LIMITED_SESSION;
@@ -65,6 +70,7 @@ final class ItemFormat {
               in.getInt(),
               in.getLong(),
               in.getLong());
+      case RULES -> new Item.Rules(required(bytes(in)));
       case SESSION -> decodeSession(in);
       case LIMITED_SESSION -> decodeSession(in).limitedTo(in.getLong(), false);
       case RESTORED_SESSION -> decodeSession(in).limitedTo(in.getLong(), true);

@@ -6,6 +6,7 @@ import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.RuleTable;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -85,6 +86,16 @@ final class ItemScan {
   void add(ItemId itemId) {
     switch (itemId) {
       case ItemId.Path(String path) -> addNode(path, false);
+      case ItemId.Rules _ ->
+          push(
+              1,
+              view -> {
+                byte[] rules = view.get(RuleTable.rules());
+                return () ->
+                    found.accept(
+                        itemId,
+                        rules.length == 0 ? Optional.empty() : Optional.of(new Item.Rules(rules)));
+              });
       case ItemId.Session(long id) ->
           push(
               1,

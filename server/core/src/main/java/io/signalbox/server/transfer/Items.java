@@ -10,6 +10,7 @@ import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Passwords;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.ReapCandidates.Candidate;
+import io.signalbox.server.schema.RuleTable;
 import io.signalbox.server.schema.SessionState;
 import io.signalbox.server.schema.StoredFormat;
 import io.signalbox.server.schema.Tables;
@@ -80,6 +81,8 @@ final class Items {
           tables.candidates().add(Candidate.drafted(path, after.identity().lifespan()), into);
         }
       }
+      case ItemId.Rules _ ->
+          RuleTable.writeRules(((Item.Rules) change.after().orElseThrow()).bytes(), into);
       case ItemId.Session(long id) ->
           change
               .after()

@@ -6,7 +6,9 @@ import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.EventType;
 import io.signalbox.runtime.Invariant;
 import io.signalbox.server.auth.Caller;
+import io.signalbox.server.quota.GrowthSampler;
 import io.signalbox.server.quota.QuotaLedger;
+import io.signalbox.server.quota.Reserve;
 import io.signalbox.server.schema.Author;
 import io.signalbox.server.schema.BatchId;
 import io.signalbox.server.schema.Chain;
@@ -66,6 +68,12 @@ public final class TreeTransaction extends Tree {
 
   /** Null unless the change stream is on. */
   private @Nullable ChangeRecorder recorder;
+
+  /** Null unless the store is full, and this may yet be a transaction that it takes. */
+  private Reserve.@Nullable Draw reserve;
+
+  /** By how much its nodes grow or shrink, added up without signs. */
+  private long resizedBytes;
 
   /** Null unless it deletes nodes for no client. */
   private @Nullable AclRaces aclRaces;
@@ -215,10 +223,37 @@ public final class TreeTransaction extends Tree {
     return room != StoreRoom.AMPLE;
   }
 
+  /** Lets it grow by only what a full store has room for, if the store is full. */
+  public void drawOn(Reserve ofServer) {
+    if (refusesGrowth() || ofServer.isInUse()) {
+      reserve = ofServer.draw(view, room == StoreRoom.OVERFULL || room == StoreRoom.EXHAUSTED);
+    }
+  }
+
+  /** It has committed, and tells by how much its nodes have grown. */
+  public void reportGrowth(GrowthSampler sampler) {
+    if (reserve != null) {
+      reserve.noteCommitted();
+    } else if (sampler.skip(resizedBytes)) {
+      return;
+    }
+    for (Entry entry = entries.first(); entry != null; entry = entry.next()) {
+      long bytes = Nodes.growthBytes(entry.path(), entry.stored, entry.node);
+      sampler.note(entry.path(), bytes);
+      if (reserve != null && bytes != 0) {
+        reserve.noteCommitted(entry.path(), entry.stored, entry.node);
+      }
+    }
+  }
+
   /** Why a quota or the store has no room for this node at a path that was looked at, or OK. */
   ErrorCode checkRoomFor(String path, Node before, Node node) {
-    if (refusesGrowth() && node.outgrows(before)) {
-      return ErrorCode.SYSTEM_ERROR;
+    if (reserve != null && node.outgrows(before) && !reserve.admits(path, before, node)) {
+      if (refusesGrowth()) {
+        return ErrorCode.SYSTEM_ERROR;
+      }
+      // Only the store can tell that it is still full.
+      reserve = null;
     }
     return quotas.refuses(path, before, node) ? ErrorCode.QUOTA_EXCEEDED : ErrorCode.OK;
   }
@@ -271,6 +306,7 @@ public final class TreeTransaction extends Tree {
    */
   public TransactionBuilder finish(boolean shareAll) {
     int others = builder.mutationCount();
+    boolean growsBesidesNodes = builder.grows();
     Nodes nodes = tables().nodes();
     for (Entry entry = entries.first(); entry != null; entry = entry.next()) {
       String path = entry.path();
@@ -285,12 +321,18 @@ public final class TreeTransaction extends Tree {
       } else if (entry.node != entry.stored) {
         nodes.write(path, entry.key, entry.stored, entry.node, builder);
       }
+      if (entry.node != entry.stored) {
+        resizedBytes += Math.abs(Nodes.growthBytes(path, entry.stored, entry.node));
+      }
       quotas.startIfNew(path, entry.stored, entry.node, builder);
       if (!entry.keepsAcl() && entry.stored.children().deleted() > 0) {
         fanOut.takeOut(entry.stored.identity().acl());
       }
     }
     quotas.finish(builder);
+    if (reserve != null && !growsBesidesNodes) {
+      reserve.cover(builder);
+    }
     boolean ignoresSubscribers = shareAll || logsForAllWatches;
     if (aclRaces != null) {
       for (String path : changedNodes()) {

@@ -5,6 +5,7 @@ import io.signalbox.contract.Store;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.flow.Scheduler;
+import io.signalbox.server.quota.Reserve;
 import io.signalbox.server.schema.Tables;
 import java.time.InstantSource;
 import java.util.function.Supplier;
@@ -27,6 +28,7 @@ public record StoreContext(
       Loop loop,
       Store untimed,
       TailReader tailReader,
+      Reserve reserve,
       Supplier<ServerSettings> currentSettings,
       InstantSource wallClock,
       MeterRegistry meters) {
@@ -43,7 +45,7 @@ public record StoreContext(
         scheduler,
         new ReadRunner(loop, store, tables, scheduler),
         new TransactionRunner(
-            loop, store, tables, tail, scheduler, wallClock, settings.tuning(), meters),
+            loop, store, tables, tail, scheduler, wallClock, settings.tuning(), reserve, meters),
         currentSettings,
         meters);
   }

@@ -11,6 +11,7 @@ import io.signalbox.server.schema.ChangeFeeds;
 import io.signalbox.server.schema.ChangeFeeds.Fence;
 import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.PersistentWatchRegistry;
+import io.signalbox.server.schema.RuleTable;
 import io.signalbox.server.schema.StoredFormat;
 import io.signalbox.server.schema.Tables;
 import java.time.Duration;
@@ -56,6 +57,7 @@ public final class TailReader implements Tail.Listener {
       boolean isBackingUp,
       ChangeStream.Mode streamMode,
       long quotasChangedAt,
+      long lastOrder,
       PersistentWatchRegistry.Latest noRegistrations) {}
 
   /**
@@ -258,6 +260,7 @@ public final class TailReader implements Tail.Listener {
         tables.changeLog().isRunning(rows),
         ChangeStream.mode(rows),
         tables.quotas().changedAt(rows),
+        RuleTable.lastOrder(rows),
         tables.registrations().latest(List.of(), rows));
   }
 

@@ -6,6 +6,8 @@ import io.signalbox.server.config.ServerTuning;
 import io.signalbox.server.flow.CommitTime;
 import io.signalbox.server.flow.Lane;
 import io.signalbox.server.flow.Scheduler;
+import io.signalbox.server.quota.GrowthSampler;
+import io.signalbox.server.quota.Reserve;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.tree.SequenceReservation;
 import java.time.InstantSource;
@@ -37,6 +39,8 @@ public final class TransactionRunner {
   final ServerTuning tuning;
   final CommitMeters meters;
   final int maxSlots;
+  final GrowthSampler growth;
+  private final Reserve reserve;
 
   private final Map<String, CommitQueue> byKey = new HashMap<>();
 
@@ -58,6 +62,7 @@ public final class TransactionRunner {
       Scheduler scheduler,
       InstantSource wallClock,
       ServerTuning tuning,
+      Reserve reserve,
       MeterRegistry meters) {
     this.loop = loop;
     this.store = store;
@@ -66,8 +71,15 @@ public final class TransactionRunner {
     this.scheduler = scheduler;
     this.wallClock = wallClock;
     this.tuning = tuning;
+    this.reserve = reserve;
+    this.growth = new GrowthSampler(reserve.growth());
     this.meters = CommitMeters.of(meters);
     this.maxSlots = store.versionstamps().maxSlots();
+  }
+
+  /** The server's, which all its loops share. */
+  public Reserve reserve() {
+    return reserve;
   }
 
   /** Gives background work a transaction of its own. */

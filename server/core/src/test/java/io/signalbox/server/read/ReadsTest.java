@@ -15,6 +15,7 @@ import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.flow.Account;
 import io.signalbox.server.flow.Accounts;
+import io.signalbox.server.quota.Reserve;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.TailReader;
@@ -32,6 +33,7 @@ class ReadsTest {
           loop,
           store,
           new TailReader(loop, store, 0),
+          new Reserve(),
           () -> ServerSettings.DEFAULTS,
           () -> Instant.EPOCH,
           new SimpleMeterRegistry());

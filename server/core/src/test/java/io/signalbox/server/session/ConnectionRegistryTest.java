@@ -14,7 +14,9 @@ import io.signalbox.runtime.Network;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.limits.ServerLimits;
 import io.signalbox.server.limits.StoreAlarm;
+import io.signalbox.server.quota.Reserve;
 import io.signalbox.server.schema.Watch;
+import io.signalbox.server.tenants.Seats;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.TailReader;
 import io.signalbox.server.watch.HeldWatches;
@@ -38,11 +40,12 @@ class ConnectionRegistryTest {
           loop,
           store,
           new TailReader(loop, store, 0),
+          new Reserve(),
           () -> ServerSettings.DEFAULTS,
           () -> Instant.EPOCH,
           new SimpleMeterRegistry());
   private final ConnectionRegistry registry =
-      new ConnectionRegistry(context, ServerLimits.of(1, context, new StoreAlarm(context)));
+      new ConnectionRegistry(context, ServerLimits.of(1, context, new StoreAlarm(context, 1)));
 
   /** Anybody may send srvr or mntr, and their figures are gathered on the serving loops. */
   @Test
@@ -57,7 +60,8 @@ class ConnectionRegistryTest {
 
   private Connection accept(Link link) {
     var heartbeats = new Heartbeats(context, new PauseDetector(context, 1), new Random(1));
-    Connection connection = new Connection(registry, heartbeats, link, (_, _) -> {});
+    var enforcer = new Enforcer(context, new Seats(context), new Random(1));
+    Connection connection = new Connection(registry, heartbeats, enforcer, link, (_, _) -> {});
     connection.profile().showWatches(new TooManyToWalk());
     return connection;
   }

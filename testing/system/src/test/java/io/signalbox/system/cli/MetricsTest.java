@@ -65,12 +65,25 @@ class MetricsTest {
   @Test
   @Order(1)
   void theReferenceListsEverySettingAndMetric() throws Exception {
+    Launcher.run(
+            "limit",
+            "set",
+            "--dir",
+            cluster.directory(),
+            "--address=192.0.2.0/24",
+            "--writes=1",
+            "--sessions=1")
+        .orThrow();
     String[] scrape = new String[1];
     Eventually.holds(
         () -> {
           makeAPathHot();
           scrape[0] = probes.get("server-1", "/metrics").body();
-          assertThat(scrape[0]).contains("signalbox_hot_path_reads{", "signalbox_hot_path_writes{");
+          assertThat(scrape[0])
+              .contains(
+                  "signalbox_hot_path_reads{",
+                  "signalbox_hot_path_writes{",
+                  "signalbox_limit_connected{");
         });
     String page = Reference.of(scrape[0], probes.get("store-1", "/metrics").body());
     if (System.getProperty("reference.rewrite") != null) {

@@ -1,0 +1,86 @@
+package io.signalbox.server.flow;
+
+import io.micrometer.core.instrument.Counter;
+
+/**
+ * One server's supply of tokens for one rate of a limit. It is the only part of a limit that loops
+ * share, and each {@link Tap} comes here only for two milliseconds' worth at a time.
+ *
+ * <p>Tokens are reserved, and may be used once the supply has caught up with the reservation. So
+ * loops are served in the order of asking, and a request of any size gets through, at the cost of
+ * those behind it.
+ */
+public final class Bucket {
+  /** It saves a tenth of a second's tokens, so that no second has much more than the rate. */
+  private static final int BURSTS_A_SECOND = 10;
+
+  /**
+   * What operators are shown.
+   *
+   * @param delayed how often a connection had to wait
+   * @param refused how often one was hung up on for that
+   */
+  public record Counts(Counter used, Counter delayed, Counter refused) {}
+
+  final Counts counts;
+  private final long perSecond;
+  private double capacity;
+  private double share;
+  private double supplied;
+  private double reserved;
+  private double inflow;
+  private long suppliedNanos;
+
+  /** The rate is that of all servers together, and the share is this one's. */
+  public Bucket(long perSecond, double share, Counts counts, long nowNanos) {
+    this.perSecond = perSecond;
+    this.share = share;
+    this.counts = counts;
+    this.capacity = Math.max(1, share / BURSTS_A_SECOND);
+    this.supplied = capacity;
+    this.suppliedNanos = nowNanos;
+  }
+
+  public long perSecond() {
+    return perSecond;
+  }
+
+  /** The second rate is that by which it saves. Those of all servers add up to about the whole. */
+  public synchronized void setShare(double tokensPerSecond, double savedPerSecond, long nowNanos) {
+    supply(nowNanos);
+    share = tokensPerSecond;
+    capacity = Math.max(1, savedPerSecond / BURSTS_A_SECOND);
+    supplied = Math.min(supplied, reserved + capacity);
+  }
+
+  /** The tokens that it has had room for since this was last asked, which is its use, smoothed. */
+  public synchronized double takeInflow(long nowNanos) {
+    supply(nowNanos);
+    double taken = inflow;
+    inflow = 0;
+    return taken;
+  }
+
+  /** Gives a ticket for {@link #nanosUntil}. */
+  synchronized double reserve(long tokens, long nowNanos) {
+    supply(nowNanos);
+    reserved += tokens;
+    return reserved;
+  }
+
+  /** How long a ticket must yet wait, if the share stays as it is. */
+  synchronized long nanosUntil(double ticket, long nowNanos) {
+    supply(nowNanos);
+    return ticket <= supplied ? 0 : (long) Math.ceil((ticket - supplied) / share * 1e9);
+  }
+
+  private void supply(long nowNanos) {
+    if (nowNanos - suppliedNanos > 0) {
+      double more =
+          Math.min(reserved + capacity - supplied, share * (nowNanos - suppliedNanos) / 1e9);
+      supplied += more;
+      inflow += more;
+      suppliedNanos = nowNanos;
+    }
+  }
+}

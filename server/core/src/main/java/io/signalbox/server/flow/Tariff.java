@@ -1,0 +1,126 @@
+package io.signalbox.server.flow;
+
+import io.signalbox.protocol.Request;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells one loop which limits a call counts against, and for how much. It finds the limits on a
+ * path in one pass over it, however many there are, and allocates nothing.
+ */
+public final class Tariff {
+  private record Subtree(String path, Taps taps) {}
+
+  /** An open hash table, by the paths' {@link String#hashCode}. The root is the empty path. */
+  private @Nullable Subtree[] subtrees = {};
+
+  private int[] hashes = {};
+  private int longestPath = -1;
+  private final List<Tap> billed = new ArrayList<>();
+  boolean countsBytes;
+
+  /**
+   * Replaces all that it knows.
+   *
+   * @param byPath the limits on subtrees
+   * @param all those, and the limits on clients
+   */
+  public void setLimits(Map<String, Taps> byPath, Collection<Taps> all) {
+    subtrees = new Subtree[Integer.highestOneBit(8 * byPath.size() + 1)];
+    hashes = new int[subtrees.length];
+    for (Map.Entry<String, Taps> each : byPath.entrySet()) {
+      String path = each.getKey().equals("/") ? "" : each.getKey();
+      int slot = firstSlot(path.hashCode());
+      while (subtrees[slot] != null) {
+        slot = nextSlot(slot);
+      }
+      subtrees[slot] = new Subtree(path, each.getValue());
+      hashes[slot] = path.hashCode();
+    }
+    longestPath = byPath.keySet().stream().mapToInt(String::length).max().orElse(-1);
+    countsBytes = all.stream().anyMatch(taps -> taps.bytes != null);
+  }
+
+  public boolean hasSubtrees() {
+    return longestPath >= 0;
+  }
+
+  /**
+   * The taps that a read or a write must pass, each with its {@link Tap#cost}. Both last until the
+   * next call. Each step of a multi counts, and the bytes count once for each limit.
+   *
+   * @param own the limits on its client
+   * @param bytes is positive
+   */
+  List<Tap> bill(Request request, List<Taps> own, long bytes) {
+    for (int i = 0; i < billed.size(); i++) {
+      billed.get(i).cost = 0;
+    }
+    billed.clear();
+    switch (request) {
+      case Request.Step step -> add(step.path(), true, own, bytes);
+      case Request.Multi(List<Request.Step> steps) when !steps.isEmpty() -> {
+        boolean hasWritten = false;
+        for (int i = 0; i < steps.size(); i++) {
+          // A multi of checks alone is committed like any other.
+          boolean isWrite =
+              !(steps.get(i) instanceof Request.Check) || (!hasWritten && i == steps.size() - 1);
+          hasWritten |= isWrite;
+          add(steps.get(i).path(), isWrite, own, bytes);
+        }
+      }
+      case Request.MultiRead(List<Request.Lookup> steps) when !steps.isEmpty() ->
+          steps.forEach(step -> add(step.path(), false, own, bytes));
+      case Request.Read read -> add(read.path(), false, own, bytes);
+      case Request.SetAcl set -> add(set.path(), true, own, bytes);
+      default -> add("/", true, own, bytes);
+    }
+    return billed;
+  }
+
+  private void add(String path, boolean isWrite, List<Taps> own, long bytes) {
+    for (int i = 0; i < own.size(); i++) {
+      add(own.get(i), isWrite, bytes);
+    }
+    int hash = 0;
+    for (int at = 0; at <= Math.min(path.length(), longestPath); at++) {
+      char next = at < path.length() ? path.charAt(at) : '/';
+      if (next == '/' && find(path, at, hash) instanceof Taps taps) {
+        add(taps, isWrite, bytes);
+      }
+      hash = 31 * hash + next;
+    }
+  }
+
+  private void add(Taps taps, boolean isWrite, long bytes) {
+    if ((isWrite ? taps.writes : taps.reads) instanceof Tap tap && tap.cost++ == 0) {
+      billed.add(tap);
+    }
+    if (taps.bytes instanceof Tap tap && tap.cost == 0) {
+      tap.cost = bytes;
+      billed.add(tap);
+    }
+  }
+
+  /** The limit on the path's first so many characters, which have this hash. */
+  private @Nullable Taps find(String path, int length, int hash) {
+    for (int slot = firstSlot(hash); subtrees[slot] instanceof Subtree it; slot = nextSlot(slot)) {
+      if (hashes[slot] == hash && it.path.length() == length && path.startsWith(it.path)) {
+        return it.taps;
+      }
+    }
+    return null;
+  }
+
+  /** Paths that differ in a last digit must not fill a run of slots. */
+  private int firstSlot(int hash) {
+    return ((hash * 0x9e3779b9) >>> 16) & (subtrees.length - 1);
+  }
+
+  private int nextSlot(int slot) {
+    return (slot + 1) & (subtrees.length - 1);
+  }
+}

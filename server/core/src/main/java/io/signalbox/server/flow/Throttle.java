@@ -1,0 +1,160 @@
+package io.signalbox.server.flow;
+
+import static java.util.Objects.requireNonNull;
+
+import io.micrometer.core.instrument.Counter;
+import io.signalbox.protocol.Call;
+import io.signalbox.protocol.Request;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of an {@link Account} that holds it to the operator's limits. It exists only while some
+ * limit may apply to the connection.
+ *
+ * <p>Calls are paid for once each, oldest first, before they ask for room. The oldest one that
+ * cannot be paid for waits at one {@link Tap} after another, so it is never sent back to a queue
+ * that it has been through.
+ */
+public abstract class Throttle {
+  private static final int UNKNOWN = -1;
+
+  private final Tariff tariff;
+  private List<Taps> own = List.of();
+
+  /** How many of the oldest unanswered calls have been paid for. */
+  private int paidCalls;
+
+  /** What a read is charged for its reply until that is known, which is the size of the last. */
+  private int expectedReplyBytes = UNKNOWN;
+
+  /** Where the first call that is not paid for waits, and has waited. */
+  private @Nullable Tap awaited;
+
+  private long awaitedCost;
+  private List<Tap> passed = List.of();
+
+  protected Throttle(Tariff tariff) {
+    this.tariff = tariff;
+  }
+
+  /** How many of the connection's oldest calls, which are these, may begin now. */
+  protected abstract int admit(List<Call> calls);
+
+  /** Whether its second call, which is this, may begin while the first is under way. */
+  protected abstract boolean admitsSecond(Call call);
+
+  /** Its wait has ended, and it should offer its calls again. */
+  protected abstract void waited();
+
+  /** Any wait ends, so the caller must offer the connection's calls again. */
+  public final void setLimits(List<Taps> ofClient) {
+    own = ofClient;
+    stopWaiting();
+  }
+
+  /** Pays for as many of the oldest calls as may pass now. If that is none, it waits. */
+  protected final int pay(List<Call> calls) {
+    boolean mayGoOn = awaited == null;
+    while (mayGoOn && paidCalls < calls.size()) {
+      mayGoOn = payFor(calls.get(paidCalls));
+    }
+    return Math.min(paidCalls, calls.size());
+  }
+
+  protected final boolean paySecond(Call call) {
+    if (paidCalls == 1) {
+      var _ = payFor(call);
+    }
+    return paidCalls > 1;
+  }
+
+  /** Lets the oldest calls, none of which has been paid for, pass without waiting. */
+  protected final void waive(List<Call> calls) {
+    stopWaiting();
+    for (Call call : calls) {
+      bill(call).stream()
+          .filter(tap -> !passed.contains(tap))
+          .forEach(tap -> tap.chargeForWaived(tap.cost));
+      passed = List.of();
+    }
+    paidCalls = calls.size();
+  }
+
+  protected final boolean isWaiting() {
+    return awaited != null;
+  }
+
+  protected final void stopWaiting() {
+    if (awaited != null) {
+      awaited.leave(this);
+      awaited = null;
+    }
+  }
+
+  /** Where to count a hang-up, given that it is waiting. */
+  protected final Counter refusals() {
+    return requireNonNull(awaited).bucket.counts.refused();
+  }
+
+  final void pass(Tap tap) {
+    tap.charge(awaitedCost);
+    passed = Stream.concat(passed.stream(), Stream.of(tap)).toList();
+    awaited = null;
+    waited();
+  }
+
+  final void noteAnswered(Call call, int replyBytes) {
+    if (paidCalls == 0) {
+      return;
+    }
+    paidCalls--;
+    if (tariff.countsBytes && call.request() instanceof Request.Read) {
+      List<Tap> taps = bill(call);
+      for (int i = 0; i < taps.size(); i++) {
+        if (taps.get(i).countsBytes) {
+          taps.get(i).charge((long) replyBytes - Math.max(0, expectedReplyBytes));
+        }
+      }
+      expectedReplyBytes = paidCalls == 0 ? replyBytes : expectedReplyBytes;
+    }
+  }
+
+  /** Tells whether the next call may be tried. */
+  private boolean payFor(Call call) {
+    List<Tap> taps = bill(call);
+    for (int i = 0; i < taps.size(); i++) {
+      Tap tap = taps.get(i);
+      if (!passed.contains(tap) && !tap.isOpen()) {
+        if (paidCalls == 0) {
+          awaited = tap;
+          awaitedCost = tap.cost;
+          tap.await(this);
+        }
+        return false;
+      }
+    }
+    boolean countsBytes = false;
+    for (int i = 0; i < taps.size(); i++) {
+      Tap tap = taps.get(i);
+      countsBytes |= tap.countsBytes;
+      if (!passed.contains(tap)) {
+        tap.charge(tap.cost);
+      }
+    }
+    if (!passed.isEmpty()) {
+      passed = List.of();
+    }
+    paidCalls++;
+    // Until it has had one reply, a batch of reads might cost anything.
+    return !(countsBytes
+        && expectedReplyBytes == UNKNOWN
+        && call.request() instanceof Request.Read);
+  }
+
+  private List<Tap> bill(Call call) {
+    long replyBytes = call.request() instanceof Request.Read ? Math.max(0, expectedReplyBytes) : 0;
+    return tariff.bill(call.request(), own, call.sizeBytes() + replyBytes);
+  }
+}

@@ -1,0 +1,43 @@
+package io.signalbox.server.schema;
+
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Range;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Tables in which each server leaves one note for the others. No backup holds them. */
+public enum ServerNotes {
+  /** How much of each limit's rates its clients are using. */
+  RATES("rates"),
+  /** Which subtrees it saw growing before the store became full. */
+  GROWTH("growth");
+
+  private final String group;
+
+  ServerNotes(String group) {
+    this.group = group;
+  }
+
+  /** By the servers' ids. */
+  public RangeRead<Map<Long, byte[]>> all() {
+    return new RangeRead<>(
+        Range.startingWith(Keyspace.notes(group)),
+        RangeRead.ALL,
+        rows -> {
+          Map<Long, byte[]> notes = new LinkedHashMap<>();
+          rows.forEach(row -> notes.put(Keyspace.lastId(row.key()), row.value()));
+          return notes;
+        });
+  }
+
+  /** A note of no bytes is none. */
+  public void write(long server, byte[] note, TransactionBuilder into) {
+    Key key = Keyspace.withId(Keyspace.notes(group), server);
+    into.add(note.length == 0 ? new Mutation.Clear(key) : new Mutation.Set(key, note));
+  }
+
+  public void clear(TransactionBuilder into) {
+    into.add(new Mutation.ClearRange(Range.startingWith(Keyspace.notes(group))));
+  }
+}

@@ -1,0 +1,203 @@
+package io.signalbox.server.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.micrometer.core.instrument.Counter;
+import io.signalbox.server.expiry.SessionTermination;
+import io.signalbox.server.flow.Taps;
+import io.signalbox.server.flow.Tariff;
+import io.signalbox.server.schema.ExpiryIndex;
+import io.signalbox.server.tenants.ActiveLimit;
+import io.signalbox.server.tenants.Eviction;
+import io.signalbox.server.tenants.RuleKeeper;
+import io.signalbox.server.tenants.Seats;
+import io.signalbox.server.tenants.Subject;
+import io.signalbox.server.txn.StoreContext;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * Applies the operator's limits and bans to one loop's connections. It works out what applies to a
+ * client when that connects or logs in, and when the rules change, and never for a request.
+ */
+final class Enforcer {
+  private enum Occasion {
+    ADMISSION,
+    LOGIN,
+    NEW_RULES
+  }
+
+  private final StoreContext context;
+  private final Seats seats;
+  private final RandomGenerator random;
+  private final Counter banned;
+  private RuleKeeper.InForce rules = RuleKeeper.InForce.NONE;
+  private Map<ActiveLimit, Taps> taps = Map.of();
+  private final Tariff tariff = new Tariff();
+
+  Enforcer(StoreContext context, Seats seats, RandomGenerator random) {
+    this.context = context;
+    this.seats = seats;
+    this.random = random;
+    this.banned = context.meters().counter("signalbox.connections.banned");
+  }
+
+  void setRules(RuleKeeper.InForce inForce, List<Connection> connections) {
+    List<Subject> changed = inForce.differencesFrom(rules);
+    Map<ActiveLimit, Taps> next = new LinkedHashMap<>();
+    Map<String, Taps> byPath = new LinkedHashMap<>();
+    for (ActiveLimit limit : inForce.limits()) {
+      Taps its =
+          taps.get(limit) instanceof Taps old ? old : new Taps(context.loop(), limit.buckets());
+      next.put(limit, its);
+      if (limit.rule().subject().kind() == Subject.Kind.PATH) {
+        byPath.put(limit.rule().subject().name(), its);
+      }
+    }
+    rules = inForce;
+    taps = next;
+    boolean hadSubtrees = tariff.hasSubtrees();
+    tariff.setLimits(byPath, next.values());
+    for (Connection connection : connections) {
+      if (connection.isServing()
+          && (hadSubtrees != tariff.hasSubtrees()
+              || connection.hasDelayedCalls()
+              || changed.stream().anyMatch(it -> it.covers(connection.credentials())))) {
+        review(connection, Occasion.NEW_RULES);
+        connection.flush();
+      }
+    }
+  }
+
+  void reportUse() {
+    taps.values().forEach(Taps::reportUse);
+  }
+
+  /** Whether a handshake is to be hung up on unread, so that it is not even a sign of life. */
+  boolean turnsAway(Connection connection) {
+    boolean isBanned = !bansOn(connection).isEmpty();
+    banned.increment(isBanned ? 1 : 0);
+    return isBanned;
+  }
+
+  /**
+   * Runs the task, perhaps inside this call, if there is room for a new session of which its client
+   * has yet to be told. Otherwise the session and its connection are closed.
+   */
+  void whenSeated(Connection connection, long session, long epoch, long version, Runnable serve) {
+    Runnable refuse =
+        () -> {
+          connection.close();
+          SessionTermination.close(context, session, epoch, version, _ -> {});
+        };
+    Runnable next = serve;
+    for (ActiveLimit limit : onSessions(limitsOn(connection))) {
+      Runnable then = next;
+      next =
+          () ->
+              claim(
+                  limit,
+                  session,
+                  version,
+                  false,
+                  has -> (has && connection.isOpen() ? then : refuse).run());
+    }
+    next.run();
+  }
+
+  void noteAdmitted(Connection connection) {
+    review(connection, Occasion.ADMISSION);
+  }
+
+  void noteLogin(Connection connection) {
+    review(connection, Occasion.LOGIN);
+  }
+
+  /** It closes no connection inside the call. */
+  private void review(Connection connection, Occasion occasion) {
+    List<ActiveLimit> limits = limitsOn(connection);
+    List<Subject> bans = bansOn(connection);
+    Restraint restraint = connection.restraint();
+    boolean isFree = limits.isEmpty() && bans.isEmpty() && !tariff.hasSubtrees();
+    if (isFree && (restraint == null || !restraint.isHolding())) {
+      connection.restrain(null);
+      return;
+    }
+    if (restraint == null) {
+      restraint = new Restraint(context, connection, tariff);
+      connection.restrain(restraint);
+    }
+    restraint.setLimits(
+        List.copyOf(limits.stream().map(it -> requireNonNull(taps.get(it))).toList()));
+    if (bans.isEmpty()) {
+      count(connection, restraint, onSessions(limits), occasion);
+      return;
+    }
+    banned.increment();
+    if (bans.stream().anyMatch(it -> it.kind() == Subject.Kind.ADDRESS)) {
+      restraint.bar();
+      context.loop().execute(connection::close);
+    } else {
+      // Its handshakes name no user, and would keep its session and its locks for ever.
+      evict(connection, restraint, "ban on " + bans.getFirst());
+    }
+  }
+
+  /** Only a new session waits for its seat. One that resumes has one, unless it has cheated. */
+  private void count(
+      Connection connection, Restraint restraint, List<ActiveLimit> limits, Occasion occasion) {
+    Lease lease = connection.liveness();
+    boolean isNew = lease.row() == ExpiryIndex.SHARED_ROW;
+    boolean waits = isNew && occasion == Occasion.LOGIN;
+    List<ActiveLimit> before = restraint.counted;
+    before.forEach(limit -> limit.noteConnected(-1));
+    limits.forEach(limit -> limit.noteConnected(1));
+    restraint.counted = limits;
+    for (ActiveLimit limit : limits.stream().filter(it -> !before.contains(it)).toList()) {
+      boolean isOwed =
+          occasion == Occasion.NEW_RULES
+              || (isNew ? !waits : lease.previousEpoch() <= limit.rule().since());
+      if (waits) {
+        restraint.bar();
+      }
+      Consumer<Boolean> answer =
+          hasSeat -> {
+            if (!hasSeat) {
+              evict(connection, restraint, "limit on the sessions of " + limit.rule().subject());
+            } else if (waits) {
+              restraint.lift();
+            }
+          };
+      claim(limit, lease.session(), context.tail().watermark(), isOwed, answer);
+    }
+  }
+
+  private void claim(
+      ActiveLimit limit, long session, long version, boolean isOwed, Consumer<Boolean> answer) {
+    Consumer<Boolean> onOwnLoop = has -> context.loop().execute(() -> answer.accept(has));
+    seats.claim(limit, new Seats.Claim(session, version, isOwed, onOwnLoop));
+  }
+
+  /** The fence then closes the connection. */
+  private void evict(Connection connection, Restraint restraint, String reason) {
+    restraint.bar();
+    Eviction.start(context, connection.liveness().session(), random, reason);
+  }
+
+  private List<ActiveLimit> limitsOn(Connection connection) {
+    return rules.limits().stream()
+        .filter(it -> it.rule().subject().covers(connection.credentials()))
+        .toList();
+  }
+
+  private List<Subject> bansOn(Connection connection) {
+    return rules.banned().stream().filter(it -> it.covers(connection.credentials())).toList();
+  }
+
+  private static List<ActiveLimit> onSessions(List<ActiveLimit> limits) {
+    return limits.stream().filter(it -> it.rule().sessions() > 0).toList();
+  }
+}

@@ -1,0 +1,129 @@
+package io.signalbox.server.tenants;
+
+import io.signalbox.server.flow.Bucket;
+import io.signalbox.server.flow.Rate;
+import io.signalbox.server.schema.Fields;
+import io.signalbox.server.schema.Member;
+import io.signalbox.server.schema.RuleTable;
+import io.signalbox.server.schema.ServerNotes;
+import io.signalbox.server.schema.TransactionBuilder;
+import io.signalbox.server.txn.ReadRunner;
+import io.signalbox.server.txn.StoreContext;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Makes each rate hold for all servers together. At each tick, while there are limits, it tells the
+ * others through the store what this server's clients use, and works out each {@link RateShare}. No
+ * request waits for that.
+ */
+final class RateExchange {
+  /** On slow disks ticks come in bursts, and so short a time says nothing of a rate. */
+  private static final Duration MIN_INTERVAL = Duration.ofMillis(50);
+
+  private record Use(long rate, float perSecond) {}
+
+  private record Shared(long rate, RateShare share) {}
+
+  private final StoreContext context;
+  private final long self;
+  private Map<Bucket, Shared> shares = Map.of();
+  private long exchangedNanos;
+  private boolean isReading;
+
+  /** Whether the store may have a note of this server's. */
+  private boolean hasNote;
+
+  RateExchange(StoreContext context, long self) {
+    this.context = context;
+    this.self = self;
+    this.exchangedNanos = context.loop().nowNanos();
+  }
+
+  void setLimits(List<ActiveLimit> limits) {
+    long nowNanos = context.loop().nowNanos();
+    Map<Bucket, Shared> next = new LinkedHashMap<>();
+    for (ActiveLimit limit : limits) {
+      for (Map.Entry<Rate, Bucket> each : limit.buckets().entrySet()) {
+        long id = RuleTable.idOf(each.getKey() + " of " + limit.rule().subject());
+        Bucket bucket = each.getValue();
+        next.put(
+            bucket, shares.getOrDefault(bucket, new Shared(id, new RateShare(bucket, nowNanos))));
+      }
+    }
+    shares = next;
+  }
+
+  void onTick(List<Member> members) {
+    long nowNanos = context.loop().nowNanos();
+    if ((shares.isEmpty() && !hasNote)
+        || isReading
+        || nowNanos - exchangedNanos < MIN_INTERVAL.toNanos()) {
+      return;
+    }
+    exchangedNanos = nowNanos;
+    Set<Long> servers = new HashSet<>(List.of(self));
+    members.forEach(member -> servers.add(member.id()));
+    byte[] note = sample(servers.size(), nowNanos);
+    if (note.length > 0 || hasNote) {
+      publish(self, note);
+    }
+    isReading = true;
+    context
+        .readRunner()
+        .read(
+            ReadRunner.FRESH,
+            () -> true,
+            view -> view.get(ServerNotes.RATES.all()),
+            notes -> {
+              isReading = false;
+              hasNote = note.length > 0 || notes.containsKey(self);
+              share(notes, servers);
+            });
+  }
+
+  private byte[] sample(int servers, long nowNanos) {
+    return Fields.encode(
+        out -> {
+          for (Shared each : shares.values()) {
+            float use = each.share.sample(servers, nowNanos);
+            if (use > 0) {
+              out.writeLong(each.rate);
+              out.writeFloat(use);
+            }
+          }
+        });
+  }
+
+  private void share(Map<Long, byte[]> notes, Set<Long> servers) {
+    Map<Long, List<Float>> others = new HashMap<>();
+    notes.forEach(
+        (server, note) -> {
+          if (!servers.contains(server)) {
+            // One that is draining, or was only slow, puts it back.
+            publish(server, new byte[0]);
+          }
+          if (server != self) {
+            for (Use use : Fields.decode(note, in -> new Use(in.readLong(), in.readFloat()))) {
+              others.computeIfAbsent(use.rate, _ -> new ArrayList<>()).add(use.perSecond);
+            }
+          }
+        });
+    long nowNanos = context.loop().nowNanos();
+    for (Shared each : shares.values()) {
+      each.share.share(others.getOrDefault(each.rate, List.of()), servers.size(), nowNanos);
+    }
+  }
+
+  private void publish(long server, byte[] note) {
+    TransactionBuilder builder = new TransactionBuilder();
+    ServerNotes.RATES.write(server, note, builder);
+    context.store().commit(builder.toTransaction(0, 1), _ -> {});
+  }
+}
