@@ -30,6 +30,11 @@ The store already had a second mark, a fifth above the first, past which it refu
 
 A fast flood can pass the second mark before the store's leader hears of the first. So locks and remedies are taken there too, but only 256 a second on each server, since their events stay for a while.
 
+## What we missed
+
+All of this passed in virtual time, and Curator's mutex still failed in a real full store, at its `getData`. A session could have only a dozen watches there, and each turn at a contended lock leaves a spent one, whose subscription stays for a timeout or more.
+A dispatcher that also watches some services could not have waited even once. Now the dozen is on top of what the session had, and watches that have fired do not count.
+
 ## Left open
 
 - A client with thousands of sessions can take the store to its second mark with ephemerals, and use up those 256. `limit set --sessions` or a ban ends that.

@@ -10,6 +10,7 @@ import static io.signalbox.server.Client.list;
 import static io.signalbox.server.Client.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.contract.Store;
 import io.signalbox.fakes.LatencyModel;
 import io.signalbox.fakes.Simulation;
 import io.signalbox.protocol.Call;
@@ -18,6 +19,10 @@ import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
 import io.signalbox.server.config.ServerSettings;
+import io.signalbox.server.schema.RuleTable;
+import io.signalbox.server.schema.TransactionBuilder;
+import io.signalbox.server.tenants.Rule;
+import io.signalbox.server.tenants.Rules;
 import io.signalbox.wireclient.Op;
 import java.time.Duration;
 import java.time.Instant;
@@ -57,19 +62,20 @@ final class CostScenes {
   private List<Client> clients = List.of();
   private int rounds;
 
-  private CostScenes(long seed) {
+  private CostScenes(long seed, int limits) {
     Duration trip = Duration.ofMillis(1);
     var latencies = new LatencyModel.Latencies(trip, trip, trip.multipliedBy(3), 0);
     rig = new Rig(seed, 0, ServerSettings.DEFAULTS, latencies);
     rig.network.setDelay(trip.dividedBy(10), trip.dividedBy(10));
     startServer();
+    setLimits(limits);
     rig.runFor(CONNECTING.minus(rig.now()));
   }
 
   public static void main(String[] arguments) {
     long seed = Long.parseLong(arguments[0]);
     // Loading the classes of a server's chores must not count as their cost.
-    new CostScenes(seed).play(0, _ -> 0, LONG_SCENE);
+    new CostScenes(seed, 2).play(0, _ -> 0, LONG_SCENE);
     for (int sessions : List.of(1, CROWD)) {
       String company = sessions == 1 ? " alone" : " in a crowd";
       print(seed, "read" + company, sessions, CostScenes::read);
@@ -77,14 +83,19 @@ final class CostScenes {
       print(seed, "watch, set, event" + company, sessions, CostScenes::watch);
       print(seed, "lock cycle" + company, sessions, CostScenes::lock);
     }
+    print(seed, "set under a hundred limits", CROWD, CostScenes::write, 100);
     print(seed, "ping and heartbeat", PINGING_SESSIONS, CostScenes::ping);
   }
 
-  /** The server at rest is a twin of the same age, since chores come at many intervals. */
   private static void print(long seed, String name, int sessions, Round round) {
+    print(seed, name, sessions, round, 0);
+  }
+
+  /** The server at rest is a twin of the same age, since chores come at many intervals. */
+  private static void print(long seed, String name, int sessions, Round round, int limits) {
     Duration time = sessions == CROWD ? SHORT_SCENE : LONG_SCENE;
-    double[] atRest = new CostScenes(seed).play(0, _ -> 0, time);
-    double[] busy = new CostScenes(seed).play(sessions, round, time);
+    double[] atRest = new CostScenes(seed, limits).play(0, _ -> 0, time);
+    double[] busy = new CostScenes(seed, limits).play(sessions, round, time);
     StringBuilder line = new StringBuilder(name);
     for (int cost = 0; cost < busy.length - 1; cost++) {
       line.append(';').append((busy[cost] - atRest[cost]) / busy[busy.length - 1]);
@@ -174,6 +185,23 @@ final class CostScenes {
       costs[cost] = after[cost] - before[cost];
     }
     return costs;
+  }
+
+  /** None is reached, and each request counts against two. */
+  private void setLimits(int count) {
+    List<Rule> limits =
+        IntStream.range(0, count)
+            .mapToObj(i -> WithOperator.path(i == 0 ? "/" : pathOf(i - 1)))
+            .<Rule>map(it -> new Rule.Limit(it, 1_000_000, 1_000_000, 1_000_000_000, 0, 0))
+            .toList();
+    if (count > 0) {
+      TransactionBuilder order = new TransactionBuilder();
+      RuleTable.writeRules(new Rules(limits).encode(), order);
+      RuleTable.announce(1, order);
+      Store store = rig.timedStore.newClient().handle(rig.clientLoop);
+      store.freshVersion(
+          fresh -> store.commit(order.toTransaction(fresh.orElseThrow(), 1), _ -> {}));
+    }
   }
 
   private static String pathOf(int number) {

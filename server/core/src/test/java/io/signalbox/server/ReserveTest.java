@@ -10,6 +10,8 @@ import static io.signalbox.server.Client.addWatch;
 import static io.signalbox.server.Client.container;
 import static io.signalbox.server.Client.create;
 import static io.signalbox.server.Client.delete;
+import static io.signalbox.server.Client.exists;
+import static io.signalbox.server.Client.get;
 import static io.signalbox.server.Client.set;
 import static io.signalbox.server.Client.setAcl;
 import static io.signalbox.server.Client.times;
@@ -127,6 +129,37 @@ class ReserveTest {
         create("/apps/good/mutex/n-", 3),
         create("/apps/good/lock", PERSISTENT),
         setAcl("/apps/old", AclTest.ANN_ALL));
+  }
+
+  /** Each turn leaves a spent watch, whose subscription stays for a timeout or more. */
+  @Test
+  void aClientWithManyWatchesWaitsForALockAgainAndAgain() {
+    neighbour.outcomes(times(100, i -> exists("/apps/good/service" + i, true)));
+    fill();
+
+    for (int turn = 0; turn < 2000; turn++) {
+      String node = hog.call(create("/apps/good/n-", 3)).path();
+      neighbour.must(get(node, true));
+      hog.must(delete(node));
+    }
+    assertThat(neighbour.outcomes(times(100, i -> exists("/more" + i, true))))
+        .contains(SYSTEM_ERROR);
+  }
+
+  @Test
+  void watchesThatAreSetAndRemovedDoNotPileUp() {
+    fill();
+
+    assertThat(
+            hog.outcomes(
+                times(
+                    4000,
+                    i ->
+                        i % 2 == 0
+                            ? exists("/w" + i, true)
+                            : Client.removeWatches("/w" + (i - 1)))))
+        .filteredOn(ErrorCode.NO_NODE::equals)
+        .hasSizeLessThan(1100);
   }
 
   @Test

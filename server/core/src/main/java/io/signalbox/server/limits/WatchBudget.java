@@ -37,7 +37,7 @@ public final class WatchBudget {
 
   private static final int EXCESS_FACTOR = 7;
 
-  /** A dozen watches, which a session may have even in a full store, so that locks pass on. */
+  /** A dozen watches, which a session may add even in a full store, so that locks pass on. */
   private static final int MAX_SMALL_BYTES = 6 * 1024;
 
   /** Sent events may take a quarter as much of the store as watches may of this server. */
@@ -115,6 +115,10 @@ public final class WatchBudget {
 
     private long bytes;
     private long bytesAtClose;
+
+    /** How many watches it had when it last added one while the store had room. */
+    private long watchesBeforeFull;
+
     private long keptBytes;
 
     private Share(long session, long epoch) {
@@ -122,13 +126,22 @@ public final class WatchBudget {
       this.epoch = epoch;
     }
 
-    /** Whether the session may go on to have so many, which includes new ones. */
-    public boolean mayGrowTo(long watches, long pathChars) {
+    /**
+     * Whether the session may go on to have so many, which includes new ones.
+     *
+     * @param spent those that a full store does not hold against it, as each turn at a lock leaves
+     *     one
+     * @param newPathChars the mean length of the new ones' paths
+     */
+    public boolean mayGrowTo(long watches, long pathChars, long spent, long newPathChars) {
+      boolean isFull = alarm.isRaised();
+      long added = Math.max(1, watches - spent - watchesBeforeFull);
       long wanted = weigh(watches, pathChars);
       boolean fits =
           (isFair(wanted) || fitsBesideAbandoned(wanted))
-              && (wanted <= MAX_SMALL_BYTES || !alarm.isRaised())
+              && (!isFull || weigh(added, added * newPathChars) <= MAX_SMALL_BYTES)
               && !(cameInFlood && isFlooded());
+      watchesBeforeFull = fits && !isFull ? watches : watchesBeforeFull;
       refused.increment(fits ? 0 : 1);
       return fits;
     }
@@ -140,6 +153,7 @@ public final class WatchBudget {
     public boolean mayRestore(long watches, long pathChars) {
       long wanted = weigh(watches, pathChars);
       boolean fits = wanted <= inheritedBytes || isFair(wanted) || leavesRoomForModestOnes(wanted);
+      watchesBeforeFull = watches;
       refused.increment(fits ? 0 : 1);
       return fits;
     }

@@ -75,11 +75,6 @@ public final class Sessions {
     into.dependOn(keys(session));
   }
 
-  /** For a change that must get through however busy the session is. Its batches then conflict. */
-  public void dependOnState(long session, TransactionBuilder into) {
-    into.dependOn(Keyspace.session(session, STATE));
-  }
-
   public void write(long session, SessionState state, TransactionBuilder into) {
     into.change(new ItemId.Session(session));
     boolean hasOrigin = state.origin() != 0;

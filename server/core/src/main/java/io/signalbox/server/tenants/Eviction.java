@@ -66,6 +66,7 @@ public final class Eviction implements UnitOfWork {
     Sessions sessions = view.tables().sessions();
     SessionState state = view.get(sessions.state(session));
     long epoch = Math.max(state.epoch() + 1, view.version());
+    // Not on its receipts, or a busy session could keep aborting this.
     sessions.dependOnState(session, into);
     sessions.write(
         session,

@@ -36,6 +36,9 @@ final class SessionWatches implements HeldWatches {
   /** The limit on a session's watches allows for paths of this length, on average. */
   private static final int USUAL_PATH_CHARS = 256;
 
+  /** So many removed watches count as spent. More could be made without any write. */
+  private static final int MAX_REMOVED_AS_SPENT = 1024;
+
   private final Map<Watch, LocalSubscription> byWatch = new LinkedHashMap<>(2);
   private final Watcher watcher;
   private final WatchClient client;
@@ -64,6 +67,7 @@ final class SessionWatches implements HeldWatches {
   private long pathChars;
   private int unlistedCount;
   private int heldCount;
+  private long firedCount;
   private long progress;
 
   SessionWatches(Watcher watcher) {
@@ -183,7 +187,11 @@ final class SessionWatches implements HeldWatches {
     if (count > limit || chars > (long) limit * USUAL_PATH_CHARS) {
       return ErrorCode.BAD_ARGUMENTS;
     }
-    return watcher.share.mayGrowTo(count, chars) ? ErrorCode.OK : ErrorCode.SYSTEM_ERROR;
+    long spent = Math.min(byWatch.size() - heldCount, firedCount + MAX_REMOVED_AS_SPENT);
+    long newPathChars = (chars - pathChars) / (count - byWatch.size());
+    return watcher.share.mayGrowTo(count, chars, spent, newPathChars)
+        ? ErrorCode.OK
+        : ErrorCode.SYSTEM_ERROR;
   }
 
   boolean isSubscribedToAll(List<Watch> watches) {
@@ -488,6 +496,7 @@ final class SessionWatches implements HeldWatches {
     } else {
       if (mayBeHeld && isSent) {
         local.noteSent(change);
+        firedCount++;
       }
       local.withheld = !isSent && (local.withheld || mayBeHeld);
       disarm(local, change.zxid());

@@ -173,7 +173,8 @@ class TenantsTest {
     quota.setByteHardLimit(1000);
     SetQuotaCommand.createQuota(client.getZookeeperClient().getZooKeeper(), "/apps/spool", quota);
     client.setACL().withACL(ZooDefs.Ids.READ_ACL_UNSAFE).forPath("/apps/spool");
-    assertThat(run("status").output()).contains("it is full");
+    assertThat(new Probes(cluster).metrics("server-2"))
+        .containsEntry("signalbox_store_full", "1.0");
   }
 
   private void dispatch(CuratorFramework client) {
