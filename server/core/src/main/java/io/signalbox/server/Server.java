@@ -29,6 +29,7 @@ import io.signalbox.server.schema.Member;
 import io.signalbox.server.session.Admission;
 import io.signalbox.server.session.LoadShedder;
 import io.signalbox.server.tenants.RuleKeeper;
+import io.signalbox.server.tenants.Seats;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.TailReader;
 import io.signalbox.server.write.OwnerPool;
@@ -139,13 +140,15 @@ public final class Server {
     StoreAlarm alarm = new StoreAlarm(keeping, id);
     StoreContext bulky = open.apply(bulk);
     ServerLimits limits = ServerLimits.of(serving.size(), bulky, alarm);
+    Seats seats = new Seats(bulky);
     List<Scheduler> schedulers = new ArrayList<>(List.of(bulky.scheduler()));
     for (int i = 0; i < serving.size(); i++) {
       StoreContext context = open.apply(serving.get(i));
       schedulers.add(context.scheduler());
       OwnerPool pool = new OwnerPool(context.loop(), owners, bulky);
       Router router = new Router(context, pool, peering.network, id);
-      Admission admission = new Admission(context, router, serving.get(i).random, limits, id);
+      Admission admission =
+          new Admission(context, router, serving.get(i).random, limits, seats, id);
       server.admissions.add(admission);
       server.routers.add(router);
       server.peerAcceptors.add(

@@ -3,7 +3,6 @@ package io.signalbox.server.limits;
 import io.signalbox.server.config.MemoryShares;
 import io.signalbox.server.flow.Scheduler;
 import io.signalbox.server.read.HeavyReads;
-import io.signalbox.server.tenants.Seats;
 import io.signalbox.server.txn.StoreContext;
 
 /**
@@ -12,8 +11,7 @@ import io.signalbox.server.txn.StoreContext;
  * @param loops how many there are
  * @param bulk the bulk loop's scheduler, where the largest requests of all loops take turns
  */
-public record ServerLimits(
-    int loops, WatchBudget watches, HeavyReads bulkReads, Scheduler bulk, Seats seats) {
+public record ServerLimits(int loops, WatchBudget watches, HeavyReads bulkReads, Scheduler bulk) {
   /**
    * The bulk loop serves no connection, so a large request that holds it up delays no small one.
    */
@@ -24,7 +22,6 @@ public record ServerLimits(
         loops,
         new WatchBudget(memory.watchBytes(), alarm, bulk.meters()),
         new HeavyReads(bulk),
-        bulk.scheduler(),
-        new Seats(bulk));
+        bulk.scheduler());
   }
 }

@@ -7,6 +7,7 @@ import io.signalbox.server.limits.ServerLimits;
 import io.signalbox.server.schema.ClusterView;
 import io.signalbox.server.schema.StoredFormat;
 import io.signalbox.server.tenants.RuleKeeper;
+import io.signalbox.server.tenants.Seats;
 import io.signalbox.server.txn.ReadRunner;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.watch.FeedReader;
@@ -45,6 +46,7 @@ public final class Admission {
       Router router,
       RandomGenerator random,
       ServerLimits limits,
+      Seats seats,
       long server) {
     this.router = router;
     this.context = context;
@@ -54,7 +56,7 @@ public final class Admission {
     this.pauseDetector = new PauseDetector(context, server);
     this.heartbeats = new Heartbeats(context, pauseDetector, random);
     this.random = random;
-    this.enforcer = new Enforcer(context, limits.seats(), random);
+    this.enforcer = new Enforcer(context, seats, random);
   }
 
   public ConnectionRegistry registry() {
