@@ -1,183 +1,125 @@
 package io.signalbox.store.order;
 
-import io.signalbox.store.protocol.TransactionHeaders;
 import java.util.Arrays;
 
 /**
  * The hashes that have lately been written, and when. It may take one hash for another, but never
  * misses a write.
  *
- * <p>It is a ring of hash tables, called generations. Writes go to the newest, and when that is
- * half full the oldest takes its place. Nearly every transaction has read within the last
- * generation or two, so all its work is in a table that fits a processor's cache.
- *
- * <p>Under a backlog a reader would look into every generation. So a generation that is much looked
- * into gets a <i>summary</i>, and one int has a bit of all the summaries.
+ * <p>It is a ring of writes, in which the newest takes the place of the oldest. Those whose hashes
+ * share a bucket are chained, newest first. A <i>link</i> has a write's place and also its round. So
+ * a search nearly always ends at the bucket itself, and even for the oldest reader after a step or two.
  */
 final class RecentWrites {
-  private static final int MAX_GENERATION_SLOTS = 1 << 18;
-  private static final int MIN_GENERATIONS = 8;
+  private static final int PLACE_BITS = 22;
+  private static final long PLACE_MASK = (1L << PLACE_BITS) - 1;
+ private static final long MAX_AGE = -1L >>> PLACE_BITS;
 
-  /** A slot has a hash, its fine byte, and how many rounds after its generation's base it was. */
-  private static final int AGE_BITS = Long.SIZE - TransactionHeaders.HASH_BITS - Byte.SIZE;
+  /** The ring forgets in so many parts. */
+  private static final int PARTS = 32;
 
-  private static final long MAX_AGE = (1L << AGE_BITS) - 1;
+  /** For each write, its hash with its fine byte, and the link to the one before. */
+  private final long[] ring;
 
-  /** A summary has so many bits for a slot, and so rules out all but a sixteenth of the hashes. */
-  private static final int SUMMARY_SHIFT = 3;
+  private final long[] buckets;
+  private final int partWrites;
 
-  /** So many generations are looked into without asking their summaries. */
-  private static final int YOUNG_GENERATIONS = 2;
+  /** No write in a part is from a later round. */
+  private final long[] partRounds;
 
-  /** To make a summary costs about as much as one look for so many slots. */
-  private static final int SLOTS_PER_LOOK = 16;
-
-  private final long[] slots;
-  private final int[] summaries;
-  private final int[] looks;
-
-  private final int generationSlots;
-
-  /** By generation: its writes are after the one round, and through the other. */
-  private final long[] baseRounds;
-
-  private final long[] lastRounds;
-
-  /** The last round of the last generation that is gone. Anything may have been written by then. */
+  /** Anything may have been written through this round. */
   private long forgottenRound;
 
-  /** The generations whose summaries are up to date. */
-  private int summarized;
+  /** Links count their rounds from this one. */
+private long baseRound;
 
-  private int newest;
-  private int usedSlots;
+private long lastRound;
+  private int part;
+  private int next;
 
   /**
-   * @param capacity how many writes it has room for: a power of two, from 2<sup>3</sup> to
-   *     2<sup>22</sup>
+   * @param capacity how many writes it has room for: a power of two, up to 2<sup>22</sup>
    */
   RecentWrites(int capacity) {
-    this.slots = new long[2 * capacity];
-    this.generationSlots = Math.min(MAX_GENERATION_SLOTS, slots.length / MIN_GENERATIONS);
-    this.baseRounds = new long[slots.length / generationSlots];
-    this.lastRounds = new long[baseRounds.length];
-    this.looks = new int[baseRounds.length];
-    this.summaries = new int[generationSlots << SUMMARY_SHIFT];
+    this.ring = new long[2 * capacity];
+    this.buckets = new long[capacity / 2];
+    this.partRounds = new long[Math.min(PARTS, capacity)];
+    this.partWrites = capacity / partRounds.length;
   }
 
   void clear() {
-    Arrays.fill(slots, 0);
-    Arrays.fill(baseRounds, 0);
-    Arrays.fill(lastRounds, 0);
+    Arrays.fill(buckets, 0);
+    Arrays.fill(partRounds, 0);
     forgottenRound = 0;
-    usedSlots = 0;
+    lastRound = 0;
+baseRound = 0;
   }
 
-  /** Loads what calls about these hashes and this round will look at first. */
-  long touch(long[] hashes, int count, long round) {
-    long sum = 0;
-    for (int back = 0; back < YOUNG_GENERATIONS && (back == 0 || isAfter(back, round)); back++) {
-      int first = generationOf(back) * generationSlots;
-      for (int i = 0; i < count; i++) {
-        sum += slots[first + homeOf(hashes[i])];
-      }
-    }
-    for (int i = isAfter(YOUNG_GENERATIONS, round) ? 0 : count; i < count; i++) {
-      sum += summaries[placeInSummary(hashes[i])];
-    }
-    return sum;
+  /** Loads the bucket that a call about this hash will look at first. */
+  long touch(long hash) {
+    return buckets[bucketOf(hash)];
   }
 
   /** A fine byte of zero is equal to any. */
   boolean mayHaveAfter(long hash, byte fine, long round) {
-    int ruledOut =
-        isAfter(YOUNG_GENERATIONS, round) ? summarized & ~summaries[placeInSummary(hash)] : 0;
-    for (int back = 0; back < baseRounds.length; back++) {
-      int generation = generationOf(back);
-      if (lastRounds[generation] <= round) {
-        return false;
-      }
-      if ((ruledOut & 1 << generation) != 0) {
-        continue;
-      }
-      if (back >= YOUNG_GENERATIONS && looks[generation]++ == generationSlots / SLOTS_PER_LOOK) {
-        summarize(generation);
-      }
-      int first = generation * generationSlots;
-      for (int at = homeOf(hash); slots[first + at] != 0; at = after(at)) {
-        long slot = slots[first + at];
-        byte itsFine = (byte) (slot >>> AGE_BITS);
-        if (slot >>> (AGE_BITS + Byte.SIZE) == hash
-            && (itsFine == fine || itsFine == 0 || fine == 0)
-            && baseRounds[generation] + (slot & MAX_AGE) > round) {
-          return true;
-        }
+    if (forgottenRound > round) {
+      return true;
+    }
+    for (long link = buckets[bucketOf(hash)]; isAfter(link, round); link = ring[2 * placeOf(link) + 1]) {
+      long name = ring[2 * placeOf(link)];
+      if (name >>> Byte.SIZE == hash && ((byte) name == fine || (byte) name == 0 || fine == 0)) {
+        return true;
       }
     }
-    return forgottenRound > round;
+    return false;
   }
 
-  /** Rounds never fall. */
+  /** Rounds never fall. A hot hash takes one place in each part. */
   void add(long hash, byte fine, long round) {
-    if (2 * usedSlots == generationSlots || round - baseRounds[newest] > MAX_AGE) {
-      beginGeneration(round);
+    if (round - baseRound > MAX_AGE) {
+      rebase(round);
     }
+    lastRound = round;
     long name = (hash << Byte.SIZE) | (fine & 0xff);
-    int first = newest * generationSlots;
-    int at = homeOf(hash);
-    while (slots[first + at] != 0 && slots[first + at] >>> AGE_BITS != name) {
-      at = after(at);
+    long head = buckets[bucketOf(hash)];
+    int place = placeOf(head);
+    int first = part * partWrites;
+if (Integer.compareUnsigned(place - first, next - first) >= 0 || head == 0 || ring[2 * place] != name) {
+      place = takePlace();
+      ring[2 * place] = name;
+      ring[2 * place + 1] = head;
     }
-    usedSlots += slots[first + at] == 0 ? 1 : 0;
-    slots[first + at] = (name << AGE_BITS) | (round - baseRounds[newest]);
-    lastRounds[newest] = round;
+    buckets[bucketOf(hash)] = (round - baseRound) << PLACE_BITS | place;
   }
 
-  private void beginGeneration(long round) {
-    newest = (newest + 1) & (baseRounds.length - 1);
-    int first = newest * generationSlots;
-    forgottenRound = lastRounds[newest];
-    Arrays.fill(slots, first, first + generationSlots, 0);
-    baseRounds[newest] = round - 1;
-    usedSlots = 0;
-    looks[newest] = 0;
-    summarized &= ~(1 << newest);
-  }
-
-  private void summarize(int generation) {
-    int bit = 1 << generation;
-    for (int place = 0; place < summaries.length; place++) {
-      summaries[place] &= ~bit;
+  private int takePlace() {
+    if (next == (part + 1) * partWrites) {
+      partRounds[part] = lastRound;
+      part = (part + 1) % partRounds.length;
+      next = part * partWrites;
+      forgottenRound = Math.max(forgottenRound, partRounds[part]);
     }
-    for (int at = 0; at < generationSlots; at++) {
-      summaries[
-              placeInSummary(
-                  slots[generation * generationSlots + at] >>> (AGE_BITS + Byte.SIZE))] |=
-          bit;
-    }
-    summarized |= bit;
+    return next++;
   }
 
-  private boolean isAfter(int back, long round) {
-    return lastRounds[generationOf(back)] > round;
+  /** This comes once in years, and aborts the transactions that are under way. */
+  private void rebase(long round) {
+    long through = lastRound;
+    clear();
+    forgottenRound = through;
+    baseRound = round - 1;
   }
 
-  private int generationOf(int back) {
-    return (newest - back) & (baseRounds.length - 1);
+  private boolean isAfter(long link, long round) {
+    return link >>> PLACE_BITS > Math.max(0, round - baseRound);
   }
 
-  /** In the order of the slots, so that a summary is made in one sweep. */
-  private int placeInSummary(long hash) {
-    return homeOf(hash) << SUMMARY_SHIFT
-        | (int) (hash >>> TransactionHeaders.HASH_BITS - SUMMARY_SHIFT);
+  private static int placeOf(long link) {
+    return (int) (link & PLACE_MASK);
   }
 
-  /** It leaves out the last bit, so that a group's sweeps lie beside its writes. */
-  private int homeOf(long hash) {
-    return (int) (hash >>> 1) & (generationSlots - 1);
-  }
-
-  private int after(int at) {
-    return (at + 1) & (generationSlots - 1);
+  /** A group's sweeps differ from its writes in the last bit, and so lie beside them. */
+  private int bucketOf(long hash) {
+    return (int) hash & (buckets.length - 1);
   }
 }

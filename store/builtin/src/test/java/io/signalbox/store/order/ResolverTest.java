@@ -108,6 +108,26 @@ class ResolverTest {
         .isEqualTo(OrderedBundle.Verdict.CONFLICT);
   }
 
+  @Test
+  void noWriteIsMissedWhenTheRoundsOutgrowTheirLinks() {
+    SplittableRandom random = new SplittableRandom(1);
+    RecentWrites writes = new RecentWrites(1024);
+    long[] lastWrites = new long[300];
+    int falseConflicts = 0;
+    for (long round = (1L << 42) - 5000; round < (1L << 42) + 5000; round++) {
+      int read = random.nextInt(300);
+      long readRound = round - 1 - random.nextInt(200);
+      // Fifty hashes share each bucket.
+      boolean conflicts = writes.mayHaveAfter(read / 6 * 512L + read % 6, (byte) 1, readRound);
+      assertThat(conflicts || lastWrites[read] <= readRound).isTrue();
+      falseConflicts += conflicts && lastWrites[read] <= readRound ? 1 : 0;
+      int written = random.nextInt(random.nextBoolean() ? 3 : 300);
+      writes.add(written / 6 * 512L + written % 6, (byte) 1, round);
+      lastWrites[written] = round;
+    }
+    assertThat(falseConflicts).isLessThan(200);
+  }
+
   /** Clients hear of a new format one by one. */
   @ParameterizedTest
   @CsvSource({"true, false", "false, true", "false, false"})
