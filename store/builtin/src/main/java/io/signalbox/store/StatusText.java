@@ -75,7 +75,7 @@ final class StatusText {
             report.map(it -> lag(view, it.data().appliedRound())).orElse(""),
             status.describe(node)
                 + (member.leaving() ? ", leaving" : "")
-                + (view.data(node).heapIsFull() ? ", heap full" : "")
+                + (view.data(node).heapIsFull() ? ", memory full" : "")
                 + (view.data(node).diskIsFull() ? ", disk nearly full" : "")));
   }
 

@@ -128,7 +128,7 @@ class FormatTest {
                 Rounds.version(9), List.of(key), List.of(Range.startingWith(key)), mutations, 2),
             new KeyHasher(1, LAYOUT)),
         Optional.of(new TransactionHeaders.Predecessor(3, 4)));
-    pin("heads", bundle.headers());
+    pin("heads", OldHeaders.withoutFineBytes(bundle.headers()));
     pin("section", bundle.sections().get(0));
     BundleWriter fine = new BundleWriter(new ReplicaSets(LAYOUT));
     fine.add(

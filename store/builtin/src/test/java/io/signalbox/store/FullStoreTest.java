@@ -33,7 +33,7 @@ class FullStoreTest {
     int taken = fill(story);
 
     assertThat((long) taken * VALUE.length).isBetween(MARK_BYTES * 9L / 10, MARK_BYTES * 2L);
-    assertThat(story.status().render()).contains("heap full", "it is full");
+    assertThat(story.status().render()).contains("memory full", "it is full");
     story.assertNothingLost();
     story.cluster.crash();
     story.cluster.restart();

@@ -159,7 +159,7 @@ public record StoreRole(StoreNode node, StoreTuning tuning) implements Role {
             "The size of this node's data at which the store refuses to grow.",
             tuning.maxDataBytes()),
         Metrics.flag(
-            "signalbox_store_heap_full",
+            "signalbox_store_memory_full",
             "Whether this node's data is past the high-water mark of its memory.",
             data.heapIsFull()),
         Metrics.flag(

@@ -16,6 +16,7 @@ import io.signalbox.cli.warm.ScratchNetwork;
 import io.signalbox.netty.NativeMemory;
 import io.signalbox.netty.NettyRuntime;
 import io.signalbox.runtime.Address;
+import io.signalbox.runtime.Disk;
 import io.signalbox.runtime.Mark;
 import io.signalbox.runtime.Network;
 import java.lang.management.ManagementFactory;
@@ -45,6 +46,7 @@ public final class WarmUp {
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final long MIN_HEAP_BYTES = 512 << 20;
+  private static final long REPLAYED_BYTES = 512 << 20;
   private static final int CLIENTS = 400;
 
   private final LongAdder successes = new LongAdder();
@@ -79,6 +81,17 @@ public final class WarmUp {
 
   static boolean isBefore(Duration uptime) {
     return ManagementFactory.getRuntimeMXBean().getUptime() < uptime.toMillis();
+  }
+
+  /** A store node with this much on its disk has seconds of real work to do before it serves. */
+  static boolean isDoneByReplay(Disk disk) {
+    long bytes = 0;
+    for (String name : disk.list()) {
+      try (Disk.File file = disk.open(name)) {
+        bytes += file.size();
+      }
+    }
+    return bytes >= REPLAYED_BYTES;
   }
 
   /** Without its second compiler, a JVM is as fast as it will get within a second. */

@@ -3,6 +3,7 @@ package io.signalbox.store.order;
 import io.signalbox.runtime.Release;
 import io.signalbox.store.layout.Layout;
 import io.signalbox.store.protocol.GossipView;
+import io.signalbox.store.protocol.StoreTuning;
 import java.time.Duration;
 
 /**
@@ -15,15 +16,16 @@ final class Carrier {
   private static final long TICKS_PER_SECOND = Duration.ofSeconds(1).dividedBy(OrderNode.TICK);
 
   private final int self;
-  private final long bytesPerSecond;
+  private final StoreTuning tuning;
+  private long bytesPerSecond;
   private boolean isAllowed;
   private long bytesThisSecond;
   private long bytesLastSecond;
   private long ticks;
 
-  Carrier(int self, long bytesPerSecond) {
+  Carrier(int self, StoreTuning tuning) {
     this.self = self;
-    this.bytesPerSecond = bytesPerSecond;
+    this.tuning = tuning;
   }
 
   /** Counts a section that has come, and tells whether it is to be carried. */
@@ -35,6 +37,7 @@ final class Carrier {
   /** A leader that is not sent every section would have to wait for the others in any case. */
   void onView(GossipView view) {
     Layout layout = view.layout();
+    bytesPerSecond = tuning.carriedBytesPerSecond(view.data(self).heapBytes());
     isAllowed =
         layout.format() >= Release.FORMAT_0_4
             && view.hearsAll()

@@ -7,13 +7,14 @@ import java.util.Arrays;
  * misses a write.
  *
  * <p>It is a ring of writes, in which the newest takes the place of the oldest. Those whose hashes
- * share a bucket are chained, newest first. A <i>link</i> has a write's place and also its round. So
- * a search nearly always ends at the bucket itself, and even for the oldest reader after a step or two.
+ * share a bucket are chained, newest first. A <i>link</i> has a write's place and also its round.
+ * So a search nearly always ends at the bucket itself, and even for the oldest reader after a step
+ * or two.
  */
 final class RecentWrites {
   private static final int PLACE_BITS = 22;
   private static final long PLACE_MASK = (1L << PLACE_BITS) - 1;
- private static final long MAX_AGE = -1L >>> PLACE_BITS;
+  private static final long MAX_AGE = -1L >>> PLACE_BITS;
 
   /** The ring forgets in so many parts. */
   private static final int PARTS = 32;
@@ -31,9 +32,9 @@ final class RecentWrites {
   private long forgottenRound;
 
   /** Links count their rounds from this one. */
-private long baseRound;
+  private long baseRound;
 
-private long lastRound;
+  private long lastRound;
   private int part;
   private int next;
 
@@ -52,7 +53,7 @@ private long lastRound;
     Arrays.fill(partRounds, 0);
     forgottenRound = 0;
     lastRound = 0;
-baseRound = 0;
+    baseRound = 0;
   }
 
   /** Loads the bucket that a call about this hash will look at first. */
@@ -65,7 +66,9 @@ baseRound = 0;
     if (forgottenRound > round) {
       return true;
     }
-    for (long link = buckets[bucketOf(hash)]; isAfter(link, round); link = ring[2 * placeOf(link) + 1]) {
+    for (long link = buckets[bucketOf(hash)];
+        isAfter(link, round);
+        link = ring[2 * placeOf(link) + 1]) {
       long name = ring[2 * placeOf(link)];
       if (name >>> Byte.SIZE == hash && ((byte) name == fine || (byte) name == 0 || fine == 0)) {
         return true;
@@ -84,7 +87,9 @@ baseRound = 0;
     long head = buckets[bucketOf(hash)];
     int place = placeOf(head);
     int first = part * partWrites;
-if (Integer.compareUnsigned(place - first, next - first) >= 0 || head == 0 || ring[2 * place] != name) {
+    if (Integer.compareUnsigned(place - first, next - first) >= 0
+        || head == 0
+        || ring[2 * place] != name) {
       place = takePlace();
       ring[2 * place] = name;
       ring[2 * place + 1] = head;

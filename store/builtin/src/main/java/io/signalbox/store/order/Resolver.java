@@ -66,7 +66,7 @@ final class Resolver {
   /** Touches the next few transactions' slots in a tight loop, so that the cache misses overlap. */
   void prefetch(TransactionHeaders headers) {
     int count = 0;
-    
+
     while (count < MIN_PREFETCHED && headers.next()) {
       for (int i = 0; i < headers.footprintCount() && count < MAX_PREFETCHED; i++) {
         hashes[count++] = headers.footprint(i) >>> TransactionHeaders.USE_BITS;
@@ -74,10 +74,12 @@ final class Resolver {
       for (int i = 0; i < headers.countCount(); i++) {
         sink += counts.touch(headers.countHashLow(i));
       }
-      }
+    }
     long sum = 0;
-for (int i = 0; i < count; i++) { sum += writes.touch(hashes[i]); }
- sink += sum;
+    for (int i = 0; i < count; i++) {
+      sum += writes.touch(hashes[i]);
+    }
+    sink += sum;
   }
 
   /** If the transaction commits, remembers its writes and adds the sums of its counts. */

@@ -64,7 +64,7 @@ public final class EncodedTransaction {
     this.footprints = new long[2 * keys];
     flags |= transaction.essential() ? TransactionHeaders.ESSENTIAL : 0;
     flags |= transaction.deferrable() ? TransactionHeaders.DEFERRABLE : 0;
-    flags |= hasher.hasFineFootprints() ? TransactionHeaders.FINE : 0;
+    flags |= TransactionHeaders.FINE;
     addReads(transaction.readKeys(), transaction.readRanges(), hasher);
     for (int next = 0; next < mutations.size(); ) {
       next = addRun(mutations, next, hasher);
@@ -172,7 +172,7 @@ public final class EncodedTransaction {
 
   private void addFootprint(long hash, int use) {
     long kept = hash >>> (Long.SIZE - HASH_BITS - Byte.SIZE);
-    footprints[footprintCount++] = ((isFine() ? kept : kept & ~0xffL) << USE_BITS) | use;
+    footprints[footprintCount++] = (kept << USE_BITS) | use;
   }
 
   /** Those of one hash become one. */
@@ -191,15 +191,9 @@ public final class EncodedTransaction {
       long hash = footprints[i] >>> USE_BITS;
       long coarse = (hash >>> Byte.SIZE << USE_BITS) | (footprints[i] & ((1 << USE_BITS) - 1));
       bytes.putInt((int) (coarse >> Byte.SIZE)).putByte((int) coarse);
-      if (isFine()) {
-        bytes.putByte(Math.max(1, (int) hash & 0xff));
-      }
+      bytes.putByte(Math.max(1, (int) hash & 0xff));
     }
     footprints = NONE;
-  }
-
-  private boolean isFine() {
-    return (flags & TransactionHeaders.FINE) != 0;
   }
 
   private static boolean isWide(Mutation mutation) {

@@ -36,6 +36,9 @@ public record StoreTuning(
   /** Pages have addresses for 256 GB. */
   private static final long MAX_DATA_BYTES = 170L << 30;
 
+  /** Written at full speed, a checkpoint would hold up the logs' syncs. */
+  public static final long MIN_CHECKPOINT_BYTES_PER_SECOND = 32 << 20;
+
   public static final StoreTuning DEFAULT = forMemory(8L << 30);
 
   public StoreTuning {
@@ -134,6 +137,12 @@ public record StoreTuning(
   /** While the store takes in less than this in a second, the order log carries the sections. */
   public long carriedBytesPerSecond() {
     return Math.min(cacheBytes / 64, maxOrderBytes() / 16);
+  }
+
+  /** With much data it is less, so that no checkpoint has to hurry for it. */
+  public long carriedBytesPerSecond(long dataBytes) {
+    long checkpointSeconds = 1 + dataBytes / MIN_CHECKPOINT_BYTES_PER_SECOND;
+    return Math.min(carriedBytesPerSecond(), maxOrderBytes() / 4 / checkpointSeconds);
   }
 
   /** With this much new in the order log a checkpoint is due, however little data came with it. */

@@ -10,6 +10,7 @@ import io.signalbox.store.protocol.GossipView;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.NodeContext;
 import io.signalbox.store.protocol.Position;
+import io.signalbox.store.protocol.StoreTuning;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Comparator;
@@ -31,13 +32,13 @@ import org.slf4j.LoggerFactory;
 final class Checkpoints {
   private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
 
-  /**
-   * A checkpoint is written at twice the pace of the log, and so ends well before the next is due,
-   * but at no less than this. Written at full speed, it would hold up the logs' syncs.
-   */
-  private static final long MIN_BYTES_PER_SECOND = 32 << 20;
+  /** The order log may take one part in so many of its room while a checkpoint is written. */
+  private static final int ORDER_LOG_PARTS = 3;
 
-  private static final int TIGHT_PACE_FACTOR = 4;
+  /** The pace follows the logs over about so many ticks. */
+  private static final int PACE_TICKS = 8;
+
+  private static final int TIGHT_PACE_FACTOR = 8;
 
   /**
    * With no peer to copy from for this long, the node's own older checkpoint is the best there is.
@@ -81,7 +82,11 @@ final class Checkpoints {
   private long dueSectionWeight;
   private long dueOrderWeight;
   private long lastSectionWeight;
-  private long bytesPerSecond = MIN_BYTES_PER_SECOND;
+  private long lastOrderWeight;
+  private double bytesPerTick;
+
+  /** The files' loop reads it. */
+  private volatile long bytesPerSecond;
 
   Checkpoints(
       NodeContext context,
@@ -108,11 +113,7 @@ final class Checkpoints {
 
   void tick(GossipView newView) {
     view = Optional.of(newView);
-    long logged = sections.appendedWeight() - lastSectionWeight;
-    lastSectionWeight += logged;
-    bytesPerSecond =
-        Math.max(
-            MIN_BYTES_PER_SECOND, 2 * logged * Duration.ofSeconds(1).dividedBy(NodeContext.TICK));
+    setPace();
     copy.ifPresent(it -> it.tick(newView));
     ticksSinceDue++;
     boolean isDue =
@@ -139,6 +140,28 @@ final class Checkpoints {
 
   void onPiece(Message.Piece piece) {
     copy.ifPresent(it -> it.onPiece(piece));
+  }
+
+  /**
+   * A checkpoint is written as fast as the log of sections, and so ends about when the next can be
+   * due. With much data that is too slow for the order log, which stops all writes when it is full.
+   */
+  private void setPace() {
+    double orderLogUsed =
+        (double) (applier.appliedWeight() - lastOrderWeight) / context.tuning().maxOrderBytes();
+    double bytes =
+        Math.max(
+            sections.appendedWeight() - lastSectionWeight,
+            ORDER_LOG_PARTS * orderLogUsed * shards.usedBytes());
+    lastOrderWeight = applier.appliedWeight();
+    lastSectionWeight = sections.appendedWeight();
+    bytesPerTick += (bytes - bytesPerTick) / PACE_TICKS;
+    long pace =
+        (long) (bytesPerTick * Duration.ofSeconds(1).toNanos() / NodeContext.TICK.toNanos());
+    // On a tight disk it is a race against the log.
+    bytesPerSecond =
+        Math.max(StoreTuning.MIN_CHECKPOINT_BYTES_PER_SECOND, pace)
+            * (room.isTight() ? TIGHT_PACE_FACTOR : 1);
   }
 
   /**
@@ -307,8 +330,6 @@ final class Checkpoints {
 
   private void write(int partition) {
     busy = true;
-    // On a tight disk it is a race against the log.
-    long pace = room.isTight() ? TIGHT_PACE_FACTOR * bytesPerSecond : bytesPerSecond;
     shards.snapshot(
         partition,
         0,
@@ -318,13 +339,12 @@ final class Checkpoints {
                 () -> {
                   BlockFile.TempFile tempFile =
                       new BlockFile.TempFile(context.disk(), PartitionFile.name(partition));
-                  writeNextBlock(partition, source.orElseThrow(), tempFile, pace);
+                  writeNextBlock(partition, source.orElseThrow(), tempFile);
                 }));
   }
 
   /** The shard makes a block, the files' loop writes it, and so on in turns. */
-  private void writeNextBlock(
-      int partition, PartitionFile source, BlockFile.TempFile tempFile, long pace) {
+  private void writeNextBlock(int partition, PartitionFile source, BlockFile.TempFile tempFile) {
     shards
         .loopOf(partition)
         .execute(
@@ -334,8 +354,8 @@ final class Checkpoints {
                   () -> {
                     if (block.hasRemaining()) {
                       files.schedule(
-                          Duration.ofSeconds(block.remaining()).dividedBy(pace),
-                          () -> writeNextBlock(partition, source, tempFile, pace));
+                          Duration.ofSeconds(block.remaining()).dividedBy(bytesPerSecond),
+                          () -> writeNextBlock(partition, source, tempFile));
                       tempFile.add(block);
                     } else {
                       publish(partition, source, tempFile);

@@ -44,7 +44,7 @@ final class Lookup extends Access {
   static Lookup parse(ByteReader in, KeyHasher hasher, int partitions) {
     Lookup lookup = new Lookup();
     lookup.id = in.getLong();
-    lookup.partition = in.getByte() << Byte.SIZE | in.getByte() & 0xff;
+    lookup.partition = (in.getByte() << Byte.SIZE) | (in.getByte() & 0xff);
     Codec.require(lookup.partition >= 0 && lookup.partition < partitions, "a partition");
     lookup.kind = in.getByte();
     if (lookup.kind == LookupFormat.READ || lookup.kind == LookupFormat.WATCH) {

@@ -6,7 +6,7 @@ import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Transaction;
 import io.signalbox.runtime.Address;
-import io.signalbox.runtime.Release;
+import io.signalbox.store.OldHeaders;
 import io.signalbox.store.layout.Layout;
 import io.signalbox.store.layout.Member;
 import io.signalbox.store.layout.Planner;
@@ -132,14 +132,13 @@ class ResolverTest {
   @ParameterizedTest
   @CsvSource({"true, false", "false, true", "false, false"})
   void footprintsOfBothFormatsConflict(boolean writeIsFine, boolean readIsFine) {
-    KeyHasher old = new KeyHasher(1, LAYOUT.withFormat(Release.CURRENT.oldestFormat()));
     Resolver resolver = new Resolver(1 << 12, 0);
     for (int i = 0; i < 1000; i++) {
       List<Mutation> clear = List.of(new Mutation.Clear(key(i)));
       var both = new Transaction(Rounds.version(100), List.of(key(i)), List.of(), clear, 1);
-      assertThat(resolver.judge(headerOf(both, writeIsFine ? HASHER : old), 101, new ArrayList<>()))
+      assertThat(resolver.judge(headerOf(both, writeIsFine), 101, new ArrayList<>()))
           .isEqualTo(OrderedBundle.Verdict.COMMITTED);
-      assertThat(resolver.judge(headerOf(both, readIsFine ? HASHER : old), 101, new ArrayList<>()))
+      assertThat(resolver.judge(headerOf(both, readIsFine), 101, new ArrayList<>()))
           .isEqualTo(OrderedBundle.Verdict.CONFLICT);
     }
   }
@@ -242,13 +241,15 @@ class ResolverTest {
   }
 
   private static TransactionHeaders headerOf(Transaction transaction) {
-    return headerOf(transaction, HASHER);
+    return headerOf(transaction, true);
   }
 
-  private static TransactionHeaders headerOf(Transaction transaction, KeyHasher hasher) {
+  private static TransactionHeaders headerOf(Transaction transaction, boolean isFine) {
     BundleWriter bundle = new BundleWriter(new ReplicaSets(LAYOUT));
-    bundle.add(new EncodedTransaction(transaction, hasher), Optional.empty());
-    TransactionHeaders headers = new TransactionHeaders(bundle.headers());
+    bundle.add(new EncodedTransaction(transaction, HASHER), Optional.empty());
+    TransactionHeaders headers =
+        new TransactionHeaders(
+            isFine ? bundle.headers() : OldHeaders.withoutFineBytes(bundle.headers()));
     headers.next();
     return headers;
   }
