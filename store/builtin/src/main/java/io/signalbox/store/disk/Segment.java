@@ -145,6 +145,7 @@ final class Segment {
   }
 
   /** Whether any record was written after the one at this offset had been synced. */
+  @SuppressWarnings("ByteBufferBackingArray") // A file is read into a new array.
   private boolean provesSynced(long offset) {
     for (long start = offset; start < file.size(); start += SEARCHED_BYTES) {
       ByteBuffer piece =
