@@ -141,7 +141,7 @@ public final class TransactionHeaders {
   public long footprint(int i) {
     int start = footprintsStart + i * footprintBytes();
     // A header has more bytes before its footprints than this reads.
-    return in.longAt(start + FOOTPRINT_BYTES - Long.BYTES) & (1L << HASH_BITS + USE_BITS) - 1;
+    return in.longAt(start + FOOTPRINT_BYTES - Long.BYTES) & ((1L << (HASH_BITS + USE_BITS)) - 1);
   }
 
   /** More bits of the footprint's hash, or zero if they are not known. */
