@@ -1,9 +1,9 @@
 package io.signalbox.runtime;
 
 /**
- * The memory that a process manages by itself. It comes in regions of one size, which the process
- * keeps until it ends. No access may cross the end of a region. Numbers are big-endian, and need
- * not be aligned. Any loop may call this.
+ * The memory that a node manages by itself. It comes in regions of one size, which the node keeps
+ * until it ends. No access may cross the end of a region. Numbers are big-endian, and need not be
+ * aligned. Any loop may call this.
  *
  * <p>It is no interface, so that a process with only one kind makes these calls without any check.
  */

@@ -11,10 +11,8 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -22,8 +20,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * memory for the first time stalls, on a virtual machine for seconds a GB, so one of its own does
  * that a few regions ahead.
  *
- * <p>All the regions of a process lie in one range of addresses, which takes no memory where it is
- * not used. That is a constant to the compiler, so to check an access is one comparison.
+ * <p>All the regions lie in one range of addresses, which takes no memory where it is not used. So
+ * an access needs no table of regions.
  */
 @SuppressWarnings("restricted") // An arena would touch all of its memory.
 public final class NativeMemory extends Memory {
@@ -44,13 +42,12 @@ public final class NativeMemory extends Memory {
   private static final ValueLayout.OfLong LONG =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(BIG_ENDIAN);
 
-  private static final MemorySegment ALL = reserve();
-  private static final AtomicLong NEXT_REGION = new AtomicLong(HUGE_PAGE_BYTES);
+  private final MemorySegment all = reserve();
+  private final AtomicLong nextRegion = new AtomicLong(HUGE_PAGE_BYTES);
 
   private final int regionBytes;
   private final BlockingQueue<Long> touched = new ArrayBlockingQueue<>(REGIONS_AHEAD);
 
-  private final Queue<Long> regions = new ConcurrentLinkedQueue<>();
   private final Thread toucher =
       Thread.ofPlatform().name("store-memory").daemon().unstarted(this::touchAhead);
 
@@ -72,7 +69,7 @@ public final class NativeMemory extends Memory {
     while (toucher.isAlive()) {
       Thread.onSpinWait();
     }
-    regions.forEach(region -> change("madvise", region, NOT_NEEDED));
+    change("madvise", all.asSlice(0, nextRegion.get()), NOT_NEEDED);
   }
 
   @Override
@@ -87,47 +84,47 @@ public final class NativeMemory extends Memory {
 
   @Override
   public char getChar(long address) {
-    return ALL.get(CHAR, address);
+    return all.get(CHAR, address);
   }
 
   @Override
   public void putChar(long address, char value) {
-    ALL.set(CHAR, address, value);
+    all.set(CHAR, address, value);
   }
 
   @Override
   public int getInt(long address) {
-    return ALL.get(INT, address);
+    return all.get(INT, address);
   }
 
   @Override
   public void putInt(long address, int value) {
-    ALL.set(INT, address, value);
+    all.set(INT, address, value);
   }
 
   @Override
   public long getLong(long address) {
-    return ALL.get(LONG, address);
+    return all.get(LONG, address);
   }
 
   @Override
   public void putLong(long address, long value) {
-    ALL.set(LONG, address, value);
+    all.set(LONG, address, value);
   }
 
   @Override
   public void get(long address, byte[] target, int offset, int length) {
-    MemorySegment.copy(ALL, JAVA_BYTE, address, target, offset, length);
+    MemorySegment.copy(all, JAVA_BYTE, address, target, offset, length);
   }
 
   @Override
   public void put(long address, byte[] source, int offset, int length) {
-    MemorySegment.copy(source, offset, ALL, JAVA_BYTE, address, length);
+    MemorySegment.copy(source, offset, all, JAVA_BYTE, address, length);
   }
 
   @Override
   public void copy(long source, long target, int length) {
-    MemorySegment.copy(ALL, source, ALL, target, length);
+    MemorySegment.copy(all, source, all, target, length);
   }
 
   private void touchAhead() {
@@ -145,16 +142,16 @@ public final class NativeMemory extends Memory {
   }
 
   private long allocate() {
-    long region = NEXT_REGION.getAndAdd(regionBytes);
-    change("mprotect", region, WRITABLE);
-    HugePages.askFor(ALL.address() + region, regionBytes);
-    regions.add(region);
+    long region = nextRegion.getAndAdd(regionBytes);
+    change("mprotect", all.asSlice(region, regionBytes), WRITABLE);
+    HugePages.askFor(all.address() + region, regionBytes);
+
     return region;
   }
 
-  private void change(String call, long region, int how) {
+  private static void change(String call, MemorySegment part, int how) {
     var type = FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
-    call(call, type, ALL.asSlice(region, regionBytes).address(), (long) regionBytes, how);
+    call(call, type, part.address(), part.byteSize(), how);
   }
 
   /** What cannot be written does not count, even for a kernel that never overcommits. */

@@ -7,11 +7,11 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * How far essential transactions may take a heap past its high-water mark. Deletes leave their
+ * How far essential transactions may take the data past its high-water mark. Deletes leave their
  * events in the store for a while, and without a second mark those could run it out of memory.
  */
 final class Headroom {
-  /** The second mark is this fraction of the first above it: 54% of a heap, after 45%. */
+  /** The second mark is this fraction of the first above it. */
   private static final int DIVISOR = 5;
 
   private final long ownMarkBytes;

@@ -3,9 +3,9 @@ package io.signalbox.system.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.netty.FileDisk;
-import io.signalbox.netty.NativeMemory;
 import io.signalbox.netty.NettyRuntime;
 import io.signalbox.runtime.Address;
+import io.signalbox.runtime.HeapMemory;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Mark;
 import io.signalbox.store.StoreClient;
@@ -72,7 +72,7 @@ final class HostedStore extends InRealTime {
           nodeHost::newLoop,
           nodeHost.network(),
           disk,
-          NativeMemory.start(0),
+          new HeapMemory(),
           _ -> Mark.inHeap(),
           new SplittableRandom());
     }
