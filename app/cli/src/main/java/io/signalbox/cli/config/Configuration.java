@@ -180,15 +180,19 @@ public final class Configuration {
   }
 
   private static Setting<?> named(String key) {
+    return all().stream()
+        .filter(it -> it.key().equals(key))
+        .findAny()
+        .orElseThrow(() -> unknown(key));
+  }
+
+  private static CommandFailure unknown(String key) {
     Setting<?> nearest =
         all().stream()
             .min(Comparator.comparingInt(known -> distance(key, known.key())))
             .orElseThrow();
-    if (!nearest.key().equals(key)) {
-      throw new CommandFailure(
-          "unknown setting '" + key + "'. Did you mean '" + nearest.key() + "'?");
-    }
-    return nearest;
+    return new CommandFailure(
+        "unknown setting '" + key + "'. Did you mean '" + nearest.key() + "'?");
   }
 
   /** A key that lacks only its prefix is as near as one with a wrong letter. */
