@@ -380,7 +380,9 @@ public final class Nodes {
   public Node decode(String path, List<Row> rows) {
     Node blank = blank(path);
     Identity identity = blank.exists() ? blank.identity() : null;
-    Row content = null;
+    byte[] content = null;
+    int contentAt = 0;
+    int contentEnd = 0;
     int version = 0;
     long created = 0;
     long reserved = 0;
@@ -388,16 +390,24 @@ public final class Nodes {
     long pzxid = 0;
     ContentionMark mark = null;
     for (int i = 0; i < rows.size(); i++) {
+      // No row is kept or passed on, so the compiler need make none.
       Row row = rows.get(i);
+      byte[] bytes = row.array();
+      int at = row.valueOffset();
+      int end = at + row.valueLength();
       switch (Keyspace.item(row)) {
-        case IDENTITY -> identity = decodeIdentity(row);
-        case CONTENT -> content = row;
-        case VERSION -> version = (int) count(row);
-        case CHILDREN_CREATED -> created = count(row);
-        case CHILDREN_RESERVED -> reserved = count(row);
-        case CHILDREN_DELETED -> deleted = count(row);
-        case LAST_CHILD_CHANGE -> pzxid = versionstamps.first(row);
-        case MARK -> mark = decodeMark(row);
+        case IDENTITY -> identity = decodeIdentity(bytes, at, end);
+        case CONTENT -> {
+          content = bytes;
+          contentAt = at;
+          contentEnd = end;
+        }
+        case VERSION -> version = (int) count(bytes, at);
+        case CHILDREN_CREATED -> created = count(bytes, at);
+        case CHILDREN_RESERVED -> reserved = count(bytes, at);
+        case CHILDREN_DELETED -> deleted = count(bytes, at);
+        case LAST_CHILD_CHANGE -> pzxid = versionstamps.get(bytes, at);
+        case MARK -> mark = decodeMark(bytes, at);
         default -> {}
       }
     }
@@ -406,7 +416,7 @@ public final class Nodes {
     }
     return new Node(
         identity,
-        content == null ? blank.content() : decodeContent(content, version),
+        content == null ? blank.content() : decodeContent(content, contentAt, contentEnd, version),
         (created | reserved | deleted | pzxid) == 0
             ? blank.children()
             : new Children(blank.children().builtIn(), created, reserved, deleted, pzxid),
@@ -423,17 +433,19 @@ public final class Nodes {
     }
     Row identity = page.rows().getFirst();
     int keyBytes = identity.sizeBytes() - identity.valueLength();
-    int zxidBytes = versionstamps.endOfFirst(identity) - identity.valueOffset();
+    int zxidBytes = versionstamps.length();
     return Math.max(0, page.nextRowBytes() - keyBytes - zxidBytes - CONTENT_BYTES);
   }
 
   Identity decodeIdentity(Row row) {
-    byte[] bytes = row.array();
-    int at = versionstamps.endOfFirst(row);
+    return decodeIdentity(row.array(), row.valueOffset(), row.valueOffset() + row.valueLength());
+  }
+
+  private Identity decodeIdentity(byte[] bytes, int start, int end) {
+    int at = start + versionstamps.length();
     int aclAt = at + IDENTITY_BYTES;
-    int end = row.valueOffset() + row.valueLength();
     return new Identity(
-        versionstamps.first(row),
+        versionstamps.get(bytes, start),
         Bytes.getLong(bytes, at),
         Bytes.getLong(bytes, at + Long.BYTES),
         Lifespan.ofCode(Bytes.getLong(bytes, at + 2 * Long.BYTES)),
@@ -441,24 +453,21 @@ public final class Nodes {
         aclAt == end ? Acls.OPEN : Arrays.copyOfRange(bytes, aclAt, end));
   }
 
-  private ContentionMark decodeMark(Row row) {
-    int at = versionstamps.endOfFirst(row);
-    return new ContentionMark(
-        versionstamps.first(row), row.array()[at] == 1, row.array()[at + 1] == 1);
+  private ContentionMark decodeMark(byte[] bytes, int start) {
+    int at = start + versionstamps.length();
+    return new ContentionMark(versionstamps.get(bytes, start), bytes[at] == 1, bytes[at + 1] == 1);
   }
 
-  private static long count(Row row) {
-    return Long.reverseBytes(Bytes.getLong(row.array(), row.valueOffset()));
+  private static long count(byte[] bytes, int at) {
+    return Long.reverseBytes(Bytes.getLong(bytes, at));
   }
 
-  private Content decodeContent(Row row, int version) {
-    byte[] bytes = row.array();
-    int at = versionstamps.endOfFirst(row);
-    int end = row.valueOffset() + row.valueLength();
+  private Content decodeContent(byte[] bytes, int start, int end, int version) {
+    int at = start + versionstamps.length();
     int length = Bytes.getInt(bytes, at + Long.BYTES);
     int dataAt = at + CONTENT_BYTES;
     return new Content(
-        versionstamps.first(row),
+        versionstamps.get(bytes, start),
         Bytes.getLong(bytes, at),
         version,
         length,

@@ -2,7 +2,6 @@ package io.signalbox.server.schema;
 
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
-import io.signalbox.contract.Row;
 import io.signalbox.contract.VersionstampFormat;
 import java.nio.ByteBuffer;
 
@@ -47,14 +46,13 @@ public final class Versionstamps {
     return versionstamp;
   }
 
-  /** The versionstamp with which a row's value begins. */
-  long first(Row row) {
-    return format.decode(row.array(), row.valueOffset());
+  long get(byte[] bytes, int at) {
+    return format.decode(bytes, at);
   }
 
-  /** Where that ends, in the row's array. */
-  int endOfFirst(Row row) {
-    return row.valueOffset() + format.length();
+  /** How many bytes one takes. */
+  int length() {
+    return format.length();
   }
 
   Key at(Key prefix, long versionstamp) {

@@ -97,7 +97,7 @@ record RoutingDecision(
       Node node = txn.stored(access.path());
       if (access.role() == NodeAccess.Role.READS) {
         if (Batching.endsBeforeRead(access, node, quietSince)) {
-          return of(metOthers, access.call(), needed, clusterView, txn);
+          return of(metOthers, access.call(), needed, clusterView);
         }
         continue;
       }
@@ -117,7 +117,7 @@ record RoutingDecision(
       if (disturbed || (mark != null && access.honours(mark))) {
         boolean isSecond = needed != null && needed.find(access.path()) == null;
         if (isSecond && Batching.endsBeforeSecondOwner(batch, access.call())) {
-          return of(metOthers, access.call(), needed, clusterView, txn);
+          return of(metOthers, access.call(), needed, clusterView);
         }
         needed = needed == null ? new Chain<>() : needed;
         need(access.path(), node, newAcl || (disturbed && access.role().concernsData()), needed);
@@ -130,13 +130,13 @@ record RoutingDecision(
       }
       if (sentTo.equals(Route.COLOCATED)
           && needed.size() > 1
-          && !of(metOthers, 1, needed, clusterView, txn).moves.isEmpty()) {
+          && !of(metOthers, 1, needed, clusterView).moves.isEmpty()) {
         needAll(accesses, needed, txn);
       }
     }
     return needed == null || needed.size() == 0
         ? ANYWHERE
-        : of(metOthers, batch.calls().size(), needed, clusterView, txn);
+        : of(metOthers, batch.calls().size(), needed, clusterView);
   }
 
   /** Only the nearest ancestor that has stayed shows that a node has come and gone. */
@@ -192,11 +192,7 @@ record RoutingDecision(
   }
 
   private static RoutingDecision of(
-      boolean metOthers,
-      int calls,
-      @Nullable Chain<Need> needed,
-      ClusterView clusterView,
-      TreeTransaction txn) {
+      boolean metOthers, int calls, @Nullable Chain<Need> needed, ClusterView clusterView) {
     boolean colocates = needed != null && needed.size() > 1;
     Route route = Route.ANYWHERE;
     Map<String, ContentionMark> moves = Map.of();
