@@ -11,3 +11,4 @@ One machine of 32 cores is full at about 110,000 writes a second, with the gener
 3. What stops four times the cores from giving four times the peak?
 
 The first two need three store nodes of 8 cores, 72 cores of servers, and twenty small machines for the load.
+The third needs the real size, since the first run showed the leader's main thread nine tenths full with only eighteen servers: 256 cores, and a load machine for every 3,000 of 500,000 sessions.
