@@ -54,3 +54,23 @@ What is left takes a restore with memory that the clock does not show, a second 
 It is a page in `/dev/shm/signalbox-UID`. `/run` is root's, and `XDG_RUNTIME_DIR` is not there for services. Our systemd unit leaves `/dev/shm` writable, and in Kubernetes it belongs to the pod, and outlives a container.
 Docker makes a new one at each start, so the guide's command mounts the host's. The node uses no mark unless the directory is in memory, its own and closed to others. To lose a mark is always safe, so a starting node deletes those
 that nobody holds and whose data directory is gone.
+
+## What was measured
+
+Three store nodes, a server and `bench fleet` shared six cores of an overloaded machine, with 4,000 writes a second and 200,000 znodes. One node was dead, and the other two were killed in turn, five times in each run.
+
+| Run | From the new process's start to a client's first write | From the kill |
+|---|---|---|
+| With a load average of 94 on 32 cores | 3.5 to 4.5 s | 4.2 to 5.4 s |
+| With one of 70 | 2.7 to 3.5 s | 3.2 to 4.5 s |
+
+In the one start that we traced, the JVM took 1.9 s, and the order log's recovery, the wait for the third voter and the election 1.0 s. No answer was wrong, and no session expired.
+The mark costs three stores to memory for each sync of the order log.
+
+A node of an unprivileged user came back beside a survivor that ran 0.3, and with `/dev/shm` read-only it warned and waited. We did not run systemd, Docker or Kubernetes.
+
+## What a first draft missed
+
+- An heir of a sealed log could follow the leader, crash again, and leave a log with no seal at its end, and the seal unspent. It now voids the mark until the seal is spent. The mark also says that there is a seal, against a disk from just before it.
+- A restored heir that crashed again and again would have counted its way past the real one. The mark now keeps its number until a promise is made.
+- We hoped to delete the seal. But it is what lets a node be *rebooted* on purpose beside a dead one.

@@ -79,8 +79,13 @@ public final class SharedMark implements Mark, AutoCloseable {
       byte[] path = dataDirectory.toAbsolutePath().toString().getBytes(UTF_8);
       ByteBuffer contents = ByteBuffer.allocate(DATA_DIRECTORY + path.length);
       file.read(contents, 0);
-      if (contents.getLong(BOOT_ID) != bootId
-          || bootMillis - contents.getLong(BOOT_MILLIS) > MAX_CLOCK_STEP_MILLIS) {
+      boolean isGood = contents.getLong(BOOT_ID) == bootId;
+      if (isGood && bootMillis - contents.getLong(BOOT_MILLIS) > MAX_CLOCK_STEP_MILLIS) {
+        LOG.warn(
+            "Ignoring the last process's mark, since the clock has jumped, as after a restore");
+        isGood = false;
+      }
+      if (!isGood) {
         contents.put(0, new byte[BOOT_ID]);
       }
       contents.position(BOOT_ID).putLong(bootId).putLong(bootMillis).put(path).flip();
