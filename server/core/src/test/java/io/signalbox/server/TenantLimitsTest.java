@@ -20,6 +20,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.fakes.ModelStore;
+import io.signalbox.server.report.ClientStats;
 import io.signalbox.server.tenants.Rule;
 import io.signalbox.server.tenants.Rules;
 import io.signalbox.server.tenants.Subject;
@@ -79,6 +80,20 @@ class TenantLimitsTest extends WithOperator {
     rig.server(2).kill();
     rig.runFor(ofMillis(2500));
     assertThatEachSecondHas(400);
+  }
+
+  @Test
+  void aRateHoldsOnTwelveServersOverASlowStoreThatLosesOutcomes() {
+    IntStream.range(0, 9).forEach(_ -> rig.startServer());
+    rig.runFor(ofSeconds(1));
+    List<Client> crowd = IntStream.range(0, 24).mapToObj(i -> rig.connect(i % 12)).toList();
+    crowd.forEach(it -> it.must(create("/team/" + it.session, PERSISTENT)));
+    limit(TEAM, 1200, 0, 0, 0);
+    rig.store.setMaxDelay(ofMillis(30));
+    rig.store.setProbability(ModelStore.Fault.UNKNOWN_BUT_COMMITTED, 0.05);
+    crowd.forEach(it -> flood(it, set("/team/" + it.session, "v"), 30));
+
+    assertThatEachSecondHas(1200);
   }
 
   @Test
@@ -164,6 +179,8 @@ class TenantLimitsTest extends WithOperator {
     assertThat(timeOf(() -> client.connect(1))).isLessThan(ofMillis(50));
     assertThat(client.call(exists("/team/a", false)).stat().getVersion()).isEqualTo(answered);
     rig.runFor(SOON);
+    assertThat(rig.<ClientStats>ask(rig.server(0).admin()::clientStats).writes().maxNanos())
+        .isLessThan(ofMillis(50).toNanos());
     assertThat(count("refused", "writes")).isOne();
     assertThat(count("used", "writes")).isBetween(1.0 * answered, answered + 1.0);
     assertThat(count("delayed", "writes")).isGreaterThan(20);

@@ -169,7 +169,7 @@ public record Controls(
   private Rules rulesToAddTo(ReadView view) {
     if (StoredFormat.check(view).orElse(Release.FORMAT_0_4) < Release.FORMAT_0_4) {
       throw new TransferFailure(
-          "servers of 0.3 may still run, and would enforce no limit or ban: confirm the upgrade first, with 'signalbox upgrade'");
+          "servers of 0.3 may still run, and would enforce no limit or ban: confirm the upgrade first, with 'signalbox upgrade --confirm'");
     }
     return rulesIn(view);
   }

@@ -360,7 +360,8 @@ final class Connection extends Inbox implements Link.Receiver {
     if (registry.settings().audit() != AuditLog.OFF || request instanceof Request.Proof) {
       profile.audit().answered(call, zxid, reply);
     }
-    registry.noteAnswered(request, reply, oldestArrivalNanos(), nowNanos);
+    long beganNanos = throttle instanceof Restraint it ? it.releasedNanos() : oldestArrivalNanos();
+    registry.noteAnswered(request, reply, beganNanos, nowNanos);
     if (registry.loadCount() instanceof LoadCount count) {
       count.noteAnswered(liveness.session(), credentials, call, reply);
     }

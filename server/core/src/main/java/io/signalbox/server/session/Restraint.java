@@ -88,6 +88,11 @@ final class Restraint extends Throttle {
         && (isWaiting() || waitedNanos - connection.oldestArrivalNanos() >= 0);
   }
 
+  /** When the oldest call came, or ceased to wait. A limit must not make its server seem slow. */
+  long releasedNanos() {
+    return hasDelayedCalls() ? waitedNanos : connection.oldestArrivalNanos();
+  }
+
   /** Once it says yes it always will, since no write may take effect after one that was lost. */
   boolean givesUpCalls() {
     return givesUpCalls;
