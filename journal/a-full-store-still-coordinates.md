@@ -35,6 +35,11 @@ A fast flood can pass the second mark before the store's leader hears of the fir
 All of this passed in virtual time, and Curator's mutex still failed in a real full store, at its `getData`. A session could have only a dozen watches there, and each turn at a contended lock leaves a spent one, whose subscription stays for a timeout or more.
 A dispatcher that also watches some services could not have waited even once. Now the dozen is on top of what the session had, and watches that have fired do not count.
 
+## How it holds
+
+Four kazoo clients with 16 creates of 900 kB outstanding filled a store of 512 MB within seconds, and kept on for 40 s. Eight others took 10,814 locks meanwhile, and none failed. Of their as many small sets, 11 were refused, all in the first ten seconds.
+We put that down to the quarter second before a server's own probe finds the store full, in which it knew no suspects. It now goes by its own from the first refusal. Sampling had 0.25% of the servers' CPU in a small form of the main job.
+
 ## Left open
 
 - A client with thousands of sessions can take the store to its second mark with ephemerals, and use up those 256. `limit set --sessions` or a ban ends that.

@@ -40,7 +40,7 @@ A ping, a close and the release of a lock must not wait, but calls keep their or
 
 These are replies in the first second of a flood under a limit of 500 on three servers, in virtual time. Every later second was within 2% for all three versions.
 
-| version | 1, 0, 0 sessions | the two uneven and even crowds |
+| version | the lowest of three spreads of sessions | the other two |
 |---|---|---|
 | A share may be thrice the latest use, and servers tell an average over 0.2 s. | 483 | 593, 572 |
 | Also, a bucket saves by its share and not by the whole rate. | 475 | 594, 569 |
@@ -55,7 +55,15 @@ So each session has a seat in the store. Seats are freed only when one is needed
 
 ## Cost
 
-COSTS
+`CostTest` counts the same trips, tasks, timers and bytes for a set under a hundred limits as under none.
+
+We profiled a small form of the main job on two servers and six shared cores, with a hundred limits of three rates each, two of which count every request:
+
+    bin/measure signalbox --servers 2 --set server.loops=2 --tenants 100 --ledger --rates 5000 \
+      --fleet '--sessions 3000 --nodes 100000 --locks 1000 --services 1500 --seconds 40'
+
+Limits had 206 of the servers' 11,427 samples, or 1.8%. Of those, 48 were the exchange and the meters, which do not grow with the load. Half were in `Tariff`, which hashed each path as far as the longest limit.
+It now hashes a path only if that has a slash where some limit's ends. The gain of that was not measured, and nor was the job at its full size.
 
 ## Left open
 

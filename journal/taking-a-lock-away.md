@@ -33,7 +33,8 @@ A ban on an address needs no eviction, since its handshakes are hung up on unrea
 
 ## How we know
 
-`EvictionTest` evicts a holder on 24 seeds while its server is paused or cut off, while it moves, and while it writes, with a fifth of all outcomes lost. The lock must pass on only after two thirds of a timeout from the holder's last frame, and no write may commit after the order. `TenantsTest` does it to stock Curator and kazoo.
+`EvictionTest` evicts a holder on 24 seeds while its server is paused or cut off, while it moves, and while it writes, with a fifth of all outcomes lost. The lock must pass on only after two thirds of a timeout from the holder's last frame, and no write may commit after the order. `TenantsTest` does it to stock Curator and kazoo. With `--now`, all 24 seeds fail.
+Against a cluster of 0.3, kazoo reported `LOST` within 0.1 s of losing its connection, and the next holder had the lock 5.5 s later, at a timeout of 4 s.
 
 ## Left open
 

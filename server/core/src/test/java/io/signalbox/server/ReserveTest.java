@@ -62,6 +62,15 @@ class ReserveTest {
   }
 
   @Test
+  void theServerThatSawTheFloodTakesOthersWritesFromTheFirstMoment() {
+    grow(hog, "/apps/hog/blobs/", 200);
+    rig.store.setFull(true);
+
+    assertThat(hog.outcomes(set("/apps/good", "v"), small("/apps/hog/blobs/x")))
+        .containsExactly(OK, SYSTEM_ERROR);
+  }
+
+  @Test
   void twoThatGrewTogetherAreBothNamedEvenAfterTheirServerHasDied() {
     grow(hog, "/apps/old/", 150);
     fill();

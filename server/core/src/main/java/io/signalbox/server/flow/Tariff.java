@@ -18,7 +18,10 @@ public final class Tariff {
   private @Nullable Subtree[] subtrees = {};
 
   private int[] hashes = {};
-  private int longestPath = -1;
+
+  /** Those that the paths have, the shortest first. */
+  private int[] lengths = {};
+
   private final List<Tap> billed = new ArrayList<>();
   boolean countsBytes;
 
@@ -40,12 +43,17 @@ public final class Tariff {
       subtrees[slot] = new Subtree(path, each.getValue());
       hashes[slot] = path.hashCode();
     }
-    longestPath = byPath.keySet().stream().mapToInt(String::length).max().orElse(-1);
+    lengths =
+        byPath.keySet().stream()
+            .mapToInt(it -> it.equals("/") ? 0 : it.length())
+            .distinct()
+            .sorted()
+            .toArray();
     countsBytes = all.stream().anyMatch(taps -> taps.bytes != null);
   }
 
   public boolean hasSubtrees() {
-    return longestPath >= 0;
+    return lengths.length > 0;
   }
 
   /**
@@ -86,12 +94,15 @@ public final class Tariff {
       add(own.get(i), isWrite, bytes);
     }
     int hash = 0;
-    for (int at = 0; at <= Math.min(path.length(), longestPath); at++) {
-      char next = at < path.length() ? path.charAt(at) : '/';
-      if (next == '/' && find(path, at, hash) instanceof Taps taps) {
-        add(taps, isWrite, bytes);
+    for (int i = 0, hashed = 0; i < lengths.length && lengths[i] <= path.length(); i++) {
+      if (lengths[i] == path.length() || path.charAt(lengths[i]) == '/') {
+        for (; hashed < lengths[i]; hashed++) {
+          hash = 31 * hash + path.charAt(hashed);
+        }
+        if (find(path, hashed, hash) instanceof Taps taps) {
+          add(taps, isWrite, bytes);
+        }
       }
-      hash = 31 * hash + next;
     }
   }
 

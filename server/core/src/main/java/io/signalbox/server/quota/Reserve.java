@@ -89,7 +89,17 @@ public final class Reserve {
 
   /** Begins one transaction's use of it. */
   public Draw draw(ReadView view, boolean isPastSecondMark) {
+    if (!isInUse) {
+      guessGrowers();
+    }
     return new Draw(view, isPastSecondMark);
+  }
+
+  /** A commit has found the store full before any look has, and the servers have yet to agree. */
+  private synchronized void guessGrowers() {
+    if (!isInUse && growers.isEmpty()) {
+      growers = growth.suspects().stream().map(Growth.Suspect::path).toList();
+    }
   }
 
   private synchronized boolean has(Purse purse, long bytes) {
