@@ -63,6 +63,11 @@ public abstract class ForwardingStore implements Store {
   }
 
   @Override
+  public boolean overlapsDependentCommits() {
+    return store.overlapsDependentCommits();
+  }
+
+  @Override
   public boolean needsSignals() {
     return store.needsSignals();
   }

@@ -106,6 +106,13 @@ public interface Store {
     return true;
   }
 
+  /**
+   * If not, a {@linkplain #commitAfter dependent commit} begins only when the earlier has ended.
+   */
+  default boolean overlapsDependentCommits() {
+    return false;
+  }
+
   /** How this store writes versionstamps into keys and values. */
   VersionstampFormat versionstamps();
 

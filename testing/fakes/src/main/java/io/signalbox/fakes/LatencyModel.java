@@ -216,6 +216,11 @@ public final class LatencyModel {
     }
 
     @Override
+    public boolean overlapsDependentCommits() {
+      return true;
+    }
+
+    @Override
     public Pending commitAfter(Pending earlier, Transaction transaction, Consumer<Outcome> done) {
       Commit commit = new Commit(this, (Commit) earlier, transaction, done);
       Duration wayThere = latencies.commit.minus(wayBack()).minus(ROUND.dividedBy(2));

@@ -392,6 +392,11 @@ public final class ModelStore {
     }
 
     @Override
+    public boolean overlapsDependentCommits() {
+      return true;
+    }
+
+    @Override
     public Pending commitAfter(Pending earlier, Transaction transaction, Consumer<Outcome> done) {
       if (!(earlier instanceof ModelCommit predecessor) || predecessor.handle != this) {
         throw new IllegalArgumentException("a commit can only follow one of the same handle");

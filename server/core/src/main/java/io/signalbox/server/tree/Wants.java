@@ -21,7 +21,7 @@ public final class Wants {
   private final ReadView view;
   final int fanOutLimit;
   final QuotaCache quotas;
-  final Map<String, SequenceReservation> reservations;
+  Map<String, SequenceReservation> reservations;
   private final WatchFilter persistentWatches;
   private @Nullable Chain<NumberedNames> names;
   private boolean needsFreshVersion;
@@ -41,6 +41,11 @@ public final class Wants {
     this.persistentWatches = persistentWatches;
     this.quotas = quotas;
     this.reservations = reservations;
+  }
+
+  /** Before anything is decided: the attempt is to follow a later transaction of the same run. */
+  public void follow(Map<String, SequenceReservation> later) {
+    reservations = later;
   }
 
   public ReadView view() {

@@ -8,7 +8,6 @@ import io.signalbox.server.flow.Lane;
 import io.signalbox.server.flow.Turn;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.tree.SequenceReservation;
-import io.signalbox.server.tree.TreeTransaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,12 +18,18 @@ import org.jspecify.annotations.Nullable;
  * into the next. No outcome leaves a group before it commits, since later work may rest on earlier
  * work. What to do about an attempt that fails is up to {@link Setbacks}.
  *
- * <p>Only groups of sequential creates overlap: see {@link SequenceReservation}. The next is then
- * begun as soon as the last has been sent, and is sent as a dependent commit.
+ * <p>Only groups of sequential creates overlap: see {@link SequenceReservation}. Each then reads at
+ * once, is decided as soon as the one before has been sent, and is sent as a dependent commit.
  */
 final class CommitQueue implements GroupCommit.Listener {
+  /** Enough that the loop always has one to decide while the others read and commit. */
+  private static final int MAX_GROUPS = 24;
+
   /** A store that takes dependent commits one by one would carry less with more, smaller groups. */
-  private static final int MAX_GROUPS = 3;
+  private static final int MAX_SERIAL_GROUPS = 3;
+
+  /** One of many groups has at most so many times the work that is worth a group. */
+  private static final int MAX_GROUP_FACTOR = 4;
 
   /** What each group must get from the {@link Scheduler}. */
   record Need(Lane lane, String client, long rank, long bytes) {}
@@ -43,8 +48,12 @@ final class CommitQueue implements GroupCommit.Listener {
   /** The oldest of the groups under way, which the others follow. */
   private @Nullable GroupCommit first;
 
-  /** The last that was sent, unless it has failed. The next takes over its reservations. */
-  private @Nullable TreeTransaction lastSent;
+  /**
+   * Those of the last transaction that was sent, unless it has failed. The next takes them over.
+   */
+  private Map<String, SequenceReservation> reservations = Map.of();
+
+  private boolean mayBeFollowed;
 
   private boolean isActive;
   private @Nullable Turn turn;
@@ -88,19 +97,24 @@ final class CommitQueue implements GroupCommit.Listener {
   }
 
   private void beginFirst(boolean mustBeFresh) {
-    first = beginGroup(mustBeFresh);
+    first = beginGroup(mustBeFresh, Integer.MAX_VALUE);
+    endRun();
   }
 
-  private GroupCommit beginGroup(boolean mustBeFresh) {
-    var next = new Gathering(runner, setbacks == null ? Integer.MAX_VALUE : setbacks.maxWorks());
+  private void endRun() {
+    reservations = Map.of();
+    mayBeFollowed = false;
+  }
+
+  private GroupCommit beginGroup(boolean mustBeFresh, int maxWorks) {
+    var next =
+        new Gathering(
+            runner, setbacks == null ? maxWorks : Math.min(maxWorks, setbacks.maxWorks()));
     int count = 0;
     while (count < waiting.size() && next.add(waiting.get(count))) {
       count++;
     }
     waiting.subList(0, count).clear();
-    Map<String, SequenceReservation> reservations =
-        lastSent == null ? Map.of() : lastSent.reservations();
-    lastSent = null;
     ReadTrip trip =
         mustBeFresh
             ? new ReadTrip(runner, ReadView.FRESH, reservations)
@@ -110,20 +124,25 @@ final class CommitQueue implements GroupCommit.Listener {
     return group;
   }
 
-  /** Begins another group behind those under way, if that is likely to pay. */
+  /** Begins more groups behind those under way, as far as that is likely to pay. */
   private void runAhead() {
     GroupCommit last = first;
     int groups = 1;
     for (; last != null && last.follower != null; last = last.follower) {
       groups++;
     }
+    boolean overlaps = runner.store.overlapsDependentCommits();
+    int enough = runner.tuning.decideAheadWorks();
     if (last != null
-        && last.pending() != null
-        && groups < MAX_GROUPS
-        && waiting.size() >= runner.tuning.decideAheadWorks()
-        && last.txn().mayBeFollowed()) {
+        && mayBeFollowed
+        && groups < (overlaps ? MAX_GROUPS : MAX_SERIAL_GROUPS)
+        && waiting.size() >= enough) {
       runner.meters.ahead().increment();
-      last.follower = beginGroup(false);
+      last.follower = beginGroup(false, overlaps ? MAX_GROUP_FACTOR * enough : Integer.MAX_VALUE);
+      if (last.pending() == null) {
+        last.follower.trip.hold();
+      }
+      runAhead();
     }
   }
 
@@ -177,8 +196,15 @@ final class CommitQueue implements GroupCommit.Listener {
 
   private void send(GroupCommit group, Store.@Nullable Pending earlier) {
     group.commit(earlier);
-    lastSent = group.txn();
+    if (key != null) {
+      reservations = group.txn().reservations();
+      mayBeFollowed = group.txn().mayBeFollowed();
+    }
+    // First, so that the reads of new groups leave before the next is decided.
     runAheadSoon();
+    if (mayBeFollowed && group.follower != null) {
+      group.follower.trip.release(reservations);
+    }
   }
 
   /** In a later task, so that what is ready leaves first. */
@@ -193,6 +219,10 @@ final class CommitQueue implements GroupCommit.Listener {
     first = group.follower;
     group.follower = null;
     group.report();
+    if (first != null && first.trip.isHeld()) {
+      // It could not follow after all, and must see what that group has done.
+      ungroup();
+    }
     if (first == null) {
       makeRoom();
     } else {
@@ -202,7 +232,7 @@ final class CommitQueue implements GroupCommit.Listener {
   }
 
   private void fail(GroupCommit group, Outcome failure) {
-    lastSent = null;
+    endRun();
     setbacks().note(group, failure);
     ungroup();
     if (failure == Outcome.Aborted.TOO_LARGE) {

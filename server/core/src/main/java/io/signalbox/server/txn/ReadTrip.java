@@ -32,6 +32,9 @@ final class ReadTrip {
   /** Work that is put into groups only once the rows have shown its risk of a conflict. */
   private List<UnitOfWork> ungrouped = List.of();
 
+  private boolean isHeld;
+  private boolean hasCome;
+
   /**
    * @param version at which to read, or {@link ReadView#FRESH}
    * @param reservations those of a transaction that must commit before its attempt can
@@ -82,7 +85,29 @@ final class ReadTrip {
     }
   }
 
+  /** Its rows may come, but nothing is decided until it is {@linkplain #release released}. */
+  void hold() {
+    isHeld = true;
+  }
+
+  boolean isHeld() {
+    return isHeld;
+  }
+
+  /** Decides in a later task, so that the transaction which left the reservations goes first. */
+  void release(Map<String, SequenceReservation> reservations) {
+    isHeld = false;
+    wants.follow(reservations);
+    if (hasCome) {
+      runner.loop.execute(this::decide);
+    }
+  }
+
   private void decide() {
+    hasCome = true;
+    if (isHeld) {
+      return;
+    }
     if (runner.tail.watermark() < view.version()) {
       runner.tail.whenReached(view.version(), this::decide);
       return;

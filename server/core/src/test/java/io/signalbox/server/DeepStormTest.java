@@ -1,0 +1,94 @@
+package io.signalbox.server;
+
+import static io.signalbox.server.Client.PERSISTENT;
+import static io.signalbox.server.Client.SEQUENTIAL;
+import static io.signalbox.server.Client.create;
+import static io.signalbox.server.Client.list;
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.fakes.LatencyModel;
+import io.signalbox.protocol.ErrorCode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** So many sequential creates come that their owner has a dozen transactions under way. */
+class DeepStormTest {
+  private static final int SERVERS = 4;
+  private static final int WAVE = 70;
+  private static final int WAVES = 16;
+  private static final Duration GAP = ofMillis(4);
+
+  private record Asked(Client client, int xid, Duration sent) {}
+
+  private final List<Asked> asked = new ArrayList<>();
+
+  @Test
+  void aCreateWaitsForNeitherTheReadNorTheCommitOfThoseBefore() {
+    Rig rig =
+        new Rig(SERVERS, new LatencyModel.Latencies(ofMillis(20), ofMillis(20), ofMillis(30), 0));
+    List<Client> clients = connect(rig);
+    storm(rig, clients, 25);
+    asked.clear();
+    storm(rig, clients, 1);
+
+    // The last few are too few to be worth a transaction ahead of time.
+    for (Asked each : asked.subList(0, asked.size() - WAVE)) {
+      assertThat(each.client.reply(each.xid).error()).isEqualTo(ErrorCode.OK);
+      assertThat(each.client.lastHeard.minus(each.sent))
+          .isLessThan(ofMillis(50).plus(GAP).plusMillis(3));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void namesRiseInCommitOrderThoughCommitsFailAndSomeNamesAreTakenOutright(long seed) {
+    Rig rig = new Rig(seed, SERVERS);
+    List<Client> clients = connect(rig);
+    Client stranger = rig.connect(0);
+    rig.store.setMaxDelay(ofMillis(20));
+    storm(rig, clients, 8);
+    rig.store.setProbabilityOfEveryFault(0.005);
+    for (int round = 0; round < 6; round++) {
+      int xid = stranger.send(create("/q/other-%010d".formatted(round), PERSISTENT));
+      asked.add(new Asked(stranger, xid, rig.now()));
+      storm(rig, clients, 1);
+    }
+
+    List<Client.Frame> replies =
+        asked.stream()
+            .map(each -> each.client.reply(each.xid))
+            .sorted(Comparator.comparingLong(Client.Frame::zxid))
+            .toList();
+    for (int i = 0; i < replies.size(); i++) {
+      assertThat(replies.get(i).path()).matches("/q/(other-.*|n-%010d)".formatted(i));
+    }
+    assertThat(stranger.call(list("/q", false)).children()).hasSameSizeAs(replies);
+    assertThat(rig.count("commit.ahead")).isGreaterThan(WAVES);
+  }
+
+  private static List<Client> connect(Rig rig) {
+    rig.connect(0).must(create("/q", PERSISTENT));
+    List<Client> clients =
+        IntStream.range(0, WAVE * WAVES).mapToObj(_ -> new Client(rig, 30_000)).toList();
+    IntStream.range(0, clients.size()).forEach(i -> clients.get(i).beginToConnect(i % SERVERS));
+    rig.await(() -> clients.stream().allMatch(Client::wasAnswered));
+    return clients;
+  }
+
+  private void storm(Rig rig, List<Client> clients, int rounds) {
+    for (int i = 0; i < rounds * clients.size(); i++) {
+      Client client = clients.get(i % clients.size());
+      asked.add(new Asked(client, client.send(create("/q/n-", SEQUENTIAL)), rig.now()));
+      if (i % WAVE == WAVE - 1) {
+        rig.runFor(GAP);
+      }
+    }
+  }
+}
