@@ -52,6 +52,10 @@ public abstract class Account {
   private long writeBeganNanos;
   private boolean isWriteTimed;
   private boolean isWritePipelined;
+
+  /** Whether its holding, which is cold, has room for replies that are not queued yet. */
+  boolean hasReserved;
+
   private boolean holdsGrain;
   private boolean isClosed;
 
@@ -198,8 +202,8 @@ public abstract class Account {
 
   /** Notes a reply that is queued, and that {@link #hold} will count from now on. */
   public final void noteReply(long bytes) {
-    if (holding != null) {
-      holding.noteReply(bytes);
+    if (hasReserved) {
+      holding().noteReply(bytes);
     }
   }
 

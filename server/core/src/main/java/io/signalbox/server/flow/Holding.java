@@ -89,6 +89,7 @@ final class Holding {
     boolean hasRoom = accounts.hasRoomForReply(bytes);
     if (hasRoom) {
       reservedBytes += bytes;
+      account.hasReserved = true;
       charge();
     }
     return hasRoom;
@@ -97,6 +98,7 @@ final class Holding {
   void noteReply(long bytes) {
     long covered = Math.min(reservedBytes, bytes);
     reservedBytes -= covered;
+    account.hasReserved = reservedBytes > 0;
     coveredBytes += covered;
   }
 

@@ -32,16 +32,18 @@ final class EncodedQueries {
     this.groupsScanned = new Key[queries.size()];
     ByteWriter out = new ByteWriter(expectedBytes(queries));
     for (int index = 0; index < ends.length; index++) {
-      Codec.putQuery(out, queries.get(index));
-      ends[index] = out.size();
+      int leftOut = 0;
       switch (queries.get(index)) {
         case Query.Get(Key key) -> partitions[index] = hasher.partitionOf(key);
         case Query.Scan(Range range, _, _) when range.isWithinGroup() -> {
           partitions[index] = hasher.partitionOf(range.begin());
           groupsScanned[index] = range.begin();
+          leftOut = hasher.hasShortScans() ? range.begin().groupLength() : 0;
         }
         case Query.Scan _ -> partitions[index] = EVERY_PARTITION;
       }
+      Codec.putQuery(out, queries.get(index), leftOut);
+      ends[index] = out.size();
     }
     this.bytes = out.finish();
   }

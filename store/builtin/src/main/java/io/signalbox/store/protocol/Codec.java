@@ -100,12 +100,21 @@ public final class Codec {
 
   /** A limit of zero stands for a get. A negative one is followed by a limit in bytes. */
   public static void putQuery(ByteWriter out, Query query) {
+    putQuery(out, query, 0);
+  }
+
+  /**
+   * Since the format 0.4, the end of a scan within a group of this length may be an empty key, and
+   * then what follows the group.
+   */
+  public static void putQuery(ByteWriter out, Query query, int groupLength) {
     switch (query) {
       case Query.Get get -> putKey(out.putInt(0), get.key());
-      case Query.Scan(Range range, int limit, int maxBytes) when maxBytes == Query.Scan.ANY_BYTES ->
-          putRange(out.putInt(limit), range, 0);
-      case Query.Scan(Range range, int limit, int maxBytes) ->
-          putRange(out.putInt(-limit).putInt(maxBytes), range, 0);
+      case Query.Scan(Range range, int limit, int maxBytes) -> {
+        boolean isBounded = maxBytes != Query.Scan.ANY_BYTES;
+        putKey(isBounded ? out.putInt(-limit).putInt(maxBytes) : out.putInt(limit), range.begin());
+        putKey(groupLength > 0 ? out.putNumber(0) : out, range.end(), groupLength);
+      }
     }
   }
 

@@ -40,6 +40,9 @@ final class Lookup extends Access {
   private int limitStart;
   private int limitEnd;
 
+  /** How many bytes of the group's name the end of its range lacks: all or none. */
+  private int leftOut;
+
   /** Reads one, as {@link LookupFormat} describes it. Bad input fails as in {@link Codec}. */
   static Lookup parse(ByteReader in, KeyHasher hasher, int partitions) {
     Lookup lookup = new Lookup();
@@ -93,11 +96,13 @@ final class Lookup extends Access {
   }
 
   Key wholeLimit() {
-    return new Key(Arrays.copyOfRange(bytes, limitStart, limitEnd));
+    return new Key(Arrays.copyOfRange(bytes, nameStart, nameStart + leftOut))
+        .append(Arrays.copyOfRange(bytes, limitStart, limitEnd));
   }
 
   void copyLimit(KeyBytes key) {
-    key.set(bytes, limitStart + nameBytes, limitEnd - limitStart - nameBytes);
+    int rest = limitStart + nameBytes - leftOut;
+    key.set(bytes, rest, limitEnd - rest);
   }
 
   /** Enforces what the constructors of a {@link Query} do, without making anything. */
@@ -109,14 +114,19 @@ final class Lookup extends Access {
     readKey(in, Limits.MAX_KEY_BYTES + (limit > 0 ? 1 : 0), hasher);
     if (limit > 0) {
       limitStart = in.skip(Limits.MAX_KEY_BYTES + 1);
+      if (limitStart == in.at && nameBytes > 0) {
+        leftOut = nameBytes;
+        limitStart = in.skip(Limits.MAX_KEY_BYTES + 1 - leftOut);
+      }
       limitEnd = in.at;
-      int rest = limitStart + nameBytes;
+      int start = nameStart + leftOut;
+      int rest = limitStart + nameBytes - leftOut;
       isWide =
           rest >= limitEnd
-              || !Arrays.equals(bytes, nameStart, nameStart + nameBytes, bytes, limitStart, rest)
+              || !Arrays.equals(bytes, start, nameStart + nameBytes, bytes, limitStart, rest)
               || (bytes[rest] != 0 && (bytes[rest] != 1 || limitEnd > rest + 1));
       Codec.require(
-          Arrays.compareUnsigned(bytes, nameStart, keyEnd, bytes, limitStart, limitEnd) <= 0,
+          Arrays.compareUnsigned(bytes, start, keyEnd, bytes, limitStart, limitEnd) <= 0,
           "a range that runs forwards");
     }
   }
