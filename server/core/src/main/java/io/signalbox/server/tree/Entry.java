@@ -45,11 +45,8 @@ final class Entry extends Chain.Link<Entry> {
   /** Whether a plain create took it, though a sequential one could have. */
   boolean isNamedLikeNumbered;
 
-  /** The children that have been created or deleted, as a list from the last one back. */
-  @Nullable Entry lastChild;
-
-  @Nullable Entry previousSibling;
-  private boolean isListed;
+  /** Whether a child of it has been created or deleted. */
+  boolean isParent;
 
   Entry(String path, @Nullable Site site, Node stored) {
     super(path);
@@ -83,13 +80,5 @@ final class Entry extends Chain.Link<Entry> {
   /** Whether the node still has the ACL that it has in the store. */
   boolean keepsAcl() {
     return stored.exists() && node.sharesIdentityWith(stored);
-  }
-
-  void touch(Entry child) {
-    if (!child.isListed) {
-      child.isListed = true;
-      child.previousSibling = lastChild;
-      lastChild = child;
-    }
   }
 }

@@ -51,7 +51,7 @@ public record Read(Request.Lookup request) implements ReadOperation {
       tree.want(path());
       // Once the node has come, it tells whether the rest of the listing is needed.
       if (request instanceof Request.GetChildren && !tree.view().hasNode(path())) {
-        tree.wantListing(path());
+        tree.view().want(NodeRows.children(path()));
       }
     }
   }

@@ -6,7 +6,6 @@ import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Nodes.Aspect;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Tables;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,16 +33,11 @@ public abstract sealed class Tree implements Read.Source permits TreeTransaction
   /** The node at any string at all. The caller may rely only on the aspect that it names. */
   abstract Node node(String path, Aspect aspect);
 
-  /** The children of a node of which {@linkplain Aspect#EVERYTHING everything} was looked at. */
-  abstract List<String> childNames(String path);
-
-  void wantListing(String path) {
-    view().want(tables().nodes().childNames(path));
-  }
-
+  /** No listing is ever among writes, so it need show none of theirs. */
   @Override
-  public byte[] listing(String path, int spareBytes) {
-    return NodeRows.listing(childNames(path), List.of(), spareBytes);
+  public final byte[] listing(String path, int spareBytes) {
+    return NodeRows.listing(
+        Nodes.builtInChildren(path), view().get(NodeRows.children(path)), spareBytes);
   }
 
   @Override
@@ -75,22 +69,6 @@ public abstract sealed class Tree implements Read.Source permits TreeTransaction
     @Override
     Node node(String path, Aspect aspect) {
       return view.node(path);
-    }
-
-    @Override
-    void wantListing(String path) {
-      view.want(NodeRows.children(path));
-    }
-
-    @Override
-    public byte[] listing(String path, int spareBytes) {
-      return NodeRows.listing(
-          Nodes.builtInChildren(path), view.get(NodeRows.children(path)), spareBytes);
-    }
-
-    @Override
-    List<String> childNames(String path) {
-      return view.get(tables().nodes().childNames(path));
     }
   }
 }

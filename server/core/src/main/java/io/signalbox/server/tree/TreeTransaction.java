@@ -27,7 +27,6 @@ import io.signalbox.server.schema.WatchTables;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -150,7 +149,7 @@ public final class TreeTransaction extends Tree {
 
   /** The nodes whose children it changes. */
   public Stream<String> parents() {
-    return entries.stream().filter(entry -> entry.lastChild != null).map(Entry::path);
+    return entries.stream().filter(entry -> entry.isParent).map(Entry::path);
   }
 
   /** Marks the node, if it is still there. */
@@ -448,24 +447,6 @@ public final class TreeTransaction extends Tree {
     return entry;
   }
 
-  @Override
-  List<String> childNames(String path) {
-    List<String> stored = view.get(tables().nodes().childNames(path));
-    Entry last = touched(path).lastChild;
-    if (last == null) {
-      return stored;
-    }
-    Set<String> names = new LinkedHashSet<>(stored);
-    for (Entry child = last; child != null; child = child.previousSibling) {
-      if (child.node.exists()) {
-        names.add(Paths.name(child.path()));
-      } else {
-        names.remove(Paths.name(child.path()));
-      }
-    }
-    return List.copyOf(names);
-  }
-
   private void put(Entry entry, Node node) {
     if (undoLog != null) {
       undoLog.add(new Undo(entry, entry.node, entry.wasSet));
@@ -498,7 +479,7 @@ public final class TreeTransaction extends Tree {
             node.exists()
                 ? children.plusOne(zxid(), parent.isReserved)
                 : children.minusOne(zxid())));
-    parent.touch(child);
+    parent.isParent = true;
     fanOut.add(zxid(), EventType.CHILDREN_CHANGED, parent, parent.node);
   }
 

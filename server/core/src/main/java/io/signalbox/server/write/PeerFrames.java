@@ -138,7 +138,8 @@ public final class PeerFrames {
     for (Call call : batch.calls()) {
       Request request = call.request();
       if (!(request instanceof Request.Read || request instanceof Request.Write)
-          || request instanceof Request.Survey) {
+          || request instanceof Request.Survey
+          || request instanceof Request.GetChildren) {
         return false;
       }
     }
