@@ -1,7 +1,5 @@
 package io.signalbox.store;
 
-import static java.util.Objects.requireNonNull;
-
 import io.signalbox.runtime.Address;
 import io.signalbox.store.layout.Layout;
 import io.signalbox.store.layout.Member;
@@ -12,7 +10,6 @@ import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.NodeContext;
 import io.signalbox.store.protocol.Report;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -23,7 +20,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -35,18 +31,10 @@ final class Gossip {
   private static final int MAX_SILENT_TICKS = ticks(Duration.ofMillis(500));
   private static final int MAX_LAG_TICKS = ticks(Duration.ofMillis(500));
 
-  /** Round trips are kept as the worst of each of so many spans. */
-  private static final int SPANS = 8;
-
-  private static final int SPAN_TICKS = ticks(Duration.ofMillis(250));
-
-  /** A link is only as slow as in its third worst span, so one stall blames nobody. */
-  private static final int FORGIVEN_SPANS = 2;
-
   /** By the address that each gives as its own. */
   private final Map<Address, Heard> heard = new LinkedHashMap<>();
 
-  private final Map<Integer, long[]> worstMicros = new HashMap<>();
+  private final RoundTrips roundTrips = new RoundTrips();
   private final Map<Integer, Message.Capacity> capacities = new HashMap<>();
   private final ClientCounts clientCounts = new ClientCounts();
   private final LagDetector lagDetector = new LagDetector(MAX_LAG_TICKS);
@@ -91,15 +79,13 @@ final class Gossip {
     heard.values().removeIf(each -> each.link == link);
   }
 
-  void onRoundTrip(int node, long micros) {
-    long[] spans = worstMicros.computeIfAbsent(node, _ -> new long[SPANS]);
-    spans[span()] = Math.max(spans[span()], micros);
+  RoundTrips roundTrips() {
+    return roundTrips;
   }
 
   void tick(Report own) {
-    if (++ticks % SPAN_TICKS == 0) {
-      worstMicros.values().forEach(spans -> spans[span()] = 0);
-    }
+    ticks++;
+    roundTrips.tick(own.order().leading());
     heard.values().removeIf(each -> ticks - each.atTicks > MAX_SILENT_TICKS);
     lagDetector.tick(
         Stream.concat(Stream.of(own), peers().stream())
@@ -120,18 +106,6 @@ final class Gossip {
         .filter(report -> !report.order().equals(Report.Order.NONE))
         .map(report -> report.self().address())
         .collect(Collectors.toUnmodifiableSet());
-  }
-
-  /** The time that it takes to hear back from a majority of the voters, this node included. */
-  long roundTripMicros(List<Integer> voters, Collection<Integer> audible, int self) {
-    long[] micros =
-        voters.stream()
-            .filter(
-                node -> node == self || (audible.contains(node) && worstMicros.containsKey(node)))
-            .mapToLong(node -> node == self ? 0 : thirdWorst(requireNonNull(worstMicros.get(node))))
-            .sorted()
-            .toArray();
-    return micros.length == 0 ? 0 : micros[Math.min(micros.length, Layout.majority(voters)) - 1];
   }
 
   /** The reports of the other members. */
@@ -181,15 +155,7 @@ final class Gossip {
     return reports;
   }
 
-  private int span() {
-    return (int) (ticks / SPAN_TICKS % SPANS);
-  }
-
-  private static long thirdWorst(long[] spans) {
-    return LongStream.of(spans).sorted().toArray()[SPANS - 1 - FORGIVEN_SPANS];
-  }
-
-  private static int ticks(Duration duration) {
+  static int ticks(Duration duration) {
     return (int) duration.dividedBy(NodeContext.TICK);
   }
 }

@@ -250,6 +250,7 @@ public final class StoreNode {
       if (view.layout().voters().contains(identity.node())) {
         Message ping = new Message.Ping(loop.nowNanos() & ~1L);
         view.layout().voters().forEach(node -> gossipMailbox.send(node, ping));
+        gossip.roundTrips().timeOwnWait(loop, mainLoop);
       }
       int clients = frontends.stream().mapToInt(Frontend::workingClients).sum();
       gossip.clientCounts().tick(view, identity.node(), clients, gossipMailbox);
@@ -321,7 +322,9 @@ public final class StoreNode {
             ? "removed from the store"
             : stopping ? Report.STOPPING : parts.isEmpty() ? identity.obstacle() : "",
         hears,
-        layout.map(it -> gossip.roundTripMicros(it.voters(), hears, identity.node())).orElse(0L),
+        layout
+            .map(it -> gossip.roundTrips().toMajorityMicros(it.voters(), hears, identity.node()))
+            .orElse(0L),
         ofOrder,
         ofData);
   }
@@ -481,7 +484,7 @@ public final class StoreNode {
               case Message.Pong(long token) when Probes.isProbe(token) ->
                   mailboxes.forEach(mailbox -> mailbox.onPong(token));
               case Message.Pong it ->
-                  gossip.onRoundTrip(node, (loop.nowNanos() - it.sentNanos()) / 1000);
+                  gossip.roundTrips().note(node, (loop.nowNanos() - it.sentNanos()) / 1000);
             }
           });
     }

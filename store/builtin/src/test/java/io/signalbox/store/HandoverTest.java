@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Transaction;
+import io.signalbox.runtime.SlowSender;
 import io.signalbox.store.StoreStatus.Health;
 import java.time.Duration;
 import java.util.List;
@@ -54,6 +55,55 @@ class HandoverTest {
     story.cluster.node(leader).prepareToStop(stopped -> handedOver.complete(stopped.handedOver()));
     story.letPass(1000);
     assertThat(handedOver).isCompletedWithValue(false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatComesBackMakesNobodysLinksSeemSlow(boolean wasFrozen) {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    for (int node = 0; node < 3; node++) {
+      var sender = new SlowSender(Duration.ofMillis(8), 0);
+      story.cluster.network.setSlowSender(SimulatedCluster.host(node), sender);
+    }
+    story.letPass(4000);
+    int term = story.view().leadersLog().term();
+    int away = (story.leader() + 1) % 3;
+
+    if (wasFrozen) {
+      story.cluster.process(away).pause();
+      story.letPass(4000);
+      story.cluster.process(away).resume();
+    } else {
+      story.cluster.losePower(away);
+      story.letPass(4000);
+      story.cluster.start(away);
+    }
+    story.letPass(5000);
+
+    assertThat(story.view().leadersLog().term()).isEqualTo(term);
+  }
+
+  @Test
+  void aLeaderThatIsBusyStaysThroughABacklogButNotForGood() {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    story.letPass(4000);
+    int leader = story.leader();
+    int term = story.view().leadersLog().term();
+
+    keepBusy(story, leader, 20);
+    assertThat(story.view().leadersLog().term()).isEqualTo(term);
+
+    keepBusy(story, leader, 15);
+    assertThat(story.leader()).isNotEqualTo(leader);
+  }
+
+  /** The loops that serve its links take turns of 30 ms. */
+  private static void keepBusy(Story story, int node, int seconds) {
+    for (int millis = 0; millis < seconds * 1000; millis += 31) {
+      story.cluster.loops(node).get("store-main").stall(Duration.ofMillis(30));
+      story.cluster.loops(node).get("store-front-1").stall(Duration.ofMillis(30));
+      story.letPass(31);
+    }
   }
 
   enum Obstacle {

@@ -122,9 +122,14 @@ public record GossipView(
     return isSlow(voter, report -> report.order().syncMicros(), majority, SLOW_DISK_MARGIN_MICROS);
   }
 
-  /** Whether a voter reaches the others much more slowly than the best of them. */
+  /** Whether a voter reaches the others much more slowly than the best of them that knows. */
   public boolean hasSlowLinks(int voter) {
-    return isSlow(voter, Report::roundTripMicros, 1, SLOW_LINK_MARGIN_MICROS);
+    return report(voter).filter(it -> it.roundTripMicros() > 0).isPresent()
+        && isSlow(
+            voter,
+            it -> it.roundTripMicros() > 0 ? it.roundTripMicros() : Integer.MAX_VALUE,
+            1,
+            SLOW_LINK_MARGIN_MICROS);
   }
 
   /** Whether every member is heard, and none has ever had an entry. */

@@ -14,7 +14,8 @@ import java.util.List;
  * @param obstacle what keeps the whole node from taking part, or else empty
  * @param hears the members whose reports reach it, but for those that a link of its own fails to
  *     reach
- * @param roundTripMicros to the nearest other voter, at the slower moments of the last two seconds
+ * @param roundTripMicros to the nearest other voter, at the slower moments of the last two seconds,
+ *     or zero if it does not know yet
  */
 @Tag(30)
 public record Report(
