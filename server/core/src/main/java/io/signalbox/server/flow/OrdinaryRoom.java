@@ -2,6 +2,7 @@ package io.signalbox.server.flow;
 
 import io.signalbox.runtime.Loop;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.function.LongSupplier;
 
 /**
@@ -10,6 +11,9 @@ import java.util.function.LongSupplier;
  * the room is resized towards the size at which a batch takes the target time.
  */
 final class OrdinaryRoom extends Room {
+  /** What a pipeline's batch may always take: under half the p99 that modest clients want. */
+  static final long MIN_CAREFUL_NANOS = Duration.ofMillis(10).toNanos();
+
   /** About what a store on a slow network needs at its peak. Less would throttle it early. */
   private static final long PATIENT_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -18,6 +22,9 @@ final class OrdinaryRoom extends Room {
    * pipelined writes, unless even the patient target is missed.
    */
   private static final long FLOOR_NANOS_A_BYTE = 100;
+
+  /** The room goes down to this part of that in a lull. */
+  private static final int LULL_DIVISOR = 4;
 
   /** A batch may take this part of what is free, so pipelines are shortened before any waits. */
   private static final int BATCH_DIVISOR = 4;
@@ -40,18 +47,37 @@ final class OrdinaryRoom extends Room {
   private final long firstBytes;
 
   private final long maxBytes;
-  private final LongSupplier carefulNanos;
+  private final LongSupplier usualNanos;
+  private final Lulls lulls;
+
+  /** The capacity, but for lulls. */
+  private long wantedBytes;
+
+  private boolean isAtFloor;
   private long resizedNanos;
+  private long roundNanos;
+  private int roundBatches;
   private int roundsOfCare;
   private boolean isStalled;
 
-  /** The target is {@code carefulNanos} while there are {@linkplain #noteModest modest clients}. */
-  OrdinaryRoom(Loop loop, int number, long firstBytes, long maxBytes, LongSupplier carefulNanos) {
+  /**
+   * Beside {@linkplain #noteModest modest clients} the target is twice what a batch takes in a
+   * {@linkplain Lulls lull}, or else usually.
+   */
+  OrdinaryRoom(
+      Loop loop,
+      InstantSource wallClock,
+      int number,
+      long firstBytes,
+      long maxBytes,
+      LongSupplier usualNanos) {
     super(loop, firstBytes);
     this.number = number;
     this.firstBytes = firstBytes;
     this.maxBytes = maxBytes;
-    this.carefulNanos = carefulNanos;
+    this.usualNanos = usualNanos;
+    this.lulls = new Lulls(wallClock);
+    this.wantedBytes = firstBytes;
     this.resizedNanos = loop.nowNanos();
   }
 
@@ -61,7 +87,12 @@ final class OrdinaryRoom extends Room {
   }
 
   int maxBatchBytes() {
-    return (int) Math.max(MIN_BATCH_BYTES, (capacityBytes - usedBytes) / BATCH_DIVISOR);
+    // Large calls that went one by one would never come here to show that it may grow again.
+    long freeBytes =
+        usedBytes == 0 && !hasWaiting()
+            ? Math.max(capacityBytes, firstBytes)
+            : capacityBytes - usedBytes;
+    return (int) Math.max(MIN_BATCH_BYTES, freeBytes / BATCH_DIVISOR);
   }
 
   boolean isSlack() {
@@ -84,24 +115,50 @@ final class OrdinaryRoom extends Room {
 
   /** A batch is about to leave. Only one that began since the last resizing shows its effect. */
   void noteTime(long beganNanos, long nowNanos) {
-    if (beganNanos - resizedNanos < 0) {
-      return;
+    roundNanos += nowNanos - beganNanos;
+    roundBatches++;
+    if (beganNanos - resizedNanos >= 0) {
+      resizedNanos = nowNanos;
+      roundsOfCare = Math.max(0, roundsOfCare - 1);
+      // The first of a round to end is its quickest, and a modest client is seldom so lucky.
+      long meanNanos = isCareful() ? roundNanos / roundBatches : 0;
+      roundNanos = 0;
+      roundBatches = 0;
+      resize(Math.max(1, Math.max(meanNanos, nowNanos - beganNanos)));
     }
-    resizedNanos = nowNanos;
-    roundsOfCare = Math.max(0, roundsOfCare - 1);
-    long tookNanos = Math.max(1, nowNanos - beganNanos);
+  }
+
+  private boolean isCareful() {
+    return roundsOfCare > 0;
+  }
+
+  private void resize(long tookNanos) {
+    long quietNanos = lulls.quietNanos() > 0 ? lulls.quietNanos() : usualNanos.getAsLong();
     long targetNanos =
-        roundsOfCare > 0 ? Math.min(carefulNanos.getAsLong(), PATIENT_NANOS) : PATIENT_NANOS;
+        isCareful() ? Math.clamp(2 * quietNanos, MIN_CAREFUL_NANOS, PATIENT_NANOS) : PATIENT_NANOS;
     boolean wasStalled = isStalled;
     isStalled = tookNanos > STALL_FACTOR * targetNanos;
     if (isStalled && !wasStalled) {
       return;
     }
+    // A target that a lull has raised may rest on other loops' queues, so the next one checks it.
+    boolean isLull =
+        isCareful()
+            && lulls.note(tookNanos, isAtFloor)
+            && (Lulls.hideIn(tookNanos * roundsWaiting())
+                || (hasWaiting() && quietNanos > 2 * usualNanos.getAsLong()));
     // A lone batch leaves the loop idle for most of its time, so it is not to blame.
     double factor = isShared() ? Math.min(2, (1 + (double) targetNanos / tookNanos) / 2) : 2;
     boolean isIdle = usedBytes < capacityBytes / (2 * BATCH_DIVISOR);
-    long mostBytes = isIdle ? Math.max(capacityBytes, firstBytes) : maxBytes;
-    long floorBytes = Math.min(tookNanos, PATIENT_NANOS) / FLOOR_NANOS_A_BYTE;
-    capacityBytes = Math.clamp((long) (factor * capacityBytes), floorBytes, mostBytes);
+    long mostBytes = isIdle ? Math.max(wantedBytes, firstBytes) : maxBytes;
+    long floorBytes = Math.ceilDiv(Math.min(tookNanos, PATIENT_NANOS), FLOOR_NANOS_A_BYTE);
+    if (capacityBytes == wantedBytes) {
+      wantedBytes = Math.clamp((long) (factor * wantedBytes), floorBytes, mostBytes);
+    }
+    capacityBytes = isLull ? Math.ceilDiv(floorBytes, LULL_DIVISOR) : wantedBytes;
+    isAtFloor = capacityBytes <= floorBytes;
+    if (isIdle && !hasWaiting()) {
+      lulls.forget();
+    }
   }
 }

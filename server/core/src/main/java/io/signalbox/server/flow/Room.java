@@ -40,6 +40,11 @@ sealed class Room permits OrdinaryRoom {
     return !waiting.isEmpty();
   }
 
+  /** About how many round trips a new turn would wait. */
+  final int roundsWaiting() {
+    return waiting.size() / Math.max(1, underWay);
+  }
+
   /** When a turn is due, if its client's last was over at the given point. */
   final long dueAfter(long last) {
     return Math.max(clock, last);

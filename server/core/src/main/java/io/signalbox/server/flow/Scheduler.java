@@ -3,7 +3,7 @@ package io.signalbox.server.flow;
 import static java.util.Objects.requireNonNull;
 
 import io.signalbox.runtime.Loop;
-import java.time.Duration;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class Scheduler {
   /** Leaves each of the most pieces that a lane allows some bytes to be charged. */
   private static final long MIN_BUDGET_BYTES = 1 << 20;
-
-  /** What a pipeline's writes may always take: half of the p99 that modest clients want. */
-  private static final long MIN_CAREFUL_NANOS = Duration.ofMillis(12).toNanos();
 
   /**
    * One short write in so many is timed, and the usual time is an average over about so many of
@@ -44,7 +41,7 @@ public final class Scheduler {
   private final Room bulk;
 
   /** What a short write takes while no pipeline waits. */
-  private long usualNanos = MIN_CAREFUL_NANOS / 2;
+  private long usualNanos = OrdinaryRoom.MIN_CAREFUL_NANOS / 2;
 
   private int shortWrites;
 
@@ -53,17 +50,18 @@ public final class Scheduler {
 
   private final AtomicLong timesHeldBack = new AtomicLong();
 
-  public Scheduler(Loop loop, CommitTime commitTime, long budgetBytes) {
+  public Scheduler(Loop loop, InstantSource wallClock, CommitTime commitTime, long budgetBytes) {
     this.loop = loop;
     this.commitTime = commitTime;
     this.budgetBytes = Math.max(MIN_BUDGET_BYTES, budgetBytes);
     // No one client can fill it.
     this.deadline = new Room(loop, this.budgetBytes * 9 / 8);
-    this.reads = new OrdinaryRoom(loop, 0, 2 << 20, 2 << 20, () -> Long.MAX_VALUE);
-    this.writes = new OrdinaryRoom(loop, 1, 8 << 20, 8 << 20, () -> Long.MAX_VALUE);
+    this.reads = new OrdinaryRoom(loop, wallClock, 0, 2 << 20, 2 << 20, () -> usualNanos);
+    this.writes = new OrdinaryRoom(loop, wallClock, 1, 8 << 20, 8 << 20, () -> usualNanos);
     // A read is one of a write's two trips.
-    this.readPipelines = new OrdinaryRoom(loop, 2, 1 << 20, 1 << 20, () -> carefulNanos() / 2);
-    this.writePipelines = new OrdinaryRoom(loop, 3, 1 << 20, 4 << 20, this::carefulNanos);
+    this.readPipelines =
+        new OrdinaryRoom(loop, wallClock, 2, 1 << 20, 1 << 20, () -> usualNanos / 2);
+    this.writePipelines = new OrdinaryRoom(loop, wallClock, 3, 1 << 20, 4 << 20, () -> usualNanos);
     this.bulk = new Room(loop, Long.MAX_VALUE);
   }
 
@@ -151,13 +149,11 @@ public final class Scheduler {
 
   void noteShortWrite(long tookNanos) {
     if (!hasBacklog() && !readPipelines.hasWaiting()) {
-      usualNanos += (Math.min(tookNanos, carefulNanos()) - usualNanos) / SAMPLING;
+      usualNanos +=
+          (Math.min(tookNanos, Math.max(OrdinaryRoom.MIN_CAREFUL_NANOS, 2 * usualNanos))
+                  - usualNanos)
+              / SAMPLING;
     }
-  }
-
-  /** A fixed target would starve a backlog wherever the store is far away. */
-  private long carefulNanos() {
-    return Math.max(MIN_CAREFUL_NANOS, 2 * usualNanos);
   }
 
   Loop loop() {

@@ -36,7 +36,8 @@ public record StoreContext(
     TimedStore store = new TimedStore(loop, untimed, meters);
     Tables tables = Tables.of(store.versionstamps());
     TailView tail = new TailView(loop, store, tables, tailReader);
-    var scheduler = new Scheduler(loop, store.commitTime(), settings.tuning().readBudgetBytes());
+    var scheduler =
+        new Scheduler(loop, wallClock, store.commitTime(), settings.tuning().readBudgetBytes());
     return new StoreContext(
         loop,
         store,

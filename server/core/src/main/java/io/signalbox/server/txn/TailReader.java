@@ -15,6 +15,7 @@ import io.signalbox.server.schema.RuleTable;
 import io.signalbox.server.schema.StoredFormat;
 import io.signalbox.server.schema.Tables;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -124,7 +125,11 @@ public final class TailReader implements Tail.Listener {
     this.tables = Tables.of(store.versionstamps());
     this.acls =
         new AclResolver(
-            new ReadRunner(loop, store, tables, new Scheduler(loop, new CommitTime(), 0)));
+            new ReadRunner(
+                loop,
+                store,
+                tables,
+                new Scheduler(loop, () -> Instant.EPOCH, new CommitTime(), 0)));
     this.feed = feed;
     this.markers = decode(List.of());
     this.own = new Backlog(ChangeFeeds.log(feed));

@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.signalbox.fakes.Simulation;
 import io.signalbox.runtime.Loop;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -20,9 +21,8 @@ class AccountTest {
 
   private final Simulation simulation = new Simulation(1);
   private final Loop loop = simulation.newProcess().newLoop();
-  private final Scheduler scheduler = new Scheduler(loop, new CommitTime(), 128 << 20);
-  private final Accounts accounts =
-      new Accounts(scheduler, scheduler, 1 << 30, new SimpleMeterRegistry());
+  private final Scheduler scheduler = newScheduler();
+  private final Accounts accounts = accountsOf(scheduler);
   private Duration latency = ofMillis(2);
   private long nanosACall;
   private long busyUntilNanos = loop.nowNanos();
@@ -113,6 +113,41 @@ class AccountTest {
   }
 
   @Test
+  void norDoTheyOnAServerThatHasHadABacklogSinceItsStart() {
+    latency = ofMillis(30);
+    nanosACall = 20_000;
+
+    flood(1000, 1024);
+    flood(100, 1);
+    simulation.runFor(ofSeconds(4));
+    long servedBefore = served;
+    simulation.runFor(ofSeconds(6));
+
+    assertThat((served - servedBefore) / 6).isGreaterThan(45_000);
+  }
+
+  @Test
+  void loopsThatShareAStoreDoNotTakeEachOthersQueuesForItsNature() {
+    latency = ofMillis(15);
+    nanosACall = 5_000;
+    Writer modest = new Writer();
+    flood(100, 1024);
+    for (int other = 0; other < 7; other++) {
+      Accounts its = accountsOf(newScheduler());
+      new Writer(its).keepWriting(1);
+      Stream.generate(() -> new Writer(its)).limit(100).forEach(it -> it.keepWriting(1024));
+      simulation.runFor(ofMillis(700));
+    }
+    for (int request = 0; request < 300; request++) {
+      modest.timeOfAWrite();
+    }
+
+    for (int request = 0; request < 500; request++) {
+      assertThat(modest.timeOfAWrite()).isLessThan(latency.multipliedBy(3));
+    }
+  }
+
+  @Test
   void aClientThatAsksSeldomWaitsBehindNoneOfThoseThatAskAllTheTime() {
     nanosACall = 30_000;
     flood(20_000, 1);
@@ -135,6 +170,16 @@ class AccountTest {
     assertThat(scheduler.isSlack()).isTrue();
   }
 
+  /** Each stands for a loop. */
+  private Scheduler newScheduler() {
+    return new Scheduler(
+        loop, () -> Instant.EPOCH.plusNanos(simulation.nowNanos()), new CommitTime(), 128 << 20);
+  }
+
+  private static Accounts accountsOf(Scheduler scheduler) {
+    return new Accounts(scheduler, scheduler, 1 << 30, new SimpleMeterRegistry());
+  }
+
   private int settled() {
     simulation.runFor(ofSeconds(10).plusNanos(250_000));
     return underWay;
@@ -154,7 +199,11 @@ class AccountTest {
     private boolean isAnswered;
 
     Writer() {
-      super(AccountTest.this.accounts);
+      this(AccountTest.this.accounts);
+    }
+
+    Writer(Accounts accounts) {
+      super(accounts);
     }
 
     void keepWriting(int depth) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.signalbox.contract.Outcome;
 import io.signalbox.fakes.Simulation;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,7 +17,8 @@ class SchedulerTest {
   private final Simulation simulation = new Simulation(1);
   private final CommitTime commitTime = new CommitTime();
   private final Scheduler scheduler =
-      new Scheduler(simulation.newProcess().newLoop(), commitTime, BUDGET_BYTES);
+      new Scheduler(
+          simulation.newProcess().newLoop(), () -> Instant.EPOCH, commitTime, BUDGET_BYTES);
   private final List<String> started = new ArrayList<>();
 
   @Test
