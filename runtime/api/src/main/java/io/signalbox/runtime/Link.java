@@ -57,6 +57,13 @@ public interface Link {
   void setReading(boolean reading);
 
   /**
+   * Says that the next frames are not needed for so long, so that they may gather in the socket and
+   * be read at once. Zero ends that. A link whose socket may hold frames already reads on, so no
+   * frame waits for longer.
+   */
+  default void rest(long nanos) {}
+
+  /**
    * Closes the link, after a brief attempt to deliver what was sent. No frame arrives after this
    * call, but {@link Receiver#onClosed} does.
    */

@@ -14,10 +14,12 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import io.signalbox.runtime.Address;
+import io.signalbox.runtime.Loop;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Optional;
@@ -64,6 +66,11 @@ final class NettyLink extends LinkOutput {
   private long readNanos;
   private boolean reading = true;
   private boolean answering;
+
+  /** Whether the last read is known to have emptied the socket. */
+  private boolean isDrained;
+
+  private Loop.@Nullable Timer rest;
 
   NettyLink(
       NettyLoop loop,
@@ -135,6 +142,26 @@ final class NettyLink extends LinkOutput {
       loop.execute(this::deliverHeld);
     }
     this.reading = reading;
+  }
+
+  @Override
+  public void rest(long nanos) {
+    if (nanos == 0 && rest != null) {
+      rest.cancel();
+      rest = null;
+      readOn();
+    } else if (nanos > 0 && rest == null && isDrained && mayReadBare() && !hasEndedOutput) {
+      socket().config().setAutoRead(false);
+      isDrained = false;
+      rest = loop.schedule(Duration.ofNanos(nanos), () -> rest(0));
+    }
+  }
+
+  private void readOn() {
+    if (socket().isOpen()) {
+      loop.runGuarded(
+          () -> socket().config().setAutoRead(closed || readAheadBytes < MAX_READ_AHEAD_BYTES));
+    }
   }
 
   @Override
@@ -211,10 +238,10 @@ final class NettyLink extends LinkOutput {
     }
     try {
       ByteBuf input = loop.events().receive(requireNonNull(bare));
-      boolean isAll = input.isReadable() && input.isWritable();
+      isDrained = input.isReadable() && input.isWritable();
       loop.events().noteRead(input.readableBytes());
       loop.runGuarded(() -> read(input));
-      return isAll;
+      return isDrained;
     } catch (IOException failure) {
       abort(failure);
       return true;
@@ -237,6 +264,9 @@ final class NettyLink extends LinkOutput {
     long nowNanos = System.nanoTime();
     loop.events().beat().noteInput(nowNanos - readNanos);
     readNanos = nowNanos;
+    if (maxLentBytes != NONE_LENT) {
+      loop.events().noteLaterRead();
+    }
     while (!closed && !answering && input.isReadable()) {
       int length = FrameReader.lengthIfWhole(input);
       if (length <= maxLentBytes && !isHolding()) {
@@ -328,6 +358,7 @@ final class NettyLink extends LinkOutput {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       ByteBuf input = (ByteBuf) message;
+      isDrained = false;
       boolean mayGoOn = loop.events().noteRead(input.readableBytes());
       loop.runGuarded(() -> read(input));
       input.release();
@@ -356,13 +387,6 @@ final class NettyLink extends LinkOutput {
     private void leaveLine() {
       isInLine = false;
       readOn();
-    }
-
-    private void readOn() {
-      if (socket().isOpen()) {
-        loop.runGuarded(
-            () -> socket().config().setAutoRead(closed || readAheadBytes < MAX_READ_AHEAD_BYTES));
-      }
     }
 
     @Override

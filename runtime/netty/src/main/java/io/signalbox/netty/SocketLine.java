@@ -46,11 +46,19 @@ final class SocketLine {
 
   /** Runs one turn's share, which is at least one task if any waits. */
   void runSome() {
+    runSome(0, 0);
+  }
+
+  /**
+   * The same, after a turn that took so long to read so many sockets that are not new. The share
+   * grows with those, or a backlog would keep clients out until their sessions had expired.
+   */
+  void runSome(int socketsRead, long readNanos) {
     if (isEmpty()) {
       return;
     }
-    long endNanos = nowNanos.getAsLong() + MAX_RUN.toNanos();
-    int left = tasksOfATurn;
+    long endNanos = nowNanos.getAsLong() + Math.max(MAX_RUN.toNanos(), readNanos);
+    int left = Math.max(tasksOfATurn, socketsRead);
     do {
       Map.Entry<String, Queue<Runnable>> next = byHost.pollFirstEntry();
       Runnable task = next.getValue().remove();

@@ -31,6 +31,17 @@ class SocketLineTest {
     assertThat(served).hasSize(1);
   }
 
+  @Test
+  void theShareGrowsWithWhatOtherSocketsTakeOfATurn() {
+    add("fleet", 1000, Duration.ofNanos(400_000));
+
+    line.runSome(100, Duration.ofMillis(20).toNanos());
+    assertThat(served).hasSize(50);
+
+    line.runSome(100, Duration.ofMillis(80).toNanos());
+    assertThat(served).hasSize(150);
+  }
+
   private void add(String host, int tasks, Duration each) {
     for (int number = 0; number < tasks; number++) {
       line.add(

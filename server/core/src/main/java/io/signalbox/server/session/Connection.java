@@ -165,6 +165,7 @@ final class Connection extends Inbox implements Link.Receiver {
   void takeTurn() {
     awaitsTurn = false;
     if (state == State.SERVING) {
+      restIfFarBehind(heardNanos());
       flush();
     } else if (state == State.ATTACHING) {
       earlyWelcome().answerLogins();

@@ -7,6 +7,7 @@ import io.signalbox.protocol.Reply;
 import io.signalbox.runtime.Link;
 import io.signalbox.server.report.ClientStats;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,17 @@ import org.jspecify.annotations.Nullable;
  * {@link Backlog}, which exists only meanwhile.
  */
 abstract class Inbox extends Outbox {
+  /** A rest costs two system calls, and saves one for each frame that comes meanwhile. */
+  private static final int MIN_FRAMES_OF_A_REST = 4;
+
+  /** It lasts at most this part of the time that calls wait here, so it delays none. */
+  private static final int RESTS_A_WAIT = 2;
+
+  private static final int MIN_CALLS_TO_REST = MIN_FRAMES_OF_A_REST * RESTS_A_WAIT;
+
+  /** A dead client can seem alive for this long. */
+  private static final long MAX_REST_NANOS = Duration.ofMillis(250).toNanos();
+
   private @Nullable Backlog backlog;
   private int first = NONE;
   private int last = NONE;
@@ -55,6 +67,21 @@ abstract class Inbox extends Outbox {
       backlog = backlog.isEmpty() ? null : backlog;
       int offset = frame.arrayOffset() + frame.position();
       decode(frame.array(), offset, frame.remaining(), heardNanos, arrivedNanos);
+    }
+  }
+
+  /**
+   * To read a flood frame by frame would take half of the loop's time. So a client that is far
+   * ahead of its answers is read only now and then.
+   */
+  final void restIfFarBehind(long nowNanos) {
+    int calls = callCount + backloggedFrames();
+    if (calls >= MIN_CALLS_TO_REST && callCount > 0) {
+      long waitNanos = nowNanos - oldestArrivalNanos();
+      if (waitNanos > MAX_REST_NANOS
+          && calls * MAX_REST_NANOS >= MIN_FRAMES_OF_A_REST * waitNanos) {
+        link.rest(Math.min(MAX_REST_NANOS, waitNanos / RESTS_A_WAIT));
+      }
     }
   }
 
@@ -98,7 +125,9 @@ abstract class Inbox extends Outbox {
     first = registry.calls().remove(first);
     last = --callCount == 0 ? NONE : last;
     waitingBytes -= call.weightBytes();
-
+    if (callCount + backloggedFrames() == MIN_CALLS_TO_REST - 1) {
+      link.rest(0);
+    }
     return call;
   }
 
