@@ -66,7 +66,7 @@ public final class RecoveryCommand implements Runnable {
     double made = sum(usual, Second::writesEnded) / sum(usual, Second::writesDue);
 
     Table table = new Table();
-    table.add("", List.of("back s", "sum s", "bad s", "worst ms", "expired", "cut off"));
+    table.add("", List.of("back s", "sum s", "bad s", "worst ms", "away s", "expired", "cut off"));
     double backlog = 0;
     for (int index = 0; index + 1 < marks.size(); index++) {
       Mark mark = marks.get(index);
@@ -83,7 +83,8 @@ public final class RecoveryCommand implements Runnable {
               timeBack(mark, after, calm),
               format("%.1f", most / spare),
               format("%.0f", sum(after, it -> calm.holdsAt(it.p99Ms()) ? 0 : 1)),
-              Latency.format(after.stream().mapToDouble(Second::p99Ms).max().orElse(0)),
+              Latency.format(most(after, Second::p99Ms)),
+              format("%.1f", most(after, it -> it.latency(Session.AWAY).maxMs()) / 1000),
               format("%.0f", sum(after, it -> it.count(Session.EXPIRED))),
               format("%.0f", sum(after, it -> cutOff(it, mark)))));
     }
@@ -157,6 +158,10 @@ public final class RecoveryCommand implements Runnable {
 
   private static double sum(List<Second> seconds, ToDoubleFunction<Second> value) {
     return seconds.stream().mapToDouble(value).sum();
+  }
+
+  private static double most(List<Second> seconds, ToDoubleFunction<Second> value) {
+    return seconds.stream().mapToDouble(value).max().orElse(0);
   }
 
   private static String format(String pattern, double value) {

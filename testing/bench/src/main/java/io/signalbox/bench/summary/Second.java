@@ -42,7 +42,7 @@ record Second(JsonObject json, int offered) {
     return counts.has(name) ? counts.get(name).getAsLong() : 0;
   }
 
-  private Latency latency(String name) {
+  Latency latency(String name) {
     JsonObject all = json.getAsJsonObject("latencies");
     return new Gson().fromJson(all.has(name) ? all.get(name) : new JsonObject(), Latency.class);
   }

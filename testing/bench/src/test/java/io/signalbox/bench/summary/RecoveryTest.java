@@ -27,7 +27,7 @@ class RecoveryTest {
     pass(5, 700, 19, Map.of());
 
     assertThat(recovery(0, "10.1 frozen\n\n13.5 woken\r\n"))
-        .contains("frozen - 7.0 3 failed 0 0", "woken 6.5 7.0 7 2,000.0 0 0");
+        .contains("frozen - 7.0 3 failed 0.0 0 0", "woken 6.5 7.0 7 2,000.0 0.0 0 0");
   }
 
   @Test
@@ -39,7 +39,7 @@ class RecoveryTest {
     pass(3, 700, 10, Map.of());
     pass(1, 700, 90, Map.of());
 
-    assertThat(recovery(0, "10.1 killed")).contains("killed 4.9 0.0 3 90.0 0 0");
+    assertThat(recovery(0, "10.1 killed")).contains("killed 4.9 0.0 3 90.0 0.0 0 0");
   }
 
   @Test
@@ -51,7 +51,7 @@ class RecoveryTest {
         10,
         Map.of("connections lost", 50, "connections lost to a:1", 47, "sessions expired", 2));
 
-    assertThat(recovery(0, "10.1 killed: a:1, b:1")).contains("killed 0.0 0.0 0 10.0 2 3");
+    assertThat(recovery(0, "10.1 killed: a:1, b:1")).contains("killed 0.0 0.0 0 10.0 0.0 2 3");
   }
 
   @Test
