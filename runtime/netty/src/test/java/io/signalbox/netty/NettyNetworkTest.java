@@ -157,6 +157,28 @@ class NettyNetworkTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void aRestingLinkReadsOnOnceItIsWokenOrItsTimeIsUp(boolean isWoken) throws Exception {
+    assumeTrue(transport != Transport.NIO);
+    End client = dial(listener.address(), link -> link.send(ByteBuffer.allocate(1)));
+    End server = accepted.take();
+    server.heard.take();
+    onLoop(() -> client.link.send(ByteBuffer.allocate(2)));
+    server.heard.take();
+    Duration rest = isWoken ? Duration.ofHours(1) : Duration.ofMillis(300);
+    long beganNanos = System.nanoTime();
+
+    onLoop(() -> server.link.rest(rest.toNanos()));
+    onLoop(() -> client.link.send(ByteBuffer.allocate(3)));
+    if (isWoken) {
+      onLoop(() -> server.link.rest(0));
+    }
+
+    assertThat(server.heard.take()).isEqualTo(ByteBuffer.allocate(3));
+    assertThat(System.nanoTime() - beganNanos < rest.toNanos()).isEqualTo(isWoken);
+  }
+
   @Test
   void aPausedReaderPushesBackAndThenGetsEverything() throws Exception {
     End client = dial(listener.address(), _ -> {});
