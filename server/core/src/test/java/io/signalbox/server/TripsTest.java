@@ -20,6 +20,7 @@ import io.signalbox.contract.Transaction;
 import io.signalbox.fakes.LatencyModel;
 import io.signalbox.wireclient.Op;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -100,6 +101,28 @@ class TripsTest {
     assertTakesBehind(get("/a", false), FRESH, get("/b", false));
     assertTakesBehind(get("/a", false), READ.plus(COMMIT), set("/a", "v"));
     assertTakesBehind(set("/a", "v"), READ.plus(COMMIT), set("/b", "v"));
+  }
+
+  @Test
+  void inABacklogAConflictDoesNotCostEachBystanderATransaction() {
+    List<Client> crowd = IntStream.range(0, 2000).mapToObj(_ -> new Client(rig, 30_000)).toList();
+    crowd.forEach(each -> each.beginToConnect(0));
+    rig.await(() -> crowd.stream().allMatch(Client::wasAnswered));
+    client.must(get("/a", false));
+    double attempts = rig.count("commit.attempts");
+
+    rig.server(0).process().pause();
+    List<Integer> xids = new ArrayList<>();
+    for (Client each : crowd) {
+      xids.add(each.send(set(xids.size() % 20 == 0 ? "/a" : "/b", "v")));
+    }
+    other.send(delete("/a"));
+    rig.runFor(FRESH);
+    rig.server(0).process().resume();
+    rig.await(() -> IntStream.range(0, 2000).allMatch(i -> crowd.get(i).hasReply(xids.get(i))));
+
+    assertThat(rig.count("commit.conflicts")).isPositive();
+    assertThat(rig.count("commit.attempts") - attempts).isLessThan(250);
   }
 
   @Test

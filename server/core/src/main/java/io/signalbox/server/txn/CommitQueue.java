@@ -31,6 +31,12 @@ final class CommitQueue implements GroupCommit.Listener {
   /** One of many groups has at most so many times the work that is worth a group. */
   private static final int MAX_GROUP_FACTOR = 4;
 
+  /**
+   * A backlog brings more conflicts, and must not pay a transaction for each bystander of each. So
+   * then a shared transaction is first split into parts of this size.
+   */
+  private static final int WORKS_OF_A_PART = 8;
+
   /** What each group must get from the {@link Scheduler}. */
   record Need(Lane lane, String client, long rank, long bytes) {}
 
@@ -233,6 +239,7 @@ final class CommitQueue implements GroupCommit.Listener {
 
   private void fail(GroupCommit group, Outcome failure) {
     endRun();
+    int partWorks = setbacks == null && runner.scheduler.hasBacklog() ? WORKS_OF_A_PART : 1;
     setbacks().note(group, failure);
     ungroup();
     if (failure == Outcome.Aborted.TOO_LARGE) {
@@ -240,10 +247,12 @@ final class CommitQueue implements GroupCommit.Listener {
       return;
     }
     // Unrelated units of work are split up, so that only the one at fault is delayed again.
-    while (key == null && failure == Outcome.Aborted.CONFLICT && waiting.size() > 1) {
+    while (key == null && failure == Outcome.Aborted.CONFLICT && waiting.size() > partWorks) {
       CommitQueue own = new CommitQueue(runner, null, null);
       own.setbacks = Setbacks.afterSharedConflict(runner);
-      own.waiting.add(waiting.removeLast());
+      List<UnitOfWork> part = waiting.subList(waiting.size() - partWorks, waiting.size());
+      own.waiting.addAll(part);
+      part.clear();
       own.retry(true);
     }
     retry(failure != Outcome.Aborted.CONFLICT || !setbacks().isAboutToWin());
