@@ -127,6 +127,22 @@ class AccountTest {
   }
 
   @Test
+  void aFloodIsNotJudgedForLongByTheSlowTimesBeforeIt() {
+    latency = ofMillis(30);
+    nanosACall = 30_000;
+    flood(20, 1);
+    simulation.runFor(ofSeconds(30));
+    flood(1000, 1024);
+    latency = ofMillis(2);
+    simulation.runFor(ofSeconds(4));
+    Writer modest = new Writer();
+
+    for (int request = 0; request < 400; request++) {
+      assertThat(modest.timeOfAWrite()).isLessThan(ofMillis(25));
+    }
+  }
+
+  @Test
   void loopsThatShareAStoreDoNotTakeEachOthersQueuesForItsNature() {
     latency = ofMillis(15);
     nanosACall = 5_000;
