@@ -26,10 +26,9 @@ final class Lulls {
   }
 
   /**
-   * Takes the time of the batches of a round that has just ended, and tells whether there is a lull
-   * now.
+   * Takes the time of a batch that has just ended, and tells whether there is a lull now.
    *
-   * @param wasHeldBack whether their room was as small as can be
+   * @param wasHeldBack whether its room was as small as can be
    */
   boolean note(long tookNanos, boolean wasHeldBack) {
     int millis = Math.floorMod(wallClock.millis(), PERIOD_MILLIS);

@@ -50,9 +50,10 @@ final class OrdinaryRoom extends Room {
   private final LongSupplier usualNanos;
   private final Lulls lulls;
 
-  /** The capacity, but for lulls. */
-  private long wantedBytes;
+  /** What a batch took before the lull, or zero if there is none, and the capacity then. */
+  private long nanosBeforeLull;
 
+  private long bytesBeforeLull;
   private boolean isAtFloor;
   private long resizedNanos;
   private long roundNanos;
@@ -77,7 +78,6 @@ final class OrdinaryRoom extends Room {
     this.maxBytes = maxBytes;
     this.usualNanos = usualNanos;
     this.lulls = new Lulls(wallClock);
-    this.wantedBytes = firstBytes;
     this.resizedNanos = loop.nowNanos();
   }
 
@@ -115,50 +115,77 @@ final class OrdinaryRoom extends Room {
 
   /** A batch is about to leave. Only one that began since the last resizing shows its effect. */
   void noteTime(long beganNanos, long nowNanos) {
-    roundNanos += nowNanos - beganNanos;
+    long tookNanos = Math.max(1, nowNanos - beganNanos);
+    roundNanos += tookNanos;
     roundBatches++;
-    if (beganNanos - resizedNanos >= 0) {
-      resizedNanos = nowNanos;
-      roundsOfCare = Math.max(0, roundsOfCare - 1);
-      // The first of a round to end is its quickest, and a modest client is seldom so lucky.
-      long meanNanos = isCareful() ? roundNanos / roundBatches : 0;
-      roundNanos = 0;
-      roundBatches = 0;
-      resize(Math.max(1, Math.max(meanNanos, nowNanos - beganNanos)));
+    if (beganNanos - resizedNanos < 0) {
+      return;
     }
-  }
-
-  private boolean isCareful() {
-    return roundsOfCare > 0;
+    resizedNanos = nowNanos;
+    roundsOfCare = Math.max(0, roundsOfCare - 1);
+    boolean isTimeForLull = roundsOfCare > 0 && lulls.note(tookNanos, isAtFloor);
+    if (nanosBeforeLull == 0) {
+      // The first of a round to end is its quickest, and a modest client is seldom so lucky.
+      long meanNanos = Math.max(tookNanos, roundsOfCare > 0 ? roundNanos / roundBatches : 0);
+      if (isTimeForLull && needsLull(meanNanos)) {
+        bytesBeforeLull = capacityBytes;
+        nanosBeforeLull = meanNanos;
+      } else {
+        resize(meanNanos);
+      }
+    }
+    if (nanosBeforeLull > 0) {
+      goOnWithLull(isTimeForLull, tookNanos);
+    }
+    roundNanos = 0;
+    roundBatches = 0;
   }
 
   private void resize(long tookNanos) {
-    long quietNanos = lulls.quietNanos() > 0 ? lulls.quietNanos() : usualNanos.getAsLong();
-    long targetNanos =
-        isCareful() ? Math.clamp(2 * quietNanos, MIN_CAREFUL_NANOS, PATIENT_NANOS) : PATIENT_NANOS;
     boolean wasStalled = isStalled;
-    isStalled = tookNanos > STALL_FACTOR * targetNanos;
+    isStalled = tookNanos > STALL_FACTOR * targetNanos();
     if (isStalled && !wasStalled) {
       return;
     }
-    // A target that a lull has raised may rest on other loops' queues, so the next one checks it.
-    boolean isLull =
-        isCareful()
-            && lulls.note(tookNanos, isAtFloor)
-            && (Lulls.hideIn(tookNanos * roundsWaiting())
-                || (hasWaiting() && quietNanos > 2 * usualNanos.getAsLong()));
     // A lone batch leaves the loop idle for most of its time, so it is not to blame.
-    double factor = isShared() ? Math.min(2, (1 + (double) targetNanos / tookNanos) / 2) : 2;
+    double factor = isShared() ? Math.min(2, (1 + (double) targetNanos() / tookNanos) / 2) : 2;
     boolean isIdle = usedBytes < capacityBytes / (2 * BATCH_DIVISOR);
-    long mostBytes = isIdle ? Math.max(wantedBytes, firstBytes) : maxBytes;
-    long floorBytes = Math.ceilDiv(Math.min(tookNanos, PATIENT_NANOS), FLOOR_NANOS_A_BYTE);
-    if (capacityBytes == wantedBytes) {
-      wantedBytes = Math.clamp((long) (factor * wantedBytes), floorBytes, mostBytes);
-    }
-    capacityBytes = isLull ? Math.ceilDiv(floorBytes, LULL_DIVISOR) : wantedBytes;
-    isAtFloor = capacityBytes <= floorBytes;
+    long mostBytes = isIdle ? Math.max(capacityBytes, firstBytes) : maxBytes;
+    capacityBytes = Math.clamp((long) (factor * capacityBytes), floorBytes(tookNanos), mostBytes);
+    isAtFloor = capacityBytes == floorBytes(tookNanos);
     if (isIdle && !hasWaiting()) {
       lulls.forget();
+    }
+  }
+
+  private long targetNanos() {
+    long quietNanos = lulls.quietNanos() > 0 ? lulls.quietNanos() : usualNanos.getAsLong();
+    return roundsOfCare > 0
+        ? Math.clamp(2 * quietNanos, MIN_CAREFUL_NANOS, PATIENT_NANOS)
+        : PATIENT_NANOS;
+  }
+
+  private static long floorBytes(long tookNanos) {
+    return Math.ceilDiv(Math.min(tookNanos, PATIENT_NANOS), FLOOR_NANOS_A_BYTE);
+  }
+
+  /** A target that a lull has raised may rest on other loops' queues, so the next one checks it. */
+  private boolean needsLull(long tookNanos) {
+    boolean meetsLeastTarget = targetNanos() == MIN_CAREFUL_NANOS && !isAtFloor;
+    return (!meetsLeastTarget && Lulls.hideIn(tookNanos * roundsWaiting()))
+        || (hasWaiting() && lulls.quietNanos() > 2 * usualNanos.getAsLong());
+  }
+
+  private void goOnWithLull(boolean goesOn, long tookNanos) {
+    isAtFloor = goesOn;
+    if (goesOn) {
+      capacityBytes = Math.ceilDiv(floorBytes(tookNanos), LULL_DIVISOR);
+    } else {
+      long bytes = bytesBeforeLull * targetNanos() / nanosBeforeLull;
+      capacityBytes = Math.clamp(bytes, floorBytes(tookNanos), maxBytes);
+      nanosBeforeLull = 0;
+      // The first batches find the queues empty, and show nothing.
+      resizedNanos += targetNanos();
     }
   }
 }
