@@ -97,6 +97,21 @@ class HandoverTest {
     assertThat(story.leader()).isNotEqualTo(leader);
   }
 
+  @Test
+  void aLeaderWhoseMainLoopAloneIsHeldUpGetsASecond() {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    story.letPass(4000);
+    int leader = story.leader();
+    int term = story.view().leadersLog().term();
+
+    story.cluster.loops(leader).get("store-main").stall(Duration.ofMillis(450));
+    story.letPass(3000);
+    assertThat(story.view().leadersLog().term()).isEqualTo(term);
+
+    story.cluster.loops(leader).get("store-main").stall(Duration.ofMinutes(1));
+    assertThat(story.time(() -> story.write(1))).isLessThan(Duration.ofMillis(1300));
+  }
+
   /** The loops that serve its links take turns of 30 ms. */
   private static void keepBusy(Story story, int node, int seconds) {
     for (int millis = 0; millis < seconds * 1000; millis += 31) {

@@ -1,23 +1,27 @@
 package io.signalbox.store.order;
 
+import io.signalbox.store.protocol.GossipView;
 import io.signalbox.store.protocol.NodeContext;
 import io.signalbox.store.protocol.OrderMessage;
 import io.signalbox.store.protocol.Position;
+import io.signalbox.store.protocol.Report;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Raft's election, with pre-votes: a node takes up a new term only once a majority would vote for
  * it, so one that is cut off or confused deposes nobody.
  *
- * <p>A silent leader is given up after 200 ms, but an election that waits for a disk gets longer. A
- * candidate goes on asking, and a voter whose vote is not on disk yet says so, and each of those
- * restarts the other's timer. So disks that take a second are merely slow. A disk that hangs looks
- * the same, so that patience runs out, and is doubled for the next term.
+ * <p>A silent leader is given up after 200 ms, or a second if it still gossips. An election that
+ * waits for a disk gets longer. A candidate goes on asking, and a voter whose vote is not on disk
+ * yet says so, and each of those restarts the other's timer. So disks that take a second are merely
+ * slow. A disk that hangs looks the same, so that patience runs out, and is doubled for the next
+ * term.
  *
  * <p>A voter that has lost its disk may have voted for a candidate that its {@link Rejoin} never
  * hears of. That vote must not count once the voter is back. So each pre-vote carries a token,
@@ -38,6 +42,12 @@ final class Election {
   private static final int STAGGER_TICKS = 2;
 
   private static final int MAX_DOUBLINGS = 3;
+
+  /**
+   * How much longer a leader may be silent while its process still gossips. It is then most likely
+   * busy, and a successor would have the same backlog, and code that is not yet compiled.
+   */
+  private static final int MAX_EXCUSED_TICKS = 32;
 
   /** How long a term waits for others' disks: for a sync of a second, behind another. */
   private static final int PATIENCE_TICKS = 100;
@@ -62,6 +72,8 @@ final class Election {
 
   private Optional<Campaign> campaign = Optional.empty();
   private long silentTicks;
+  private long excusedTicks;
+  private @Nullable Report leadersReport;
   private int failures;
   private int lastLeader = Consensus.NOBODY;
   private long token;
@@ -126,6 +138,7 @@ final class Election {
 
   void onLeaderHeard(int node) {
     lastLeader = node;
+    excusedTicks = 0;
     silentTicks = 0;
     failures = 0;
     patienceTicks = 0;
@@ -133,10 +146,25 @@ final class Election {
     campaign = campaign.filter(it -> it.invited && it.ticks < INVITATION_TICKS);
   }
 
+  @SuppressWarnings("ReferenceEquality") // A busy node's new report may say just what its last did.
+  void onView(GossipView view) {
+    Report last = leadersReport;
+    leadersReport = view.reports().get(consensus.leader());
+    if (leadersReport != null
+        && leadersReport != last
+        && leadersReport.order().leading()
+        && silentTicks > TIMEOUT_TICKS / 2
+        && excusedTicks < MAX_EXCUSED_TICKS) {
+      excusedTicks += silentTicks - TIMEOUT_TICKS / 2;
+      silentTicks = TIMEOUT_TICKS / 2;
+    }
+  }
+
   /** A process that is killed closes its links, which spares the wait for its silence. */
   void onLinkClosed(int node) {
     if (node == consensus.leader()) {
       silentTicks = Math.max(silentTicks, TIMEOUT_TICKS);
+      excusedTicks = MAX_EXCUSED_TICKS;
     }
   }
 
