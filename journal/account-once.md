@@ -1,6 +1,6 @@
 # Account once: one account for a connection, and one scheduler for a loop
 
-2027-01-08 · current
+2027-01-08 · replaced in part by [Failures at the peak](failures-at-the-peak.md)
 
 This replaces the mechanisms of [overload.md](overload.md) and [greedy-clients.md](greedy-clients.md), and keeps their lessons: bound bytes, never stop reading a socket, and give the work on locks its own room.
 The design is in [one comment](../server/core/src/main/java/io/signalbox/server/flow/package-info.java).

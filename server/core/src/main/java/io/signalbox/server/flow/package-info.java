@@ -1,10 +1,11 @@
 /**
  * Flow control: how clients share a server's memory and time. All of it is explained here.
  *
- * <p><b>Memory.</b> A server never stops reading a socket, since only its frames show that a client
- * is alive. So it counts them instead. Each connection has one {@link Account} of the bytes that it
- * holds, in and out. When a loop's {@link Accounts} add up to too much, the worst holder loses its
- * connection. A large reply can wait, so it is made only when there is room for it.
+ * <p><b>Memory.</b> A server never stops reading a socket for long, since only its frames show that
+ * a client is alive. So it counts them instead. Each connection has one {@link Account} of the
+ * bytes that it holds, in and out. When a loop's {@link Accounts} add up to too much, the worst
+ * holder loses its connection. A large reply can wait, so it is made only when there is room for
+ * it.
  *
  * <p><b>Time.</b> Work waits in its loop's {@link Scheduler} before it has a read version, where
  * waiting costs nothing. In the store it would conflict more, and heartbeats would wait behind it.
@@ -16,7 +17,8 @@
  *   <li><i>Ordinary</i> work is a session's batch of reads or of writes. The slower the store, the
  *       less of it may be under way, and the shorter a batch. Reads have room apart from writes, so
  *       that they go on while nothing commits. Pipelines have room apart from single calls, and
- *       beside modest clients they get only as much as keeps those quick.
+ *       beside modest clients they get only as much as keeps those quick. What is quick is found
+ *       anew in {@link Lulls}.
  *   <li><i>Bulk</i> work is whatever is large. A few pieces of each size run at a time, the largest
  *       on a loop that serves no connection.
  * </ul>
