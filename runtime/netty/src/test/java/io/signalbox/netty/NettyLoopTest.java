@@ -49,6 +49,23 @@ class NettyLoopTest {
     assertThat(steps).containsExactly("outer", "inner");
   }
 
+  /** As a link's frames are, once a socket that has waited for its turn goes on. */
+  @Test
+  void whatIsGatheredAtTheStartOfATurnIsHandedOnBeforeTheLoopSleeps() {
+    NettyLoop beating = (NettyLoop) host.newLoop("beating", Duration.ofMillis(2));
+    long beganNanos = beating.nowNanos();
+
+    // Many, since Netty wakes a loop after a second in any case.
+    for (int turn = 0; turn < 20; turn++) {
+      CompletableFuture<Void> handedOn = new CompletableFuture<>();
+      beating.executeForNewSocket("host", () -> beating.executeLast(() -> handedOn.complete(null)));
+      handedOn.join();
+    }
+
+    assertThat(Duration.ofNanos(beating.nowNanos() - beganNanos))
+        .isLessThan(Duration.ofSeconds(10));
+  }
+
   /** The timer is due, and its thread waits only for the eager task to end. */
   @Test
   void aTimerThatAnEagerTaskCancelsDoesNotFire() {
