@@ -26,6 +26,8 @@ And a starting process runs three imaginary order logs through an election and s
 
 **Failed attempt.** A rehearsal of the leader's own classes alone left the election and the passing of messages cold, and pauses of 0.53 and 0.71 s.
 
+**Later.** The [ahead-of-time cache](warming-up.md) links that code too, so the rehearsal and its test were [deleted](a-cheaper-store.md#the-code).
+
 **Tests.** `FailoverTest.aNewLeaderHasItsTablesAlready`, which counts the bytes that a failover allocates, and `theRehearsalGetsAsFarAsOrderingBundles`. No test times real processes, since on a shared machine it would fail by chance.
 A machine that has no processor to spare can still take longer than half a second.
 

@@ -7,7 +7,6 @@ import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Transaction;
 import io.signalbox.runtime.SlowSender;
-import io.signalbox.store.order.Rehearsal;
 import io.signalbox.store.protocol.StoreTuning;
 import io.signalbox.storechecker.Client;
 import java.lang.management.ManagementFactory;
@@ -154,12 +153,6 @@ class FailoverTest {
     story.write(1);
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(25 << 20);
-  }
-
-  /** If it stopped short, a node would link the rest of the leader's code during a failover. */
-  @Test
-  void theRehearsalGetsAsFarAsOrderingBundles() {
-    assertThat(Rehearsal.run()).isGreaterThan(10);
   }
 
   private static Story settledStory(Shape shape, int phaseMillis) {
