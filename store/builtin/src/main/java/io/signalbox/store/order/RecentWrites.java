@@ -19,11 +19,18 @@ final class RecentWrites {
   /** The ring forgets in so many parts. */
   private static final int PARTS = 32;
 
+  /** A hash keeps its place while that is in the newest of so many parts of the ring. */
+  private static final int YOUNG_SHARE = 8;
+
+  /** Hot hashes that share a bucket would each take new places. */
+  private static final int MIN_BUCKETS = 1 << 12;
+
   /** For each write, its hash with its fine byte, and the link to the one before. */
   private final long[] ring;
 
   private final long[] buckets;
-  private final int partWrites;
+  private final int capacity;
+  private final int partShift;
 
   /** No write in a part is from a later round. */
   private final long[] partRounds;
@@ -35,7 +42,7 @@ final class RecentWrites {
   private long baseRound;
 
   private long lastRound;
-  private int part;
+
   private int next;
 
   /**
@@ -43,9 +50,10 @@ final class RecentWrites {
    */
   RecentWrites(int capacity) {
     this.ring = new long[2 * capacity];
-    this.buckets = new long[capacity / 2];
+    this.buckets = new long[Math.max(MIN_BUCKETS, capacity / 2)];
     this.partRounds = new long[Math.min(PARTS, capacity)];
-    this.partWrites = capacity / partRounds.length;
+    this.capacity = capacity;
+    this.partShift = Integer.numberOfTrailingZeros(capacity / partRounds.length);
   }
 
   void clear() {
@@ -77,7 +85,7 @@ final class RecentWrites {
     return false;
   }
 
-  /** Rounds never fall. A hot hash takes one place in each part. */
+  /** Rounds never fall. */
   void add(long hash, byte fine, long round) {
     if (round - baseRound > MAX_AGE) {
       rebase(round);
@@ -86,25 +94,25 @@ final class RecentWrites {
     long name = (hash << Byte.SIZE) | (fine & 0xff);
     long head = buckets[bucketOf(hash)];
     int place = placeOf(head);
-    int first = part * partWrites;
-    if (Integer.compareUnsigned(place - first, next - first) >= 0
+
+    if (((next - 1 - place) & (capacity - 1)) >= capacity / YOUNG_SHARE
         || head == 0
         || ring[2 * place] != name) {
       place = takePlace();
       ring[2 * place] = name;
       ring[2 * place + 1] = head;
     }
+    partRounds[place >> partShift] = round;
     buckets[bucketOf(hash)] = (round - baseRound) << PLACE_BITS | place;
   }
 
   private int takePlace() {
-    if (next == (part + 1) * partWrites) {
-      partRounds[part] = lastRound;
-      part = (part + 1) % partRounds.length;
-      next = part * partWrites;
-      forgottenRound = Math.max(forgottenRound, partRounds[part]);
+    int place = next;
+    next = (place + 1) & (capacity - 1);
+    if (place >> partShift << partShift == place) {
+      forgottenRound = Math.max(forgottenRound, partRounds[place >> partShift]);
     }
-    return next++;
+    return place;
   }
 
   /** This comes once in years, and aborts the transactions that are under way. */

@@ -118,14 +118,23 @@ class ResolverTest {
       int read = random.nextInt(300);
       long readRound = round - 1 - random.nextInt(200);
       // Fifty hashes share each bucket.
-      boolean conflicts = writes.mayHaveAfter(read / 6 * 512L + read % 6, (byte) 1, readRound);
+      boolean conflicts = writes.mayHaveAfter(read / 6 * 4096L + read % 6, (byte) 1, readRound);
       assertThat(conflicts || lastWrites[read] <= readRound).isTrue();
       falseConflicts += conflicts && lastWrites[read] <= readRound ? 1 : 0;
       int written = random.nextInt(random.nextBoolean() ? 3 : 300);
-      writes.add(written / 6 * 512L + written % 6, (byte) 1, round);
+      writes.add(written / 6 * 4096L + written % 6, (byte) 1, round);
       lastWrites[written] = round;
     }
     assertThat(falseConflicts).isLessThan(200);
+  }
+
+  @Test
+  void aFewHotHashesPushNothingOutOfASmallRing() {
+    RecentWrites writes = new RecentWrites(256);
+    for (int round = 2; round < 10_000; round++) {
+      writes.add(128 * (round % 30), (byte) 1, round);
+    }
+    assertThat(writes.mayHaveAfter(1, (byte) 1, 1)).isFalse();
   }
 
   /** Clients hear of a new format one by one. */
