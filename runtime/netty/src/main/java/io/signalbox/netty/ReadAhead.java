@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * time.
  */
 final class ReadAhead {
-  private static final int PIECES_AHEAD = 4;
+  private static final int PIECES_AHEAD = 6;
   private static final Executor READERS =
       Executors.newCachedThreadPool(
           Thread.ofPlatform().name("store-read-ahead").daemon().factory());

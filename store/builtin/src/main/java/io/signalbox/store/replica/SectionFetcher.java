@@ -190,7 +190,7 @@ final class SectionFetcher {
     }
     if (sections.has(head.id)) {
       state = State.READING;
-      sections.find(parts.stream().map(part -> part.id).toList(), this::onRead);
+      sections.findMany(parts.stream().map(part -> part.id).toList(), this::onRead);
     } else {
       ask(head, parts);
     }
