@@ -91,6 +91,8 @@ The third round only [fixed bugs](#the-bugs-of-version-02), and left 43 known is
 - [One sync for a commit](one-sync-for-a-commit.md), while the store is quiet
 - [Breaking the new store](breaking-the-new-store.md): small nodes ran out of heap
 - [Rounds are paced by the load](rounds-by-the-load.md), and the resolver's table fits a cache
+- [The resolver chains its writes in a ring](a-ring-of-writes.md)
+- [A cheaper store](a-cheaper-store.md): one range of addresses, a quicker restart, and bounds on what waits
 - [On separate machines](store-on-separate-machines.md): scaling out, failing over and slow disks
 - [Fewer round trips in the Raft logs](pipelined-lanes.md)
 - [Twice the nodes, 1.7 times the rate](scaling-the-store.md)
@@ -242,6 +244,7 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A short cut made a node drop all its data](bug-short-cut-made-a-node-copy-everything.md)
 - [An empty node never caught up over a narrow link](bug-copy-collapsed-on-a-narrow-link.md)
 - [A restart of the whole store cancelled the checkpoint that was due](bug-restart-cancelled-the-checkpoint.md)
+- [A large store filled its order log before its checkpoint ended](bug-a-large-store-outran-its-checkpoints.md)
 - [Cleaning up under a long ACL ran the store out of memory](bug-cleanup-under-a-long-acl-killed-the-store.md)
 - [Refused multis killed a majority of the store](bug-refused-multis-killed-store-nodes.md)
 - [The shared feed grew faster than it was trimmed](bug-shared-feed-outgrew-its-trimming.md)

@@ -50,6 +50,8 @@ A node with `store.memory=512m` was flooded with values of 100, 20,000 and 90,00
 
 ## Goals missed
 
+[A later entry](a-cheaper-store.md) goes on from here.
+
 - **A restart in 5 s.** A lone node with 3 million znodes and 1.5 GB of log took 16 s under a profiler: 5 to start its processes, 5 to load 1.1 GB and scan the log, and 6 to replay that. The log is read twice, by one thread each time.
 - **A tenth of the garbage.** What is left is a quarter each for checkpoints' blocks, incoming frames, and lookups.
 - **No more code.** This added about 850 lines, for the allocator, the index and the tree that the JDK used to provide.

@@ -48,6 +48,8 @@ Just after the load, with four servers and nearly no requests, they took 0.4 to 
 
 ### The resolver by itself
 
+This part is replaced by [a ring of writes](a-ring-of-writes.md).
+
 A microbenchmark judged transactions of five reads and seven writes of random hashes, on a crowded machine. Each cell has the thread's µs for a verdict, in two runs.
 
 | writes since the read version | 35,000 | 175,000 | 1,400,000 |

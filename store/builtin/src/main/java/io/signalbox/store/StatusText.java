@@ -63,7 +63,7 @@ final class StatusText {
             report.map(it -> it.release().version()).orElse(""),
             role(view, node),
             partitions(view, node),
-            report.map(it -> (it.data().heapBytes() >> 20) + " MB").orElse(""),
+            report.map(it -> (it.data().usedBytes() >> 20) + " MB").orElse(""),
             report
                 .map(
                     it ->
@@ -75,7 +75,7 @@ final class StatusText {
             report.map(it -> lag(view, it.data().appliedRound())).orElse(""),
             status.describe(node)
                 + (member.leaving() ? ", leaving" : "")
-                + (view.data(node).heapIsFull() ? ", memory full" : "")
+                + (view.data(node).memoryIsFull() ? ", memory full" : "")
                 + (view.data(node).diskIsFull() ? ", disk nearly full" : "")));
   }
 

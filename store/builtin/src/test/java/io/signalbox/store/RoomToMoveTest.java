@@ -94,7 +94,7 @@ class RoomToMoveTest {
         2, story.cluster.addresses(), TUNING.withHighWaterMarks(MARK_BYTES / 10, 0));
     story.letPass(10_000);
 
-    assertThat(story.view().data(2).heapBytes()).isLessThan(MARK_BYTES / 5);
+    assertThat(story.view().data(2).usedBytes()).isLessThan(MARK_BYTES / 5);
   }
 
   /** Its peers have taken no checkpoint yet, so it could have all the data from their logs. */
@@ -108,7 +108,7 @@ class RoomToMoveTest {
     story.cluster.wipe(2);
     story.cluster.start(2, story.cluster.addresses(), large.withHighWaterMarks(3 * MARK_BYTES, 0));
     story.letPass(10_000);
-    assertThat(story.view().data(2).heapBytes()).isLessThan(6 * MARK_BYTES);
+    assertThat(story.view().data(2).usedBytes()).isLessThan(6 * MARK_BYTES);
 
     restart(story, 2, large);
     story.assertNothingLost();
@@ -127,7 +127,7 @@ class RoomToMoveTest {
     fill(story, 12);
     story.cluster.start(2, story.cluster.addresses(), large.withHighWaterMarks(3 * MARK_BYTES, 0));
     story.letPass(10_000);
-    assertThat(story.view().data(2).heapBytes()).isLessThan(6 * MARK_BYTES);
+    assertThat(story.view().data(2).usedBytes()).isLessThan(6 * MARK_BYTES);
 
     restart(story, 2, large);
     story.assertNothingLost();

@@ -131,7 +131,7 @@ public record StoreSummary(
         member.zone(),
         view.leader().equals(Optional.of(id)) ? "leader" : votes ? "follower" : "learner",
         view.layout().placements().stream().filter(it -> it.replicas().contains(id)).count(),
-        report.map(it -> it.data().heapBytes()),
+        report.map(it -> it.data().usedBytes()),
         report.map(it -> Math.max(it.order().syncMicros(), it.data().syncMicros())),
         status.hasCaughtUp(id),
         status.describe(id) + (member.leaving() ? ", leaving" : ""));

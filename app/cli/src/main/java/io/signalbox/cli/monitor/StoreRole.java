@@ -153,7 +153,7 @@ public record StoreRole(StoreNode node, StoreTuning tuning) implements Role {
         Metrics.gauge(
             "signalbox_store_data_bytes",
             "The memory that this node's data takes, with its last versions.",
-            data.heapBytes()),
+            data.usedBytes()),
         Metrics.gauge(
             "signalbox_store_data_limit_bytes",
             "The size of this node's data at which the store refuses to grow.",
@@ -161,7 +161,7 @@ public record StoreRole(StoreNode node, StoreTuning tuning) implements Role {
         Metrics.flag(
             "signalbox_store_memory_full",
             "Whether this node's data is past the high-water mark of its memory.",
-            data.heapIsFull()),
+            data.memoryIsFull()),
         Metrics.flag(
             "signalbox_store_disk_full",
             "Whether this node's disk is past its high-water mark.",

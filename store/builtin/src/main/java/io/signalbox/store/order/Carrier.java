@@ -37,7 +37,7 @@ final class Carrier {
   /** A leader that is not sent every section would have to wait for the others in any case. */
   void onView(GossipView view) {
     Layout layout = view.layout();
-    bytesPerSecond = tuning.carriedBytesPerSecond(view.data(self).heapBytes());
+    bytesPerSecond = tuning.carriedBytesPerSecond(view.data(self).usedBytes());
     isAllowed =
         layout.format() >= Release.FORMAT_0_4
             && view.hearsAll()

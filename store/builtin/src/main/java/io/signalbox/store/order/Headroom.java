@@ -28,9 +28,9 @@ final class Headroom {
     boolean isUsedUp = false;
     for (Map.Entry<Integer, Report> each : view.reports().entrySet()) {
       Report.Data data = each.getValue().data();
-      if (data.heapIsFull()) {
+      if (data.memoryIsFull()) {
         long mark = markOf(each.getKey(), data, view);
-        isUsedUp |= data.heapBytes() - mark > mark / DIVISOR;
+        isUsedUp |= data.usedBytes() - mark > mark / DIVISOR;
       } else {
         fullAtBytes.remove(each.getKey());
       }
@@ -40,7 +40,7 @@ final class Headroom {
 
   /** Until a node has told its capacity, which needs the format of 0.3, the mark is a low guess. */
   private long markOf(int node, Report.Data data, GossipView view) {
-    long fullAt = fullAtBytes.computeIfAbsent(node, _ -> data.heapBytes());
+    long fullAt = fullAtBytes.computeIfAbsent(node, _ -> data.usedBytes());
     Message.Capacity told = view.capacities().byNode().get(node);
     return told == null ? Math.min(ownMarkBytes, fullAt) : told.dataBytes();
   }

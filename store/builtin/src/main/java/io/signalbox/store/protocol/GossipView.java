@@ -188,14 +188,14 @@ public record GossipView(
   }
 
   /**
-   * Whether growth must be refused. One node's heap is enough for that, since it could not start
+   * Whether growth must be refused. One node's memory is enough for that, since it could not start
    * again with more. A node whose disk fills merely falls behind, which matters once too many
    * would.
    */
   public boolean isFull() {
     boolean hasFullDisk = false;
     for (Report report : reports.values()) {
-      if (report.data().heapIsFull()) {
+      if (report.data().memoryIsFull()) {
         return true;
       }
       hasFullDisk |= report.data().diskIsFull();

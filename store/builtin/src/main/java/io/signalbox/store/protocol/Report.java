@@ -101,7 +101,7 @@ public record Report(
    *
    * @param obstacle why it cannot serve all of which it is a replica, or else empty
    * @param durableRound it could come back to this round from its own disk
-   * @param heapBytes an estimate of what its data takes
+   * @param usedBytes an estimate of what its data takes
    * @param loadedRounds by partition, the round at which it was loaded, or {@link #ABSENT}
    * @param fileRounds by partition, the round of its checkpoint, or zero
    */
@@ -111,8 +111,8 @@ public record Report(
       long durableRound,
       long syncMicros,
       long logBytes,
-      long heapBytes,
-      boolean heapIsFull,
+      long usedBytes,
+      boolean memoryIsFull,
       boolean diskIsFull,
       List<Long> loadedRounds,
       List<Long> fileRounds) {
@@ -136,8 +136,8 @@ public record Report(
               durableRound,
               Math.max(syncMicros, micros),
               logBytes,
-              heapBytes,
-              heapIsFull,
+              usedBytes,
+              memoryIsFull,
               diskIsFull,
               loadedRounds,
               fileRounds);
