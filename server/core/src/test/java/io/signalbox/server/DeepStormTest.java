@@ -2,7 +2,10 @@ package io.signalbox.server;
 
 import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.SEQUENTIAL;
+import static io.signalbox.server.Client.addWatch;
 import static io.signalbox.server.Client.create;
+import static io.signalbox.server.Client.delete;
+import static io.signalbox.server.Client.exists;
 import static io.signalbox.server.Client.list;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,11 +15,18 @@ import io.signalbox.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.apache.zookeeper.data.Stat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.params.IntRangeSource;
 
 /** So many sequential creates come that their owner has a dozen transactions under way. */
 class DeepStormTest {
@@ -70,6 +80,76 @@ class DeepStormTest {
       assertThat(replies.get(i).path()).matches("/q/(other-.*|n-%010d)".formatted(i));
     }
     assertThat(stranger.call(list("/q", false)).children()).hasSameSizeAs(replies);
+    assertThat(rig.count("commit.ahead")).isGreaterThan(WAVES);
+  }
+
+  /** Others take, free and watch the very names that the groups under way are about to give out. */
+  @ParameterizedTest
+  @IntRangeSource(from = 0, to = 6)
+  void everyReplyAndEventIsThatOfOneOrderThoughTheNextNamesAreMeddledWith(int seed) {
+    Rig rig = new Rig(seed, SERVERS);
+    RandomGenerator random = rig.simulation.random();
+    List<Client> clients = connect(rig);
+    Client watcher = rig.connect(0);
+    Client listener = rig.connect(1);
+    listener.must(addWatch("/q", true));
+    rig.store.setMaxDelay(ofMillis(20));
+    storm(rig, clients, 8);
+    rig.store.setProbabilityOfEveryFault(seed % 2 * 0.005);
+    record Meddling(String path, boolean creates) {}
+    Map<Asked, Meddling> meddlings = new HashMap<>();
+    Map<String, Integer> watches = new HashMap<>();
+    String taken = "";
+    for (int wave = 0, count = 0; wave < 10 * WAVES; wave++, count += WAVE) {
+      if (wave % (2 * WAVES) == 0) {
+        asked.forEach(each -> each.client.reply(each.xid));
+        Stat parent = watcher.call(exists("/q", false)).stat();
+        count = (parent.getCversion() + parent.getNumChildren()) / 2;
+      }
+      String next = "/q/n-%010d".formatted(count + random.nextInt(4 * WAVE));
+      if (wave % WAVES == 10 || wave % WAVES == 15) {
+        boolean creates = wave % WAVES == 10;
+        taken = creates ? next : taken;
+        int xid = listener.send(creates ? create(taken, PERSISTENT) : delete(taken));
+        asked.add(new Asked(listener, xid, rig.now()));
+        meddlings.put(asked.getLast(), new Meddling(taken, creates));
+      } else if (random.nextInt(12) == 0 && !watches.containsKey(next)) {
+        watches.put(next, watcher.send(exists(next, true)));
+      }
+      storm(rig, clients.subList(wave % WAVES * WAVE, (wave % WAVES + 1) * WAVE), 1);
+    }
+
+    asked.forEach(each -> each.client.reply(each.xid));
+    asked.sort(Comparator.comparingLong(each -> each.client.reply(each.xid).zxid()));
+    Set<String> names = new HashSet<>();
+    List<String> changes = new ArrayList<>();
+    List<String> watched = new ArrayList<>();
+    int created = 0;
+    for (Asked each : asked) {
+      Client.Frame reply = each.client.reply(each.xid);
+      Meddling did =
+          meddlings.getOrDefault(each, new Meddling("/q/n-%010d".formatted(created), true));
+      if (!(did.creates ? names.add(did.path) : names.remove(did.path))) {
+        assertThat(reply.error())
+            .isEqualTo(did.creates ? ErrorCode.NODE_EXISTS : ErrorCode.NO_NODE);
+        continue;
+      }
+      assertThat(reply.error()).isEqualTo(ErrorCode.OK);
+      if (did.creates) {
+        assertThat(reply.path()).isEqualTo(did.path);
+        created++;
+      }
+      changes.add((did.creates ? "CREATED " : "DELETED ") + did.path);
+      if (watches.get(did.path) instanceof Integer xid
+          && watcher.reply(xid).zxid() < reply.zxid()) {
+        watches.remove(did.path);
+        watched.add(changes.getLast());
+      }
+    }
+    assertThat(watcher.call(list("/q", false)).children()).hasSameSizeAs(names);
+    assertThat(watcher.events()).isEqualTo(watched);
+    listener.must(exists("/q", false));
+    assertThat(listener.events()).isEqualTo(changes);
     assertThat(rig.count("commit.ahead")).isGreaterThan(WAVES);
   }
 
