@@ -132,7 +132,7 @@ class ResolverTest {
   void aFewHotHashesPushNothingOutOfASmallRing() {
     RecentWrites writes = new RecentWrites(256);
     for (int round = 2; round < 10_000; round++) {
-      writes.add(128 * (round % 30), (byte) 1, round);
+      writes.add(128L * (round % 30), (byte) 1, round);
     }
     assertThat(writes.mayHaveAfter(1, (byte) 1, 1)).isFalse();
   }
