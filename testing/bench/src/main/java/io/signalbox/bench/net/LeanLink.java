@@ -18,6 +18,9 @@ final class LeanLink implements Link {
   /** Without it, binding takes a port away from every other destination on the machine. */
   private static final int IP_BIND_ADDRESS_NO_PORT = 24;
 
+  /** Triggered by level, the kernel would look at each socket again in the turn after its read. */
+  private static final int INPUT = Native.EPOLLIN | Native.EPOLLRDHUP | Native.EPOLLET;
+
   private final LeanLoop loop;
   private final Address peer;
   private final int maxFrameBytes;
@@ -57,7 +60,7 @@ final class LeanLink implements Link {
         socket.bind(local);
       }
       socket.connect(remote);
-      loop.poller.add(socket.intValue(), Native.EPOLLIN | Native.EPOLLOUT);
+      loop.poller.add(socket.intValue(), INPUT | Native.EPOLLOUT);
     } catch (IOException _) {
       close();
     }
@@ -113,7 +116,7 @@ final class LeanLink implements Link {
     try {
       if (unsent == null && !trySend(bytes)) {
         unsent = new ArrayDeque<>();
-        loop.poller.change(socket.intValue(), Native.EPOLLIN | Native.EPOLLOUT);
+        watch();
       }
       if (unsent != null) {
         unsent.add(ByteBuffer.allocate(bytes.remaining()).put(bytes).flip());
@@ -136,7 +139,7 @@ final class LeanLink implements Link {
         sendUnsent();
       }
       if (!isClosed && (readiness & ~Native.EPOLLOUT) != 0) {
-        read();
+        read((readiness & ~(Native.EPOLLIN | Native.EPOLLOUT)) != 0);
       }
     } catch (IOException _) {
       close();
@@ -144,17 +147,17 @@ final class LeanLink implements Link {
   }
 
   private void sendUnsent() throws IOException {
-    // The kernel cannot read the heap, and the loop's input is free between reads.
+    // The kernel cannot read the heap.
     for (; !unsent.isEmpty(); unsent.remove()) {
       ByteBuffer next = unsent.element();
-      ByteBuffer copy = loop.input.clear().put(next.duplicate()).flip();
+      ByteBuffer copy = loop.scratch.clear().put(next.duplicate()).flip();
       if (!trySend(copy)) {
         next.position(next.position() + copy.position());
         return;
       }
     }
     unsent = null;
-    loop.poller.change(socket.intValue(), Native.EPOLLIN);
+    watch();
   }
 
   private boolean trySend(ByteBuffer bytes) throws IOException {
@@ -162,14 +165,27 @@ final class LeanLink implements Link {
     return !bytes.position(bytes.position() + sent).hasRemaining();
   }
 
-  private void read() throws IOException {
-    ByteBuffer input = loop.input.clear();
-    int received = socket.recv(input, 0, input.capacity());
+  private void read(boolean hasEnded) throws IOException {
+    ByteBuffer input = loop.input.makeRoom(LeanLoop.BUFFER_BYTES);
+    int received = socket.recv(input, input.position(), input.position() + LeanLoop.BUFFER_BYTES);
     if (received < 0) {
       close();
       return;
     }
-    input.limit(received);
+    input.position(input.position() + received);
+    loop.input.endPart(this);
+    if (hasEnded || received == LeanLoop.BUFFER_BYTES) {
+      // That has the kernel tell of the rest.
+      watch();
+    }
+  }
+
+  private void watch() throws IOException {
+    loop.poller.change(socket.intValue(), unsent == null ? INPUT : INPUT | Native.EPOLLOUT);
+  }
+
+  /** Delivers what has been read. */
+  void take(ByteBuffer input) {
     while (!isClosed && input.hasRemaining()) {
       ByteBuffer frame = arriving != null ? arriving : beginFrame(input);
       if (frame == null) {

@@ -13,9 +13,12 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * A thread that works in turns: it reads the sockets that are ready, and then runs its timers and
  * tasks. With a beat, a turn begins no sooner than that after the last, so nobody has to wake it.
+ *
+ * <p>All of a turn's reads come first, and all its sends last. The kernel's code and ours would
+ * otherwise drive each other out of the processor's caches (journal/the-floor-of-a-socket.md).
  */
 final class LeanLoop implements Loop {
-  private static final int BUFFER_BYTES = 64 * 1024;
+  static final int BUFFER_BYTES = 64 * 1024;
   private static final long MAX_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** So that tasks which beget tasks cannot keep the sockets waiting. */
@@ -25,17 +28,16 @@ final class LeanLoop implements Loop {
   private static final int BROKEN_STATUS = 70;
 
   final Poller poller = new Poller();
-  final ByteBuffer input = ByteBuffer.allocateDirect(BUFFER_BYTES);
+  final Batch input = new Batch(2 * BUFFER_BYTES, LeanLink::take);
+  final ByteBuffer scratch = ByteBuffer.allocateDirect(BUFFER_BYTES);
 
   private final Thread thread;
   private final long beatNanos;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final PriorityQueue<Alarm> alarms = new PriorityQueue<>();
 
-  /** The frames that one link was given in a row, which leave together. */
-  private final ByteBuffer output = ByteBuffer.allocateDirect(BUFFER_BYTES);
+  private final Batch output = new Batch(BUFFER_BYTES, LeanLink::write);
 
-  private LeanLink sender;
   private LeanLink[] linksByDescriptor = {};
   private long alarmsSet;
   private boolean isStopped;
@@ -84,26 +86,20 @@ final class LeanLoop implements Loop {
   }
 
   void send(LeanLink link, ByteBuffer frame) {
-    if (link != sender || output.remaining() < Integer.BYTES) {
-      flush();
-      sender = link;
-    }
-    output.putInt(frame.remaining());
-    for (int at = frame.position(); at < frame.limit(); ) {
-      if (!output.hasRemaining()) {
-        flush();
+    ByteBuffer bytes = output.makeRoom(Integer.BYTES).putInt(frame.remaining());
+    for (int at = frame.position(); ; output.handOver()) {
+      int length = Math.min(frame.limit() - at, bytes.remaining());
+      bytes.put(bytes.position(), frame, at, length).position(bytes.position() + length);
+      output.endPart(link);
+      at += length;
+      if (at == frame.limit()) {
+        return;
       }
-      int bytes = Math.min(frame.limit() - at, output.remaining());
-      output.put(output.position(), frame, at, bytes).position(output.position() + bytes);
-      at += bytes;
     }
   }
 
   void flush() {
-    if (output.position() > 0) {
-      sender.write(output.flip());
-      output.clear();
-    }
+    output.handOver();
   }
 
   private void run() {
@@ -132,6 +128,7 @@ final class LeanLoop implements Loop {
         linksByDescriptor[descriptor].onReady(poller.readiness(event));
       }
     }
+    input.handOver();
     long nowNanos = nowNanos();
     while (!alarms.isEmpty() && alarms.peek().dueNanos - nowNanos <= 0) {
       alarms.remove().ring();

@@ -75,6 +75,29 @@ class LeanRuntimeTest {
   }
 
   @Test
+  void aCloseIsHeardThatCameTogetherWithTheLastFrame() throws Exception {
+    connect();
+    CompletableFuture<Void> bothCame = new CompletableFuture<>();
+
+    try (Socket peer = door.accept()) {
+      DataOutputStream out = new DataOutputStream(peer.getOutputStream());
+      out.writeInt(0);
+      assertThat(next()).isEqualTo(ByteBuffer.allocate(0));
+      loop.execute(
+          () -> {
+            heard.add("busy");
+            bothCame.join();
+          });
+      assertThat(next()).isEqualTo("busy");
+      out.writeInt(0);
+    } finally {
+      bothCame.complete(null);
+    }
+    assertThat(next()).isEqualTo(ByteBuffer.allocate(0));
+    assertThat(next()).isEqualTo(CLOSED);
+  }
+
+  @Test
   void aLengthOverTheLimitClosesTheLink() throws Exception {
     connect();
 
