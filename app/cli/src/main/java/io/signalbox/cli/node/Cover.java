@@ -7,10 +7,11 @@ import io.signalbox.store.StoreStatus;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * Whether the others cover for a node that has yet to start. It asks again and again, and the first
+ * Whether the others cover for a node that has yet to serve. It asks again and again, and the first
  * no is final. So is silence: a node that cannot tell takes itself to be needed.
  */
 final class Cover implements AutoCloseable {
@@ -19,26 +20,29 @@ final class Cover implements AutoCloseable {
 
   private final Loop loop;
   private final Supplier<CompletableFuture<Boolean>> question;
+  private final CompletableFuture<Void> firstAnswer;
   private volatile boolean isOver;
 
-  private Cover(Loop loop, Supplier<CompletableFuture<Boolean>> question) {
+  /** Begins to ask, on the loop. */
+  Cover(Loop loop, Supplier<CompletableFuture<Boolean>> question) {
     this.loop = loop;
     this.question = question;
+    this.firstAnswer = ask();
   }
 
-  /** Waits for the first answer. The question is put on the loop. */
-  static Cover begin(Loop loop, Supplier<CompletableFuture<Boolean>> question) {
-    Cover cover = new Cover(loop, question);
-    cover.ask().join();
-    return cover;
+  /** The store serves, and its status is not yet the awaited one. */
+  static Cover ofStore(StoreOperator operator, Predicate<StoreStatus> isAwaited) {
+    return new Cover(
+        operator.loop(),
+        () ->
+            Role.ask(operator::status)
+                .thenApply(
+                    it -> it.health() != StoreStatus.Health.UNAVAILABLE && !isAwaited.test(it)));
   }
 
-  static CompletableFuture<Boolean> storeServes(StoreOperator operator) {
-    return Role.ask(operator::status)
-        .thenApply(it -> it.health() != StoreStatus.Health.UNAVAILABLE);
-  }
-
+  /** Waits for the first answer. */
   boolean holds() {
+    firstAnswer.join();
     return !isOver;
   }
 

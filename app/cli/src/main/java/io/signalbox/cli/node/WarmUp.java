@@ -27,7 +27,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 import org.slf4j.Marker;
@@ -39,13 +39,13 @@ import org.slf4j.Marker;
  */
 public final class WarmUp {
   /** Counted from the JVM's start, so that a server is ready within 10 s. */
-  static final Duration SERVER_END = Duration.ofMillis(7_500);
-
-  /** A store node has yet to read its disk and catch up, which warms it further. */
-  static final Duration STORE_NODE_END = Duration.ofSeconds(5);
+  private static final Duration END = Duration.ofMillis(7_500);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
-  private static final long MIN_HEAP_BYTES = 512 << 20;
+
+  /** A store node catches up meanwhile, and a small one needs all its heap for that. */
+  private static final long MIN_HEAP_BYTES = 1 << 30;
+
   private static final long REPLAYED_BYTES = 512 << 20;
   private static final int CLIENTS = 400;
 
@@ -56,10 +56,10 @@ public final class WarmUp {
   private WarmUp() {}
 
   /** Warms up for as long as the cluster does well without this node, which may be not at all. */
-  static void under(Cover cover, Duration end) {
-    BooleanSupplier goesOn = () -> cover.holds() && isBefore(end);
+  static void under(Cover cover) {
+    LongPredicate goesOn = _ -> cover.holds() && isBefore(END);
     try (cover) {
-      if (!goesOn.getAsBoolean()) {
+      if (!goesOn.test(0)) {
         return;
       }
       var log = LoggerFactory.getLogger(WarmUp.class);
@@ -69,7 +69,7 @@ public final class WarmUp {
         if (cover.holds()) {
           log.info("Warmed up on {} made-up requests", requests);
         } else {
-          log.info("Starting at once: the cluster needs this node");
+          log.info("Warming up no further: this node has work to do");
         }
       } catch (IllegalStateException broken) {
         log.warn("The warm-up failed, so this node will be slow at first", broken);
@@ -102,11 +102,11 @@ public final class WarmUp {
   }
 
   /**
-   * Tells how many requests succeeded.
+   * Tells how many requests succeeded, which is also what the condition is given.
    *
    * @throws IllegalStateException if the scratch cluster broke
    */
-  static long run(BooleanSupplier goesOn) {
+  static long run(LongPredicate goesOn) {
     WarmUp warmUp = new WarmUp();
     // Each thread is in the group of the one that started it.
     ThreadGroup threads = new ThreadGroup("warm-up");
@@ -124,7 +124,7 @@ public final class WarmUp {
     return warmUp.successes.sum();
   }
 
-  private void play(BooleanSupplier goesOn) {
+  private void play(LongPredicate goesOn) {
     Configuration scratch =
         new Configuration(Map.of())
             .with(Settings.CLUSTER_NAME, UUID.randomUUID())
@@ -145,7 +145,7 @@ public final class WarmUp {
       }
       List<Address> servers = List.of(nodes.startServer(store), nodes.startServer(store));
       new ScratchClient.Crowd(host.newLoop("clients"), loopback, servers, successes).start(CLIENTS);
-      while (goesOn.getAsBoolean() && !failure.isDone() && hasRoom()) {
+      while (goesOn.test(successes.sum()) && !failure.isDone() && hasRoom()) {
         LockSupport.parkNanos(POLL_INTERVAL.toNanos());
       }
     } finally {

@@ -37,6 +37,9 @@ public final class ScratchClient {
   private static final int STATE_NODES = 2_000;
   private static final int PARENTS = 100;
   private static final int MAX_DATA_BYTES = 1 << 10;
+  private static final int SURGE_BYTES = 2 << 10;
+  private static final int SURGE_CALLS = 100;
+  private static final long SURGE_INTERVAL_NANOS = Duration.ofMillis(700).toNanos();
 
   private final Crowd crowd;
   private final int number;
@@ -44,6 +47,7 @@ public final class ScratchClient {
   private final byte[] password = new byte[Handshake.PASSWORD_BYTES];
   private long sessionId;
   private long lastZxid;
+  private long lastSurge;
   private String watched = "/";
 
   /**
@@ -220,6 +224,22 @@ public final class ScratchClient {
         for (int calls = oneIn(32) ? 4 : 1; calls > 0; calls--) {
           ask(anyRequest());
         }
+        if (number % 32 == 1 && crowd.loop.nowNanos() / SURGE_INTERVAL_NANOS != lastSurge) {
+          surge();
+        }
+      }
+    }
+
+    /** Together these make a backlog, of writes and of reads in turn. */
+    private void surge() {
+      lastSurge = crowd.loop.nowNanos() / SURGE_INTERVAL_NANOS;
+      String path = parent("state", number) + "/large-" + number;
+      ask(new Request.GetData(path, false));
+      for (int calls = 0; calls < SURGE_CALLS; calls++) {
+        ask(
+            lastSurge % 2 == 0
+                ? new Request.SetData(path, new byte[SURGE_BYTES], ANY_VERSION)
+                : new Request.GetData(path, false));
       }
     }
 

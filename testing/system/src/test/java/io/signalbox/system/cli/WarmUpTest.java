@@ -62,7 +62,7 @@ class WarmUpTest {
       Process second = startServer(cluster);
       readUntil("Warming up", second);
       cluster.kill("server-1");
-      assertThat(readUntil("is listening", second)).contains("the cluster needs this node");
+      assertThat(readUntil("is listening", second)).contains("this node has work to do");
     }
   }
 
@@ -72,11 +72,11 @@ class WarmUpTest {
       cluster.stop("store-3");
       Process spare = startThirdStoreNode(cluster);
       readUntil("Warming up", spare);
-      cluster.kill("store-2");
-      assertThat(readUntil("is listening", spare)).contains("the cluster needs this node");
+      readUntil("WarmUp: Warm", spare);
 
       killNodes();
-      assertThat(readUntil("is listening", startThirdStoreNode(cluster)))
+      cluster.kill("store-2");
+      assertThat(readUntil("HealthMonitor", startThirdStoreNode(cluster)))
           .doesNotContain("Warming up");
     }
   }
@@ -110,7 +110,7 @@ class WarmUpTest {
   }
 
   private Process start(Object... arguments) {
-    nodes.add(Launcher.startWithJavaOption("-XX:TieredStopAtLevel=4", arguments));
+    nodes.add(Launcher.startWithJavaOption("-XX:TieredStopAtLevel=4 -Xmx4g", arguments));
     return nodes.getLast();
   }
 
