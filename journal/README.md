@@ -431,5 +431,6 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [What the redesign gained](what-the-redesign-gained.md): half the CPU, and a third more writes
 - [Raising a tree of 0.2 when it is opened](raising-an-old-tree.md)
 - [One receipt for a transaction](one-receipt-for-a-transaction.md), and what else a write asks of the store; [one read for a turn](one-read-for-a-turn.md), and which writes are slow
+- [A path is looked up once](a-path-is-looked-up-once.md), with large values and wide directories; and [keeping a storm's owner busy](keeping-an-owner-busy.md)
 - [A write's first attempt is plain](a-plain-first-attempt.md), why writes are tried again, and what the store could be spared
 - [A mirror of the tree in each server](a-mirror-of-the-tree.md), a path not taken

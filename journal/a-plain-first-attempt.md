@@ -1,6 +1,6 @@
 # A write's first attempt is plain
 
-2027-01-08 · current
+2027-01-08 · current, but [a lock's delete](one-read-for-a-turn.md) and [a storm's groups](keeping-an-owner-busy.md) have changed
 
 ## Problem
 
