@@ -52,8 +52,23 @@ Five other stages had a p99 of 122 to 1,221 ms, most with several times the usua
 - Sections gather for at most 1 ms. That keeps the syncs from growing with the servers.
 - The main thread leaves batches over 16 kB to the shards.
 
+## Threads, once more
+
+With [a cheaper store](a-cheaper-store.md), the tail comes from loops that are too full to take a burst of events. Each row is one cluster of `bfcf4fcf`, with stages of 5 s.
+
+| Loops in a server; shards; generator's threads | Write p99 at 100,000, twice | at 110,000 | Store's µs |
+|---|---|---|---|
+| 3; 4; 8 | 40, 85 | 89 | 49, 50 |
+| 3; 2; 8 | 36, 48 | 38 | 47, 47 |
+| 4; 2; 8 | 27, 39 | 49 | 45, 46 |
+| **4; 2; 12** | 27, 23 | 42 | 47, 47 |
+
+So `local up` now gives a server a loop for each core of its share, and a store node a shard for every two. The last three rows carried 135,000, with a p99 of 317 to 668 ms.
+
 ## Wrong guesses
 
 **That servers must be in step with each other,** by their wall clocks. It gained nothing.
 
 **That the pacer could count the loops that have posted since the last send.** Once a send has fallen between two loops, it stays there, and all the others wait a whole beat. A test found that. It now asks whether any loop is in its turn.
+
+**That nothing runs between a turn's last tasks and its rest.** Sockets that had waited in line did, and what they left could then wait for a second. The last tasks now run after them too.

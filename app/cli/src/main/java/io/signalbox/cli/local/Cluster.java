@@ -84,11 +84,14 @@ final class Cluster {
     try {
       Files.createDirectories(directory.resolve(PLAN_FILE).getParent());
       Files.deleteIfExists(directory.resolve("connect"));
+      Configuration sized = given.withDefault(Settings.SERVER_LOOPS, Math.clamp(coresEach, 1, 8));
+      if (requested.stores() > 0) {
+        sized = sized.withDefault(Settings.STORE_SHARD_LOOPS, Math.clamp(coresEach / 2, 2, 4));
+      }
       cluster.write(
-          given
+          sized
               .withDefault(Settings.CLUSTER_NAME, name)
-              .withDefault(Settings.SERVER_PEER_HOST, Plan.HOST)
-              .withDefault(Settings.SERVER_LOOPS, Math.clamp(coresEach - coresEach / 4, 1, 8)));
+              .withDefault(Settings.SERVER_PEER_HOST, Plan.HOST));
     } catch (IOException failure) {
       throw new CommandFailure("cannot write to " + directory, failure);
     }
