@@ -407,6 +407,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [Restoring above what was lost](restoring-above-what-was-lost.md): the jump in zxids and in counters
 - [One ceiling for all restores](one-ceiling-for-all-restores.md): why no order of restores takes a zxid back
 - [A stream of changes](a-stream-of-changes.md): what it costs on and off, its backlog, and an archive's files
+- [A standby](a-standby.md): why two clusters never serve or grant one lock, and what one standby can carry
 - [Undoing a mistake](undoing-a-mistake.md): which deletions come back, and why a restore keeps no record of its progress
 - [Breaking the archive](breaking-the-archive.md): recorded clients, a lost value, and a mistyped directory
 - [A tree has a name](a-tree-has-a-name.md): restores from different directories, and an archiver at the wrong cluster

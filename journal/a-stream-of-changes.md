@@ -59,4 +59,4 @@ Servers' clocks differ, but a time must name one zxid. A running maximum of thei
 
 ## For a standby
 
-`StreamReader` gives whole transactions through a zxid. A standby would need a cursor of its own, with trimming to the lowest, and the timeouts of the sessions that own ephemerals. It is not built.
+`StreamReader` gives whole transactions through a zxid. A standby would need a cursor of its own, with trimming to the lowest, and the timeouts of the sessions that own ephemerals. It [has since been built](a-standby.md).

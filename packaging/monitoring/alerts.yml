@@ -5,7 +5,7 @@ groups:
   - name: signalbox
     rules:
       - alert: SignalboxNotServing
-        expr: max by (cluster) (signalbox_server_ready) == 0
+        expr: max by (cluster) (signalbox_server_ready unless signalbox_standby == 1) == 0
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -45,7 +45,7 @@ groups:
           description: "'signalbox status' names the node that is out. Bring it back, or run 'signalbox remove'."
 
       - alert: SignalboxServerNotReady
-        expr: signalbox_server_ready == 0
+        expr: (signalbox_server_ready unless signalbox_standby == 1) == 0
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -81,6 +81,13 @@ groups:
         annotations:
           summary: "The archive of {{ $labels.cluster }} is {{ $value | humanizeDuration }} behind."
           description: "Start 'signalbox archive' again before the store drops its backlog, or end archiving with 'signalbox archive --off'."
+
+      - alert: SignalboxStandbyBehind
+        expr: max by (cluster) (signalbox_standby_lag_seconds) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.cluster }}, or its standby, is {{ $value | humanizeDuration }} behind the primary."
+          description: "The loss of the primary would lose that much. Start 'signalbox standby' again, or give it up with 'signalbox standby --off'."
 
       - alert: SignalboxStoreHeapHigh
         expr: signalbox_store_data_bytes / signalbox_store_data_limit_bytes > 0.8

@@ -23,6 +23,8 @@ import io.signalbox.cli.node.ServerCommand;
 import io.signalbox.cli.node.StatusCommand;
 import io.signalbox.cli.node.StoreCommand;
 import io.signalbox.cli.node.TrainCommand;
+import io.signalbox.cli.standby.PromoteCommand;
+import io.signalbox.cli.standby.StandbyCommand;
 import io.signalbox.cli.tls.CertificatesCommand;
 import io.signalbox.cli.transfer.ArchiveCommand;
 import io.signalbox.cli.transfer.BackupCommand;
@@ -77,6 +79,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       RestoreCommand.class,
       ArchiveCommand.class,
       HistoryCommand.class,
+      StandbyCommand.class,
+      PromoteCommand.class,
       ConfigCommand.class,
       CertificatesCommand.class,
       TrainCommand.class

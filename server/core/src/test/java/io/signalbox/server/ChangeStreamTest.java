@@ -53,14 +53,17 @@ class ChangeStreamTest {
         new BlockingStore.Waiter() {
           @Override
           public <T> T await(Supplier<CompletableFuture<T>> start) {
-            CompletableFuture<T> outcome = start.get();
-            rig.await(outcome::isDone);
-            if (outcome.isCompletedExceptionally()) {
-              throw (RuntimeException) outcome.exceptionNow();
-            }
-            return outcome.join();
+            return ChangeStreamTest.await(rig, start.get());
           }
         });
+  }
+
+  static <T> T await(Rig rig, CompletableFuture<T> outcome) {
+    rig.await(outcome::isDone);
+    if (outcome.isCompletedExceptionally()) {
+      throw (RuntimeException) outcome.exceptionNow();
+    }
+    return outcome.join();
   }
 
   @Test
@@ -212,7 +215,7 @@ class ChangeStreamTest {
   }
 
   private void start() {
-    var cursor = new ChangeStream.Cursor(1, 1, 0, 0, 0, Long.MAX_VALUE);
+    var cursor = ChangeStream.Cursor.first(ChangeStream.Role.ARCHIVER, 1, 1, 0, Long.MAX_VALUE);
     rig.commit(into -> ChangeStream.start(cursor, into));
   }
 

@@ -105,8 +105,16 @@ final class Rig {
   }
 
   Rig(long seed, int serverCount, ServerSettings settings, LatencyModel.Latencies latencies) {
+    this(new Simulation(seed), serverCount, settings, latencies);
+  }
+
+  private Rig(
+      Simulation simulation,
+      int serverCount,
+      ServerSettings settings,
+      LatencyModel.Latencies latencies) {
     this.settings = settings;
-    simulation = new Simulation(seed);
+    this.simulation = simulation;
     timedStore = latencies == null ? null : new LatencyModel(simulation, latencies);
     store = new ModelStore(simulation);
     network = new SimulatedNetwork(simulation);
@@ -115,6 +123,11 @@ final class Rig {
       startServer();
     }
     runFor(Duration.ofSeconds(1));
+  }
+
+  /** Another cluster in the same virtual time, with one server. */
+  Rig neighbour() {
+    return new Rig(simulation, 1, settings, null);
   }
 
   /** A tree of 0.2. Its first server raises it to 0.3, and nobody confirms the upgrade. */

@@ -48,7 +48,7 @@ final class VersionAdvance {
                 "zxids under the prefix '%s' cannot be raised above 0x%x without harm to the others"
                         .formatted(context.prefix(), versionstamp)
                     + " who use this FoundationDB. Restore under a new foundationdb.prefix, and"
-                    + " start its servers afterwards");
+                    + " start its servers afterwards. A standby needs a FoundationDB of its own");
           }
           raise(transaction, to, context, end);
         },

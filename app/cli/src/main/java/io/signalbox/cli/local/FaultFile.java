@@ -12,9 +12,11 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.StringJoiner;
 
 /**
@@ -41,6 +43,13 @@ final class FaultFile {
     } catch (IOException failure) {
       throw new CommandFailure("cannot open " + path, failure);
     }
+  }
+
+  /** That of the link from a standby to its primary, if the directory is a local cluster's. */
+  static Optional<FaultFile> toPrimary(Path directory) {
+    return Optional.of(directory.resolve("run"))
+        .filter(Files::isDirectory)
+        .map(it -> new FaultFile(it.resolve("primary.faults")));
   }
 
   Cut cut() {

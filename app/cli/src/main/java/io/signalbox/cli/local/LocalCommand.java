@@ -162,7 +162,7 @@ public final class LocalCommand {
               defaultValue = "both",
               description = "What is stopped: incoming, outgoing or both (the default).")
           Cut cut) {
-    on.node().faults().setCut(cut);
+    on.faults().setCut(cut);
   }
 
   @Command(name = "slow-disk", description = "Makes each of a store node's syncs take longer.")
@@ -189,7 +189,7 @@ public final class LocalCommand {
               defaultValue = "30",
               description = "By how much. Default: 30.")
           int millis) {
-    on.node().faults().setLinkDelayMillis(within("--millis", millis, MAX_DELAY_MILLIS));
+    on.faults().setLinkDelayMillis(within("--millis", millis, MAX_DELAY_MILLIS));
   }
 
   @Command(
@@ -204,12 +204,12 @@ public final class LocalCommand {
               defaultValue = "5",
               description = "How much is lost. Default: 5.")
           int percent) {
-    on.node().faults().setLossPercent(within("--percent", percent, 100));
+    on.faults().setLossPercent(within("--percent", percent, 100));
   }
 
   @Command(description = "Ends a node's cut, slowness and loss of packets.")
   void heal(@Mixin OnNode on) {
-    on.node().faults().heal();
+    on.faults().heal();
   }
 
   private static int within(String option, int value, int most) {
@@ -245,8 +245,17 @@ public final class LocalCommand {
   static final class OnNode {
     @Mixin private InDirectory in;
 
-    @Parameters(paramLabel = "NODE", description = "Such as store-1 or server-2.")
+    @Parameters(
+        paramLabel = "NODE",
+        description =
+            "Such as store-1 or server-2. For faults of links, primary is a standby's link to that.")
     private String name;
+
+    FaultFile faults() {
+      Optional<FaultFile> ofLink =
+          name.equals("primary") ? FaultFile.toPrimary(in.directory) : Optional.empty();
+      return ofLink.orElseGet(() -> node().faults());
+    }
 
     Node node() {
       return Cluster.open(in.directory).node(name);

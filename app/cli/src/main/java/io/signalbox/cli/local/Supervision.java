@@ -3,7 +3,9 @@ package io.signalbox.cli.local;
 import io.signalbox.runtime.Disk;
 import io.signalbox.runtime.Network;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -45,10 +47,17 @@ public final class Supervision {
 
   /** The network to use with other nodes. Clients must be served from the real one. */
   public Network betweenNodes(Network real) {
-    if (faultPath == null) {
-      return real;
-    }
-    FaultFile faults = new FaultFile(faultPath);
+    return faultPath == null ? real : harmed(real, new FaultFile(faultPath));
+  }
+
+  /**
+   * What {@code local} does to the link from a standby, if this is its directory, to the primary.
+   */
+  public static UnaryOperator<Network> toPrimary(Optional<Path> directory) {
+    return real -> directory.flatMap(FaultFile::toPrimary).map(it -> harmed(real, it)).orElse(real);
+  }
+
+  private static Network harmed(Network real, FaultFile faults) {
     return new CuttableNetwork(
         real, faults::cut, () -> faults.sender().nextDelayNanos(ThreadLocalRandom.current()));
   }

@@ -74,7 +74,7 @@ public record ServerRole(
     if (status.isDraining()) {
       return "The server is draining";
     } else if (status.hasStore()) {
-      return "The server waits for an import or a restore to finish";
+      return "The server waits for an import or a restore to finish, or for a standby's promotion";
     } else if (status.version() == 0) {
       return "The server has not reached the store yet. If this lasts, check that the store runs,"
           + " and that store.nodes and cluster.name are the same as on its nodes";

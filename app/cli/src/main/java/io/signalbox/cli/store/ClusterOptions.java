@@ -4,6 +4,7 @@ import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.ConfigurationOptions;
 import io.signalbox.store.StoreStatus;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,6 +23,10 @@ public final class ClusterOptions {
     return directory == null
         ? options.load()
         : options.load(directory.resolve(Configuration.LOCAL_FILE));
+  }
+
+  public Optional<Path> directory() {
+    return Optional.ofNullable(directory);
   }
 
   public StoreStatus ask(StoreQuestion question) {

@@ -7,14 +7,12 @@ import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.store.ClusterOptions;
 import io.signalbox.server.archive.Archiver;
 import io.signalbox.server.archive.StreamState;
-import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.transfer.BlockingStore;
 import io.signalbox.server.transfer.TransferFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.InstantSource;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -33,10 +31,6 @@ import picocli.CommandLine.Spec;
       "Started again, it goes on without a gap, since the store keeps a backlog for it."
     })
 public final class ArchiveCommand implements Runnable {
-  private static final Duration REPORT_PERIOD = Duration.ofMinutes(1);
-
-  /** While it is further behind than this, it reports so often. */
-  private static final Duration LATE = Duration.ofSeconds(2);
 
   /** A shorter time would have it copy bases all the while. */
   private static final Duration MIN_KEEP = Duration.ofSeconds(1);
@@ -93,7 +87,11 @@ public final class ArchiveCommand implements Runnable {
   private static void turnOff(BlockingStore store) {
     store.transact(
         StreamState::in,
-        (state, into) -> state.cursor().ifPresent(_ -> ChangeStream.turnOff(into)));
+        (state, into) ->
+            state
+                .cursor()
+                .ifPresent(
+                    _ -> store.tables().stream().leave(state.role(), state.readers(), into)));
     System.out.println("Changes are not recorded for an archive.");
   }
 
@@ -105,14 +103,9 @@ public final class ArchiveCommand implements Runnable {
           new Archiver(
               target.blocking(), folder, keep, InstantSource.system(), new SecureRandom(), host);
       archiver.start();
-      for (Instant told = Instant.now(); step(archiver); ) {
-        Instant now = Instant.now();
-        Duration lag = Duration.between(Instant.ofEpochMilli(archiver.end().millis()), now);
-        if (now.isAfter(told.plus(lag.compareTo(LATE) > 0 ? LATE : REPORT_PERIOD))) {
-          told = now;
-          report.say(
-              "Archived through %s, %.1f s behind".formatted(archiver.end(), lag.toMillis() / 1e3));
-        }
+      LagReport lag = new LagReport("Archived", report);
+      while (step(archiver)) {
+        lag.note(archiver.end());
       }
     } catch (IOException failure) {
       throw new CommandFailure("cannot write to " + folder.path(), failure);

@@ -22,11 +22,11 @@ import java.util.Optional;
  *
  * @param namesSkipped as in the {@link Ancestry} of the tree that it made
  */
-record LastRestore(Instant date, long backupZxid, long aboveZxid, long namesSkipped) {
+public record LastRestore(Instant date, long backupZxid, long aboveZxid, long namesSkipped) {
   static final String FILE = ".signalbox-last-restore";
 
   /** Where this account keeps its notes, one for each tree. */
-  static Path accountsFolder() {
+  public static Path accountsFolder() {
     Path state = Path.of(System.getenv().getOrDefault("XDG_STATE_HOME", ""));
     String home = System.getenv().getOrDefault("HOME", System.getProperty("user.home"));
     return (state.isAbsolute() ? state : Path.of(home, ".local", "state"))
@@ -44,8 +44,17 @@ record LastRestore(Instant date, long backupZxid, long aboveZxid, long namesSkip
     files(ancestry, directory, account).forEach(this::write);
   }
 
+  /** For a promotion, which has no directory. */
+  public void leaveFor(Ancestry ancestry, Path account) {
+    write(fileOf(ancestry, account));
+  }
+
   private static List<Path> files(Ancestry ancestry, Path directory, Path account) {
-    return List.of(directory.resolve(FILE), account.resolve("%016x".formatted(ancestry.tree())));
+    return List.of(directory.resolve(FILE), fileOf(ancestry, account));
+  }
+
+  private static Path fileOf(Ancestry ancestry, Path account) {
+    return account.resolve("%016x".formatted(ancestry.tree()));
   }
 
   private static Optional<LastRestore> read(Path file) {

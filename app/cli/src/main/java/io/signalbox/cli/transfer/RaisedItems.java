@@ -34,14 +34,17 @@ public final class RaisedItems implements Iterator<Item> {
     return leap.raise(item);
   }
 
+  public static String describe(Leap leap) {
+    return "New zxids lie above 0x%x, and the counters of sequential names are raised by %,d"
+        .formatted(leap.aboveZxid(), leap.counterMargin());
+  }
+
   /** Call it once all have been taken. */
   public void explain(Report report) {
     if (leap.equals(Leap.NONE)) {
       return;
     }
-    report.say(
-        "New zxids lie above 0x%x, and the counters of sequential names are raised by %,d"
-            .formatted(leap.aboveZxid(), leap.counterMargin()));
+    report.say(describe(leap));
     Report.warn(
         "a backup cannot prove sequential names unique: they repeat under a parent that got more"
             + " children than that after it, or was itself created after it. They can go back if a backup"

@@ -6,20 +6,23 @@ import io.signalbox.server.transfer.BackupReader;
 import io.signalbox.server.transfer.BackupWriter;
 import io.signalbox.server.transfer.Item;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /**
  * Holds a backup's items on disk until it is known which copy of each is the last. Memory holds
  * only the names of those that changed.
  */
-final class Spool implements Backup.Sink, AutoCloseable {
+public final class Spool implements Backup.Sink, AutoCloseable {
   private static final long GONE = -1;
 
   private final FileChannel file;
@@ -31,7 +34,7 @@ final class Spool implements Backup.Sink, AutoCloseable {
   private long copies;
 
   /** Takes an empty file over. It loses its name at once, so not even a crash leaves it behind. */
-  Spool(Path empty) throws IOException {
+  public Spool(Path empty) throws IOException {
     file =
         FileChannel.open(
             empty,
@@ -54,19 +57,40 @@ final class Spool implements Backup.Sink, AutoCloseable {
   }
 
   /** Gives the last copy of each item. Nothing may be added afterwards. */
-  void drain(Consumer<Item> into) throws IOException {
+  void drain(Consumer<Item> into) {
+    finish().forEach(into);
+  }
+
+  /** The same items, to be read any number of times, one after the other. */
+  public Iterable<Item> finish() {
     writer.finish();
-    BackupReader reader = new BackupReader(Channels.newInputStream(file.position(0)));
-    for (long copy = 0; reader.hasNext(); copy++) {
-      Item item = reader.next();
-      if (lastCopies.getOrDefault(item.itemId(), copy) == copy) {
-        into.accept(item);
-      }
+    return this::read;
+  }
+
+  private Iterator<Item> read() {
+    try {
+      BackupReader reader = new BackupReader(Channels.newInputStream(file.position(0)));
+      return LongStream.range(0, copies)
+          .boxed()
+          .<Item>mapMulti(
+              (copy, into) -> {
+                Item item = reader.next();
+                if (lastCopies.getOrDefault(item.itemId(), copy).equals(copy)) {
+                  into.accept(item);
+                }
+              })
+          .iterator();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 
   @Override
-  public void close() throws IOException {
-    file.close();
+  public void close() {
+    try {
+      file.close();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 }

@@ -8,6 +8,7 @@ import io.signalbox.cli.tls.Networks;
 import io.signalbox.contract.Store;
 import io.signalbox.netty.NettyRuntime;
 import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Network;
 import io.signalbox.server.transfer.Backup;
 import io.signalbox.server.transfer.BlockingStore;
 import io.signalbox.server.transfer.BulkLoad;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** The store that a command fills or copies, and a loop on which to do so. */
 public final class Target implements AutoCloseable {
@@ -36,13 +38,27 @@ public final class Target implements AutoCloseable {
 
   /** One that will be given items with zxids up to this. */
   Target(Configuration configuration, long lastZxid) {
+    this(configuration, lastZxid, UnaryOperator.identity());
+  }
+
+  /** One whose links to a built-in store may be harmed. */
+  public Target(Configuration configuration, UnaryOperator<Network> harm) {
+    this(configuration, 0, harm);
+  }
+
+  private Target(Configuration configuration, long lastZxid, UnaryOperator<Network> harm) {
     var nodes = configuration.get(Settings.STORE_NODES);
     awaitImport = configuration.get(Settings.CLUSTER_AWAIT_IMPORT);
     host = new NettyRuntime(broken::completeExceptionally);
     loop = host.newLoop("transfer");
     store =
         Stores.open(
-                configuration, host, Networks.betweenNodes(host, configuration), nodes, 1, lastZxid)
+                configuration,
+                host,
+                harm.apply(Networks.betweenNodes(host, configuration)),
+                nodes,
+                1,
+                lastZxid)
             .newStore(loop);
   }
 
@@ -65,8 +81,8 @@ public final class Target implements AutoCloseable {
     return await(() -> Backup.start(loop, store, newId(), sink, report));
   }
 
-  /** The same for an archive's base, for which any other backup will wait. */
-  long copyBaseTo(Backup.Sink sink, Report report) {
+  /** The same for the base of an archive or a standby, for which any other backup will wait. */
+  public long copyBaseTo(Backup.Sink sink, Report report) {
     return await(() -> Backup.start(loop, store, -newId(), sink, report));
   }
 

@@ -1,11 +1,9 @@
 package io.signalbox.server.archive;
 
-import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.ChangeStream.Cursor;
 import io.signalbox.server.schema.NodeChange;
-import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.transfer.BlockingStore;
 import io.signalbox.server.transfer.TransferFailure;
@@ -28,9 +26,6 @@ public final class Archiver {
   /** Another archiver that does not move the cursor for this long is taken to be dead. */
   private static final Duration RIVAL_SILENCE = Duration.ofSeconds(5);
 
-  /** How often it clears out parcels. A write that has one under way then is tried again. */
-  private static final Duration PARCEL_PERIOD = Duration.ofSeconds(10);
-
   /** What an archiver needs of its process. */
   public interface Host {
     /** Starts to write a {@link Base} of a zxid that is yet to come, and does not wait. */
@@ -42,12 +37,6 @@ public final class Archiver {
     void say(String news);
 
     void warn(String warning);
-  }
-
-  private record Look(StreamState state, long appendedBytes) {
-    static Look at(ReadView view) {
-      return new Look(StreamState.in(view), ChangeStream.appendedBytes(view));
-    }
   }
 
   private final BlockingStore store;
@@ -62,11 +51,6 @@ public final class Archiver {
 
   /** The limit under which an inherited backlog grew. It holds until that has been read. */
   private long inheritedMaxBytes;
-
-  /** A version from before its last fence of parcels, and the time of that. */
-  private long fencedVersion;
-
-  private long fencedMillis;
 
   public Archiver(
       BlockingStore store,
@@ -87,14 +71,8 @@ public final class Archiver {
   /** Becomes the stream's reader, and turns it on if need be. */
   public void start() throws IOException {
     StreamState state = store.look(StreamState::in);
-    if (state.isLoading()) {
-      throw new TransferFailure("the import or restore of this store has not finished");
-    } else if (state.format() < Release.FORMAT_0_4) {
-      throw new TransferFailure(
-          state.format() == 0
-              ? "no server has used this store yet: start one first"
-              : "an archive needs the format of 0.4: confirm the upgrade with 'signalbox upgrade'");
-    } else if (state.version() < archive.end().zxid()) {
+    state.requireUsable();
+    if (state.version() < archive.end().zxid()) {
       throw new TransferFailure(
           ("the archive reaches %s, and this store is only at zxid 0x%x, so it is empty or"
                   + " another: name a new directory")
@@ -114,7 +92,7 @@ public final class Archiver {
           "the archive is of another cluster, or of the one from which this was restored: name a"
               + " new directory");
     }
-    if (state.mode() == ChangeStream.Mode.ON) {
+    if (state.isOn()) {
       store.sleep(RIVAL_SILENCE);
       if (!store.look(StreamState::in).cursor().equals(state.cursor())) {
         throw new TransferFailure("another archiver of this store is running");
@@ -141,15 +119,15 @@ public final class Archiver {
    */
   public boolean step() throws IOException {
     long askedMillis = clock.millis();
-    Look look = store.look(Look::at);
+    StreamState look = store.look(StreamState::in);
     long answeredMillis = clock.millis();
-    if (!isMine(look.state)) {
+    if (!isMine(look)) {
       return false;
-    } else if (!archive.canGoOnFrom(look.state)) {
+    } else if (!archive.canGoOnFrom(look)) {
       beginRun();
       return true;
     }
-    long version = look.state.version();
+    long version = look.version();
     var stretch = new StreamReader(store).read(archive.end().zxid(), version).orElse(null);
     if (stretch == null) {
       return true;
@@ -160,24 +138,15 @@ public final class Archiver {
         stretch.changes(),
         new Moment(stretch.throughZxid(), hasCaughtUp ? Math.max(millis, askedMillis) : millis));
     inheritedMaxBytes = hasCaughtUp ? 0 : inheritedMaxBytes;
-    readBytes = hasCaughtUp ? look.appendedBytes : readBytes + stretch.bytes();
-    boolean clearsParcels =
-        hasCaughtUp && Math.abs(askedMillis - fencedMillis) >= PARCEL_PERIOD.toMillis();
+    readBytes = hasCaughtUp ? look.readers().appendedBytes() : readBytes + stretch.bytes();
+
     store.transact(
         StreamState::in,
         (state, into) -> {
           if (isMine(state) && archive.canGoOnFrom(state)) {
-            advance(into);
-            if (clearsParcels) {
-              ChangeStream.dropParcels(fencedVersion, into);
-              ChangeStream.fenceParcels(into);
-            }
+            advance(state, into);
           }
         });
-    if (clearsParcels) {
-      fencedVersion = version;
-      fencedMillis = askedMillis;
-    }
     if (hasCaughtUp) {
       long restMillis = askedMillis + PERIOD.toMillis() - clock.millis();
       store.sleep(Duration.ofMillis(Math.clamp(restMillis, 0, PERIOD.toMillis())));
@@ -200,19 +169,26 @@ public final class Archiver {
     if (old != null && old.stream() == archive.stream() && old.zxid() <= archive.end().zxid()) {
       readBytes = old.bytes();
       inheritedMaxBytes = old.maxBacklogBytes();
-      advance(into);
+      advance(state, into);
     }
   }
 
-  private void advance(TransactionBuilder into) {
+  private void advance(StreamState state, TransactionBuilder into) {
     Moment end = archive.end();
     long maxBytes = Math.max(inheritedMaxBytes, host.maxBacklogBytes());
-    Cursor cursor = new Cursor(archive.stream(), id, end.zxid(), end.millis(), readBytes, maxBytes);
-    store.tables().stream().advance(cursor, into);
+    Cursor cursor =
+        state.cursor().orElseThrow().moved(id, end.zxid(), end.millis(), readBytes, maxBytes);
+    store.tables().stream().advance(cursor, state.readers(), into);
   }
 
   private void beginRun() throws IOException {
-    Cursor cursor = new Cursor(random.nextLong(), id, 0, clock.millis(), 0, host.maxBacklogBytes());
+    Cursor cursor =
+        Cursor.first(
+            ChangeStream.Role.ARCHIVER,
+            random.nextLong(),
+            id,
+            clock.millis(),
+            host.maxBacklogBytes());
     store.transact(
         StreamState::in,
         (state, into) -> {
@@ -220,13 +196,13 @@ public final class Archiver {
             throw new TransferFailure("an import or a restore of this store has begun");
           } else if (!state.records(cursor.stream())) {
             store.tables().importLock().dependOn(into);
-            ChangeStream.start(cursor, into);
+            ChangeStream.join(cursor, state.readers(), into);
           }
         });
-    Look look = store.look(Look::at);
-    readBytes = look.appendedBytes;
+    StreamState look = store.look(StreamState::in);
+    readBytes = look.readers().appendedBytes();
     long millis = Math.max(clock.millis(), archive.end().millis());
-    archive.beginRun(cursor.stream(), new Moment(look.state.version(), millis));
+    archive.beginRun(cursor.stream(), new Moment(look.version(), millis));
   }
 
   /**

@@ -5,6 +5,7 @@ import io.signalbox.contract.Query;
 import io.signalbox.contract.Range;
 import io.signalbox.contract.ReadResult;
 import io.signalbox.contract.Row;
+import io.signalbox.contract.Store;
 import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.NodeChange;
 import io.signalbox.server.transfer.BlockingStore;
@@ -12,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Merges the stripes of the store's {@link ChangeStream} into the one order of commits. */
@@ -29,6 +32,12 @@ public final class StreamReader {
    */
   public record Stretch(List<NodeChange> changes, long throughZxid, long bytes) {}
 
+  /** The entries of one transaction. */
+  public record Commit(long versionstamp, List<Row> entries) {}
+
+  /** A stretch that has yet to be decoded. */
+  public record Fetched(List<Commit> commits, long throughZxid) {}
+
   private final BlockingStore store;
   private final ChangeStream stream;
 
@@ -44,39 +53,25 @@ public final class StreamReader {
    * @param version at which the store still has them all
    */
   public Optional<Stretch> read(long afterZxid, long version) {
+    return store.await(fetch(afterZxid, version)).flatMap(this::decode);
+  }
+
+  /** The first half of {@link #read}, which does not wait. */
+  public CompletableFuture<Optional<Fetched>> fetch(long afterZxid, long version) {
     List<Stripe> stripes =
         IntStream.range(0, ChangeStream.STRIPES)
             .mapToObj(number -> new Stripe(stream.entriesAfter(number, afterZxid)))
             .toList();
-    List<Stripe> open = stripes;
-    while (!open.isEmpty()) {
-      List<Query> queries = open.stream().map(Stripe::nextPage).toList();
-      if (!(store.tryToRead(version, queries) instanceof ReadResult.Found found)) {
-        return Optional.empty();
-      }
-      for (int i = 0; i < open.size(); i++) {
-        open.get(i).add(found.pages().get(i));
-      }
-      open = open.stream().filter(Stripe::needsMore).toList();
-    }
-    return merge(stripes, version);
+    return store.begin((handle, done) -> readOn(handle, version, stripes, done));
   }
 
-  private Optional<Stretch> merge(List<Stripe> stripes, long version) {
-    List<Commit> commits = new ArrayList<>();
-    long through = version;
-    for (Stripe stripe : stripes) {
-      commits.addAll(stripe.commits);
-      if (stripe.hasMore) {
-        through = Math.min(through, stripe.commits.getLast().versionstamp - 1);
-      }
-    }
-    commits.sort(Comparator.comparingLong(Commit::versionstamp));
+  /** The second half. */
+  public Optional<Stretch> decode(Fetched fetched) {
     List<NodeChange> changes = new ArrayList<>();
     long bytes = 0;
-    for (Commit commit : commits) {
-      if (commit.versionstamp > through || bytes > STRETCH_BYTES) {
-        return Optional.of(new Stretch(changes, Math.min(through, commit.versionstamp - 1), bytes));
+    for (Commit commit : fetched.commits) {
+      if (bytes > STRETCH_BYTES) {
+        return Optional.of(new Stretch(changes, commit.versionstamp - 1, bytes));
       }
       List<Row> rows = commit.entries;
       bytes += ChangeStream.weightBytes(rows);
@@ -90,10 +85,46 @@ public final class StreamReader {
       }
       ChangeStream.decode(rows, commit.versionstamp, changes);
     }
-    return Optional.of(new Stretch(changes, through, bytes));
+    return Optional.of(new Stretch(changes, fetched.throughZxid, bytes));
   }
 
-  private record Commit(long versionstamp, List<Row> entries) {}
+  private static void readOn(
+      Store handle, long version, List<Stripe> stripes, Consumer<Optional<Fetched>> done) {
+    List<Stripe> open = stripes.stream().filter(Stripe::needsMore).toList();
+    if (open.isEmpty()) {
+      done.accept(Optional.of(merge(stripes, version)));
+      return;
+    }
+    handle.read(
+        version,
+        open.stream().map(Stripe::nextPage).toList(),
+        result -> {
+          if (result instanceof ReadResult.Found found) {
+            for (int i = 0; i < open.size(); i++) {
+              open.get(i).add(found.pages().get(i));
+            }
+            readOn(handle, version, stripes, done);
+          } else {
+            done.accept(Optional.empty());
+          }
+        });
+  }
+
+  private static Fetched merge(List<Stripe> stripes, long version) {
+    List<Commit> commits = new ArrayList<>();
+    long through = version;
+    for (Stripe stripe : stripes) {
+      commits.addAll(stripe.commits);
+      if (stripe.hasMore) {
+        through = Math.min(through, stripe.commits.getLast().versionstamp - 1);
+      }
+    }
+    commits.sort(Comparator.comparingLong(Commit::versionstamp));
+    while (!commits.isEmpty() && commits.getLast().versionstamp > through) {
+      commits.removeLast();
+    }
+    return new Fetched(commits, through);
+  }
 
   private final class Stripe {
     /** While it has more, the last may lack entries. */

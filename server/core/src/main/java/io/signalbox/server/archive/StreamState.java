@@ -1,34 +1,66 @@
 package io.signalbox.server.archive;
 
+import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.ChangeStream;
+import io.signalbox.server.schema.ChangeStream.Cursor;
+import io.signalbox.server.schema.ChangeStream.Readers;
+import io.signalbox.server.schema.ChangeStream.Role;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.StoredFormat;
+import io.signalbox.server.transfer.TransferFailure;
 import java.util.Optional;
 
-/** What a store says of its {@link ChangeStream} at one version. */
-public record StreamState(
-    long version,
-    int format,
-    boolean isLoading,
-    ChangeStream.Mode mode,
-    Optional<ChangeStream.Cursor> cursor) {
-  /** It may miss. */
+/** What a store says of its {@link ChangeStream} at one version, to one kind of reader. */
+public record StreamState(Role role, int format, boolean isLoading, Readers readers) {
+  /** The archiver's. It may miss. */
   public static StreamState in(ReadView view) {
+    return of(Role.ARCHIVER, view);
+  }
+
+  /** It may miss. */
+  public static StreamState of(Role role, ReadView view) {
     return new StreamState(
-        view.version(),
+        role,
         StoredFormat.check(view).orElse(0),
         view.get(view.tables().importLock().state()).isLocked(),
-        ChangeStream.mode(view.get(ChangeStream.markers())),
-        view.get(ChangeStream.cursor()));
+        view.tables().stream().readers(view));
+  }
+
+  public long version() {
+    return readers.version();
+  }
+
+  public Optional<Cursor> cursor() {
+    return readers.of(role);
+  }
+
+  /** Whether the store keeps changes for a reader of this kind. */
+  public boolean isOn() {
+    return cursor().filter(it -> !it.isDropped()).isPresent();
+  }
+
+  /** Throws {@link TransferFailure} unless the stream can be turned on. */
+  public void requireUsable() {
+    String store = role == Role.ARCHIVER ? "this store" : "the primary";
+    if (isLoading) {
+      throw new TransferFailure(
+          "the import or restore of %s has not finished, or it is a standby".formatted(store));
+    } else if (format == 0) {
+      throw new TransferFailure("no server has used %s yet: start one first".formatted(store));
+    } else if (format < Release.FORMAT_0_4) {
+      throw new TransferFailure(
+          (role == Role.ARCHIVER ? "an archive" : "a standby's primary")
+              + " needs the format of 0.4: confirm the upgrade with 'signalbox upgrade'");
+    }
   }
 
   /** Whether that is the stream to which writers append. */
-  boolean records(long stream) {
-    return mode == ChangeStream.Mode.ON && cursor.filter(it -> it.stream() == stream).isPresent();
+  public boolean records(long stream) {
+    return isOn() && cursor().filter(it -> it.stream() == stream).isPresent();
   }
 
   /** Whether the store has all of that stream's changes after the zxid. */
-  boolean hasAllAfter(long stream, long zxid) {
-    return records(stream) && cursor.orElseThrow().zxid() <= zxid && zxid <= version;
+  public boolean hasAllAfter(long stream, long zxid) {
+    return records(stream) && cursor().orElseThrow().zxid() <= zxid && zxid <= version();
   }
 }

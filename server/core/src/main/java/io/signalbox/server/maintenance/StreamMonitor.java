@@ -3,55 +3,85 @@ package io.signalbox.server.maintenance;
 import io.micrometer.core.instrument.Gauge;
 import io.signalbox.contract.Outcome;
 import io.signalbox.server.schema.ChangeStream;
+import io.signalbox.server.schema.ChangeStream.Cursor;
+import io.signalbox.server.schema.ChangeStream.Role;
+import io.signalbox.server.schema.Failover;
 import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.StandbyTable;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Says how far behind the archiver is, and drops the {@link ChangeStream} before it can fill the
- * store. While the stream is off it reads nothing.
+ * Says how far behind the archiver and the standby are, and drops either from the {@link
+ * ChangeStream} before it can fill the store. While the stream is off it reads nothing.
  */
 final class StreamMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(StreamMonitor.class);
 
-  /** An archiver that is further behind gets no room in a store that is full. */
+  /** A reader that is further behind gets no room in a store that is full. */
   private static final Duration MAX_LAG_WHEN_FULL = Duration.ofSeconds(2);
 
   /** To drop less than this would not help such a store. */
   private static final long NEGLIGIBLE_BYTES = 64 << 10;
 
   private record Observation(
-      long version, boolean isOn, Optional<ChangeStream.Cursor> cursor, long appendedBytes) {}
+      ChangeStream.Readers readers, boolean isStopped, int longestTimeoutMillis) {}
+
+  /** What the gauges show of one reader. */
+  private static final class Figures {
+    private volatile double lagSeconds;
+    private volatile long backlogBytes;
+  }
 
   private final StoreContext context;
   private final InstantSource wallClock;
-  private volatile double lagSeconds;
-  private volatile long backlogBytes;
+  private final Figures archive = new Figures();
+  private final Figures standby = new Figures();
+
+  /** How far this cluster is behind, if it is itself a standby. */
+  private volatile OptionalDouble ownLagSeconds = OptionalDouble.empty();
+
   private boolean looking;
 
   StreamMonitor(StoreContext context, InstantSource wallClock) {
     this.context = context;
     this.wallClock = wallClock;
-    Gauge.builder("signalbox.archive.lag", () -> lagSeconds)
+    Gauge.builder("signalbox.archive.lag", () -> archive.lagSeconds)
         .description("How far the archive is behind, or 0 if there is none")
         .baseUnit("seconds")
         .register(context.meters());
-    Gauge.builder("signalbox.archive.backlog", () -> backlogBytes)
+    Gauge.builder("signalbox.archive.backlog", () -> archive.backlogBytes)
         .description("The changes that the store keeps until the archiver has them")
         .baseUnit("bytes")
         .register(context.meters());
+    Gauge.builder("signalbox.standby.lag", () -> ownLagSeconds.orElse(standby.lagSeconds))
+        .description("How far the standby is behind, in either cluster, or 0 if there is none")
+        .baseUnit("seconds")
+        .register(context.meters());
+    Gauge.builder("signalbox.standby.backlog", () -> standby.backlogBytes)
+        .description("The changes that the store keeps until its standby has them")
+        .baseUnit("bytes")
+        .register(context.meters());
+    Gauge.builder("signalbox.standby", () -> ownLagSeconds.isPresent() ? 1 : 0)
+        .description("1 if this cluster is a standby that has not been promoted")
+        .register(context.meters());
+  }
+
+  void noteOwnState(Optional<StandbyTable.State> state) {
+    ownLagSeconds = state.stream().mapToDouble(it -> secondsSince(it.millis())).findAny();
   }
 
   void onTick(long version) {
     if (context.tail().streamMode() == ChangeStream.Mode.OFF) {
-      lagSeconds = 0;
-      backlogBytes = 0;
+      show(archive, Optional.empty(), 0);
+      show(standby, Optional.empty(), 0);
     } else if (!looking) {
       looking = true;
       context.readRunner().read(version, () -> true, StreamMonitor::look, this::act);
@@ -60,47 +90,71 @@ final class StreamMonitor {
 
   private static Observation look(ReadView view) {
     return new Observation(
-        view.version(),
-        ChangeStream.mode(view.get(ChangeStream.markers())) == ChangeStream.Mode.ON,
-        view.get(ChangeStream.cursor()),
-        ChangeStream.appendedBytes(view));
+        view.tables().stream().readers(view),
+        Failover.stoppedFor(view).isPresent(),
+        Failover.longestTimeoutMillis(view));
   }
 
   private void act(Observation seen) {
     looking = false;
-    ChangeStream.Cursor cursor = seen.cursor.orElse(null);
-    if (cursor == null) {
-      return;
+    ChangeStream.Readers readers = seen.readers;
+    for (Role role : Role.values()) {
+      Figures figures = role == Role.ARCHIVER ? archive : standby;
+      show(figures, readers.of(role), readers.appendedBytes());
+      if (!seen.isStopped) {
+        readers.of(role).ifPresent(cursor -> limit(cursor, figures, readers));
+      }
     }
-    lagSeconds = Math.max(0, wallClock.millis() - cursor.millis()) / 1e3;
-    backlogBytes = seen.isOn ? seen.appendedBytes - cursor.bytes() : 0;
-    if (backlogBytes > cursor.maxBacklogBytes()) {
-      drop(cursor, seen.version);
-    } else if (backlogBytes > NEGLIGIBLE_BYTES && lagSeconds > MAX_LAG_WHEN_FULL.toSeconds()) {
+    int timeoutMillis = (int) context.settings().maxSessionTimeout().toMillis();
+    if (readers.of(Role.STANDBY).isPresent() && timeoutMillis > seen.longestTimeoutMillis) {
+      TransactionBuilder note = new TransactionBuilder();
+      Failover.noteLongestTimeout(timeoutMillis, note);
+      context.store().commit(note.toTransaction(readers.version(), 1), _ -> {});
+    }
+  }
+
+  private void show(Figures figures, Optional<Cursor> cursor, long appendedBytes) {
+    figures.lagSeconds = cursor.map(it -> secondsSince(it.millis())).orElse(0.0);
+    figures.backlogBytes =
+        cursor.filter(it -> !it.isDropped()).map(it -> appendedBytes - it.bytes()).orElse(0L);
+  }
+
+  private double secondsSince(long millis) {
+    return Math.max(0, wallClock.millis() - millis) / 1e3;
+  }
+
+  private void limit(Cursor cursor, Figures figures, ChangeStream.Readers readers) {
+    if (figures.backlogBytes > cursor.maxBacklogBytes()) {
+      drop(cursor, readers);
+    } else if (figures.backlogBytes > NEGLIGIBLE_BYTES
+        && figures.lagSeconds > MAX_LAG_WHEN_FULL.toSeconds()) {
       context
           .store()
           .commit(
               TransactionBuilder.probeForRoom().toTransaction(0, 1),
               outcome -> {
                 if (outcome == Outcome.Aborted.FULL) {
-                  drop(cursor, seen.version);
+                  drop(cursor, readers);
                 }
               });
     }
   }
 
-  private void drop(ChangeStream.Cursor cursor, long version) {
+  private void drop(Cursor cursor, ChangeStream.Readers readers) {
     TransactionBuilder drop = new TransactionBuilder();
-    ChangeStream.drop(cursor, drop);
+    context.tables().stream().drop(cursor, readers, drop);
     context
         .store()
         .commit(
-            drop.toTransaction(version, 1),
+            drop.toTransaction(readers.version(), 1),
             outcome -> {
               if (outcome instanceof Outcome.Committed) {
                 LOG.warn(
-                    "The archiver is too far behind, and its changes are dropped. The archive will"
-                        + " have a gap from {} until it runs again",
+                    cursor.role() == Role.ARCHIVER
+                        ? "The archiver is too far behind, and its changes are dropped. The archive will"
+                            + " have a gap from {} until it runs again"
+                        : "The standby is too far behind, and its changes are dropped. It stays as of {}"
+                            + " until it has copied the tree again",
                     Instant.ofEpochMilli(cursor.millis()));
               }
             });

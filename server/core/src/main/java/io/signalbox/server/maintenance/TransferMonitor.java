@@ -2,10 +2,14 @@ package io.signalbox.server.maintenance;
 
 import io.signalbox.server.clock.StoreClock;
 import io.signalbox.server.schema.BackupChangeLog;
+import io.signalbox.server.schema.Failover;
+import io.signalbox.server.schema.ImportLock;
 import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.StandbyTable;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.txn.StoreContext;
 import java.time.InstantSource;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,7 +23,12 @@ public final class TransferMonitor {
   /** About once a second. */
   private static final int TICKS_FOR_EACH_LOOK = 10;
 
-  private record Observation(long version, boolean locked, long backupLease) {}
+  private record Observation(
+      long version,
+      boolean locked,
+      long backupLease,
+      Optional<StandbyTable.State> standby,
+      boolean isEmbargoOver) {}
 
   private final StoreContext context;
   private final StoreClock clock;
@@ -37,7 +46,7 @@ public final class TransferMonitor {
 
   public void onTick(long version) {
     stream.onTick(version);
-    if (ticks++ % TICKS_FOR_EACH_LOOK == 0 && !looking) {
+    if ((ticks++ % TICKS_FOR_EACH_LOOK == 0 || context.tail().hasEmbargo()) && !looking) {
       looking = true;
       context.readRunner().read(version, () -> true, this::look, this::act);
     }
@@ -48,16 +57,27 @@ public final class TransferMonitor {
   }
 
   private Observation look(ReadView view) {
+    ImportLock.State importLock = view.get(context.tables().importLock().state());
     return new Observation(
         view.version(),
-        !view.get(context.tables().importLock().state())
-            .admitsClients(context.settings().migration().awaitImport()),
-        view.get(context.tables().changeLog().lease()));
+        !importLock.admitsClients(context.settings().migration().awaitImport()),
+        view.get(context.tables().changeLog().lease()),
+        importLock.isLocked() ? StandbyTable.state(view) : Optional.empty(),
+        context.tail().hasEmbargo() && Failover.isEmbargoOver(view));
   }
 
   private void act(Observation observation) {
     looking = false;
-    if (observation.locked && !locked) {
+    stream.noteOwnState(observation.standby);
+    if (observation.isEmbargoOver) {
+      TransactionBuilder lift = new TransactionBuilder();
+      Failover.liftEmbargo(lift);
+      context.store().commit(lift.toTransaction(observation.version, 1), _ -> {});
+    }
+
+    if (observation.standby.isPresent() && !locked) {
+      LOG.info("Turning clients away, since this cluster is a standby, until 'signalbox promote'");
+    } else if (observation.locked && !locked) {
       LOG.warn(
           "Turning clients away until the import or restore of this store has finished."
               + " If it was interrupted, run it again.{}",

@@ -8,14 +8,16 @@ import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Range;
 import io.signalbox.contract.Row;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.IntStream;
 
 /**
- * Every committed {@link NodeChange}, kept in the store until its one reader has it. A transaction
- * appends its changes to one of a few logs, whose entries the reader merges by versionstamp.
+ * Every committed {@link NodeChange}, kept in the store until each reader has it. A transaction
+ * appends its changes to one of a few logs, whose entries a reader merges by versionstamp.
  *
  * <p>Changes that have no room in their transaction are a <i>parcel</i>, which is committed ahead
  * of it. Its entry then only names that (journal/changes-written-ahead.md).
@@ -43,7 +45,14 @@ public final class ChangeStream {
   /** In place of a chunk's number, ends the key of an entry that names a parcel. */
   private static final byte[] NAMES_A_PARCEL = {-1, -1};
 
-  private static final Key PARCEL_FENCE = Keyspace.turn("parcels");
+  private static final Key PARCEL_FENCE = Keyspace.ofStream("parcels");
+
+  /** How often parcels are cleared out. A write that has one under way then is tried again. */
+  private static final Duration PARCEL_PERIOD = Duration.ofSeconds(10);
+
+  /** Whoever changes who reads the stream takes a turn here. Moving a cursor does not. */
+  static final Key READERS = Keyspace.turn("readers");
+
   private static final Key MARKER = Keyspace.registrations(Keyspace.STREAMING);
 
   private final Versionstamps versionstamps;
@@ -55,22 +64,76 @@ public final class ChangeStream {
   public enum Mode {
     OFF,
     ON,
-    /** Its reader was too far behind. Nothing is recorded, but the reader is still missed. */
+    /** Its readers were too far behind. Nothing is recorded, but they are still missed. */
     DROPPED
   }
 
+  /** The stream has at most one reader of each kind, and neither waits for the other. */
+  public enum Role {
+    ARCHIVER,
+    STANDBY;
+
+    private Key key() {
+      return Keyspace.ofStream(this == ARCHIVER ? "" : "standby");
+    }
+  }
+
   /**
-   * How far the reader has come.
+   * How far a reader has come.
    *
-   * @param stream differs after every break in the stream
+   * @param stream differs after every break in what it was given
    * @param reader differs for every process that has read it
-   * @param zxid through which the changes are safe with the reader, and gone from the store
+   * @param zxid through which the changes are safe with the reader
    * @param millis the time of that zxid
    * @param bytes of all that was ever appended, those through that zxid
-   * @param maxBacklogBytes servers drop the stream once it holds more
+   * @param maxBacklogBytes servers drop the reader once the stream holds more for it
+   * @param isDropped whether they have, so that nothing is kept for it
    */
   public record Cursor(
-      long stream, long reader, long zxid, long millis, long bytes, long maxBacklogBytes) {}
+      Role role,
+      long stream,
+      long reader,
+      long zxid,
+      long millis,
+      long bytes,
+      long maxBacklogBytes,
+      boolean isDropped) {
+    /** That of a reader which has nothing yet. */
+    public static Cursor first(
+        Role role, long stream, long reader, long millis, long maxBacklogBytes) {
+      return new Cursor(role, stream, reader, 0, millis, 0, maxBacklogBytes, false);
+    }
+
+    public Cursor moved(long byReader, long toZxid, long toMillis, long toBytes, long maxBytes) {
+      return new Cursor(role, stream, byReader, toZxid, toMillis, toBytes, maxBytes, isDropped);
+    }
+
+    private Cursor dropped() {
+      return new Cursor(role, stream, reader, zxid, millis, bytes, maxBacklogBytes, true);
+    }
+  }
+
+  /** No transaction after the versionstamp names a parcel from before the version. */
+  public record ParcelFence(long versionstamp, long version, long millis) {}
+
+  /**
+   * Who reads the stream at one version.
+   *
+   * @param appendedBytes the {@linkplain #weightBytes weight} of all entries since its start
+   */
+  public record Readers(long version, List<Cursor> cursors, long appendedBytes, ParcelFence fence) {
+    public Optional<Cursor> of(Role role) {
+      return cursors.stream().filter(it -> it.role == role).findAny();
+    }
+
+    private Optional<Cursor> besides(Role role) {
+      return cursors.stream().filter(it -> it.role != role).findAny();
+    }
+
+    private Optional<Cursor> servedBesides(Role role) {
+      return besides(role).filter(it -> !it.isDropped);
+    }
+  }
 
   /** What the markers of the {@link PersistentWatchRegistry#log} say. */
   public static Mode mode(List<Row> markers) {
@@ -87,16 +150,21 @@ public final class ChangeStream {
     return new RangeRead<>(PersistentWatchRegistry.log().markers(), RangeRead.ALL, rows -> rows);
   }
 
-  /** Empty if the stream is off. */
-  public static RangeRead<Optional<Cursor>> cursor() {
-    return new RangeRead<>(
-        Range.startingWith(Keyspace.streamCursor()),
-        1,
-        rows -> rows.stream().findFirst().map(ChangeStream::decodeCursor));
+  /** It may miss. */
+  public Readers readers(ReadView view) {
+    List<Cursor> cursors = new ArrayList<>();
+    for (Role role : Role.values()) {
+      view.get(RangeRead.valueOf(role.key())).ifPresent(it -> cursors.add(decodeCursor(role, it)));
+    }
+    ParcelFence fence =
+        view.get(RangeRead.valueOf(PARCEL_FENCE))
+            .map(ByteBuffer::wrap)
+            .map(in -> new ParcelFence(versionstamps.get(in), in.getLong(), in.getLong()))
+            .orElse(new ParcelFence(0, 0, 0));
+    return new Readers(view.version(), cursors, appendedBytes(view), fence);
   }
 
-  /** The {@linkplain #weightBytes weight} of all entries since the start. It may miss. */
-  public static long appendedBytes(ReadView view) {
+  private static long appendedBytes(ReadView view) {
     long sum = 0;
     for (Key total : TOTALS) {
       for (Row row : view.get(new RangeRead<>(Range.startingWith(total), 1, rows -> rows))) {
@@ -156,16 +224,6 @@ public final class ChangeStream {
         : Optional.empty();
   }
 
-  /** Aborts each transaction under way that names a parcel. */
-  public static void fenceParcels(TransactionBuilder into) {
-    into.add(new Mutation.Clear(PARCEL_FENCE));
-  }
-
-  /** Takes a version from before a fence, through which the reader has all changes. */
-  public static void dropParcels(long version, TransactionBuilder into) {
-    into.add(new Mutation.ClearRange(new Range(PARCELS, Keyspace.withId(PARCELS, version))));
-  }
-
   /** Starts a new stream, in place of any other. That aborts each write under way, once. */
   public static void start(Cursor cursor, TransactionBuilder into) {
     discardEntries(into);
@@ -173,26 +231,79 @@ public final class ChangeStream {
     write(cursor, into);
   }
 
-  /** Moves the cursor, and removes the entries through it. */
-  public void advance(Cursor cursor, TransactionBuilder into) {
-    into.dependOn(Keyspace.streamCursor());
-    write(cursor, into);
-    for (Key log : LOGS) {
-      into.add(new Mutation.ClearRange(new Range(log, versionstamps.after(log, cursor.zxid))));
+  /** Keeps every later change for a new reader, in place of any other of its kind. */
+  public static void join(Cursor first, Readers readers, TransactionBuilder into) {
+    if (readers.servedBesides(first.role).isEmpty()) {
+      start(first, into);
+    } else {
+      into.takeTurn(READERS);
+      write(
+          first.moved(first.reader, 0, first.millis, readers.appendedBytes, first.maxBacklogBytes),
+          into);
     }
   }
 
-  /** Gives up on the reader, unless it has moved the cursor meanwhile. */
-  public static void drop(Cursor cursor, TransactionBuilder into) {
-    discardEntries(into);
-    into.add(new Mutation.Set(MARKER, new byte[] {1}));
+  /** Moves a cursor, and removes what every reader has. */
+  public void advance(Cursor cursor, Readers readers, TransactionBuilder into) {
     write(cursor, into);
+    if (cursor.isDropped) {
+      return;
+    }
+    // The other only moves on, and one that joins meanwhile needs nothing from before that.
+    Optional<Cursor> other = readers.servedBesides(cursor.role);
+    long through = Math.min(cursor.zxid, other.map(Cursor::zxid).orElse(Long.MAX_VALUE));
+    trim(through, into);
+    ParcelFence fence = readers.fence;
+    // Only one of them keeps this time, since their clocks may differ.
+    if ((other.isEmpty() || cursor.role == Role.ARCHIVER)
+        && through >= fence.versionstamp
+        && Math.abs(cursor.millis - fence.millis) >= PARCEL_PERIOD.toMillis()) {
+      into.add(
+          new Mutation.ClearRange(new Range(PARCELS, Keyspace.withId(PARCELS, fence.version))));
+      ByteBuffer next =
+          ByteBuffer.allocate(2 * Long.BYTES).putLong(readers.version).putLong(cursor.millis);
+      into.add(new Mutation.SetVersionstampedValue(PARCEL_FENCE, 0, next.array()));
+    }
+  }
+
+  /** Gives up on a reader, unless it has moved its cursor meanwhile. */
+  public void drop(Cursor cursor, Readers readers, TransactionBuilder into) {
+    release(cursor.role, readers, into);
+    write(cursor.dropped(), into);
+  }
+
+  /** Forgets a reader. Without any, the stream is off. */
+  public void leave(Role role, Readers readers, TransactionBuilder into) {
+    if (readers.besides(role).isEmpty()) {
+      turnOff(into);
+    } else {
+      release(role, readers, into);
+      into.add(new Mutation.Clear(role.key()));
+    }
   }
 
   public static void turnOff(TransactionBuilder into) {
     discardEntries(into);
     into.add(new Mutation.Clear(MARKER));
-    into.add(new Mutation.Clear(Keyspace.streamCursor()));
+    for (Role role : Role.values()) {
+      into.add(new Mutation.Clear(role.key()));
+    }
+  }
+
+  private void release(Role role, Readers readers, TransactionBuilder into) {
+    if (readers.servedBesides(role).orElse(null) instanceof Cursor other) {
+      into.takeTurn(READERS);
+      trim(other.zxid, into);
+    } else {
+      discardEntries(into);
+      into.add(new Mutation.Set(MARKER, new byte[] {1}));
+    }
+  }
+
+  private void trim(long throughZxid, TransactionBuilder into) {
+    for (Key log : LOGS) {
+      into.add(new Mutation.ClearRange(new Range(log, versionstamps.after(log, throughZxid))));
+    }
   }
 
   /** A stripe's entries after a zxid that lies inside no transaction. */
@@ -212,23 +323,33 @@ public final class ChangeStream {
   }
 
   private static void discardEntries(TransactionBuilder into) {
-    into.dependOn(Keyspace.streamCursor());
+    into.takeTurn(READERS);
+    into.add(new Mutation.Clear(PARCEL_FENCE));
     // Aborts whoever decided under the old mode, and leaves a running backup's id as it is.
     into.add(new Mutation.Add(Keyspace.backup(), 0));
     TOTALS.forEach(it -> into.add(new Mutation.ClearRange(Keyspace.through(it, Keyspace.LOG))));
   }
 
   private static void write(Cursor cursor, TransactionBuilder into) {
-    ByteBuffer value = ByteBuffer.allocate(6 * Long.BYTES);
+    ByteBuffer value = ByteBuffer.allocate(6 * Long.BYTES + 1);
     value.putLong(cursor.stream).putLong(cursor.reader).putLong(cursor.zxid);
     value.putLong(cursor.millis).putLong(cursor.bytes).putLong(cursor.maxBacklogBytes);
-    into.add(new Mutation.Set(Keyspace.streamCursor(), value.array()));
+    value.put((byte) (cursor.isDropped ? 1 : 0));
+    into.dependOn(cursor.role.key());
+    into.add(new Mutation.Set(cursor.role.key(), value.array()));
   }
 
-  private static Cursor decodeCursor(Row row) {
-    ByteBuffer in = row.valueBuffer();
+  private static Cursor decodeCursor(Role role, byte[] value) {
+    ByteBuffer in = ByteBuffer.wrap(value);
     return new Cursor(
-        in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getLong());
+        role,
+        in.getLong(),
+        in.getLong(),
+        in.getLong(),
+        in.getLong(),
+        in.getLong(),
+        in.getLong(),
+        in.get() != 0);
   }
 
   private static List<Key> stripes(char item) {

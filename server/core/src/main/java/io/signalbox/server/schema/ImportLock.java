@@ -70,6 +70,12 @@ public final class ImportLock {
     write(new State(loader, loadedZxid, true), into);
   }
 
+  /** Takes the import lock from its holder, whose transactions under way then never commit. */
+  public void takeOver(long loader, State held, TransactionBuilder into) {
+    dependOn(into);
+    write(new State(loader, held.loadedZxid, true), into);
+  }
+
   public void open(long loadedZxid, boolean isRestore, int format, TransactionBuilder into) {
     write(new State(0, loadedZxid, true), into);
     if (format >= Release.FORMAT_0_3) {

@@ -55,10 +55,12 @@ import java.nio.ByteBuffer;
  * v               a vs kind path  (a persistent watch got a subscriber)    PersistentWatchRegistry
  * ~w              l vs hash       (the same, as loops read it)
  *                 n               how many of those have lapsed
+ *                 o               the session whose end lifts the embargo  Failover
  *                 p               (a backup is running)                    BackupChangeLog
  *                 q               vs of the last quota's change            Quotas
  *                 r               the number of the last order             RuleTable
  *                 s               (changes are streamed), or dropped       ChangeStream
+ *                 t               the standby for which it was stopped     Failover
  *                 u               vs of the mark below
  *                 v               the format that the servers use          StoredFormat
  * W     hash, or none             (never there: a conflict key)
@@ -91,10 +93,14 @@ import java.nio.ByteBuffer;
  *                 b               vs of the end of the last load
  *                 c               its year, the names that were skipped    Ancestry
  * G     stream    a               how many batches it has loaded
+ *       standby   a, b session    whom it follows, how far; a timeout      StandbyTable
  * b               a               the backup that is running               BackupChangeLog
  *       lease     a               vs of its last sign of life
  * B     stripe    a vs number     nodes and sessions that changed
- * S               a               how far its reader has come              ChangeStream
+ * S               a               how far the archiver has come            ChangeStream
+ *       standby   a               the same for the standby
+ *       parcels   a               vs, version and time of their last fence
+ *       timeout   a               the longest that any server grants       Failover
  *       stripe    b               bytes ever appended
  *                 c version id n  a chunk of changes that were sent ahead
  *                 l vs number     a chunk of a transaction's changes
@@ -134,10 +140,12 @@ final class Keyspace {
 
   static final char LAPSED = 'n';
 
+  static final char EMBARGO = 'o';
   static final char BACKING_UP = 'p';
   static final char QUOTAS_CHANGED = 'q';
   static final char LAST_ORDER = 'r';
   static final char STREAMING = 's';
+  static final char STOPPED = 't';
   static final char MARKED = 'u';
   static final char FORMAT = 'v';
 
@@ -384,8 +392,12 @@ final class Keyspace {
     return key('B', Integer.toString(stripe), MEMBER);
   }
 
-  static Key streamCursor() {
-    return key('S', "", MEMBER);
+  static Key standby(char item) {
+    return key('G', "standby", item);
+  }
+
+  static Key ofStream(String name) {
+    return key('S', name, MEMBER);
   }
 
   static Key stream(int stripe, char item) {

@@ -1,8 +1,10 @@
 package io.signalbox.server.schema;
 
+import io.signalbox.contract.Key;
 import io.signalbox.contract.Range;
 import io.signalbox.contract.Row;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -33,5 +35,11 @@ public record RangeRead<T>(Range range, int limit, Function<List<Row>, T> meanin
   @Override
   public int hashCode() {
     return range.begin().hashCode();
+  }
+
+  /** What a key holds, if it is there. No other key may begin with it. */
+  static RangeRead<Optional<byte[]>> valueOf(Key key) {
+    return new RangeRead<>(
+        Range.startingWith(key), 1, rows -> rows.stream().findFirst().map(Row::value));
   }
 }

@@ -45,6 +45,8 @@ final class Session extends StepQueue {
   /** Only a small request overlaps, which needs no share of the loop's room for work. */
   static final int MAX_OVERLAPPING_BYTES = 16 * 1024;
 
+  private static final Duration EMBARGO_POLL = Duration.ofMillis(500);
+
   private final long id;
   private final long epoch;
   private long sequence;
@@ -56,6 +58,7 @@ final class Session extends StepQueue {
   private int bigReceipts;
 
   private boolean isProving;
+  private boolean awaitsEmbargo;
   private final Router router;
 
   /** Null once it has opened. */
@@ -151,6 +154,7 @@ final class Session extends StepQueue {
     if (stepToOverlap() instanceof Step ahead
         && connection.isReady()
         && writeGate == null
+        && !context.tail().hasEmbargo()
         && connection.isSecondWithinLimits(connection.lastCall())) {
       overlap(ahead, List.of(connection.lastCall()));
     }
@@ -160,12 +164,14 @@ final class Session extends StepQueue {
     Request request = call.request();
     if (!(request instanceof Request.Read || request instanceof Request.Write)) {
       serveOther(call);
+    } else if (context.tail().hasEmbargo() && createsEphemeral(request)) {
+      awaitEmbargo();
     } else if (writeGate == null || request instanceof Request.Read) {
       List<Call> calls =
           connection.withinLimits(
               connection.callCount() == 1
                   ? List.of(call)
-                  : batching.next(connection.calls(), connection));
+                  : beforeEmbargoed(batching.next(connection.calls(), connection)));
       if (!calls.isEmpty()) {
         serve(calls);
       } else if (connection.restraint() instanceof Restraint it && it.givesUpCalls()) {
@@ -175,6 +181,34 @@ final class Session extends StepQueue {
       // The refusal's zxid is from this connection, so the client's next handshake is not suspect.
       refuse(call, ErrorCode.CONNECTION_LOSS);
       connection.addEnd();
+    }
+  }
+
+  private static boolean createsEphemeral(Request request) {
+    return request instanceof Request.Multi multi
+        ? multi.steps().stream().anyMatch(Session::createsEphemeral)
+        : request instanceof Request.Create create && create.isEphemeral();
+  }
+
+  private List<Call> beforeEmbargoed(List<Call> calls) {
+    return context.tail().hasEmbargo()
+        ? calls.stream().takeWhile(call -> !createsEphemeral(call.request())).toList()
+        : calls;
+  }
+
+  private void awaitEmbargo() {
+    if (!awaitsEmbargo) {
+      awaitsEmbargo = true;
+      context
+          .loop()
+          .schedule(
+              EMBARGO_POLL,
+              () -> {
+                awaitsEmbargo = false;
+                if (connection.isOpen()) {
+                  connection.flush();
+                }
+              });
     }
   }
 

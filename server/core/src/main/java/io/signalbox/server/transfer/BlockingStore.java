@@ -1,8 +1,6 @@
 package io.signalbox.server.transfer;
 
 import io.signalbox.contract.Outcome;
-import io.signalbox.contract.Query;
-import io.signalbox.contract.ReadResult;
 import io.signalbox.contract.Store;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.quota.QuotaCache;
@@ -11,6 +9,7 @@ import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.TransactionBuilder;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -59,19 +58,69 @@ public final class BlockingStore {
 
   /** As {@link TransferAccess#transact}. */
   public <T> void transact(Function<ReadView, T> look, BiConsumer<T, TransactionBuilder> decide) {
-    Function<T, TransactionBuilder> build =
-        seen -> {
-          TransactionBuilder builder = new TransactionBuilder();
-          decide.accept(seen, builder);
-          return builder;
-        };
     var _ =
-        this.<Boolean>call((access, done) -> access.transact(look, build, () -> done.accept(true)));
+        this.<Boolean>call(
+            (access, done) -> access.transact(look, building(decide), () -> done.accept(true)));
   }
 
-  /** Makes one attempt. */
-  public ReadResult tryToRead(long version, List<Query> queries) {
-    return call((_, done) -> store.read(version, queries, done));
+  /** Moves the store's versions past a zxid. */
+  public void skipPast(long zxid) {
+    BulkLoad.requireRoomAbove(zxid);
+    var _ = this.<Boolean>call((access, done) -> access.skipPast(zxid, () -> done.accept(true)));
+  }
+
+  /** Reads a tree that nobody is changing. */
+  public void forEachNode(Consumer<Item.Node> visit) {
+    var _ =
+        this.<Boolean>call(
+            (access, done) -> {
+              var scan =
+                  new ItemScan(
+                      access,
+                      ItemScan.MAX_BATCHES,
+                      (_, item) -> item.map(Item.Node.class::cast).ifPresent(visit));
+              scan.addTree();
+              access.refresh(() -> scan.run(() -> done.accept(true)));
+            });
+  }
+
+  /** As {@link BulkLoad#fillLocked}. */
+  public void fill(
+      long loader, Inventory inventory, Iterator<Item> items, Consumer<Progress> progress) {
+    waiter.await(() -> new BulkLoad(loop, store, loader, inventory, progress).fillLocked(items));
+  }
+
+  /** Starts any calls to the store, and does not wait for the answer that they give. */
+  public <T> CompletableFuture<T> begin(BiConsumer<Store, Consumer<T>> calls) {
+    return start((_, done) -> calls.accept(store, done));
+  }
+
+  /** As {@link #look}, but does not wait. */
+  public <T> CompletableFuture<T> beginToLook(Function<ReadView, T> look) {
+    return start((access, done) -> access.lookAfresh(look, done));
+  }
+
+  /** As {@link #transact}, but makes one attempt, and does not wait for that to end. */
+  public <T> CompletableFuture<?> beginToTry(
+      Function<ReadView, T> look, BiConsumer<T, TransactionBuilder> decide) {
+    record Seen<T>(long version, T value) {}
+    return this.<Boolean>start(
+        (access, done) ->
+            access.lookAfresh(
+                view -> new Seen<>(view.version(), look.apply(view)),
+                seen -> {
+                  TransactionBuilder builder = building(decide).apply(seen.value);
+                  if (builder.changeNothing()) {
+                    done.accept(true);
+                  } else {
+                    store.commit(builder.toTransaction(seen.version, 1), _ -> done.accept(true));
+                  }
+                }));
+  }
+
+  /** Waits for what has been begun. */
+  public <T> T await(CompletableFuture<T> begun) {
+    return waiter.await(() -> begun);
   }
 
   /** Decides some transactions at one version, and makes one attempt at each, side by side. */
@@ -91,12 +140,22 @@ public final class BlockingStore {
         });
   }
 
+  private static <T> Function<T, TransactionBuilder> building(
+      BiConsumer<T, TransactionBuilder> decide) {
+    return seen -> {
+      TransactionBuilder builder = new TransactionBuilder();
+      decide.accept(seen, builder);
+      return builder;
+    };
+  }
+
   private <T> T call(BiConsumer<TransferAccess, Consumer<T>> call) {
-    return waiter.await(
-        () -> {
-          CompletableFuture<T> answer = new CompletableFuture<>();
-          call.accept(new TransferAccess(loop, store, answer), answer::complete);
-          return answer;
-        });
+    return await(start(call));
+  }
+
+  private <T> CompletableFuture<T> start(BiConsumer<TransferAccess, Consumer<T>> call) {
+    CompletableFuture<T> answer = new CompletableFuture<>();
+    loop.execute(() -> call.accept(new TransferAccess(loop, store, answer), answer::complete));
+    return answer;
   }
 }

@@ -6,9 +6,6 @@ import io.signalbox.contract.Limits;
 import io.signalbox.contract.Store;
 import io.signalbox.runtime.Invariant;
 import io.signalbox.runtime.Loop;
-import io.signalbox.runtime.Release;
-import io.signalbox.server.schema.ChangeStream;
-import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.ImportLock;
 import io.signalbox.server.schema.ItemId;
 import io.signalbox.server.schema.RuleTable;
@@ -105,6 +102,11 @@ public final class BulkLoad {
                 () -> access.skipPast(zxid, () -> write(items, done))));
   }
 
+  /** The same in a store that has just been emptied, and locked under this load's id. */
+  CompletableFuture<Void> fillLocked(Iterator<Item> items) {
+    return step(done -> access.skipPast(expected.zxid(), () -> write(items, done)));
+  }
+
   /** Brings the items up to a later zxid, and verifies those that changed. None may come twice. */
   public CompletableFuture<Void> update(List<ItemChange> changes, long zxid) {
     requireRoomAbove(zxid);
@@ -135,22 +137,10 @@ public final class BulkLoad {
 
   private TransactionBuilder takeLock(Occupancy store) {
     TransactionBuilder builder = new TransactionBuilder();
-    if (store.importLock().loader() == id) {
-      return builder;
+    if (store.importLock().loader() != id) {
+      store.requireEmpty();
+      store.emptyAndLock(id, expected.zxid(), tables, builder);
     }
-    store.requireEmpty();
-    if (!store.importLock().isLocked()) {
-      // Nothing changes a tree that is empty but a session, and each has a heartbeat.
-      for (int slice = 0; slice < ExpiryIndex.SLICES; slice++) {
-        tables.expiry().dependOnSlice(slice, builder);
-      }
-    }
-    if (!store.hasFormat()) {
-      StoredFormat.mark(Release.CURRENT.newestFormat(), builder);
-    }
-    tables.importLock().dependOn(builder);
-    ChangeStream.turnOff(builder);
-    tables.importLock().emptyAndLock(id, expected.zxid(), builder);
     return builder;
   }
 

@@ -31,8 +31,16 @@ final class ItemScan {
   /** Batches in flight: enough to keep the reading thread busy. */
   static final int MAX_BATCHES = 12;
 
-  /** A batch that takes longer has waited in a queue, where clients' reads wait too. */
+  /**
+   * A batch that takes so much longer than a round trip has waited in a queue, where clients' reads
+   * wait too.
+   */
   private static final Duration SLOW = Duration.ofMillis(25);
+
+  /** A store in another region gets its batches once over for each such part of a round trip. */
+  private static final Duration NEAR = Duration.ofMillis(8);
+
+  private static final int MAX_DISTANCE = 16;
 
   /** Names read at once. A directory of any size is read in such pages, across versions. */
   private static final int PAGE_NAMES = 4096;
@@ -111,7 +119,8 @@ final class ItemScan {
     if (batches == 0 && tasks.isEmpty()) {
       done.run();
     }
-    while (batches < allowedBatches && !tasks.isEmpty()) {
+    int distance = Math.clamp(access.leastTripNanos() / NEAR.toNanos(), 1, MAX_DISTANCE);
+    while (batches < allowedBatches * distance && !tasks.isEmpty()) {
       List<Task> batch = new ArrayList<>();
       for (int weight = 0; weight < BATCH_WEIGHT && !tasks.isEmpty(); ) {
         weight += tasks.peek().weight;
@@ -122,7 +131,8 @@ final class ItemScan {
       access.look(
           view -> batch.stream().map(task -> task.look(view)).toList(),
           sequels -> {
-            int step = access.nowNanos() - startNanos > SLOW.toNanos() ? -1 : 1;
+            long queuedNanos = access.nowNanos() - startNanos - access.leastTripNanos();
+            int step = queuedNanos > SLOW.toNanos() ? -1 : 1;
             allowedBatches = Math.clamp(allowedBatches + step, minBatches, MAX_BATCHES);
             sequels.forEach(Runnable::run);
             batches--;

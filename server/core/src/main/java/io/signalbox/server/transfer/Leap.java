@@ -2,6 +2,7 @@ package io.signalbox.server.transfer;
 
 import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.Lifespan;
+import io.signalbox.server.schema.Node;
 import java.time.Duration;
 
 /**
@@ -49,6 +50,15 @@ public record Leap(long aboveZxid, long counterMargin) {
         : item;
   }
 
+  /** By how much it raises the counter of a node. */
+  public long stepAt(String path, Node node) {
+    long counter = node.children().created();
+    return mayBeParent(path, node.identity().owner())
+            && isInUse(counter, node.identity().lifespan())
+        ? step(counter)
+        : 0;
+  }
+
   /** Whether the item may have had sequential children, and gets less than the whole margin. */
   public boolean fallsShortAt(Item item) {
     return item instanceof Item.Node node
@@ -70,13 +80,19 @@ public record Leap(long aboveZxid, long counterMargin) {
   }
 
   private static boolean mayBeParent(Item.Node node) {
-    String path = node.path();
-    return node.owner() == 0 && !path.equals("/zookeeper") && !path.startsWith("/zookeeper/");
+    return mayBeParent(node.path(), node.owner());
+  }
+
+  private static boolean mayBeParent(String path, long owner) {
+    return owner == 0 && !path.equals("/zookeeper") && !path.startsWith("/zookeeper/");
+  }
+
+  private static boolean mayBeRaised(Item.Node node) {
+    return mayBeParent(node) && isInUse(node.childrenCreated(), node.lifespan());
   }
 
   /** An empty container is deleted once its counter says that it has had a child. */
-  private static boolean mayBeRaised(Item.Node node) {
-    return mayBeParent(node)
-        && (node.childrenCreated() > 0 || !node.lifespan().equals(Lifespan.CONTAINER));
+  private static boolean isInUse(long counter, Lifespan lifespan) {
+    return counter > 0 || !lifespan.equals(Lifespan.CONTAINER);
   }
 }

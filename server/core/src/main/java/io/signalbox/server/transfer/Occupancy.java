@@ -2,18 +2,27 @@ package io.signalbox.server.transfer;
 
 import io.signalbox.contract.Store;
 import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Release;
+import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.ImportLock;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.StandbyTable;
 import io.signalbox.server.schema.StoredFormat;
 import io.signalbox.server.schema.Tables;
+import io.signalbox.server.schema.TransactionBuilder;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Whether a store may be loaded. */
 public record Occupancy(
-    ImportLock.State importLock, boolean hasFormat, boolean hasNodes, int sessions) {
+    ImportLock.State importLock,
+    boolean hasFormat,
+    boolean hasNodes,
+    int sessions,
+    Optional<StandbyTable.State> standby) {
   /** Looks at a fresh version. Call it on the loop. */
   public static CompletableFuture<Occupancy> ask(Loop loop, Store store) {
     CompletableFuture<Occupancy> answer = new CompletableFuture<>();
@@ -22,13 +31,15 @@ public record Occupancy(
     return answer;
   }
 
-  static Occupancy of(ReadView view) {
+  /** It may miss. */
+  public static Occupancy of(ReadView view) {
     long misses = view.misses();
     boolean hasFormat = StoredFormat.check(view).isPresent();
     Tables tables = view.tables();
     if (view.misses() != misses) {
       // Nodes of another format must not be decoded.
-      return new Occupancy(view.get(tables.importLock().state()), false, false, 0);
+      return new Occupancy(
+          view.get(tables.importLock().state()), false, false, 0, Optional.empty());
     }
     boolean hasNodes = false;
     for (String path : Nodes.builtInPaths()) {
@@ -42,11 +53,37 @@ public record Occupancy(
     for (int slice = 0; slice < ExpiryIndex.SLICES; slice++) {
       sessions += view.get(tables.expiry().slice(slice)).size();
     }
-    return new Occupancy(view.get(tables.importLock().state()), hasFormat, hasNodes, sessions);
+    return new Occupancy(
+        view.get(tables.importLock().state()),
+        hasFormat,
+        hasNodes,
+        sessions,
+        StandbyTable.state(view));
+  }
+
+  /** Removes whatever the store holds, and takes the import lock, unless any of this changes. */
+  public void emptyAndLock(long loader, long zxid, Tables tables, TransactionBuilder into) {
+    if (!importLock.isLocked()) {
+      // Nothing changes a tree that is empty but a session, and each has a heartbeat.
+      for (int slice = 0; slice < ExpiryIndex.SLICES; slice++) {
+        tables.expiry().dependOnSlice(slice, into);
+      }
+    }
+    if (!hasFormat) {
+      StoredFormat.mark(Release.CURRENT.newestFormat(), into);
+    }
+    tables.importLock().dependOn(into);
+    ChangeStream.turnOff(into);
+    tables.importLock().emptyAndLock(loader, zxid, into);
   }
 
   /** While the import lock is held a store counts as empty, so that a load can begin afresh. */
   public void requireEmpty() {
+    if (importLock.isLocked()
+        && standby.filter(it -> it.phase() != StandbyTable.Phase.LOADING).isPresent()) {
+      throw new TransferFailure(
+          "the store is a standby, and was left as it is: promote it, or load a new one");
+    }
     if (!importLock.isLocked() && hasNodes) {
       throw new TransferFailure(
           "the store is not empty, and was left as it is: load a new one, or delete its nodes");

@@ -28,6 +28,7 @@ final class TransferAccess {
   private final Tables tables;
   private final CompletableFuture<?> outcome;
   private long version;
+  private long leastTripNanos = Long.MAX_VALUE;
 
   /** The transfer has ended when the outcome is complete. */
   TransferAccess(Loop loop, Store store, CompletableFuture<?> outcome) {
@@ -44,6 +45,11 @@ final class TransferAccess {
   /** The version at which {@link #look} reads. It rises when it can no longer be read. */
   long version() {
     return version;
+  }
+
+  /** The quickest answer so far, which shows how far away the store is. Ask after a refresh. */
+  long leastTripNanos() {
+    return leastTripNanos;
   }
 
   long nowNanos() {
@@ -66,6 +72,11 @@ final class TransferAccess {
   /** Runs a function of a {@link ReadView} until it has no misses, all of it at one version. */
   <T> void look(Function<ReadView, T> look, Consumer<T> done) {
     new Attempts().look(look, done);
+  }
+
+  /** The same at a fresh version of its own, which comes with the first read. */
+  <T> void lookAfresh(Function<ReadView, T> look, Consumer<T> done) {
+    new Attempts().lookAfresh(look, done);
   }
 
   /**
@@ -119,6 +130,7 @@ final class TransferAccess {
       fresh(
           fresh -> {
             version = Math.max(version, fresh);
+            noteAnswer();
             then.run();
           });
     }
@@ -143,12 +155,20 @@ final class TransferAccess {
       read(at(first), look, done, () -> read(at(version), look, done, atAnother));
     }
 
+    <T> void lookAfresh(Function<ReadView, T> look, Consumer<T> done) {
+      read(at(ReadView.FRESH), look, done, () -> lookAfresh(look, done));
+    }
+
     <T> void transact(
         Function<ReadView, T> look, Function<T, TransactionBuilder> decide, Runnable done) {
       Runnable again = () -> transact(look, decide, done);
       fresh(
           fresh ->
               read(at(fresh), look, seen -> commit(decide.apply(seen), fresh, done, again), again));
+    }
+
+    private void noteAnswer() {
+      leastTripNanos = Math.min(leastTripNanos, loop.nowNanos() - startNanos);
     }
 
     private void fresh(LongConsumer then) {
@@ -162,6 +182,7 @@ final class TransferAccess {
       long misses = view.misses();
       T seen = look.apply(view);
       if (view.misses() == misses) {
+        noteAnswer();
         done.accept(seen);
       } else {
         view.load(

@@ -5,6 +5,7 @@ import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.quota.QuotaCache;
 import io.signalbox.server.schema.Author;
 import io.signalbox.server.schema.ChangeStream;
+import io.signalbox.server.schema.Failover;
 import io.signalbox.server.schema.Lifespan;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Nodes.Aspect;
@@ -45,6 +46,7 @@ public record PutBack(
       List<PutBack> nodes, Author author, long nowMillis, ReadView view, QuotaCache quotas) {
     long misses = view.misses();
     List<Row> markers = view.get(ChangeStream.markers());
+    Failover.requireNotStopped(markers);
     if (view.misses() == misses) {
       quotas.noteChangedAt(view.tables().quotas().changedAt(markers));
     }

@@ -10,6 +10,7 @@ import io.signalbox.server.flow.Scheduler;
 import io.signalbox.server.schema.ChangeFeeds;
 import io.signalbox.server.schema.ChangeFeeds.Fence;
 import io.signalbox.server.schema.ChangeStream;
+import io.signalbox.server.schema.Failover;
 import io.signalbox.server.schema.PersistentWatchRegistry;
 import io.signalbox.server.schema.RuleTable;
 import io.signalbox.server.schema.StoredFormat;
@@ -59,6 +60,7 @@ public final class TailReader implements Tail.Listener {
       ChangeStream.Mode streamMode,
       long quotasChangedAt,
       long lastOrder,
+      boolean hasEmbargo,
       PersistentWatchRegistry.Latest noRegistrations) {}
 
   /**
@@ -260,12 +262,14 @@ public final class TailReader implements Tail.Listener {
   }
 
   private Markers decode(List<Row> rows) {
+    Failover.requireNotStopped(rows);
     return new Markers(
         StoredFormat.check(rows),
         tables.changeLog().isRunning(rows),
         ChangeStream.mode(rows),
         tables.quotas().changedAt(rows),
         RuleTable.lastOrder(rows),
+        Failover.embargo(rows).isPresent(),
         tables.registrations().latest(List.of(), rows));
   }
 

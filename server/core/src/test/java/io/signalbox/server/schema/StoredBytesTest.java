@@ -370,9 +370,38 @@ class StoredBytesTest {
   }
 
   private void showStream() {
-    var cursor = new ChangeStream.Cursor(1, 2, OLD_ZXID, 4, 5, 6);
+    var cursor =
+        new ChangeStream.Cursor(ChangeStream.Role.ARCHIVER, 1, 2, OLD_ZXID, 4, 5, 6, false);
+    var standby =
+        new ChangeStream.Cursor(ChangeStream.Role.STANDBY, 1, 2, OLD_ZXID, 40_000, 5, 6, false);
+    var readers =
+        new ChangeStream.Readers(OLD_ZXID, List.of(), 0, new ChangeStream.ParcelFence(0, 0, 0));
+    show(
+        "A standby's cursor, and a fence of parcels",
+        into -> tables.stream().advance(standby, readers, into));
+    show(
+        "A stopped primary",
+        into -> {
+          Failover.noteLongestTimeout(40_000, into);
+          Failover.stop(1, into);
+        });
+    show(
+        "A standby",
+        into -> {
+          StandbyTable.write(
+              new StandbyTable.State(
+                  StandbyTable.Phase.PROMOTED,
+                  new StandbyTable.Source(new Ancestry(1, 2, 2027, 3), 4, "/etc/a"),
+                  OLD_ZXID,
+                  5,
+                  6,
+                  new StandbyTable.Loss(7, 8)),
+              into);
+          StandbyTable.writeOwner(SESSION, 30_000, into);
+          Failover.imposeEmbargo(SESSION, into);
+        });
     show("A stream", into -> ChangeStream.start(cursor, into));
-    show("A dropped stream", into -> ChangeStream.drop(cursor, into));
+    show("A dropped stream", into -> tables.stream().drop(cursor, readers, into));
     NodeChange.Data data = NodeChange.Data.of(new byte[] {'x'});
     Author client = new Author(Author.Kind.CLIENT, SESSION, "sasl:ann", "::1");
     Author restore = new Author(Author.Kind.RESTORE, 0, "root", "host");

@@ -1,0 +1,193 @@
+package io.signalbox.cli.standby;
+
+import io.signalbox.cli.archive.Spans;
+import io.signalbox.cli.common.CommandFailure;
+import io.signalbox.cli.config.Configuration;
+import io.signalbox.cli.local.Supervision;
+import io.signalbox.cli.store.ClusterOptions;
+import io.signalbox.cli.transfer.LastRestore;
+import io.signalbox.cli.transfer.RaisedItems;
+import io.signalbox.cli.transfer.Report;
+import io.signalbox.cli.transfer.Target;
+import io.signalbox.foundationdb.FoundationDbException;
+import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.StandbyTable;
+import io.signalbox.server.standby.Promotion;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** {@code signalbox promote}. */
+@Command(
+    name = "promote",
+    description = {
+      "Makes a standby serve. It first stops the primary for good, and so loses nothing.",
+      "--config or --dir names the standby. If it is interrupted, run it again."
+    })
+public final class PromoteCommand implements Runnable {
+  /** How long it tries to reach the primary: enough for a fail-over there. */
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  /** The same, once the operator has said that it is down. */
+  private static final Duration BRIEF_PATIENCE = Duration.ofSeconds(4);
+
+  @Spec private CommandSpec spec;
+  @Mixin private ClusterOptions cluster;
+
+  @Option(
+      names = "--primary",
+      paramLabel = "PATH",
+      description =
+          "The primary's configuration file, or the directory of a local cluster. Default: what"
+              + " 'signalbox standby' was last given.")
+  private @Nullable Path primary;
+
+  /**
+   * Promotes without the primary. It is off because a primary that is only cut off serves on. Give
+   * it once you have made sure that it does not. See journal/a-standby.md.
+   */
+  @Option(
+      names = "--primary-is-down",
+      description =
+          "Your word that no server of the primary serves, or ever will again. It counts only if"
+              + " the primary cannot be reached. Its last writes may be lost.")
+  private boolean isPrimaryDown;
+
+  @Option(
+      names = "--down-for",
+      paramLabel = "TIME",
+      converter = Spans.class,
+      description =
+          "With --primary-is-down: for how long that has surely been so. New ephemerals wait so"
+              + " much less. Default: 0s.")
+  private Duration downFor = Duration.ZERO;
+
+  @Override
+  public void run() {
+    if (!downFor.isZero() && !isPrimaryDown) {
+      throw new ParameterException(spec.commandLine(), "--down-for needs --primary-is-down");
+    }
+    Report report = new Report();
+    try (Target own = new Target(cluster.configuration())) {
+      var promotion =
+          new Promotion(own.blocking(), InstantSource.system(), new SecureRandom(), report);
+      Path remembered = Path.of(promotion.primaryLocation());
+      Path location = primary == null ? remembered : primary;
+      report.say("Looking for the primary of " + location);
+      Promotion.Result result;
+      try (Target source = reach(location, promotion)) {
+        report.say(source == null ? "Going on without the primary" : "Stopping the primary");
+        result =
+            source == null
+                ? promotion.afterLosing(downFor)
+                : promotion.afterStopping(source.blocking());
+      }
+      if (result.isNew()) {
+        new LastRestore(
+                Instant.now(),
+                result.end().zxid(),
+                result.leap().aboveZxid(),
+                result.ancestry().namesSkipped())
+            .leaveFor(result.ancestry(), LastRestore.accountsFolder());
+      }
+      explain(result, report);
+    }
+  }
+
+  /** Null if the promotion may do without the primary, and must. */
+  private @Nullable Target reach(Path location, Promotion promotion) {
+    if (primary == null && !Files.exists(location)) {
+      doWithout(location + " is not on this machine: name it with --primary", promotion);
+      return null;
+    }
+    Configuration configuration = StandbyCommand.configurationAt(location);
+    Duration patience = isPrimaryDown ? BRIEF_PATIENCE : PATIENCE;
+    Target source;
+    try {
+      source =
+          CompletableFuture.supplyAsync(
+                  () -> open(configuration), Thread.ofPlatform().daemon()::start)
+              .orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS)
+              .join();
+    } catch (CompletionException failure) {
+      if (!(failure.getCause() instanceof TimeoutException
+          || failure.getCause() instanceof FoundationDbException)) {
+        throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
+      }
+      doWithout(
+          failure.getCause() instanceof FoundationDbException cause
+              ? String.valueOf(cause.getMessage())
+              : "the primary's store has not answered for %d s".formatted(patience.toSeconds()),
+          promotion);
+      return null;
+    }
+    if (promotion.follows(source.blocking())) {
+      return source;
+    }
+    source.close();
+    doWithout(location + " names a cluster that is not this standby's primary", promotion);
+    return null;
+  }
+
+  private Target open(Configuration configuration) {
+    Target target = new Target(configuration, Supervision.toPrimary(cluster.directory()));
+    var _ = target.blocking().look(ReadView::version);
+    return target;
+  }
+
+  private void doWithout(String why, Promotion promotion) {
+    if (!isPrimaryDown && !promotion.hasBegun()) {
+      throw new CommandFailure(
+          why
+              + ". Nothing was changed. If you have made sure that no server of the primary serves, or"
+              + " ever will again, say so with --primary-is-down");
+    }
+    Report.warn(why);
+  }
+
+  private static void explain(Promotion.Result result, Report report) {
+    StandbyTable.Loss loss = result.loss();
+    report.say(
+        (result.isNew()
+                ? "Promoted. This cluster serves"
+                : "This cluster had been promoted already")
+            + ", with every change through "
+            + result.end());
+    report.say(
+        loss.equals(StandbyTable.Loss.NONE)
+            ? "Nothing was lost"
+            : "Whatever the primary did after that may be lost: up to %.1f s of writes"
+                .formatted(Math.ceilDiv(loss.millis(), 100) / 10.0));
+    if (result.isNew()) {
+      report.say(RaisedItems.describe(result.leap()));
+      report.say(
+          "Old sessions cannot resume. Their ephemerals stay until each one's timeout has run");
+      if (loss.embargoMillis() > 0) {
+        report.say(
+            "Creates of ephemerals wait for about %d s, since a client may hold a lock that never arrived here"
+                .formatted(Math.ceilDiv(loss.embargoMillis(), 1000)));
+      }
+    }
+    if (result.isPrimaryStopped() || loss.equals(StandbyTable.Loss.NONE)) {
+      report.say("The primary is stopped for good");
+    } else {
+      Report.warn(
+          "the old primary would serve if it came back. Keep its servers down, and run this command"
+              + " again once its store can be reached: that stops it for good");
+    }
+  }
+}

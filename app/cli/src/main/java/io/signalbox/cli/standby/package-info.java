@@ -1,0 +1,5 @@
+/** The commands {@code standby} and {@code promote}. */
+@NullMarked
+package io.signalbox.cli.standby;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,466 @@
+package io.signalbox.server.standby;
+
+import io.signalbox.runtime.Release;
+import io.signalbox.server.archive.Moment;
+import io.signalbox.server.archive.StreamState;
+import io.signalbox.server.schema.Ancestry;
+import io.signalbox.server.schema.ChangeStream;
+import io.signalbox.server.schema.ChangeStream.Cursor;
+import io.signalbox.server.schema.ChangeStream.Role;
+import io.signalbox.server.schema.Failover;
+import io.signalbox.server.schema.ImportLock;
+import io.signalbox.server.schema.RuleTable;
+import io.signalbox.server.schema.StandbyTable;
+import io.signalbox.server.schema.StandbyTable.Loss;
+import io.signalbox.server.schema.StandbyTable.Phase;
+import io.signalbox.server.schema.StandbyTable.Source;
+import io.signalbox.server.schema.StandbyTable.State;
+import io.signalbox.server.schema.StoredFormat;
+import io.signalbox.server.schema.TransactionBuilder;
+import io.signalbox.server.transfer.BackupNote;
+import io.signalbox.server.transfer.BlockingStore;
+import io.signalbox.server.transfer.Inventory;
+import io.signalbox.server.transfer.Item;
+import io.signalbox.server.transfer.Occupancy;
+import io.signalbox.server.transfer.Progress;
+import io.signalbox.server.transfer.TransferFailure;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one store a copy of another: it gives it a base, has a {@link Follower} apply the changes,
+ * and tells the primary which of those are safe. It may be killed at any point.
+ */
+public final class Standby {
+  /** The least time between two steps, once it has caught up. */
+  private static final Duration PERIOD = Duration.ofMillis(50);
+
+  /** The least time between two moves of the cursor. */
+  private static final Duration CURSOR_PERIOD = Duration.ofMillis(150);
+
+  /** A {@link Backup} of the primary, whose items can be read more than once. */
+  public interface Base extends Iterable<Item>, AutoCloseable {
+    long zxid();
+
+    @Override
+    void close();
+  }
+
+  /** What a standby needs of its process. */
+  public interface Host extends Consumer<Progress> {
+    Base copyBase();
+
+    /** How much the primary may keep for a standby that is away. */
+    long maxBacklogBytes();
+
+    void say(String news);
+
+    void warn(String warning);
+  }
+
+  /** Why a standby does not go on. */
+  public enum End {
+    PROMOTED,
+    TAKEN_OVER,
+    TURNED_OFF
+  }
+
+  private final BlockingStore primary;
+  private final BlockingStore store;
+  private final String location;
+  private final InstantSource clock;
+  private final RandomGenerator random;
+  private final Host host;
+  private final long reader;
+
+  /** Those of its ids that may hold the import lock. */
+  private final Set<Long> loaders = new HashSet<>();
+
+  /** Null after a failure. */
+  private @Nullable Run run;
+
+  private record Run(Replica replica, Follower follower) {}
+
+  private Moment end = new Moment(0, 0);
+  private CompletableFuture<?> advancing = CompletableFuture.completedFuture(true);
+  private long advancedMillis;
+
+  /**
+   * @param location where the primary's configuration is, for a promotion to find
+   */
+  public Standby(
+      BlockingStore primary,
+      BlockingStore store,
+      String location,
+      InstantSource clock,
+      RandomGenerator random,
+      Host host) {
+    this.primary = primary;
+    this.store = store;
+    this.location = location;
+    this.clock = clock;
+    this.random = random;
+    this.host = host;
+    this.reader = random.nextLong();
+  }
+
+  /** Makes a primary forget its standby. */
+  public static void turnOff(BlockingStore primary) {
+    primary.transact(
+        PrimaryState::in,
+        (state, into) -> {
+          requireServing(state);
+          if (state.stream().cursor().isPresent()) {
+            primary.tables().stream().leave(Role.STANDBY, state.stream().readers(), into);
+            Failover.forgetLongestTimeout(into);
+          }
+        });
+  }
+
+  /**
+   * Shuts clients out of the store, or takes it over from an earlier process. A refusal changes no
+   * node.
+   */
+  public void start() {
+    Occupancy own = store.look(Occupancy::of);
+    own.standby().ifPresent(Standby::requireUnpromoted);
+    if (store.look(Failover::stoppedFor).isPresent()) {
+      throw new TransferFailure(
+          "this store was stopped for good by a promotion: give the standby a new, empty one");
+    }
+    PrimaryState seen = primary.look(PrimaryState::in);
+    seen.stream().requireUsable();
+    Replica replica;
+    if (own.standby().orElse(null) instanceof State state) {
+      requireSource(seen, state);
+      replica =
+          take(
+              (_, now) -> {
+                requireUnpromoted(now);
+                if (!seen.is(now.source())) {
+                  throw Replica.takenOver();
+                }
+              });
+    } else {
+      replica = claim(own, seen);
+    }
+    State state = replica.state();
+
+    end = new Moment(state.zxid(), state.millis());
+    if (state.phase() == Phase.FOLLOWING && primary.look(PrimaryState::in).leadsOnFrom(state)) {
+      host.say("Going on from " + end);
+    } else {
+      join(state);
+    }
+  }
+
+  /**
+   * Applies what is new, and waits until there may be more. After a {@link TransferFailure} it can
+   * be called again.
+   */
+  public Optional<End> step() {
+    Run current = run;
+    run = null;
+    if (current == null) {
+      return resume();
+    }
+    long begunMillis = clock.millis();
+    if (!current.follower.step()) {
+      current.replica.flush();
+      return Optional.empty();
+    }
+    State durable = current.replica.durable();
+    end = new Moment(durable.zxid(), durable.millis());
+    if (advancing.isDone() && Math.abs(begunMillis - advancedMillis) >= CURSOR_PERIOD.toMillis()) {
+      advancedMillis = begunMillis;
+      advance(durable, current.follower.readBytes(), current.follower.hasCaughtUp());
+    }
+    if (current.follower.hasCaughtUp()) {
+      long restMillis = begunMillis + PERIOD.toMillis() - clock.millis();
+      if (restMillis > 0) {
+        primary.sleep(Duration.ofMillis(Math.min(restMillis, PERIOD.toMillis())));
+      }
+    }
+    run = current;
+    return Optional.empty();
+  }
+
+  /** The store is known to have every change through this. */
+  public Moment end() {
+    return end;
+  }
+
+  private Optional<End> resume() {
+    long holder = store.look(view -> view.get(view.tables().importLock().state())).loader();
+    if (!loaders.contains(holder)) {
+      return Optional.of(awaitPromotion() ? End.PROMOTED : End.TAKEN_OVER);
+    }
+    Replica replica =
+        take(
+            (loader, _) -> {
+              if (!loaders.contains(loader)) {
+                throw Replica.takenOver();
+              }
+            });
+    State state = replica.state();
+    Follower follower = new Follower(primary, replica, clock);
+    PrimaryState seen = follower.primary();
+    if (seen.stream().cursor().isEmpty() || seen.hasStandbyBesides(state.source())) {
+      return Optional.of(End.TURNED_OFF);
+    } else if (state.phase() == Phase.FOLLOWING && seen.leadsOnFrom(state)) {
+      Source source = state.source();
+      if (!source.location().equals(location)) {
+        replica.commit(state.of(new Source(source.ancestry(), source.stream(), location)), _ -> {});
+      }
+      run = new Run(replica, follower);
+    } else {
+      loadBase(replica);
+    }
+    return Optional.empty();
+  }
+
+  /** A promotion takes the lock a little before it says so. */
+  private boolean awaitPromotion() {
+    for (int second = 0; second < 10; second++) {
+      if (store.look(StandbyTable::state).filter(Standby::isPromoted).isPresent()) {
+        return true;
+      }
+      store.sleep(Duration.ofSeconds(1));
+    }
+    return false;
+  }
+
+  private Replica take(BiConsumer<Long, State> check) {
+    Replica replica = Replica.take(store, newLoader(), check);
+    loaders.retainAll(Set.of(replica.loader()));
+    return replica;
+  }
+
+  private long newLoader() {
+    long loader = random.nextLong(1, Long.MAX_VALUE);
+    loaders.add(loader);
+    return loader;
+  }
+
+  /** Makes an empty store a standby. */
+  private Replica claim(Occupancy own, PrimaryState seen) {
+    own.requireEmpty();
+    requireServing(seen);
+    if (seen.stream().cursor().isPresent()) {
+      throw hasAnother();
+    }
+    if (store.look(StoredFormat::check).orElse(Release.FORMAT_0_4) < Release.FORMAT_0_4) {
+      throw new TransferFailure(
+          "a standby needs the format of 0.4: confirm its upgrade with 'signalbox upgrade'");
+    }
+    Ancestry ancestry = BackupNote.ancestryOf(primary, clock.instant());
+    if (store.look(view -> view.get(Ancestry.stored())).equals(Optional.of(ancestry))) {
+      throw new TransferFailure("the standby and the primary are the same cluster");
+    }
+    var state =
+        new State(
+            Phase.LOADING,
+            new Source(ancestry, random.nextLong(), location),
+            0,
+            clock.millis(),
+            0,
+            Loss.NONE);
+    // A store that cannot raise its zxids must say so now, and not in a disaster.
+    store.skipPast(Promotion.zxidsAbove(state, clock.instant()));
+    long loader = newLoader();
+    store.transact(
+        Occupancy::of,
+        (now, into) -> {
+          if (now.importLock().loader() != loader) {
+            if (now.standby().isPresent()) {
+              throw Replica.takenOver();
+            }
+            now.requireEmpty();
+            now.emptyAndLock(loader, 0, store.tables(), into);
+            StandbyTable.write(state, into);
+          }
+        });
+    return new Replica(store, loader);
+  }
+
+  /** Has the primary keep its changes from now on, in the stream after the state's. */
+  private void join(State state) {
+    Cursor first =
+        Cursor.first(
+            Role.STANDBY,
+            state.source().stream() + 1,
+            reader,
+            state.millis(),
+            host.maxBacklogBytes());
+    primary.transact(
+        PrimaryState::in,
+        (seen, into) -> {
+          seen.stream().requireUsable();
+          requireServing(seen);
+          requireSource(seen, state);
+          if (!seen.stream().records(first.stream())) {
+            primary.tables().importLock().dependOn(into);
+            ChangeStream.join(first, seen.stream().readers(), into);
+          }
+        });
+  }
+
+  /**
+   * The old tree stays until the whole of the new one is on this side, and needs the primary no
+   * more.
+   */
+  private void loadBase(Replica old) {
+    State before = old.state();
+    if (before.phase() == Phase.FOLLOWING) {
+      host.warn(
+          "the primary has not kept the changes after %s, so the tree is copied again"
+              .formatted(end));
+    }
+    join(before);
+    var source =
+        new Source(
+            BackupNote.ancestryOf(primary, clock.instant()),
+            before.source().stream() + 1,
+            location);
+    long begunMillis = clock.millis();
+    try (Base base = host.copyBase()) {
+      Inventory inventory = new Inventory(base.zxid());
+      Set<Long> owners = new LinkedHashSet<>();
+      Map<Long, Integer> timeouts = new HashMap<>();
+      for (Item item : base) {
+        if (item instanceof Item.Session session) {
+          timeouts.put(session.id(), session.timeoutMillis());
+        } else {
+          inventory.add(Draft.LEAD.raise(item));
+        }
+        if (item instanceof Item.Node node && node.owner() != 0) {
+          owners.add(node.owner());
+        }
+      }
+      var state =
+          new State(
+              Phase.LOADING,
+              source,
+              base.zxid(),
+              begunMillis,
+              primary.look(Failover::longestTimeoutMillis),
+              Loss.NONE);
+      long loader = newLoader();
+      store.transact(
+          Occupancy::of,
+          (now, into) -> {
+            if (now.importLock().loader() == old.loader()) {
+              now.emptyAndLock(loader, base.zxid(), store.tables(), into);
+              RuleTable.writeRules(new byte[0], into);
+              StandbyTable.write(state, into);
+            } else if (now.importLock().loader() != loader) {
+              throw Replica.takenOver();
+            }
+          });
+      store.fill(
+          loader,
+          inventory,
+          StreamSupport.stream(base.spliterator(), false)
+              .filter(item -> !(item instanceof Item.Session))
+              .map(Draft.LEAD::raise)
+              .iterator(),
+          host);
+      for (List<Long> some : Replica.portions(List.copyOf(owners))) {
+        writeAs(
+            loader,
+            into ->
+                some.forEach(
+                    it ->
+                        StandbyTable.writeOwner(
+                            it, timeouts.getOrDefault(it, Owners.UNKNOWN), into)));
+      }
+      writeAs(loader, into -> StandbyTable.write(state.in(Phase.FOLLOWING), into));
+      end = new Moment(base.zxid(), begunMillis);
+      host.say("Copied and verified %,d nodes. Following from %s".formatted(inventory.size(), end));
+    }
+  }
+
+  /** For what may be written twice. Unlike a replica it tries again, so that no base is wasted. */
+  private void writeAs(long loader, Consumer<TransactionBuilder> write) {
+    ImportLock importLock = store.tables().importLock();
+    store.transact(
+        view -> view.get(importLock.state()),
+        (held, into) -> {
+          if (held.loader() != loader) {
+            throw Replica.takenOver();
+          }
+          importLock.dependOn(into);
+          write.accept(into);
+        });
+  }
+
+  /** The limit under which a backlog grew holds until that has been read. */
+  private void advance(State durable, long bytes, boolean hasCaughtUp) {
+    long maxBytes = host.maxBacklogBytes();
+    advancing =
+        primary.beginToTry(
+            view -> StreamState.of(Role.STANDBY, view),
+            (seen, into) -> {
+              if (seen.hasAllAfter(durable.source().stream(), durable.zxid())) {
+                Cursor old = seen.cursor().orElseThrow();
+                long limit = Math.max(maxBytes, hasCaughtUp ? 0 : old.maxBacklogBytes());
+                primary.tables().stream()
+                    .advance(
+                        old.moved(reader, durable.zxid(), durable.millis(), bytes, limit),
+                        seen.readers(),
+                        into);
+              }
+            });
+  }
+
+  private static boolean isPromoted(State state) {
+    return state.phase() == Phase.PROMOTING || state.phase() == Phase.PROMOTED;
+  }
+
+  private static void requireUnpromoted(State state) {
+    if (isPromoted(state)) {
+      throw new TransferFailure(
+          state.phase() == Phase.PROMOTED
+              ? "this cluster has been promoted, and is a standby no more"
+              : "the promotion of this cluster has begun: run 'signalbox promote' again to finish it");
+    }
+  }
+
+  private static void requireServing(PrimaryState seen) {
+    if (seen.stoppedFor().isPresent()) {
+      throw new TransferFailure("the primary was stopped for good by a promotion");
+    }
+  }
+
+  private static void requireSource(PrimaryState seen, State state) {
+    if (!seen.is(state.source())) {
+      throw new TransferFailure(
+          "this is the standby of another cluster (%s), and was left as it is: name that one, or use a new store"
+              .formatted(state.source().location()));
+    } else if (seen.version() < state.zxid()) {
+      throw new TransferFailure(
+          "the standby has reached zxid 0x%x, and the primary is only at 0x%x, so it has lost writes"
+              .formatted(state.zxid(), seen.version()));
+    } else if (seen.hasStandbyBesides(state.source())) {
+      throw hasAnother();
+    }
+  }
+
+  private static TransferFailure hasAnother() {
+    return new TransferFailure(
+        "the primary has another standby. To give that up, run 'signalbox standby --off' first");
+  }
+}

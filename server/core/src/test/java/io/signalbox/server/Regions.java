@@ -1,0 +1,209 @@
+package io.signalbox.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.fakes.ModelStore;
+import io.signalbox.server.config.ServerSettings;
+import io.signalbox.server.standby.Promotion;
+import io.signalbox.server.standby.Standby;
+import io.signalbox.server.transfer.BlockingStore;
+import io.signalbox.server.transfer.Item;
+import io.signalbox.server.transfer.Progress;
+import io.signalbox.server.transfer.TransferFailure;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * A primary and its standby, a round trip of 80 ms apart. The standby's process runs only when it
+ * is told.
+ */
+final class Regions implements Standby.Host {
+  static final long LEAD = 4_600_000;
+
+  final Rig primary;
+  final Rig second;
+  final List<String> warnings = new ArrayList<>();
+  final List<RuntimeException> thrownInPrimary = new ArrayList<>();
+  final InstantSource clock;
+  long maxBacklogBytes = 100 << 20;
+  int bases;
+  Standby standby;
+
+  /** How many more answers the commands await before the one that is waiting is killed. */
+  int lifeLeft = Integer.MAX_VALUE;
+
+  /** A command has been killed. What it had sent may still arrive. */
+  static final class Killed extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  Regions(long seed) {
+    this(new Rig(seed, 2, ServerSettings.DEFAULTS));
+  }
+
+  Regions(Rig primary) {
+    this(primary, primary.neighbour());
+  }
+
+  Regions(Rig primary, Rig second) {
+    this.primary = primary;
+    this.second = second;
+    this.clock = () -> Instant.ofEpochMilli(primary.now().toMillis());
+  }
+
+  /** In place of any earlier process. */
+  Regions start() {
+    standby = new Standby(far(), near(), "there", clock, primary.simulation.random(), this);
+    standby.start();
+    return this;
+  }
+
+  Regions catchUp() {
+    primary.runFor(Duration.ofMillis(2));
+    // Long enough for it to have asked about new owners.
+    for (long until = clock.millis() + 500; standby.end().millis() < until; ) {
+      assertThat(standby.step()).isEmpty();
+    }
+    return this;
+  }
+
+  Optional<Standby.End> stepPastFailures() {
+    try {
+      return standby.step();
+    } catch (TransferFailure failure) {
+      assertThat(failure).hasMessageNotContaining("does not follow");
+      return Optional.empty();
+    }
+  }
+
+  Promotion promotion() {
+    return new Promotion(near(), clock, primary.simulation.random(), this);
+  }
+
+  /**
+   * The primary's servers are left running after they have thrown, to show that they do nothing.
+   */
+  Promotion.Result promote() {
+    expectStop(0);
+    expectStop(1);
+    return promotion().afterStopping(far());
+  }
+
+  void expectStop(int server) {
+    primary.server(server).process().onThrow(thrownInPrimary::add);
+    primary.server(server).cleaner().onThrow(thrownInPrimary::add);
+  }
+
+  BlockingStore far() {
+    return store(primary, Duration.ofMillis(40));
+  }
+
+  BlockingStore near() {
+    return store(second, Duration.ZERO);
+  }
+
+  /** Whether the second cluster gives a session to a client on this host. */
+  boolean admits(String host) {
+    Client client = new Client(second, 10_000);
+    client.host = host;
+    client.beginToConnect(0);
+    second.runFor(Duration.ofMillis(500));
+    return client.wasAnswered();
+  }
+
+  /** All of every node, with counters as they would be without a standby's lead. */
+  static Map<String, String> tree(Rig rig) {
+    Map<String, String> tree = new TreeMap<>();
+    ChangeStreamTest.blockingStore(rig, rig.clientLoop)
+        .forEachNode(
+            it ->
+                tree.put(
+                    it.path(),
+                    List.of(
+                            Arrays.hashCode(it.data()),
+                            it.acl(),
+                            it.owner(),
+                            it.lifespan(),
+                            it.czxid(),
+                            it.mzxid(),
+                            it.pzxid(),
+                            it.ctime(),
+                            it.mtime(),
+                            it.version(),
+                            it.aversion(),
+                            it.childrenCreated() % LEAD,
+                            it.children())
+                        .toString()));
+    return tree;
+  }
+
+  private BlockingStore store(Rig rig, Duration delay) {
+    ModelStore.Handle handle = rig.store.connect(rig.clientLoop);
+    handle.setExtraDelay(delay);
+    return new BlockingStore(
+        rig.clientLoop,
+        handle,
+        new BlockingStore.Waiter() {
+          @Override
+          public <T> T await(Supplier<CompletableFuture<T>> start) {
+            CompletableFuture<T> outcome = start.get();
+            if (lifeLeft-- == 0) {
+              lifeLeft = Integer.MAX_VALUE;
+              rig.runFor(
+                  Duration.ofNanos(
+                      rig.simulation.random().nextLong(1 + delay.toNanos() * 6 + 5_000_000)));
+              outcome.cancel(false);
+              throw new Killed();
+            }
+            return ChangeStreamTest.await(rig, outcome);
+          }
+        });
+  }
+
+  @Override
+  public Standby.Base copyBase() {
+    Copy copy = new Copy(primary);
+    long zxid = ChangeStreamTest.await(primary, copy.zxid);
+    bases++;
+    return new Standby.Base() {
+      @Override
+      public long zxid() {
+        return zxid;
+      }
+
+      @Override
+      public Iterator<Item> iterator() {
+        return copy.items.values().iterator();
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  @Override
+  public long maxBacklogBytes() {
+    return maxBacklogBytes;
+  }
+
+  @Override
+  public void accept(Progress progress) {}
+
+  @Override
+  public void say(String news) {}
+
+  @Override
+  public void warn(String warning) {
+    warnings.add(warning);
+  }
+}

@@ -1,0 +1,60 @@
+package io.signalbox.system.cli;
+
+import static org.apache.zookeeper.CreateMode.EPHEMERAL;
+import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.system.LocalCluster;
+import java.nio.file.Path;
+import java.time.Instant;
+import org.apache.zookeeper.ZooKeeper;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands of a standby, on real processes and with the stock client. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@SuppressWarnings("try") // ZooKeeper's close can be interrupted.
+class StandbyAndPromoteTest {
+  @TempDir Path directory;
+
+  @Test
+  void theArchiveAndTheStandbyAgreeWithTheClientsThoughEachKindOfProcessIsKilled()
+      throws Exception {
+    try (var both =
+        new Failovers(
+            directory, it -> LocalCluster.up(it, 3, 2), it -> LocalCluster.up(it, 1, 1))) {
+      both.second.local("slow-link", "primary", "--millis=80").orThrow();
+      both.startAll();
+      both.primary.kill("store-1");
+      both.primary.kill("server-2");
+      both.second.kill("store-1");
+      both.second.start("store-1");
+      both.restartReaders();
+      both.promoteAndCheck();
+    }
+  }
+
+  @Test
+  void aLockThatWasLostWithItsRegionIsNotGrantedWithinItsTimeout() throws Exception {
+    try (var both =
+            new Failovers(
+                directory,
+                it -> LocalCluster.up(it, 1, 1, "session.max-timeout=12s"),
+                it -> LocalCluster.up(it, 1, 1));
+        ZooKeeper holder = Clients.connect(both.primary.connectString())) {
+      both.startStandby("Following from");
+      both.second.cut("primary");
+      holder.create("/lock", null, OPEN_ACL_UNSAFE, EPHEMERAL);
+      both.primary.kill("server-1");
+      Instant stop = Instant.now();
+
+      assertThat(both.promote("--primary-is-down").orThrow()).contains("may be lost");
+      try (ZooKeeper rival = new ZooKeeper(both.second.connectString(), 4000, _ -> {})) {
+        assertThat(rival.exists("/lock", false)).isNull();
+        rival.create("/lock", null, OPEN_ACL_UNSAFE, EPHEMERAL);
+        assertThat(Instant.now()).isAfter(stop.plusSeconds(12));
+      }
+    }
+  }
+}
