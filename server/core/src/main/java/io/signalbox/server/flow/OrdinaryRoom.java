@@ -32,7 +32,10 @@ final class OrdinaryRoom extends Room {
   /** Some three dozen small writes, without which a backlog would pay a commit for each. */
   private static final int MIN_BATCH_BYTES = 16 << 10;
 
-  /** One round trip that takes so many times too long met an outage, which leaves a backlog. */
+  /**
+   * A round trip that takes so many times too long met an outage or slow disks, and less room would
+   * not shorten it. It counts only beside modest clients, and from the second in a row.
+   */
   private static final int STALL_FACTOR = 5;
 
   /** For how many round trips a modest client is remembered. */
@@ -144,7 +147,7 @@ final class OrdinaryRoom extends Room {
   private void resize(long tookNanos) {
     boolean wasStalled = isStalled;
     isStalled = tookNanos > STALL_FACTOR * targetNanos();
-    if (isStalled && !wasStalled) {
+    if (isStalled && !(wasStalled && roundsOfCare > 0)) {
       return;
     }
     // A lone batch leaves the loop idle for most of its time, so it is not to blame.

@@ -69,6 +69,15 @@ class AccountTest {
     assertThat(settled()).isBetween(500, 512);
   }
 
+  /** Three syncs of 200 ms take as long however little is asked. */
+  @Test
+  void slowDisksDoNotNarrowTheRoom() {
+    latency = ofMillis(600);
+    flood(400, 1);
+
+    assertThat(settled()).isEqualTo(400);
+  }
+
   @Test
   void anOutageDoesNotNarrowTheRoom() {
     latency = ofMillis(5);
