@@ -17,7 +17,10 @@ Up to 24 groups of up to 256 creates are under way. FoundationDB begins a depend
 
 In `DeepStormTest` a read takes 20 ms and a commit 30. Every create is now answered within 57 ms, where one took 71 before.
 
-It has not been timed on real processes.
+**It has not been timed on a quiet machine.** On six full cores of a crowded one, a storm of 1,900 sessions made 37,000 sequential creates a second, with no wrong answer, and the owner took about 6.5 µs for each create.
+That would bound it near 140,000 sequential creates a second, beside the plain ones. This is the command to run:
+
+    bin/measure signalbox --set server.loops=4 'storm --warmup-seconds 18 --seconds 6 --keep'
 
 ## Not built
 

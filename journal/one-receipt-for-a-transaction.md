@@ -56,7 +56,9 @@ After an abort each goes on alone, with receipts. After an unknown outcome all w
 | A set | 3.19 to 2.19 | 6.37 to 5.38 |
 | A lock cycle, which also [shares its delete's transaction again](one-read-for-a-turn.md) | 15.67 to 13.67 | 20.85 to 17.86 |
 
-`SharedReceiptTest` has each case, and two planted defects.
+`SharedReceiptTest` has each case, and two planted defects. One of those first went uncaught, since its test waited until the old attempt was too old to commit.
+
+The gain on the main job was counted, and not timed.
 
 ## What stays, and why
 

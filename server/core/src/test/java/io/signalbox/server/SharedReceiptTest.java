@@ -57,14 +57,12 @@ class SharedReceiptTest {
   }
 
   @Test
-  void oneThatIsStillInFlightCannotFollowTheRetries() {
+  void oneThatIsStillInFlightCannotOvertakeTheRetries() {
     ModelStore.Hold hold = rig.store.holdNext(Rig.touching("/0"));
     List<Integer> xids = together(rig, clients, i -> set("/" + i, "x"));
     rig.await(hold::hasCaught);
-    // The holder's retry is slow, so it is not what stops the first attempt.
     ModelStore.Hold retry = rig.store.holdNext(Rig.touching("/0"));
     hold.answerUnknown();
-    IntStream.range(1, SESSIONS).forEach(i -> clients.get(i).reply(xids.get(i)));
     rig.await(retry::hasCaught);
     hold.release();
     rig.runFor(Duration.ofMillis(100));
