@@ -55,3 +55,30 @@ The log is still read twice. The first reading goes on beside the loading of the
 `Rehearsal` linked the leader's code ahead of a failover, which the ahead-of-time cache now does. We killed the leader of eight fresh clusters with it, and eight without. The longest pauses were 57 to 162 ms with a median of 97, and 79 to 213 with a median of 99.
 So its 266 lines are gone. A node that runs without the cache, as with another collector, is slower at its first failover. Headers and segments are always written as 0.3 has them.
 The store is still far over its aim of 19,700 lines. We found no other mechanism that is dead.
+
+## On 32 cores
+
+`48b8f705` took turns with itself plus these changes, but for the replay's larger reads and the deleted rehearsal. **The host spoilt the first two runs of each side:** they waited 550 to 2,500 s for it, and the third 47 to 74. No answer was wrong.
+
+| | Before | After | Goal |
+|---|---|---|---|
+| The store's µs for a write, at 45,000 a second | 110, 89, **83** | 77, 70, **57** | 45 |
+| The same at 85,000 | 73, 61, **58** | 50, 47, **42** | 40 |
+| Its kB there | 7.0, 7.4, 6.8 | 4.9, 4.8, 4.7 | |
+| Write p99 at 45,000, ms | 7,635, 111, **23** | 70, 95, **20** | |
+| Seconds from `kill -9` to serving, at 50,000 a second | | 22, 19, **9.0** | 5 |
+| `bench store`, thousands a second | | 332, 435, **682** | 1,200 |
+| The same with `store.front-loops=3`, and nine threads of load | | 577, 591, **864** | |
+
+So every goal is still missed.
+
+- In a profile at 22,000 writes a second, only a third of the store's CPU is now paid for each write. The rest is the rounds' packets, syncs and wake-ups, and the compiler.
+- Of the 9 s, 2.6 went to starting the process and about 5 to the replay. In a later profile the thread that reads the log was idle for three quarters of the restart. The larger reads came of that, and have not been timed.
+- The leader's main thread is still the busiest under `bench store`.
+- An idle node with four servers took about 0.14 of a core besides its compiler, on the crowded machine. That is spread over their polls and commits, and we changed nothing for it.
+- **30 million znodes have not been run.** Working out their checkpoint showed [a bug](bug-a-large-store-outran-its-checkpoints.md).
+
+## An hour of changing sizes
+
+A real node with `store.memory=1g` had its 100 MB replaced each minute for 62 minutes, by values of a new size between 100 bytes and 90 kB. One in 500 stayed for good, so the data grew to 116 MB.
+Beside its heap of 320 MB the process took 329 MB after two minutes, 364 after twelve, 433 after eighteen and 435 at the end. It had the one range of addresses, and none of the other changes.
