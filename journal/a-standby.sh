@@ -40,7 +40,7 @@ sampler=$!
 fleet=$!
 if [[ $mode == backlog ]]; then
   until grep -qi 'warm' "$dir/fleet.log"; do sleep 1; done
-  sleep 10 && kill -STOP "$standby"
+  sleep 30 && kill -STOP "$standby"
 fi
 wait $fleet || echo "bench fleet failed: see $dir/fleet.log"
 if [[ $mode == backlog ]]; then

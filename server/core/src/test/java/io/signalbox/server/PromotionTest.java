@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.signalbox.protocol.ErrorCode;
+import io.signalbox.runtime.Loop;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.control.Controls;
 import io.signalbox.server.schema.StandbyTable;
@@ -23,11 +24,14 @@ import io.signalbox.server.standby.Standby;
 import io.signalbox.server.tenants.Rule;
 import io.signalbox.server.tenants.Rules;
 import io.signalbox.server.tenants.Subject;
+import io.signalbox.server.transfer.BlockingStore;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -160,6 +164,28 @@ class PromotionTest {
     assertThat(promotion.afterLosing(Duration.ZERO).leap().counterMargin()).isEqualTo(11_800_000);
     assertThat(Regions.tree(regions.second).get("/unused")).isEqualTo(tree.get("/unused"));
     regions.second.connect(0).must(create("/queue/", SEQUENTIAL), delete("/queue/0011800000"));
+  }
+
+  @Test
+  void theOperatorsWordIsNotTakenWhileChangesStillArrive() {
+    Loop loop = regions.second.clientLoop;
+    var besideTheStandby =
+        new BlockingStore(
+            loop,
+            regions.second.store.connect(loop),
+            new BlockingStore.Waiter() {
+              @Override
+              public <T> T await(Supplier<CompletableFuture<T>> start) {
+                regions.catchUp();
+                return ChangeStreamTest.await(regions.second, start.get());
+              }
+            });
+    var promotion =
+        new Promotion(besideTheStandby, regions.clock, regions.second.simulation.random(), regions);
+
+    assertThatThrownBy(() -> promotion.afterLosing(Duration.ZERO))
+        .hasMessageContaining("it is not down");
+    assertThat(regions.admits("clients")).isFalse();
   }
 
   @Test

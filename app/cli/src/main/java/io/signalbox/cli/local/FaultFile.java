@@ -35,6 +35,9 @@ final class FaultFile {
       MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
   private static final List<Cut> CUTS = List.of(Cut.values());
 
+  /** In the directory of a cluster that is a standby, or was one. */
+  static final String TO_PRIMARY = "run/primary.faults";
+
   private final ByteBuffer memory;
 
   FaultFile(Path path) {
@@ -47,9 +50,9 @@ final class FaultFile {
 
   /** That of the link from a standby to its primary, if the directory is a local cluster's. */
   static Optional<FaultFile> toPrimary(Path directory) {
-    return Optional.of(directory.resolve("run"))
-        .filter(Files::isDirectory)
-        .map(it -> new FaultFile(it.resolve("primary.faults")));
+    return Optional.of(directory.resolve(TO_PRIMARY))
+        .filter(it -> Files.isDirectory(it.getParent()))
+        .map(FaultFile::new);
   }
 
   Cut cut() {

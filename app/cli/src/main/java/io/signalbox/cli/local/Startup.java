@@ -68,6 +68,11 @@ final class Startup {
     List<Node> stores = cluster.nodes().stream().filter(Node::isStore).toList();
     Predicate<Node> faultless =
         _ -> node.isUnharmed() && stores.stream().allMatch(Node::isUnharmed);
+    if (Files.exists(node.log().resolveSibling(FaultFile.TO_PRIMARY))
+        && faultless.test(node)
+        && isShutOut(node)) {
+      return false;
+    }
     await(node, faultless.negate().or(this::serves), MAX_CATCH_UP_DELAY);
     boolean serves =
         node.isUnharmed()
@@ -124,7 +129,8 @@ final class Startup {
       boolean shut = target.awaitsLoad();
       if (shut) {
         System.out.println(
-            node.name() + " turns clients away until an import or a restore has finished.");
+            node.name()
+                + " turns clients away until an import or a restore has finished, or a promotion.");
       }
       return shut;
     }

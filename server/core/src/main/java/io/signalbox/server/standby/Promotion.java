@@ -59,6 +59,9 @@ public final class Promotion {
   /** Outlasts a fail-over in either store. */
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
+  /** In this time a standby that reaches its primary moves on, even if nothing is written. */
+  private static final Duration SEVERAL_STEPS = Duration.ofMillis(500);
+
   private final BlockingStore store;
   private final InstantSource clock;
   private final RandomGenerator random;
@@ -113,6 +116,14 @@ public final class Promotion {
   /** Goes by the operator's word that the primary has not served for so long, and never will. */
   public Result afterLosing(Duration downFor) {
     long wordMillis = clock.millis();
+    State before = state();
+    store.sleep(SEVERAL_STEPS);
+    State after = state();
+    if (after.phase() == Phase.FOLLOWING && after.millis() != before.millis()) {
+      throw new TransferFailure(
+          "changes still arrive from the primary, so it is not down. Nothing was changed: run this"
+              + " where 'signalbox standby' runs");
+    }
     return promote(
         false,
         replica -> {
