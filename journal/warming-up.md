@@ -26,8 +26,8 @@ The cold server took 4.3 s to its first measured second and the others 2.4 to 3.
 
 | Option | Result |
 |---|---|
-| The cache alone | In JDK 25 it holds classes and profiles, and no compiled code. With ZGC it holds no linked classes or lambdas either. A scratch cluster served 59,000 requests in its first 8 s with it, and 45,000 without. |
-| Compile all that the cache knows at once (`AOTCompileEagerly`) | 57,000. |
+| The cache alone | **With ZGC in JDK 25 it holds only parsed classes:** no profiles, linked classes or compiled code. One that G1 has made holds the first two, but ZGC refuses it. `dev` served after 1.57 to 1.74 s with it, and 1.95 to 2.24 without, in four runs each. A scratch cluster served 59,000 requests in its first 8 s with it, and 45,000 without. |
+| The older archive of classes (`SharedArchiveFile`), which holds lambdas too | 1.45 to 1.62 s. We kept the newer one, which is where profiles would come from. |
 | Less inlining, for quicker compiles | C2 did a third more methods, but 42,000 were served, without the cache. |
 | A cache for the short commands | `--version` took 0.25 s in place of 0.31. They run on another collector, so it would be a second cache. Not kept. |
 | Requests to the real store, under a hidden path | They would be in its logs, archive and metrics, and could not warm a store node. Not built. |
@@ -39,8 +39,10 @@ The cold server took 4.3 s to its first measured second and the others 2.4 to 3.
 
 `WarmUp` runs three store nodes, two servers and 400 clients, put together by the same code as real ones. Their disks are in the heap, and their network knows only each other. The last two rows gained too little for their flags.
 
-**It is only for a node that can be spared** (`Cover`), which asks the cluster every 0.4 s. Silence for 0.75 s counts as a no, so that is the most that a needed node loses by asking, as when a peer's machine is off.
-A store node that warms up leaves the store without a spare for 4 s longer. If another then fails, it joins within about a second.
+**It is only for a node that can be spared** (`Cover`), which asks the cluster every 0.4 s. Silence for 0.75 s counts as a no, so a needed server may lose that long by asking, as when a peer's machine is off.
+
+**A store node never waits,** and warms up only while it catches up. At first it waited until it was 5 s old. In its first three ready seconds its threads then took 130, 114, 109% and 143, 127, 117% of a warm peer's CPU, in two runs.
+With no warm-up they took 175, 157, 144% and 126, 138, 122%. That gain did not pay for leaving the store without a spare. We have not measured the present way.
 
 **The cache is made in the foreground,** as the last step of a build. A process in the background would outlive the command, and compete with the first cluster. Its name has a checksum of the JDK's label and a jar's time, and the JVM checks its contents.
 
@@ -52,12 +54,29 @@ It compiled 1,429, 486, 129, 82, 58 and 55 methods in successive spans of 10 s, 
 That tail is code which runs once for a turn or a transaction, and so takes tens of seconds to reach its 5,000 calls. A profile of the full job had 0.3 cores in all four servers, 40 s after their start.
 Each kind of event that comes for the first time also discards the code that had left it out, as the first closes of sessions did, with 105 traps. So the scratch clients do a little of everything.
 
+A stall of the store for 1 s cost a server about 50 traps, and the death of its only peer 260, with the cache or without. Turning speculation off prevents those, but costs too much.
+These took turns on 32 quiet cores of an AMD EPYC, with `bin/measure signalbox --rates 85000,120000 --fleet '--nodes 1000000'`. The second side also had [a cheaper generator](the-floor-of-a-socket.md).
+
+| | As it is | `PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0` |
+|---|---|---|
+| At 85,000: servers' µs for a write | 118, 119, 122 | 123, 127, 127 |
+| The store's | 54, 52, 55 | 59, 60, 57 |
+| Write p99, ms | 39, 21, 23 | 24, 29, 23 |
+| At 120,000: write p50, ms | 27, 26, 28 | 52, 51, 57 |
+
+## What is missed
+
+**On two crowded cores a warmed server carried only half of its warm rate.** Offered 40,000 writes a second, it carried 7, 7, 8, 6 and 6 thousand in its first seconds. A cold one carried 5, 6, 6, 7 and 9, and a warm one 13 to 16.
+That is one run, at a load of 100 on 32 cores, and its warm-up got through only 4,555 requests. C2 needs over 12 s of CPU, so no warm-up fits into 10 s of one or two cores. We have no such run on a quiet machine.
+The nodes of a cluster that starts all at once get no warm-up, and so meet every trap under load.
+
 ## What failed
 
 - Java expands `lib/*` in the file system's order, which unpacking changes, and the cache fits only one. The launcher now lists the jars.
 - **A moved release did not start.** A class from the cache has no location once its jar has moved, and the four-letter words asked for theirs. The test of the tarball found it.
+- With a limit of 1,024 open files, the scratch clients took them all from the real node.
 - One look in which no other server had ticked ended a warm-up on a crowded machine. It now takes three.
 
 ## Wrong guesses
 
-We expected the cache to do most of the work, and to shorten the tests.
+We expected the cache to do most of the work. We believed that it held profiles, since the JVM records them and sets `AOTReplayTraining`, until a server hit 362 traps with it and 363 without.
