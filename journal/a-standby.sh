@@ -39,7 +39,7 @@ sampler=$!
   --output "$dir/run.json" "$@" >"$dir/fleet.log" 2>&1 &
 fleet=$!
 if [[ $mode == backlog ]]; then
-  until grep -qi 'warm' "$dir/fleet.log"; do sleep 1; done
+  until grep -qsi 'warm' "$dir/fleet.log"; do sleep 1; done
   sleep 30 && kill -STOP "$standby"
 fi
 wait $fleet || echo "bench fleet failed: see $dir/fleet.log"

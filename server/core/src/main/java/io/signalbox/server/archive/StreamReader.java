@@ -20,9 +20,10 @@ import java.util.stream.IntStream;
 /** Merges the stripes of the store's {@link ChangeStream} into the one order of commits. */
 public final class StreamReader {
   /** A stripe is read no further than this, once it has given a whole transaction. */
-  private static final int STRIPE_BYTES = 1 << 20;
+  private static final int STRIPE_BYTES = 96 << 10;
 
-  private static final int STRETCH_BYTES = 2 * ChangeStream.STRIPES * STRIPE_BYTES;
+  private static final int STRETCH_BYTES = 32 << 20;
+  private static final int PAGE_BYTES = 2 * STRIPE_BYTES;
   private static final int PAGE_ROWS = 10_000;
 
   /**
@@ -139,7 +140,7 @@ public final class StreamReader {
     }
 
     Query nextPage() {
-      return new Query.Scan(rest, PAGE_ROWS, STRIPE_BYTES);
+      return new Query.Scan(rest, PAGE_ROWS, PAGE_BYTES);
     }
 
     boolean needsMore() {

@@ -27,8 +27,11 @@ import java.util.stream.IntStream;
  * {@link BackupChangeLog}.
  */
 public final class ChangeStream {
+  /** A reader gets one page of each in a round trip, so this bounds its rate from afar. */
+  public static final int STRIPES = 64;
+
   /** So that no one group of the store takes a write from every transaction. */
-  public static final int STRIPES = 16;
+  private static final int TOTAL_STRIPES = 16;
 
   /** What an entry takes in a store besides its value. */
   private static final int ENTRY_OVERHEAD_BYTES = 64;
@@ -37,7 +40,7 @@ public final class ChangeStream {
   private static final int MAX_BYTES_WITH_BIG_DATA = Limits.MAX_TRANSACTION_BYTES / 10 * 9;
 
   private static final List<Key> LOGS = stripes(Keyspace.LOG);
-  private static final List<Key> TOTALS = stripes(Keyspace.BYTES_USED);
+  private static final List<Key> TOTALS = stripes(Keyspace.BYTES_USED).subList(0, TOTAL_STRIPES);
 
   /** Each is under its transaction's read version and a digest. */
   private static final Key PARCELS = Keyspace.stream(0, 'c');
@@ -185,7 +188,9 @@ public final class ChangeStream {
   /** Completes a transaction with its changes, of which there is at least one. */
   public static void append(List<NodeChange> changes, long readVersion, TransactionBuilder into) {
     byte[] encoded = NodeChangeFormat.encode(changes);
-    int stripe = Math.floorMod(changes.getFirst().path().hashCode(), STRIPES);
+    // By the time too, or a busy node would fill one stripe.
+    NodeChange first = changes.getFirst();
+    int stripe = Math.floorMod(first.path().hashCode() + first.millis(), STRIPES);
     List<Row> entries =
         into.sizeBytes() + encoded.length <= MAX_BYTES_WITH_BIG_DATA
             ? Chunks.split(new Key(Keyspace.PRESENT), encoded)
@@ -195,7 +200,7 @@ public final class ChangeStream {
           new Mutation.SetVersionstampedKey(
               LOGS.get(stripe), 0, entry.key().bytes(), entry.value()));
     }
-    into.add(new Mutation.Add(TOTALS.get(stripe), weightBytes(entries)));
+    into.add(new Mutation.Add(TOTALS.get(stripe % TOTAL_STRIPES), weightBytes(entries)));
   }
 
   /** Gives the parcel's name. */
@@ -327,7 +332,9 @@ public final class ChangeStream {
     into.add(new Mutation.Clear(PARCEL_FENCE));
     // Aborts whoever decided under the old mode, and leaves a running backup's id as it is.
     into.add(new Mutation.Add(Keyspace.backup(), 0));
-    TOTALS.forEach(it -> into.add(new Mutation.ClearRange(Keyspace.through(it, Keyspace.LOG))));
+    for (Key first : stripes(Keyspace.BYTES_USED)) {
+      into.add(new Mutation.ClearRange(Keyspace.through(first, Keyspace.LOG)));
+    }
   }
 
   private static void write(Cursor cursor, TransactionBuilder into) {
