@@ -17,12 +17,39 @@ We traced its misses on a *small cluster*: three store nodes, three servers and 
 | Pings pass through the main loop, which leading keeps busy. | By reading. It also happened on separate machines with no fault. | A leader leaves its own loop's delay out, for 30 s at most. | A leader with turns of 30 ms stays for 30 s. |
 | A leader that was held up for 200 ms was deposed, and the next had the same backlog and colder code. | Three terms in 2 s, on those machines. We did not trace that run. | While its process gossips, it gets a second (`Election`). | In virtual time a stall of 450 ms costs no election. A hung main thread now costs a second in place of 0.2. |
 | New sockets had 1 ms of each turn, and on a cold server with a backlog a turn took 100 ms. | Handshakes waited 5 to 6 s to be read, which is as long as clients wait. **Sessions were given up:** 2,419 and 524 of 12,000 in two runs. | Their share grows with what other sockets take (`SocketLine`). | With a quarter of today's share, the line had gone in 10 s in place of 19. Three runs lost 0, 1 and 0 sessions. |
-| A loop learned a write's usual time only while nothing waited. One that began with a backlog never did, and held it to 12 ms. | By reading, and then in the rooms' own figures. | *Lulls*: see below. | Over a model store 30 ms away that takes 50,000 writes a second, over 45,000 where the floor allows 25,000. |
+| A loop learned a write's usual time only while nothing waited. One that began with a backlog never did, and held it to 12 ms. | By reading, and then in the rooms' own figures. | *Lulls*: see below. | Over a model store 30 ms away that takes 50,000 writes a second, over 45,000 in place of 24,000. |
 | The time that it had learned was that of the busy moment before a flood, and stayed. | The target was 24 to 43 ms throughout, and a neighbour's p99 80 to 120. | Lulls. Also, a room goes by a round's mean and not its quickest batch, and the least target is 10 ms. | 23 to 31 ms from the third second on. The flood gets about 80,000 sets a second in place of 150,000. |
 | Half of a flooded loop's time went on reading one frame at a time. | A profile. | A client that is over 250 ms ahead of its answers is read four to eight times a second (`Inbox`). | About 120,000 sets a second in place of 80,000, in one pair of runs. |
 | A conflict gave each write of a shared transaction one of its own. | Conflicts rose from under 1% of attempts to 12% in a backlog. | In a backlog it is first split into parts of eight. | 125 attempts in place of 538 for 2,000 writes (`TripsTest`). |
 
 Where a flood began on a quiet cluster, the old target was low too, and the neighbour's p99 was 26 to 38 ms.
+
+## At full size
+
+This is **one run** of `2743cf93` on 32 cores, with four servers, 60,000 sessions and a million nodes. The host took up to three cores during it. The peak was 107,383 writes a second, 75,169 were offered, and the usual p99 was 36 ms. No answer was wrong.
+
+| Fault | Back after, s | Goal, s | What we know of a miss |
+|---|---|---|---|
+| Twice the peak for 5 s | 9.0 | 17.1 | The generator leaves out what is over 5 s late, which helps. |
+| Leader frozen | 1.9 | 2 | |
+| Whole store frozen for 5 s | 10.0 | 11.3 | |
+| A slow link for 5 s | **2.6** | 2.3 | It counts whole seconds. The sum assumes that all servers share the backlog. |
+| Leader killed, and started 8 s later | **30** | 2 | One second had a p99 of 0.4 s. It then stayed at 110 to 200 ms, and rose to 0.7 s after the start. The host took most in this stretch. Not traced. |
+| Server killed, and started 8 s later | **27** | 3 | **7,138 sessions were lost.** Those that found room were back with their watches in 2.1 s. |
+| All store nodes killed | **37** from their start | 24 | They had a leader after about 5 s, but few writes succeeded for some 8 s more, and every client gave up its connection. Not traced. |
+| All servers killed | **26** from their start | 27 | It is within the goal, but 5,837 connections were lost a second time. |
+
+With a limit of 20,000 open files, a server takes about 16,300 clients. So by arithmetic three had no room for 11,000, and the fourth most likely took itself for a spare and warmed up first. The command now starts five servers, which we have not run. A server should also count as needed while the others are full.
+
+The leadership never moved for slow links. A killed follower and a restart of every process in turn were run only on the small cluster. The first was not felt. The second had a p99 of 1.1 s, against a goal of 0.1.
+
+A second cluster, which the host left alone, had one run of each of these:
+
+| | Bystanders' write p99, ms | |
+|---|---|---|
+| A first rack, and a second | 195, 42 | The goal is 50. |
+| 20,000 watchers, as the cluster's first load | 49 | `cb78f24f` had 27 to 31, after other workloads. |
+| Reconnects with 10,000 watches | 11 | They took 43 ms in the median. ZooKeeper was not run. |
 
 ## Lulls
 
