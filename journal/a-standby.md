@@ -50,3 +50,21 @@ The primary's servers write their `session.max-timeout` into their store, since 
 | Raising counters | Each is written 4,600,000 ahead from the start, which is a restore's margin for an hour. Only a longer loss walks the tree. It costs three more keys for each node, as a restore does. A counter that comes that close to 2^31 on the primary crosses it here first. | Rewriting 3 million nodes does not fit into 10 s. Raising a counter at its first use would be on every create's path. |
 | Timeouts | Note an owner with its first ephemeral, and ask the primary afterwards. | Sessions in the stream would be in every archive too. To ask first adds a round trip to each step. |
 | A base from afar | A scan judges its batches against the quickest round trip, and has more in flight the longer that is. | It took any answer after 25 ms for overload, which at 80 ms allows 256 nodes a trip. |
+
+## What one standby carries
+
+[a-standby.sh](a-standby.sh) ran both clusters, with one store node each, and `fleet` with 300,000 nodes, on six cores of a machine whose load was 100 to 200. The standby's requests were delayed by 80 ms, so TCP's windows played no part. Each figure is of one run.
+At 15,000 writes a second it was 0.19 to 0.29 s behind, and the primary's gauge showed 0.43 to 0.61 s. `promote` took 3.6 to 4.3 s, with the start of its JVM.
+
+Six cores cannot offer the whole job. So we paused the standby for about a minute of 21,000 writes a second, and timed how it caught up.
+
+| Stripes of the stream | The primary's shard loops | Writes applied a second |
+|---|---|---|
+| 16 | 2 | 78,000 |
+| 64 | 2 | 97,000 |
+| 64 | 4 | 123,000 |
+
+**That is short of 150,000.** We had expected the CPU to be the limit, but the command's three threads used under one core between them: 8 µs a write, and 9 µs in the standby's store.
+A page has at most 256 kB, so 16 stripes gave 4 MB in a round trip, at 370 bytes a write. A shard loop answers a frame with at most 4 MB too, which is probably why more of them helped. We have not measured a primary with three nodes.
+
+Nor have we measured a first copy under the whole job. Like a backup, it ends only if it reads changed nodes faster than they change.
