@@ -346,6 +346,7 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A server of 0.2 keeps dead clients' locks on slow disks](bug-an-old-server-keeps-locks-on-slow-disks.md)
 - [A cleanup in many small steps is late on slow disks](bug-a-cleanup-in-small-steps-is-late.md)
 - [An isolated server is slow to hang up](bug-an-isolated-server-is-slow-to-hang-up.md)
+- [A zone that was cut off kept its clients](bug-a-cut-off-zone-kept-its-clients.md)
 - [A new local cluster refused an import](bug-a-new-cluster-refused-an-import.md)
 - [kazoo and the C client stalled over TLS](bug-kazoo-and-c-stalled-over-tls.md)
 - [A refused multi killed the C client](bug-a-refused-multi-killed-the-c-client.md)

@@ -339,6 +339,23 @@ class SheddingTest extends WithRoamingClients {
   }
 
   @Test
+  void soDoTheServersOfAZoneThatIsCutOffThoughTheyStillHearEachOther() {
+    servers = 5;
+    rig = new Rig(servers);
+    connect(0, 10, true);
+    rig.runFor(ofSeconds(2));
+    for (int inside = 0; inside < 2; inside++) {
+      rig.server(inside).setCut(true);
+      for (int outside = 2; outside < servers; outside++) {
+        rig.network.cut("server-" + inside, "server-" + outside);
+      }
+    }
+    run(ofSeconds(6));
+
+    assertThat(sessions().getFirst()).isZero();
+  }
+
+  @Test
   void nobodyIsShedJustAfterAServerHasGone() {
     rig.server(2).kill();
     rig.runFor(ofSeconds(2));

@@ -7,15 +7,14 @@ import io.signalbox.server.schema.Member;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Notices that a server is <i>isolated</i>: it has lost the store, and either another server has
- * not or it has lost the other servers too. Its clients' sessions are then aging, and they would
- * wait two thirds of their timeout before trying elsewhere. If the others say that they have no
- * store either, clients are as well off where they are.
+ * not or it has lost most other servers too. Its clients' sessions are then aging, and they would
+ * wait two thirds of their timeout before trying elsewhere. If most say that they have no store
+ * either, clients are as well off where they are.
  */
 final class IsolationDetector {
   private static final Logger LOG = LoggerFactory.getLogger(IsolationDetector.class);
@@ -28,14 +27,11 @@ final class IsolationDetector {
   /** After an outage of the whole store, servers find it again up to a second apart. */
   private static final int CONFIRMATIONS = 3;
 
-  private static final int ASKED_AT_ONCE = 3;
-
   private final Loop loop;
   private final Network network;
   private final Consumer<Boolean> listener;
   private List<Member> peers = List.of();
   private long storeNanos;
-  private int firstAsked;
   private int confirmations;
   private boolean isolated;
 
@@ -65,14 +61,10 @@ final class IsolationDetector {
 
   private void ask() {
     long lostNanos = storeNanos;
-    List<Member> asked =
-        IntStream.range(0, Math.min(ASKED_AT_ONCE, peers.size()))
-            .mapToObj(i -> peers.get((firstAsked + i) % peers.size()))
-            .toList();
     Peers.askIfAllAreOut(
         loop,
         network,
-        asked,
+        peers,
         allOut -> {
           if (storeNanos == lostNanos) {
             onAnswer(allOut);
@@ -84,7 +76,6 @@ final class IsolationDetector {
   private void onAnswer(boolean allOut) {
     if (allOut) {
       confirmations = 0;
-      firstAsked = (firstAsked + ASKED_AT_ONCE) % peers.size();
     } else if (++confirmations >= CONFIRMATIONS) {
       setIsolated(true);
     }

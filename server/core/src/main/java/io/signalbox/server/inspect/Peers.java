@@ -11,8 +11,8 @@ public final class Peers {
   private Peers() {}
 
   /**
-   * Tells, on the loop and within a few seconds, whether some of them answer and none of those can
-   * serve.
+   * Tells, on the loop and within a few seconds, whether the caller and those that answer are most
+   * of the servers, and none of them can serve.
    */
   @SuppressWarnings("FutureReturnValueIgnored") // Asking never fails, and the caller runs apart.
   public static void askIfAllAreOut(
@@ -22,7 +22,7 @@ public final class Peers {
         .thenAccept(
             replies -> {
               boolean allOut =
-                  !replies.byServer().isEmpty()
+                  2 * (replies.byServer().size() + 1) > members.size() + 1
                       && replies.byServer().values().stream()
                           .map(Inquiry.Reply::givenReport)
                           .noneMatch(it -> it.state() == ServerReport.State.SERVING);
