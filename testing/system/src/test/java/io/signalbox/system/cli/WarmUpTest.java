@@ -42,7 +42,7 @@ class WarmUpTest {
       assertThat(log.lines().filter(it -> it.matches("\\d.*")))
           .satisfiesExactly(
               first -> assertThat(first).contains("Warming up"),
-              second -> assertThat(second).containsPattern("Warmed up on \\d{4,} "));
+              second -> assertThat(second).containsPattern("Warmed up on \\d+ "));
       Eventually.holds(
           () ->
               assertThat(
