@@ -51,7 +51,7 @@ final class FaultFile {
   /** That of the link from a standby to its primary, if the directory is a local cluster's. */
   static Optional<FaultFile> toPrimary(Path directory) {
     return Optional.of(directory.resolve(TO_PRIMARY))
-        .filter(it -> Files.isDirectory(it.getParent()))
+        .filter(it -> Files.isDirectory(it.resolveSibling(".")))
         .map(FaultFile::new);
   }
 
