@@ -3,6 +3,7 @@ package io.signalbox.server;
 import static io.signalbox.protocol.ErrorCode.CONNECTION_LOSS;
 import static io.signalbox.protocol.ErrorCode.NO_NODE;
 import static io.signalbox.protocol.ErrorCode.OK;
+import static io.signalbox.protocol.ErrorCode.OPERATION_TIMEOUT;
 import static io.signalbox.server.Client.EPHEMERAL;
 import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.auth;
@@ -204,6 +205,89 @@ class TenantLimitsTest extends WithOperator {
   }
 
   @Test
+  void aReleaseTakesTheCallsAheadOfItAlongAndTheyArePaidOffWithinTheRate() {
+    client.must(create("/lock", EPHEMERAL));
+    limit(TEAM, 20, 0, 0, 0);
+    IntStream.range(0, 60).forEach(i -> client.send(set("/team/a", "v", i)));
+    rig.runFor(ofMillis(200));
+
+    assertThat(timeOf(() -> client.must(delete("/lock")))).isLessThan(ofMillis(50));
+    assertThat(client.frames).allMatch(it -> it.error() == OK);
+
+    flood(client, SET, 5);
+    assertThatEachSecondHas(20);
+    rig.runFor(ofSeconds(24));
+    assertThat(version()).isBetween(580, 620);
+  }
+
+  @Test
+  void aReleaseBehindMoreThanCanWaitIsServedAloneBeforeTheHangUp() {
+    client.must(create("/team/lock", EPHEMERAL), create("/lock", EPHEMERAL));
+    limit(TEAM, 1, 0, 0, 0);
+    client.must(multi(times(3, _ -> SET)));
+    IntStream.range(0, 10).forEach(_ -> client.send(SET));
+    Op later = set("/teammate", "later");
+    Duration start = rig.now();
+
+    assertThat(client.outcomes(SET, delete("/team/lock"), later, delete("/lock"), later))
+        .containsExactly(OPERATION_TIMEOUT, OK, OPERATION_TIMEOUT, OK, CONNECTION_LOSS);
+
+    assertThat(rig.now().minus(start)).isLessThan(ofMillis(50));
+    rig.runFor(ofSeconds(2));
+    assertThat(client.isConnected()).isFalse();
+    assertThat(client.connect(1)).isTrue();
+    assertThat(version()).isEqualTo(3);
+    assertThat(client.call(get("/teammate", false)).text()).isEmpty();
+    assertThat(count("refused", "writes")).isOne();
+  }
+
+  @Test
+  void aReleaseIsNotLostToTheHangUpWhenThereIsNoMoreCredit() {
+    client.must(create("/first", EPHEMERAL), create("/second", EPHEMERAL));
+    limit(TEAM, 5, 0, 0, 0);
+    client.must(multi(times(40, _ -> SET)));
+    client.must(multi(times(10, _ -> SET)), delete("/first"));
+
+    assertThat(client.outcomes(SET, delete("/second"))).containsExactly(OPERATION_TIMEOUT, OK);
+    assertThat(version()).isEqualTo(50);
+  }
+
+  @Test
+  void aReleaseBehindEachBatchGainsNothing() {
+    client.must(times(300, i -> create("/lock" + i, EPHEMERAL)));
+    limit(TEAM, 100, 0, 0, 0);
+
+    Duration end = rig.now().plusSeconds(10);
+    for (int i = 0; i < 300 && rig.now().compareTo(end) < 0; i++) {
+      IntStream.range(0, 50).forEach(_ -> client.send(SET));
+      client.must(delete("/lock" + i));
+    }
+
+    assertThat(version()).isBetween(800, 1200);
+  }
+
+  @Test
+  void theDeleteOfAnothersNodeTakesNoCallAlong() {
+    rig.connect(1).must(create("/lock", EPHEMERAL));
+    limit(TEAM, 10, 0, 0, 0);
+    IntStream.range(0, 20).forEach(_ -> client.send(SET));
+
+    assertThat(timeOf(() -> client.must(delete("/lock")))).isGreaterThan(ofMillis(1500));
+  }
+
+  @Test
+  void aCrowdsFirstReadsOfALargeNodeKeepToTheRate() {
+    client.must(set("/team/a", "v".repeat(50_000)));
+    List<Client> crowd = IntStream.range(0, 300).mapToObj(i -> rig.connect(i % 3)).toList();
+    limit(TEAM, 0, 0, 1_000_000, 0);
+
+    crowd.forEach(it -> flood(it, get("/team/a", false), 1));
+    rig.runFor(ofSeconds(3));
+
+    assertThat(replies()).isBetween(48, 72);
+  }
+
+  @Test
   void aCloseDoesNotWaitAndTakesNoDelayedCallWithIt() {
     client.must(create("/lock", EPHEMERAL));
     limit(TEAM, 1, 0, 0, 0);
@@ -326,6 +410,10 @@ class TenantLimitsTest extends WithOperator {
 
   private double count(String name, String of) {
     return rig.meters.get("signalbox.limit." + name).tag("of", of).counter().count();
+  }
+
+  private int version() {
+    return rig.connect(1).call(exists("/team/a", false)).stat().getVersion();
   }
 
   private Duration timeOf(Runnable task) {

@@ -9,6 +9,10 @@ public enum ErrorCode {
   CONNECTION_LOSS(-4),
   MARSHALLING_ERROR(-5),
   UNIMPLEMENTED(-6),
+  /**
+   * A limit has refused it. Unlike a lost call it has surely had no effect, and clients retry it.
+   */
+  OPERATION_TIMEOUT(-7),
   BAD_ARGUMENTS(-8),
   NO_NODE(-101),
   NO_AUTH(-102),

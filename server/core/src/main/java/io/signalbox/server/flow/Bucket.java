@@ -14,6 +14,12 @@ public final class Bucket {
   /** It saves a tenth of a second's tokens, so that no second has much more than the rate. */
   private static final int BURSTS_A_SECOND = 10;
 
+  /** The part of its share that pays off a loan, which leaves the rate within its fifth. */
+  private static final double REPAID_FRACTION = 0.12;
+
+  /** Replies are charged afterwards, so small loans could otherwise buy large ones without end. */
+  private static final double MAX_BORROWERS_DEBT_SECONDS = 10;
+
   /**
    * What operators are shown.
    *
@@ -29,6 +35,7 @@ public final class Bucket {
   private double supplied;
   private double reserved;
   private double inflow;
+  private double lent;
   private long suppliedNanos;
 
   /** The rate is that of all servers together, and the share is this one's. */
@@ -68,18 +75,32 @@ public final class Bucket {
     return reserved;
   }
 
+  /** Whether its loans are as good as paid off. So the rate is exceeded by one loan at most. */
+  synchronized boolean mayLend(long nowNanos) {
+    supply(nowNanos);
+    return lent < capacity && reserved - supplied < MAX_BORROWERS_DEBT_SECONDS * perSecond;
+  }
+
+  synchronized void lend(long tokens) {
+    lent += tokens;
+  }
+
   /** How long a ticket must yet wait, if the share stays as it is. */
   synchronized long nanosUntil(double ticket, long nowNanos) {
     supply(nowNanos);
-    return ticket <= supplied ? 0 : (long) Math.ceil((ticket - supplied) / share * 1e9);
+    double rate = lent > 0 ? share * (1 - REPAID_FRACTION) : share;
+    return ticket <= supplied ? 0 : (long) Math.ceil((ticket - supplied) / rate * 1e9);
   }
 
   private void supply(long nowNanos) {
     if (nowNanos - suppliedNanos > 0) {
-      double more =
-          Math.min(reserved + capacity - supplied, share * (nowNanos - suppliedNanos) / 1e9);
+      double offered = share * (nowNanos - suppliedNanos) / 1e9;
+      double due = Math.min(lent, offered * REPAID_FRACTION);
+      double more = Math.min(reserved + capacity - supplied, offered - due);
+      double repaid = Math.min(lent, offered - more);
       supplied += more;
-      inflow += more;
+      lent -= repaid;
+      inflow += more + repaid;
       suppliedNanos = nowNanos;
     }
   }

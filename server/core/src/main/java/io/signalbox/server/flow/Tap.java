@@ -15,11 +15,21 @@ final class Tap {
   /** What is let through without waiting puts others back by no more than this. */
   private static final Duration MAX_WAIVED_DEBT = Duration.ofMillis(500);
 
+  /**
+   * Until it has seen a reply, it takes one for so small a part of the rate, or for the largest.
+   */
+  private static final int FIRST_REPLIES_A_SECOND = 50;
+
+  private static final int MAX_FIRST_REPLY_BYTES = 1 << 20;
+
   final Bucket bucket;
   final boolean countsBytes;
 
   /** What the call that its {@link Tariff} billed last costs here. */
   long cost;
+
+  /** The size of the last reply that it counted. */
+  long replyBytes;
 
   private final Loop loop;
   private final SequencedSet<Throttle> waiting = new LinkedHashSet<>();
@@ -36,6 +46,7 @@ final class Tap {
     this.loop = loop;
     this.bucket = bucket;
     this.countsBytes = rate == Rate.BYTES;
+    this.replyBytes = Math.min(MAX_FIRST_REPLY_BYTES, bucket.perSecond() / FIRST_REPLIES_A_SECOND);
   }
 
   /** Whether a call may pass now, whatever it costs. */
@@ -58,6 +69,16 @@ final class Tap {
     } else {
       used += amount;
     }
+  }
+
+  boolean mayLend() {
+    return bucket.mayLend(loop.nowNanos());
+  }
+
+  /** Charges so that nobody is held up for it: see {@link Bucket#mayLend}. */
+  void lend(long amount) {
+    used += amount;
+    bucket.lend(amount);
   }
 
   void await(Throttle throttle) {

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.micrometer.core.instrument.Counter;
 import io.signalbox.protocol.Call;
 import io.signalbox.protocol.Request;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 public abstract class Throttle {
   private static final int UNKNOWN = -1;
 
+  private record Deposit(Tap tap, long bytes) {}
+
   private final Tariff tariff;
   private List<Taps> own = List.of();
 
@@ -29,10 +33,16 @@ public abstract class Throttle {
   /** What a read is charged for its reply until that is known, which is the size of the last. */
   private int expectedReplyBytes = UNKNOWN;
 
+  /**
+   * What its first read has paid for its reply, or a crowd's would all pass for next to nothing.
+   */
+  private List<Deposit> deposits = List.of();
+
   /** Where the first call that is not paid for waits, and has waited. */
   private @Nullable Tap awaited;
 
   private long awaitedCost;
+  private boolean awaitsFirstRead;
   private List<Tap> passed = List.of();
 
   protected Throttle(Tariff tariff) {
@@ -82,6 +92,36 @@ public abstract class Throttle {
     paidCalls = calls.size();
   }
 
+  /** Whether these calls would take longer than that, even with all of each rate to themselves. */
+  protected final boolean takeLongerThan(List<Call> calls, long nanos) {
+    return costsOf(calls).entrySet().stream()
+        .anyMatch(it -> 1e9 * it.getValue() / it.getKey().bucket.perSecond() > nanos);
+  }
+
+  /** Lets the oldest calls, of which the first is waiting, pass on credit, if there is any. */
+  protected final void borrowFor(List<Call> calls) {
+    Map<Tap, Long> costs = costsOf(calls);
+    if (costs.keySet().stream().allMatch(Tap::mayLend)) {
+      bill(calls.getFirst()).stream()
+          .filter(passed::contains)
+          .forEach(tap -> costs.merge(tap, -tap.cost, Long::sum));
+      costs.forEach(Tap::lend);
+      stopWaiting();
+      passed = List.of();
+      paidCalls = calls.size();
+    }
+  }
+
+  private Map<Tap, Long> costsOf(List<Call> calls) {
+    Map<Tap, Long> costs = new LinkedHashMap<>();
+    for (Call call : calls) {
+      if (call.request() instanceof Request.Read || call.request() instanceof Request.Write) {
+        bill(call).forEach(tap -> costs.merge(tap, tap.cost, Long::sum));
+      }
+    }
+    return costs;
+  }
+
   protected final boolean isWaiting() {
     return awaited != null;
   }
@@ -99,7 +139,7 @@ public abstract class Throttle {
   }
 
   final void pass(Tap tap) {
-    tap.charge(awaitedCost);
+    charge(tap, awaitedCost, awaitsFirstRead);
     passed = Stream.concat(passed.stream(), Stream.of(tap)).toList();
     awaited = null;
     waited();
@@ -111,9 +151,14 @@ public abstract class Throttle {
     }
     paidCalls--;
     if (tariff.countsBytes && call.request() instanceof Request.Read) {
+      if (!deposits.isEmpty()) {
+        deposits.forEach(it -> it.tap.charge(-it.bytes));
+        deposits = List.of();
+      }
       List<Tap> taps = bill(call);
       for (int i = 0; i < taps.size(); i++) {
         if (taps.get(i).countsBytes) {
+          taps.get(i).replyBytes = replyBytes;
           taps.get(i).charge((long) replyBytes - Math.max(0, expectedReplyBytes));
         }
       }
@@ -123,6 +168,7 @@ public abstract class Throttle {
 
   /** Tells whether the next call may be tried. */
   private boolean payFor(Call call) {
+    boolean isFirstRead = expectedReplyBytes == UNKNOWN && call.request() instanceof Request.Read;
     List<Tap> taps = bill(call);
     for (int i = 0; i < taps.size(); i++) {
       Tap tap = taps.get(i);
@@ -130,6 +176,7 @@ public abstract class Throttle {
         if (paidCalls == 0) {
           awaited = tap;
           awaitedCost = tap.cost;
+          awaitsFirstRead = isFirstRead;
           tap.await(this);
         }
         return false;
@@ -140,7 +187,7 @@ public abstract class Throttle {
       Tap tap = taps.get(i);
       countsBytes |= tap.countsBytes;
       if (!passed.contains(tap)) {
-        tap.charge(tap.cost);
+        charge(tap, tap.cost, isFirstRead);
       }
     }
     if (!passed.isEmpty()) {
@@ -148,9 +195,16 @@ public abstract class Throttle {
     }
     paidCalls++;
     // Until it has had one reply, a batch of reads might cost anything.
-    return !(countsBytes
-        && expectedReplyBytes == UNKNOWN
-        && call.request() instanceof Request.Read);
+    return !(countsBytes && isFirstRead);
+  }
+
+  private void charge(Tap tap, long cost, boolean isFirstRead) {
+    tap.charge(cost);
+    if (isFirstRead && tap.countsBytes) {
+      tap.charge(tap.replyBytes);
+      deposits =
+          Stream.concat(deposits.stream(), Stream.of(new Deposit(tap, tap.replyBytes))).toList();
+    }
   }
 
   private List<Tap> bill(Call call) {

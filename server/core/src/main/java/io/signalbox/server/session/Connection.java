@@ -159,6 +159,9 @@ final class Connection extends Inbox implements Link.Receiver {
     isLoggingIn = call.request() instanceof Request.Sasl;
     hasXidOfC |= ClientLibrary.mayBeXidOfC(call.xid());
     mayBeKazoo |= ClientLibrary.mayBeKazoosLogin(call);
+    if (throttle instanceof Restraint restraint) {
+      restraint.noteDecoded(call);
+    }
   }
 
   /** Acts on the frames that have come. */

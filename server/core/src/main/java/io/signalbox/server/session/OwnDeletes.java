@@ -17,12 +17,21 @@ import java.util.Set;
  */
 final class OwnDeletes {
   /** After so many it looks at no further call. Each node may bring 16 kB. */
-  private static final int MAX_NODES = 256;
+  static final int MAX_NODES = 256;
 
   private OwnDeletes() {}
 
   static boolean mayBeginWith(Call call) {
-    return !deletesOf(call).isEmpty();
+    return call.request() instanceof Request.Delete
+        || (call.request() instanceof Request.Multi(List<Request.Step> steps)
+            && !steps.isEmpty()
+            && steps.getFirst() instanceof Request.Delete
+            && nodesOf(call) > 0);
+  }
+
+  /** How many it deletes, or zero if it does anything else. */
+  static int nodesOf(Call call) {
+    return deletesOf(call).size();
   }
 
   /** How many of the calls, from the first on, are such. It may miss. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
 import io.signalbox.protocol.Call;
+import io.signalbox.protocol.ErrorCode;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.auth.Caller;
 import io.signalbox.server.flow.Tariff;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>No call waits for over a third of the timeout. The connection is closed instead.
  *   <li>The deletes of the session's own ephemerals do not wait, so a lock can always be released.
+ *       The calls ahead of one go on credit. If they are too many to wait for, or have waited too
+ *       long for want of credit, they are refused, and the hang-up follows the delete.
  *   <li>Nor does a close. The calls ahead of it that would wait get CONNECTIONLOSS.
  * </ul>
  */
@@ -44,6 +47,14 @@ final class Restraint extends Throttle {
   private boolean hasAskedToClose;
   private boolean givesUpCalls;
 
+  /** Null until it first waits. */
+  private @Nullable Releases releases;
+
+  private boolean hasNewRelease;
+
+  /** It would have been hung up on, and is served only its releases first. */
+  private boolean isLeaving;
+
   Restraint(StoreContext context, Connection connection, Tariff tariff) {
     super(tariff);
     this.context = context;
@@ -52,7 +63,11 @@ final class Restraint extends Throttle {
 
   @Override
   protected int admit(List<Call> calls) {
-    if (bars > 0 || givesUpCalls || (hasDelayedCalls() && hangUpIfOverdue())) {
+    if (bars > 0 || givesUpCalls) {
+      return 0;
+    } else if (isLeaving) {
+      return admitOnlyRelease(calls);
+    } else if (hasDelayedCalls() && !hasReleases() && hangUpIfOverdue()) {
       return 0;
     }
     boolean wasWaiting = isWaiting();
@@ -67,12 +82,55 @@ final class Restraint extends Throttle {
       stopWaiting();
       givesUpCalls = true;
     }
-    return admitted;
+    return isWaiting() && !hasAskedToClose ? makeWayForReleases(calls) : admitted;
+  }
+
+  /** Tells how many of the oldest calls may begin after all, given that the first is waiting. */
+  private int makeWayForReleases(List<Call> calls) {
+    if (releases == null) {
+      releases = new Releases(context, connection, () -> hasNewRelease = true);
+    }
+    if (connection.callCount() > 1) {
+      releases.look();
+    }
+    if (hasNewRelease && isWaiting() && releases.areWaiting() && !releases.isNext()) {
+      hasNewRelease = false;
+      List<Call> ahead = releases.callsAhead();
+      // A call waits for what those before it cost.
+      if (takeLongerThan(ahead.subList(0, ahead.size() - 1), maxDelayNanos())) {
+        hangUp();
+      } else {
+        borrowFor(releases.withCallsAhead());
+        waitedNanos = connection.nowNanos();
+        return pay(calls);
+      }
+    }
+    return 0;
+  }
+
+  /** Its ephemerals might go at any time. No other write may take effect after one that did not. */
+  private int admitOnlyRelease(List<Call> calls) {
+    requireNonNull(releases).look();
+    if (!releases.isNext()) {
+      return 0;
+    }
+    waive(calls.subList(0, 1));
+    return 1;
+  }
+
+  private boolean hasReleases() {
+    return releases != null && releases.areWaiting();
+  }
+
+  void noteDecoded(Call call) {
+    if (releases != null) {
+      releases.noteDecoded(call);
+    }
   }
 
   @Override
   protected boolean admitsSecond(Call call) {
-    return bars == 0 && paySecond(call);
+    return bars == 0 && !isLeaving && paySecond(call);
   }
 
   @Override
@@ -93,9 +151,17 @@ final class Restraint extends Throttle {
     return hasDelayedCalls() ? waitedNanos : connection.oldestArrivalNanos();
   }
 
-  /** Once it says yes it always will, since no write may take effect after one that was lost. */
-  boolean givesUpCalls() {
-    return givesUpCalls;
+  /**
+   * The answer to a call that was not admitted, or null if it is to wait. After one refusal only
+   * releases are ever admitted, since no write may take effect after one that was lost.
+   */
+  @Nullable ErrorCode refusal() {
+    if (isLeaving && requireNonNull(releases).isLooking()) {
+      return null;
+    } else if (isLeaving && hasReleases()) {
+      return ErrorCode.OPERATION_TIMEOUT;
+    }
+    return isLeaving || givesUpCalls ? ErrorCode.CONNECTION_LOSS : null;
   }
 
   void noteAskedToClose() {
@@ -113,7 +179,7 @@ final class Restraint extends Throttle {
 
   /** Whether it must stay even if no limit applies any more. */
   boolean isHolding() {
-    return bars > 0 || givesUpCalls;
+    return bars > 0 || givesUpCalls || isLeaving;
   }
 
   /** The connection has closed, or has no more use for it. */
@@ -143,16 +209,29 @@ final class Restraint extends Throttle {
   private boolean hangUpIfOverdue() {
     boolean isOverdue = nanosLeft() <= 0;
     if (isOverdue) {
-      requireNonNull(hangUps).increment();
-      connection.close();
+      hangUp();
     }
     return isOverdue;
   }
 
+  private void hangUp() {
+    requireNonNull(hangUps).increment();
+    if (hasReleases()) {
+      stopWaiting();
+      isLeaving = true;
+      waitedNanos = connection.nowNanos();
+      context.loop().execute(connection::retire);
+    } else {
+      connection.close();
+    }
+  }
+
+  private long maxDelayNanos() {
+    return connection.liveness().timeoutNanos() / 3;
+  }
+
   private long nanosLeft() {
-    return connection.oldestArrivalNanos()
-        + connection.liveness().timeoutNanos() / 3
-        - connection.nowNanos();
+    return connection.oldestArrivalNanos() + maxDelayNanos() - connection.nowNanos();
   }
 
   @SuppressWarnings("ReferenceEquality") // A client may send the same call twice.

@@ -174,8 +174,9 @@ final class Session extends StepQueue {
                   : beforeEmbargoed(batching.next(connection.calls(), connection)));
       if (!calls.isEmpty()) {
         serve(calls);
-      } else if (connection.restraint() instanceof Restraint it && it.givesUpCalls()) {
-        refuse(call, ErrorCode.CONNECTION_LOSS);
+      } else if (connection.restraint() instanceof Restraint it
+          && it.refusal() instanceof ErrorCode error) {
+        refuse(call, error);
       }
     } else if (!writeGate.hold()) {
       // The refusal's zxid is from this connection, so the client's next handshake is not suspect.
