@@ -99,11 +99,19 @@ public final class Configuration {
 
   /** This configuration, with the other's values of the settings that can be reloaded. */
   public Configuration withReloaded(Configuration other) {
+    // A file that is being saved, or was saved to a full disk, would turn the audit log off.
+    if (namesStore() && !other.namesStore()) {
+      throw new CommandFailure("the file no longer names a store, so it is empty or cut short");
+    }
     Map<String, String> values = new HashMap<>(given);
     all().stream()
         .filter(Setting::isReloadable)
         .forEach(it -> values.compute(it.key(), (key, _) -> other.given.get(key)));
     return new Configuration(values);
+  }
+
+  private boolean namesStore() {
+    return isGiven(Settings.STORE_NODES) || usesFoundationDb();
   }
 
   public boolean usesFoundationDb() {

@@ -63,9 +63,9 @@ final class Values {
     };
   }
 
-  /** With commas between. None at all is allowed. */
+  /** With commas between. None at all is allowed, and a star means all, as in ZooKeeper. */
   static Function<String, List<String>> someOf(String... choices) {
-    return listOf(oneOf(choices));
+    return text -> text.equals("*") ? List.of(choices) : listOf(oneOf(choices)).apply(text);
   }
 
   static Function<String, List<String>> listOf(Function<String, String> parser) {

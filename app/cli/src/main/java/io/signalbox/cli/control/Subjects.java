@@ -15,6 +15,7 @@ import io.signalbox.server.schema.Paths;
 import io.signalbox.server.tenants.Subject;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
@@ -62,11 +63,18 @@ final class Subjects {
       if (prefix < 0 || prefix > width || (!isWrittenAsIpv6 && Subnet.parse(parts[0]).isEmpty())) {
         throw new IllegalArgumentException();
       }
+      byte[] whole = bytes.clone();
       for (int i = 0; i < bytes.length; i++) {
         bytes[i] &= (byte) (0xff00 >> Math.clamp(prefix - (long) Byte.SIZE * i, 0, Byte.SIZE));
       }
-      return new Subject(
-          Subject.Kind.ADDRESS, InetAddress.getByAddress(bytes).getHostAddress() + "/" + prefix);
+      String subnet = InetAddress.getByAddress(bytes).getHostAddress() + "/" + prefix;
+      // A prefix that has lost its last digit, as /3 for /32, would cover nearly everybody.
+      // But /8 is a usual one in IPv6.
+      if (prefix <= width / 10 && prefix != Byte.SIZE && !Arrays.equals(bytes, whole)) {
+        throw new TypeConversionException(
+            "'%s' covers all of %s: write it so if you mean that".formatted(typed, subnet));
+      }
+      return new Subject(Subject.Kind.ADDRESS, subnet);
     } catch (IllegalArgumentException | UnknownHostException _) {
       throw new TypeConversionException(
           "'" + typed + "' is no address or subnet such as 10.1.2.3, 10.1.0.0/16 or fd00::/8");

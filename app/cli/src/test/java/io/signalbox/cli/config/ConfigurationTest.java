@@ -40,6 +40,14 @@ class ConfigurationTest {
   }
 
   @Test
+  void aStarAllowsEveryWord() {
+    assertThat(
+            new Configuration(Map.of("server.four-letter-words", "*"))
+                .get(MonitoringSettings.SERVER_WORDS))
+        .contains("srvr", "cons", "wchp");
+  }
+
+  @Test
   void setOverridesTheFileWhichOverridesTheDefault() throws IOException {
     Path file = directory.resolve("signalbox.properties");
     Files.writeString(file, "server.port = 1\nsession.min-timeout = 500ms \n");

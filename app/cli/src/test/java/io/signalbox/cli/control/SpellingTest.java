@@ -42,6 +42,12 @@ class SpellingTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"10.4.7.19/3", "10.4.7.0/2", "10.4.0.0/1", "10.4.7.19/0", "fd00::7/12"})
+  void aPrefixThatHasLostADigitIsRefused(String typed) {
+    assertThatThrownBy(() -> Subjects.address(typed)).hasMessageContaining("covers all of");
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "500, 500",
     "'1,500', 1500",

@@ -243,6 +243,7 @@ class MonitoringTest {
       assertThat(reload(more + "audit.dir=" + audit + "\n"))
           .contains("with new values of audit.dir, auth.super-digest")
           .doesNotContain("xQJmx");
+      assertThat(reload("")).contains("nothing has changed", "empty or cut short");
 
       ann.addAuthInfo("digest", "super:admin".getBytes(UTF_8));
       ann.setData("/fixed", null, -1);

@@ -157,6 +157,23 @@ class TenantsTest {
 
   @Test
   @Order(3)
+  void aNameThatIsNotAsciiSurvivesWithoutALocale() throws Exception {
+    curators.getFirst().create().forPath("/routes/köln");
+    // The shell makes the bytes, whatever locale this JVM has.
+    String script =
+        """
+        path=$(printf '/routes/k\\303\\266ln')
+        LC_ALL=C "$0" limit set --path "$path" --reads 5 --json --dir "$1" | grep -cF "$path"
+        """;
+
+    assertThat(
+            Programs.run(
+                Programs.command("sh", "-c", script, "../../bin/signalbox", cluster.directory())))
+        .isEqualToIgnoringNewLines("1");
+  }
+
+  @Test
+  @Order(4)
   void aFilledStoreNamesTheSubtreeAndTakesLocksAndRemedies() throws Exception {
     assumeTrue(cluster.foundationDb() == null, "FoundationDB holds too much to be filled here");
     assertThat(kazoo("fill", 1).inputReader().readLine()).isEqualTo("full");
