@@ -416,6 +416,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [Changes written ahead](changes-written-ahead.md), so that the archive has values that fit a transaction only once
 - [A second look at the operator's commands](testing-the-operators-commands.md): old backups, two restores, and shared files
 - [Limits for tenants](limits-for-tenants.md), [taking a lock away](taking-a-lock-away.md), and [a full store that still coordinates](a-full-store-still-coordinates.md)
+- [Breaking the operator's tools](breaking-the-operators-tools.md): a lock that could not be released, and a disk that stayed full
 - [The id of an imported session is its key](session-ids-are-keys.md)
 - [Files as people type them, and settings that do nothing](files-as-people-type-them.md)
 

@@ -30,6 +30,8 @@ A ping, a close and the release of a lock must not wait, but calls keep their or
 | Let the calls ahead go on credit. | A ping behind each batch would undo the limit. |
 | **It keeps its turn. Only a close has the calls ahead of it fail.** | Chosen. Nothing follows a close, so no write takes effect after one that was lost. |
 
+For the release of a lock that choice [was wrong, and has been replaced](breaking-the-operators-tools.md#a-lock-that-could-not-be-released).
+
 ## Sharing a rate among servers
 
 | option | fault |
