@@ -129,6 +129,29 @@ class FullStoreTest {
     story.write(10);
   }
 
+  /** They add next to nothing to the log, so that alone would make no checkpoint due. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void deletesMakeRoomOnAFullDisk(int nodes) {
+    Story story = withDisksOf(nodes, 32);
+    int taken = 0;
+    for (int round = 0; round < 5; round++) {
+      for (; story.commit(set(taken)) != Outcome.Aborted.FULL; taken++) {
+        story.letPass(50);
+      }
+      story.letPass(5000);
+    }
+    assertThat(story.commit(set(taken))).isEqualTo(Outcome.Aborted.FULL);
+
+    for (int i = 0; i < taken / 2; i++) {
+      var clear = Transaction.blind(List.of(new Mutation.Clear(bigKey(i)))).asEssential();
+      assertThat(story.commit(clear)).isInstanceOf(Outcome.Committed.class);
+    }
+    story.letPass(10_000);
+
+    assertThat(story.commit(set(0))).isInstanceOf(Outcome.Committed.class);
+  }
+
   /** The store goes on growing, since the other two have room. */
   @Test
   void aNodeWithASmallerDiskFallsBehindAndCatchesUpWhenItHasRoom() {

@@ -79,6 +79,7 @@ final class Checkpoints {
 
   private long ticksSinceDue;
   private long sectionWeightWhenDue;
+  private long mostDataBytesSinceDue;
   private long dueSectionWeight;
   private long dueOrderWeight;
   private long lastSectionWeight;
@@ -116,6 +117,7 @@ final class Checkpoints {
     setPace();
     copy.ifPresent(it -> it.tick(newView));
     ticksSinceDue++;
+    mostDataBytesSinceDue = Math.max(mostDataBytesSinceDue, dataBytes());
     boolean isDue =
         sections.appendedWeight() >= dueSectionWeight
             || isDueEarly()
@@ -171,6 +173,7 @@ final class Checkpoints {
   private void scheduleNext() {
     long interval = Math.max(LongStream.of(fileBytes).sum(), context.tuning().checkpointBytes());
     ticksSinceDue = 0;
+    mostDataBytesSinceDue = dataBytes();
     sectionWeightWhenDue = sections.appendedWeight();
     double factor = context.random().nextDouble(1, 2);
     dueSectionWeight = sections.appendedWeight() + (long) (factor * interval);
@@ -180,11 +183,16 @@ final class Checkpoints {
 
   private boolean isDueEarly() {
     long logged = sections.appendedWeight() - sectionWeightWhenDue;
-    long dataBytes = shards.sizes().stream().mapToLong(Partition.Size::dataBytes).sum();
+    long dataBytes = dataBytes();
     long lightBytes = Math.max(dataBytes, context.tuning().checkpointBytes() / LIGHT_LOAD_FACTOR);
     return (ticksSinceDue >= LIGHT_LOAD_TICKS && logged >= lightBytes)
         || (room.isTight() && logged >= room.tightLogBytes())
+        || (room.diskIsFull() && mostDataBytesSinceDue - dataBytes >= room.worthFreeingBytes())
         || (room.isExhausted() && logged > 0);
+  }
+
+  private long dataBytes() {
+    return shards.sizes().stream().mapToLong(Partition.Size::dataBytes).sum();
   }
 
   private void next() {

@@ -100,6 +100,11 @@ final class Room {
     return Math.max(1, markBytes / 8);
   }
 
+  /** Deletes free the disk only by a checkpoint. On a full disk, this much makes one due. */
+  long worthFreeingBytes() {
+    return Math.max(1, markBytes / 32);
+  }
+
   /**
    * A checkpoint that cannot be finished frees no log. So it leaves half of the mark to the deletes
    * that will make it fit.
