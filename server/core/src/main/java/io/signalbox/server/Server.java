@@ -177,6 +177,7 @@ public final class Server {
             keeping,
             id,
             wallClock,
+            tailOf.apply(serving.getFirst())::pollLastOrder,
             inForce -> server.admissions.forEach(it -> it.setRules(inForce)));
     Timekeeper timekeeper =
         new Timekeeper(

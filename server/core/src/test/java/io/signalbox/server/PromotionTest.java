@@ -280,6 +280,8 @@ class PromotionTest {
     assertThat(regions.admits("10.0.0.7")).isFalse();
     assertThat(regions.second.connect(0).outcomes(create("/a/2", PERSISTENT)))
         .containsExactly(ErrorCode.QUOTA_EXCEEDED);
+    assertThatThrownBy(() -> controls.removeLimit(pardoned))
+        .hasMessageContaining("stopped for good");
   }
 
   private Promotion.Result losePrimary(Duration downFor) {

@@ -98,6 +98,22 @@ class TenantLimitsTest extends WithOperator {
   }
 
   @Test
+  void everyServerHasAnOrderSoonWheneverItIsGiven() {
+    IntStream.range(0, 9).forEach(_ -> rig.startServer());
+    rig.runFor(ofSeconds(1));
+
+    List<Integer> told = new ArrayList<>();
+    for (int rate = 1; rate <= 20; rate++) {
+      audited.clear();
+      limit(TEAM, rate, 0, 0, 0);
+      told.add(audited.size());
+      rig.runFor(ofMillis(2130));
+    }
+
+    assertThat(told).containsOnly(12);
+  }
+
+  @Test
   void eachStepOfAMultiCounts() {
     limit(TEAM, 500, 200, 0, 0);
     Flood flood = flood(client, multi(times(11, i -> i == 0 ? set("/teammate", "v") : SET)), 10);

@@ -5,6 +5,7 @@ import io.signalbox.runtime.Release;
 import io.signalbox.server.audit.AuditEvent;
 import io.signalbox.server.inspect.Ids;
 import io.signalbox.server.schema.BackupChangeLog;
+import io.signalbox.server.schema.Failover;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.RuleTable;
 import io.signalbox.server.schema.SeatTable;
@@ -218,6 +219,7 @@ public record Controls(
 
   private static void requireLoaded(ReadView view, TransactionBuilder into) {
     var _ = StoredFormat.check(view);
+    Failover.requireNotStopped(view, into);
     view.tables().importLock().dependOn(into);
     if (view.get(view.tables().importLock().state()).isLocked()) {
       throw new TransferFailure("the import or restore of this store has not finished");

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +50,10 @@ public final class RuleKeeper {
 
   private final StoreContext context;
   private final InstantSource wallClock;
+
+  /** Polls a tail that is always open for the last order. This loop's own may lag by seconds. */
+  private final LongUnaryOperator announced;
+
   private final Consumer<InForce> listener;
   private final RateExchange exchange;
   private Rules rules = new Rules(List.of());
@@ -62,9 +67,14 @@ public final class RuleKeeper {
   private boolean isReading;
 
   public RuleKeeper(
-      StoreContext context, long server, InstantSource wallClock, Consumer<InForce> listener) {
+      StoreContext context,
+      long server,
+      InstantSource wallClock,
+      LongUnaryOperator announced,
+      Consumer<InForce> listener) {
     this.context = context;
     this.wallClock = wallClock;
+    this.announced = announced;
     this.listener = listener;
     this.exchange = new RateExchange(context, server);
   }
@@ -74,7 +84,9 @@ public final class RuleKeeper {
     if (inherited.isEmpty() && context.tail().watermark() >= 0) {
       inherited = OptionalLong.of(context.tail().lastOrder());
     }
-    if (context.tail().lastOrder() > lastOrder && !isReading) {
+    if (inherited.isPresent()
+        && announced.applyAsLong(cluster.tick().version()) > lastOrder
+        && !isReading) {
       isReading = true;
       context.readRunner().read(ReadRunner.FRESH, () -> true, this::look, this::takeIn);
     }

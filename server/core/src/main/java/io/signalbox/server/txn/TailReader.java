@@ -113,7 +113,7 @@ public final class TailReader implements Tail.Listener {
   private final List<Backlog> tailed = new ArrayList<>(List.of(registrations));
   private @Nullable Tail tail;
   private List<Row> checkedMarkers = List.of();
-  private Markers markers;
+  private volatile Markers markers;
   private long watermark;
   private long wanted;
   private boolean hasBegun;
@@ -159,6 +159,15 @@ public final class TailReader implements Tail.Listener {
   /** Any thread may call this, once. */
   public void start() {
     loop.execute(this::keepUp);
+  }
+
+  /**
+   * The number of the operator's last order that it has heard of. It also sets out for the version,
+   * since a marker alone moves no watermark. Any loop may call this.
+   */
+  public long pollLastOrder(long version) {
+    want(version);
+    return markers.lastOrder;
   }
 
   int feed() {
