@@ -32,10 +32,7 @@ final class OrdinaryRoom extends Room {
   /** Some three dozen small writes, without which a backlog would pay a commit for each. */
   private static final int MIN_BATCH_BYTES = 16 << 10;
 
-  /**
-   * A round trip that takes so many times too long met an outage or slow disks, and less room would
-   * not shorten it. It counts only beside modest clients, and from the second in a row.
-   */
+  /** One round trip that takes so many times too long met an outage, which leaves a backlog. */
   private static final int STALL_FACTOR = 5;
 
   /** For how many round trips a modest client is remembered. */
@@ -147,7 +144,7 @@ final class OrdinaryRoom extends Room {
   private void resize(long tookNanos) {
     boolean wasStalled = isStalled;
     isStalled = tookNanos > STALL_FACTOR * targetNanos();
-    if (isStalled && !(wasStalled && roundsOfCare > 0)) {
+    if (isStalled && !wasStalled) {
       return;
     }
     // A lone batch leaves the loop idle for most of its time, so it is not to blame.
@@ -168,8 +165,11 @@ final class OrdinaryRoom extends Room {
         : PATIENT_NANOS;
   }
 
-  private static long floorBytes(long tookNanos) {
-    return Math.ceilDiv(Math.min(tookNanos, PATIENT_NANOS), FLOOR_NANOS_A_BYTE);
+  /** Less room shortens no slow disk's sync, so only modest clients are a reason for it then. */
+  private long floorBytes(long tookNanos) {
+    long slowNanos = roundsOfCare > 0 ? 0 : tookNanos - PATIENT_NANOS;
+    long nanos = Math.max(Math.min(tookNanos, PATIENT_NANOS), slowNanos);
+    return Math.min(firstBytes, Math.ceilDiv(nanos, FLOOR_NANOS_A_BYTE));
   }
 
   /** A target that a lull has raised may rest on other loops' queues, so the next one checks it. */

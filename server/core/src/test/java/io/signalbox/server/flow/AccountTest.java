@@ -69,13 +69,24 @@ class AccountTest {
     assertThat(settled()).isBetween(500, 512);
   }
 
-  /** Three syncs of 200 ms take as long however little is asked. */
+  /** Two syncs take as long however little is asked. */
   @Test
-  void slowDisksDoNotNarrowTheRoom() {
-    latency = ofMillis(600);
+  void theSlowerTheDisksTheMoreWritesShareASync() {
+    latency = ofMillis(400);
     flood(400, 1);
+    assertThat(settled()).isBetween(175, 185);
 
+    latency = ofSeconds(1);
     assertThat(settled()).isEqualTo(400);
+  }
+
+  @Test
+  void aQueueThatIsAsLongStillNarrowsTheRoom() {
+    latency = Duration.ZERO;
+    nanosACall = 1_200_000;
+    flood(1000, 1);
+
+    assertThat(settled()).isBetween(80, 90);
   }
 
   @Test
