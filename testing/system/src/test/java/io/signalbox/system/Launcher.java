@@ -52,16 +52,27 @@ public final class Launcher {
 
   /** The same, with one more option for its JVM. */
   public static Process startWithJavaOption(String option, Object... arguments) {
-    var process = new ProcessBuilder(SCRIPT.toString());
-    process.environment().put("SIGNALBOX_JAVA_OPTS", JAVA_OPTIONS + " " + option);
-    return start(process, arguments);
+    return start(withJavaOption(option, new ProcessBuilder(SCRIPT.toString())), arguments);
+  }
+
+  /** The same, for a command that may have only so many files open. */
+  public static Process startWithJavaOption(int descriptors, String option, Object... arguments) {
+    return start(withJavaOption(option, limitedTo(descriptors)), arguments);
   }
 
   /** Starts a command that may have only so many files open. The caller ends it. */
   public static Process startWithDescriptors(int limit, Path output, Object... arguments) {
-    String limited = "ulimit -n " + limit + " && exec \"$0\" \"$@\"";
-    var shell = new ProcessBuilder("bash", "-c", limited, SCRIPT.toString());
-    return start(shell.redirectOutput(output.toFile()), arguments);
+    return start(limitedTo(limit).redirectOutput(output.toFile()), arguments);
+  }
+
+  private static ProcessBuilder limitedTo(int descriptors) {
+    String limited = "ulimit -n " + descriptors + " && exec \"$0\" \"$@\"";
+    return new ProcessBuilder("bash", "-c", limited, SCRIPT.toString());
+  }
+
+  private static ProcessBuilder withJavaOption(String option, ProcessBuilder process) {
+    process.environment().put("SIGNALBOX_JAVA_OPTS", JAVA_OPTIONS + " " + option);
+    return process;
   }
 
   private static Process start(ProcessBuilder process, Object[] arguments) {

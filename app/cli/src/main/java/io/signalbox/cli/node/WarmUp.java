@@ -6,6 +6,7 @@ import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.spi.FilterReply;
 import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.signalbox.cli.config.ClientSettings;
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.Settings;
@@ -45,6 +46,9 @@ public final class WarmUp {
 
   /** A store node catches up meanwhile, and a small one needs all its heap for that. */
   private static final long MIN_HEAP_BYTES = 1 << 30;
+
+  /** The scratch cluster takes over a thousand, and the real node must not find them all gone. */
+  private static final int MIN_FILE_DESCRIPTORS = 4096;
 
   private static final long REPLAYED_BYTES = 512 << 20;
   private static final int CLIENTS = 400;
@@ -98,7 +102,9 @@ public final class WarmUp {
   static boolean canPay() {
     var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     return jvm.getVMOption("TieredStopAtLevel").getValue().equals("4")
-        && Runtime.getRuntime().maxMemory() >= MIN_HEAP_BYTES;
+        && Runtime.getRuntime().maxMemory() >= MIN_HEAP_BYTES
+        && ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+        && unix.getMaxFileDescriptorCount() >= MIN_FILE_DESCRIPTORS;
   }
 
   /**

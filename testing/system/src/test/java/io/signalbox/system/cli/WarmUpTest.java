@@ -23,6 +23,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @Tag("deadlines")
 class WarmUpTest {
+  private static final String JAVA_OPTIONS = "-XX:TieredStopAtLevel=4 -Xmx4g";
+
   private final PortBlock ports = PortBlock.reserve();
   private final List<Process> nodes = new ArrayList<>();
   @TempDir Path directory;
@@ -91,13 +93,26 @@ class WarmUpTest {
     }
   }
 
+  @Test
+  void aNodeWithFewFileDescriptorsKeepsThemForItself() throws IOException {
+    try (var cluster = LocalCluster.up(directory, 1, 1)) {
+      nodes.add(Launcher.startWithJavaOption(1024, JAVA_OPTIONS, serverCommand(cluster)));
+      assertThat(readUntil("is listening", nodes.getLast())).doesNotContain("Warming up");
+    }
+  }
+
   private Process startServer(LocalCluster cluster) {
-    return start(
-        "server",
-        "--config=" + cluster.configuration(),
-        "--port=" + ports.first(),
-        "--set=server.peer-port=" + (ports.first() + 1),
-        "--set=server.http-port=" + (ports.first() + 2));
+    return start(serverCommand(cluster));
+  }
+
+  private Object[] serverCommand(LocalCluster cluster) {
+    return new Object[] {
+      "server",
+      "--config=" + cluster.configuration(),
+      "--port=" + ports.first(),
+      "--set=server.peer-port=" + (ports.first() + 1),
+      "--set=server.http-port=" + (ports.first() + 2)
+    };
   }
 
   private Process startThirdStoreNode(LocalCluster cluster) {
@@ -110,7 +125,7 @@ class WarmUpTest {
   }
 
   private Process start(Object... arguments) {
-    nodes.add(Launcher.startWithJavaOption("-XX:TieredStopAtLevel=4 -Xmx4g", arguments));
+    nodes.add(Launcher.startWithJavaOption(JAVA_OPTIONS, arguments));
     return nodes.getLast();
   }
 
