@@ -91,6 +91,7 @@ The third round only [fixed bugs](#the-bugs-of-version-02), and left 43 known is
 - [Pages outside the heap](pages-outside-the-heap.md), and how a node's memory is shared
 - [One sync for a commit](one-sync-for-a-commit.md), while the store is quiet
 - [Breaking the new store](breaking-the-new-store.md): small nodes ran out of heap
+- [Breaking the crash mark, the copies and the upgrade](breaking-the-mark-and-the-upgrade.md): a warm-up took every file descriptor
 - [Rounds are paced by the load](rounds-by-the-load.md), and the resolver's table fits a cache
 - [The resolver chains its writes in a ring](a-ring-of-writes.md)
 - [A cheaper store](a-cheaper-store.md): one range of addresses, a quicker restart, and bounds on what waits
