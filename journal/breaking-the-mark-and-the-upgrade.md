@@ -21,7 +21,8 @@ Twelve official ones contended for versions and sequential names, checked each r
 | | The same, but the disk *and* its mark go back, after an heir or a clone has run. Then two disks are swapped. | 25,078 | It waited for the third. The swapped nodes refused to start, and said why. |
 | `copies`, five nodes in three zones | Zones lost, a crash beside that, and a kill of all while the voters changed | 163,484 | Right. But the first zone was lost too soon, so that change was refused. |
 | The same with six nodes | A zone lost while the voters changed, both ways, and another while copying. Two wipes and a crash. Two opposite commands and a kill of all. | 195,904 | Right. |
-| The ring, with `-Xmx128m` | A paused server | 710,390 | **Cut short:** the store filled with old versions, and the driver took its refusals for errors. No answer was wrong, through several turns of the ring. A second run, with paused leaders, never got cores. |
+| The ring, with `-Xmx128m` | A paused server | 710,390 | **Cut short:** the store filled with old versions, and the driver took its refusals for errors. No answer was wrong, through several turns of the ring. |
+| The same with `-Xmx400m`, and then larger and larger values | Each store node paused in turn | 846,628 | Right in two audits. **Cut short** likewise, by 37 MB a second. |
 | Pages at high addresses, with `-Xmx2g` | None | 32,862 | **Cut short** in the same way. |
 | The same with 3 GB. A patch began the nodes' addresses just below 2, 4 and 128 GB, and at 253 GB. | Wipes, a kill of all in a checkpoint, logs cut in half, a flipped bit | 280,672 | Right in five audits. Its time ended before the last deletes, so **memory that is given back was not measured.** |
 | From cb78f24f: forward, back, forward, confirmed | Kills of servers and store nodes, a pause, a kill during the confirmation | 629,803 | Right. The driver took two repeated events for errors, which [the guide allows](../docs/more-guarantees.md#persistent-and-recursive-watches). |
