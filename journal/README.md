@@ -78,6 +78,7 @@ The third round only [fixed bugs](#the-bugs-of-version-02), and left 43 known is
 **The speed of the layer**, one bottleneck after another
 - [The floor of a socket](the-floor-of-a-socket.md): why there is no io_uring, and no loop of our own
 - [Warming up](warming-up.md) a cold JVM, and why the compiler stays busy
+- [A server that is needed](a-needed-server.md) because the others are full
 - [Waking an event loop less often](a-servers-beat.md)
 - [Keeping the peak rate under overload](overload.md), and [hearing a client behind its own backlog](a-dead-clients-backlog.md)
 - [Fewer round trips for a write](reading-ahead.md): one idea kept, and one built and removed

@@ -39,7 +39,7 @@ This is **one run** of `2743cf93` on 32 cores, with four servers, 60,000 session
 | All store nodes killed | **37** from their start | 24 | They had a leader after about 5 s, but few writes succeeded for some 8 s more, and every client gave up its connection. Not traced. |
 | All servers killed | **26** from their start | 27 | It is within the goal, but 5,837 connections were lost a second time. |
 
-With a limit of 20,000 open files, a server takes about 16,300 clients. So by arithmetic three had no room for 11,000, and the fourth most likely took itself for a spare and warmed up first. The command now starts five servers, which we have not run. A server should also count as needed while the others are full.
+With a limit of 20,000 open files, a server takes about 16,300 clients. So by arithmetic three had no room for 11,000, and the fourth most likely took itself for a spare and warmed up first. The command now starts five servers, which we have not run. A server now [counts as needed](a-needed-server.md) while the others are full.
 
 The leadership never moved for slow links. A killed follower and a restart of every process in turn were run only on the small cluster. The first was not felt. The second had a p99 of 1.1 s, against a goal of 0.1.
 

@@ -173,6 +173,14 @@ groups:
           summary: "{{ $labels.instance }} is running out of file descriptors."
           description: "Each client takes one. Raise LimitNOFILE, or add servers."
 
+      - alert: SignalboxNoRoomToLoseAServer
+        expr: max by (cluster) (signalbox_sessions_without_room) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "If {{ $labels.cluster }} lost a server, {{ $value }} sessions could find no other."
+          description: "They would expire, and lose their locks. Raise LimitNOFILE, or add servers."
+
       - alert: SignalboxAuditEventsLost
         expr: increase(signalbox_audit_lost_total[5m]) > 0
         labels: {severity: warning}

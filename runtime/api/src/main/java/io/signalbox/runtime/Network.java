@@ -23,6 +23,11 @@ public interface Network {
     /** The address that was bound, which tells the port if port 0 was asked for. */
     Address address();
 
+    /** Any thread may ask. */
+    default Room room() {
+      return Room.UNBOUNDED;
+    }
+
     @Override
     void close();
   }

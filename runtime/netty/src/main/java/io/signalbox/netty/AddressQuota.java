@@ -2,7 +2,9 @@ package io.signalbox.netty;
 
 import io.netty.channel.Channel;
 import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Room;
 import java.net.InetAddress;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntSupplier;
@@ -14,12 +16,16 @@ import org.slf4j.LoggerFactory;
 final class AddressQuota {
   private static final Logger LOG = LoggerFactory.getLogger(AddressQuota.class);
 
+  /** A client that was turned away tries again well within this. */
+  private static final Duration REFUSAL_MEMORY = Duration.ofSeconds(10);
+
   private final Loop loop;
   private final IntSupplier maxSockets;
   private final LongSupplier maxInAll;
   private final Map<InetAddress, Integer> open = new HashMap<>();
   private final LogRateLimiter logLimiter = new LogRateLimiter();
   private long openInAll;
+  private long refusedNanos = System.nanoTime() - REFUSAL_MEMORY.toNanos();
 
   AddressQuota(Loop loop, IntSupplier maxSockets, LongSupplier maxInAll) {
     this.maxInAll = maxInAll;
@@ -28,7 +34,29 @@ final class AddressQuota {
   }
 
   /** Counts the socket until it closes, unless its address or the port has all that it may. */
-  boolean admit(Channel socket, InetAddress from) {
+  synchronized boolean admit(Channel socket, InetAddress from) {
+    if (!hasRoomFor(from)) {
+      refusedNanos = System.nanoTime();
+      return false;
+    }
+    openInAll++;
+    open.merge(from, 1, Integer::sum);
+    socket.closeFuture().addListener(_ -> loop.execute(() -> release(from)));
+    return true;
+  }
+
+  /** It is tight in the port's last tenth, and while an address has over half of what it may. */
+  synchronized Room room() {
+    long max = maxInAll.getAsLong();
+    int half = maxSockets.getAsInt() / 2;
+    return new Room(
+        Math.clamp(max - openInAll, 0, Integer.MAX_VALUE),
+        max - openInAll <= max / 10
+            || System.nanoTime() - refusedNanos < REFUSAL_MEMORY.toNanos()
+            || open.values().stream().anyMatch(it -> it > half));
+  }
+
+  private boolean hasRoomFor(InetAddress from) {
     if (open.getOrDefault(from, 0) >= maxSockets.getAsInt()) {
       if (logLimiter.isDue()) {
         LOG.warn(
@@ -47,13 +75,10 @@ final class AddressQuota {
       }
       return false;
     }
-    openInAll++;
-    open.merge(from, 1, Integer::sum);
-    socket.closeFuture().addListener(_ -> loop.execute(() -> release(from)));
     return true;
   }
 
-  private void release(InetAddress from) {
+  private synchronized void release(InetAddress from) {
     openInAll--;
     open.compute(from, (_, count) -> count == 1 ? null : count - 1);
   }

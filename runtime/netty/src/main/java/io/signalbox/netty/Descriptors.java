@@ -6,15 +6,12 @@ import java.lang.management.ManagementFactory;
 /**
  * Shares out the process's file descriptors. A store node that cannot open a file must stop, and a
  * server that cannot open a socket loses its store. So every port has a share, and the shares of
- * all the ports that a process can have leave some spare. The limit is read each time, since it can
- * be changed from outside.
+ * all the ports that a process has leave some spare. The limit is read each time, since it can be
+ * changed from outside.
  */
 public final class Descriptors {
   /** Each may hold tens of kilobytes for TLS. */
   private static final int MAX_STRANGERS = 1024;
-
-  /** The store's and the peers', both of which {@code dev} has. */
-  private static final int PORTS_FOR_NODES = 2;
 
   /**
    * Past its share the HTTP port turns even a probe away, so this is more than tools leave open.
@@ -40,9 +37,9 @@ public final class Descriptors {
   }
 
   /** How many sockets the port for clients may have, if so many were open before it. */
-  static long forClients(long openBefore) {
+  static long forClients(long openBefore, int portsForNodes) {
     long limit = limit();
-    int others = PORTS_FOR_NODES * sideShare(limit, MAX_STRANGERS) + sideShare(limit, MAX_FOR_HTTP);
+    int others = portsForNodes * sideShare(limit, MAX_STRANGERS) + sideShare(limit, MAX_FOR_HTTP);
     long left = limit - openBefore - others;
     return Math.max(1, left - Math.min(MAX_SPARE, left / 4));
   }

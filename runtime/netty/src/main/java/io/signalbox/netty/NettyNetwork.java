@@ -11,6 +11,7 @@ import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
+import io.signalbox.runtime.Room;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -81,10 +82,12 @@ public final class NettyNetwork implements Network {
   /**
    * This network, with ports that close at once any link past this many from one address, and any
    * that would leave the process short of descriptors.
+   *
+   * @param nodes how many the process runs, each with a port for other nodes
    */
-  public NettyNetwork limitedTo(IntSupplier linksPerAddress) {
+  public NettyNetwork limitedTo(IntSupplier linksPerAddress, int nodes) {
     long open = Descriptors.open();
-    return limitedTo(linksPerAddress, () -> Descriptors.forClients(open));
+    return limitedTo(linksPerAddress, () -> Descriptors.forClients(open, nodes));
   }
 
   NettyNetwork limitedTo(IntSupplier linksPerAddress, LongSupplier links) {
@@ -125,16 +128,16 @@ public final class NettyNetwork implements Network {
     }
     ServerSocketChannel server = transport.newServerSocket();
     server.config().setReuseAddress(true).setBacklog(ACCEPT_BACKLOG);
-    server
-        .pipeline()
-        .addLast(new Distributor(server, maxFrameBytes, List.copyOf(acceptors), words));
+    var distributor = new Distributor(server, maxFrameBytes, List.copyOf(acceptors), words);
+    server.pipeline().addLast(distributor);
     acceptLoop.register(server).syncUninterruptibly();
     ChannelFuture bound = server.bind(local).awaitUninterruptibly();
     if (!bound.isSuccess()) {
       server.close().awaitUninterruptibly();
       throw cannotListen(address, bound.cause());
     }
-    return new Port(new Address(address.host(), server.localAddress().getPort()), server);
+    return new Port(
+        new Address(address.host(), server.localAddress().getPort()), server, distributor.quota);
   }
 
   @Override
@@ -175,7 +178,13 @@ public final class NettyNetwork implements Network {
         "cannot listen on " + address + ": " + reason, new IOException(cause));
   }
 
-  private record Port(Address address, ServerSocketChannel server) implements Listener {
+  private record Port(Address address, ServerSocketChannel server, AddressQuota quota)
+      implements Listener {
+    @Override
+    public Room room() {
+      return quota.room();
+    }
+
     @Override
     public void close() {
       if (server.isOpen()) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Network;
+import io.signalbox.runtime.Room;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -21,7 +22,7 @@ import org.junit.jupiter.api.condition.OS;
 class AddressQuotaTest {
   private final NettyRuntime host = new NettyRuntime();
   private final List<Socket> sockets = new ArrayList<>();
-  private int port = listen(host.network().limitedTo(() -> 2));
+  private Network.Listener port = listen(host.network().limitedTo(() -> 2, 1));
 
   @AfterEach
   void stop() throws IOException {
@@ -59,13 +60,36 @@ class AddressQuotaTest {
         .containsExactly(true, true, false);
   }
 
-  private int listen(Network network) {
+  @Test
+  void aPortIsTightBeforeItTurnsAnAddressAway() throws IOException {
+    assertThat(isAdmitted("127.0.0.1")).isTrue();
+    assertThat(port.room().isTight()).isFalse();
+    assertThat(isAdmitted("127.0.0.1")).isTrue();
+    assertThat(port.room().isTight()).isTrue();
+  }
+
+  @Test
+  void aPortThatHasTurnedALinkAwayStaysTightThoughItHasRoomAgain() throws Exception {
+    port = listen(host.network().limitedTo(() -> 100, () -> 1));
+    assertThat(port.room()).isEqualTo(new Room(1, false));
+    assertThat(isAdmitted("127.0.0.1")).isTrue();
+    assertThat(port.room()).isEqualTo(new Room(0, true));
+
+    assertThat(isAdmitted("127.0.0.1")).isFalse();
+    sockets.getFirst().close();
+    while (port.room().clients() == 0) {
+      Thread.sleep(1);
+    }
+    assertThat(port.room()).isEqualTo(new Room(1, true));
+  }
+
+  private Network.Listener listen(Network network) {
     var acceptor = new Network.Acceptor(host.newLoop("test"), AddressQuotaTest::greet);
-    return network.listen(new Address("127.0.0.1", 0), 1, List.of(acceptor)).address().port();
+    return network.listen(new Address("127.0.0.1", 0), 1, List.of(acceptor));
   }
 
   private boolean isAdmitted(String from) throws IOException {
-    sockets.add(new Socket("127.0.0.1", port, InetAddress.getByName(from), 0));
+    sockets.add(new Socket("127.0.0.1", port.address().port(), InetAddress.getByName(from), 0));
     return sockets.getLast().getInputStream().read() >= 0;
   }
 

@@ -18,6 +18,7 @@ import io.signalbox.server.expiry.StuckReads;
 import io.signalbox.server.expiry.Timekeeper;
 import io.signalbox.server.flow.Scheduler;
 import io.signalbox.server.inspect.PeerPort;
+import io.signalbox.server.inspect.RoomKeeper;
 import io.signalbox.server.inspect.RosterKeeper;
 import io.signalbox.server.limits.ServerLimits;
 import io.signalbox.server.limits.StoreAlarm;
@@ -172,6 +173,7 @@ public final class Server {
             () -> schedulers.stream().mapToLong(Scheduler::timesHeldBack).sum(),
             settings.rebalance());
     var roster = new RosterKeeper(keeping, peering.network, self, () -> server.admin().name());
+    var room = new RoomKeeper(keeping, id, limits.watches());
     var rules =
         new RuleKeeper(
             keeping,
@@ -193,6 +195,7 @@ public final class Server {
               server.announce(view);
               rules.onTick(view);
               roster.onTick(view, loadMonitor.others());
+              room.onTick(view);
             });
     server.admin =
         new ServerAdmin(
@@ -201,6 +204,7 @@ public final class Server {
             timekeeper,
             loadMonitor,
             roster,
+            room,
             new TreeSizeEstimator(keeping),
             alarm,
             List.copyOf(server.admissions),

@@ -2,9 +2,11 @@ package io.signalbox.server;
 
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Room;
 import io.signalbox.server.balance.LoadMonitor;
 import io.signalbox.server.expiry.Timekeeper;
 import io.signalbox.server.inspect.PeerPort;
+import io.signalbox.server.inspect.RoomKeeper;
 import io.signalbox.server.inspect.RosterKeeper;
 import io.signalbox.server.inspect.ServerReport;
 import io.signalbox.server.limits.StoreAlarm;
@@ -26,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Answers an operator's questions about a running server, and drains it. Any thread may call. The
@@ -51,6 +54,7 @@ public final class ServerAdmin implements PeerPort.Reporter {
   private final Timekeeper timekeeper;
   private final LoadMonitor loadMonitor;
   private final RosterKeeper roster;
+  private final RoomKeeper room;
   private final TreeSizeEstimator survey;
   private final List<ConnectionRegistry> registries;
   private final ServingLoops serving;
@@ -74,6 +78,7 @@ public final class ServerAdmin implements PeerPort.Reporter {
       Timekeeper timekeeper,
       LoadMonitor loadMonitor,
       RosterKeeper roster,
+      RoomKeeper room,
       TreeSizeEstimator survey,
       StoreAlarm alarm,
       List<Admission> admissions,
@@ -85,6 +90,7 @@ public final class ServerAdmin implements PeerPort.Reporter {
     this.timekeeper = timekeeper;
     this.loadMonitor = loadMonitor;
     this.roster = roster;
+    this.room = room;
     this.survey = survey;
     this.registries = admissions.stream().map(Admission::registry).toList();
     this.serving = new ServingLoops(loop, registries);
@@ -98,6 +104,11 @@ public final class ServerAdmin implements PeerPort.Reporter {
   public void introduce(int clientPort, String softwareVersion) {
     name = new Address(self.address().host(), clientPort).toString();
     version = softwareVersion;
+  }
+
+  /** Has the server keep the others told of the room at its port for clients. */
+  public void publishRoom(Supplier<Room> ofPort) {
+    loop.execute(() -> room.follow(ofPort));
   }
 
   public Member self() {

@@ -3,12 +3,14 @@ package io.signalbox.foundationdb;
 import com.apple.foundationdb.Database;
 import com.apple.foundationdb.FDB;
 import com.apple.foundationdb.FDBException;
+import com.apple.foundationdb.ReadTransaction;
 import io.signalbox.contract.Limits;
 import io.signalbox.contract.Store;
 import io.signalbox.runtime.Loop;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -50,6 +52,7 @@ public final class FoundationDb implements AutoCloseable {
       StatusMonitor status = new StatusMonitor();
       VersionstampMapping mapping =
           new StartupChecks(databases.getFirst(), settings, prefix).run(status);
+      awaitAll(databases);
       return new FoundationDb(databases, prefix, mapping, status);
     } catch (FoundationDbException failure) {
       databases.forEach(Database::close);
@@ -94,6 +97,14 @@ public final class FoundationDb implements AutoCloseable {
   /** By turns, so that a loop that owns a busy node is not held to what one thread can do. */
   private Database nextDatabase() {
     return databases.get(Math.floorMod(turns.getAndIncrement(), databases.size()));
+  }
+
+  /** A connection's first call fails, so it is made here, where it is tried again. */
+  private static void awaitAll(List<Database> databases) {
+    databases.stream()
+        .map(it -> it.readAsync(ReadTransaction::getReadVersion).exceptionally(_ -> 0L))
+        .toList()
+        .forEach(CompletableFuture::join);
   }
 
   private static Database connect(FDB client, FoundationDbSettings settings) {

@@ -6,7 +6,6 @@ import io.signalbox.store.StoreOperator;
 import io.signalbox.store.StoreStatus;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -16,7 +15,14 @@ import java.util.function.Supplier;
  */
 final class Cover implements AutoCloseable {
   private static final Duration INTERVAL = Duration.ofMillis(400);
-  private static final Duration PATIENCE = Duration.ofMillis(750);
+
+  /**
+   * Silence is counted in so many steps on the loop, 0.75 s in all. The time in which a cold or
+   * starved loop does not run is no silence of the others.
+   */
+  private static final int PATIENCE_STEPS = 25;
+
+  private static final Duration STEP = Duration.ofMillis(30);
 
   private final Loop loop;
   private final Supplier<CompletableFuture<Boolean>> question;
@@ -52,11 +58,21 @@ final class Cover implements AutoCloseable {
   }
 
   private CompletableFuture<Void> ask() {
-    return CompletableFuture.completedFuture(question)
-        .thenComposeAsync(it -> isOver ? CompletableFuture.completedFuture(false) : it.get(), loop)
-        .exceptionally(_ -> false)
-        .completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-        .thenAcceptAsync(this::onAnswer, loop);
+    CompletableFuture<Boolean> answer =
+        CompletableFuture.completedFuture(question)
+            .thenComposeAsync(
+                it -> isOver ? CompletableFuture.completedFuture(false) : it.get(), loop)
+            .exceptionally(_ -> false);
+    loop.execute(() -> giveUpAfter(PATIENCE_STEPS, answer));
+    return answer.thenAcceptAsync(this::onAnswer, loop);
+  }
+
+  private void giveUpAfter(int steps, CompletableFuture<Boolean> answer) {
+    if (steps == 0) {
+      answer.complete(false);
+    } else if (!answer.isDone()) {
+      loop.schedule(STEP, () -> giveUpAfter(steps - 1, answer));
+    }
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Its outcome comes here.

@@ -39,12 +39,27 @@ public final class StatusCommand implements Callable<Integer> {
         if (status.view().orElseThrow().isFull()) {
           nameGrowers();
         }
-        Overview servers = Questions.lend(cluster.configuration(), it -> it.ask(Inspector::glance));
-        System.out.print(TextOutput.ofServers(servers));
+        Overview servers = Questions.lend(cluster.configuration(), StatusCommand::showServers);
         boolean allServe = servers.tree().isPresent() && servers.serving() == servers.expected();
         yield !summary.isWhole() ? 3 : allServe ? 0 : 5;
       }
     };
+  }
+
+  private static Overview showServers(Questions questions) {
+    Overview servers = questions.ask(Inspector::glance);
+    System.out.print(TextOutput.ofServers(servers));
+    int sessions =
+        servers.tree().isEmpty()
+            ? 0
+            : questions.ask(it -> it.sessionsWithoutRoom().exceptionally(_ -> 0));
+    if (sessions > 0) {
+      System.out.printf(
+          "The servers are SHORT OF ROOM: if one were lost, the others could not take up to %d of"
+              + " its sessions. Add a server, or raise their limit on open files.%n",
+          sessions);
+    }
+    return servers;
   }
 
   private void nameGrowers() {

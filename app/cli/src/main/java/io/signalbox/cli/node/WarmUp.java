@@ -39,13 +39,20 @@ import org.slf4j.Marker;
  * meters of its own, and none of the node's settings. See journal/warming-up.md.
  */
 public final class WarmUp {
-  /** Counted from the JVM's start, so that a server is ready within 10 s. */
-  private static final Duration END = Duration.ofMillis(7_500);
+  /**
+   * Counted from the JVM's start, so that a server is ready within 10 s. Tests set it later, since
+   * a starved JVM may take all of that to start.
+   */
+  private static final Duration END =
+      Duration.ofMillis(Long.getLong("signalbox.warm-up.end-ms", 7_500));
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   /** A store node catches up meanwhile, and a small one needs all its heap for that. */
   private static final long MIN_HEAP_BYTES = 1 << 30;
+
+  /** Its garbage may fill the heap, and the process then has some 400 MB outside that. */
+  private static final long MIN_SPARE_MEMORY_BYTES = 1 << 30;
 
   /** The scratch cluster takes over a thousand, and the real node must not find them all gone. */
   private static final int MIN_FILE_DESCRIPTORS = 4096;
@@ -101,10 +108,14 @@ public final class WarmUp {
   /** Without its second compiler, a JVM is as fast as it will get within a second. */
   static boolean canPay() {
     var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    long nodeBytes = Math.max(heapBytes, Long.getLong("signalbox.memory", 0));
     return jvm.getVMOption("TieredStopAtLevel").getValue().equals("4")
-        && Runtime.getRuntime().maxMemory() >= MIN_HEAP_BYTES
+        && heapBytes >= MIN_HEAP_BYTES
         && ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-        && unix.getMaxFileDescriptorCount() >= MIN_FILE_DESCRIPTORS;
+        && unix.getMaxFileDescriptorCount() >= MIN_FILE_DESCRIPTORS
+        // In a container this is its limit.
+        && unix.getTotalMemorySize() - nodeBytes >= MIN_SPARE_MEMORY_BYTES;
   }
 
   /**

@@ -45,11 +45,16 @@ public final class Networks {
   }
 
   public static NettyNetwork forClients(
-      NettyRuntime host, Supplier<Configuration> current, CertificateWatcher certificates) {
+      NettyRuntime host,
+      Supplier<Configuration> current,
+      CertificateWatcher certificates,
+      int nodesHere) {
     Configuration configuration = current.get();
     NettyNetwork network =
         host.network()
-            .limitedTo(() -> current.get().get(ClientSettings.SERVER_MAX_CONNECTIONS_PER_ADDRESS));
+            .limitedTo(
+                () -> current.get().get(ClientSettings.SERVER_MAX_CONNECTIONS_PER_ADDRESS),
+                nodesHere);
     Function<TlsFiles, Tls> secure =
         files ->
             new Tls(

@@ -145,6 +145,11 @@ public final class Inspector {
         .thenCompose(_ -> ChildPlace.find(lookups, path, name));
   }
 
+  /** The most sessions that no other server could take if one server were lost. */
+  public CompletableFuture<Integer> sessionsWithoutRoom() {
+    return lookups.read(RollCall.Listed::in).thenApply(RollCall.Listed::shortfall);
+  }
+
   /** An overview that comes at once, and so has neither rates nor paths. */
   public CompletableFuture<Overview> glance() {
     return sampler.glance();

@@ -25,8 +25,9 @@ public final class OtherServers {
   }
 
   /**
-   * Whether at least half of all servers, of which this is one, have ticked since a few calls ago.
-   * The first call takes every tick for new. It fails if the store does not answer.
+   * Whether at least half of all servers, of which this is one, have ticked since a few calls ago,
+   * and have ample room for more clients. The first call takes every tick for new. It fails if the
+   * store does not answer.
    */
   public CompletableFuture<Boolean> areEnough() {
     return new Lookups(store, Tables.of(store.versionstamps()))
@@ -34,10 +35,10 @@ public final class OtherServers {
         .thenApply(
             listed -> {
               List<LastTick> seen = looks.isEmpty() ? List.of() : looks.getFirst();
-              long ticking =
+              List<LastTick> ticking =
                   listed.ticks().stream()
                       .filter(it -> !it.member().address().equals(self) && !seen.contains(it))
-                      .count();
+                      .toList();
               long others =
                   listed.roster().entries().stream()
                       .filter(it -> !it.member().address().equals(self))
@@ -46,7 +47,7 @@ public final class OtherServers {
               if (looks.size() > LOOKS_BACK) {
                 looks.removeFirst();
               }
-              return 2 * ticking > others;
+              return 2L * ticking.size() > others && listed.rooms().areAmple(ticking);
             });
   }
 }

@@ -22,17 +22,22 @@ record RollCall(List<Member> members, Servers.Replies replies, List<String> miss
   /** A server that has the store commits a tick in this long. */
   private static final Duration TICKING = Duration.ofSeconds(1);
 
-  record Listed(List<LastTick> ticks, Roster roster, int format) {
+  record Listed(List<LastTick> ticks, Roster roster, Rooms rooms, int format) {
     static Listed in(ReadView view) {
       return new Listed(
           view.get(view.tables().expiry().membership()).ticks(),
           Roster.in(view),
+          Rooms.in(view),
           StoredFormat.check(view).orElse(0));
     }
 
     /** Only a server of 0.3 can be off the roster and not have been forgotten. */
     boolean mayBeUnlisted(Member member) {
       return format < Release.FORMAT_0_4 && !roster.has(member);
+    }
+
+    int shortfall() {
+      return rooms.shortfall(ticks);
     }
 
     List<Member> members() {

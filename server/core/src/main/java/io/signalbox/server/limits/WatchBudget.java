@@ -269,6 +269,11 @@ public final class WatchBudget {
     return remnantBytes.get() > capacityBytes / 2;
   }
 
+  /** Any thread may ask. */
+  public boolean isOverHalfFull() {
+    return countedBytes() > capacityBytes / 2;
+  }
+
   private long countedBytes() {
     return usedBytes.get() - Math.min(closedBytes.get(), capacityBytes / 2);
   }

@@ -87,6 +87,7 @@ import java.nio.ByteBuffer;
  *       rules     a, b            limits and bans; the last order logged   RuleTable
  *                 l number        an operator's order
  *       rates     a server        what its clients use of each limit       ServerNotes
+ *       room      a server        how many more clients it would take
  *       growth    a server        the subtrees that it saw fill the store
  * p     limit     a session, b    (counts against that limit); how many    SeatTable
  * g               a               the loader at work, the zxid loaded      ImportLock

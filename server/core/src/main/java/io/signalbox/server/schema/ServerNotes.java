@@ -10,6 +10,8 @@ import java.util.Map;
 public enum ServerNotes {
   /** How much of each limit's rates its clients are using. */
   RATES("rates"),
+  /** How many more clients it would take. */
+  ROOM("room"),
   /** Which subtrees it saw growing before the store became full. */
   GROWTH("growth");
 

@@ -2,15 +2,20 @@ package io.signalbox.system.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.signalbox.system.Eventually;
 import io.signalbox.system.Launcher;
 import io.signalbox.system.LocalCluster;
 import io.signalbox.system.PortBlock;
+import io.signalbox.wireclient.RawClient;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -23,7 +28,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @Tag("deadlines")
 class WarmUpTest {
-  private static final String JAVA_OPTIONS = "-XX:TieredStopAtLevel=4 -Xmx4g";
+  private static final String JAVA_OPTIONS =
+      "-XX:TieredStopAtLevel=4 -Xmx4g -Dsignalbox.warm-up.end-ms=20000";
 
   private final PortBlock ports = PortBlock.reserve();
   private final List<Process> nodes = new ArrayList<>();
@@ -61,10 +67,15 @@ class WarmUpTest {
 
       nodes.getLast().toHandle().destroy();
       nodes.getLast().onExit().join();
+      var other = ProcessHandle.of(Long.parseLong(cluster.pid("server-1"))).orElseThrow();
       Process second = startServer(cluster);
       readUntil("Warming up", second);
-      cluster.kill("server-1");
-      assertThat(readUntil("is listening", second)).contains("this node has work to do");
+      other.destroyForcibly();
+      long killedNanos = System.nanoTime();
+      assertThat(readUntil("WarmUp: ", second)).contains("this node has work to do");
+      assertThat(Duration.ofNanos(System.nanoTime() - killedNanos))
+          .isLessThan(Duration.ofSeconds(5));
+      readUntil("is listening", second);
     }
   }
 
@@ -101,17 +112,59 @@ class WarmUpTest {
     }
   }
 
+  @Test
+  void soDoesOneWhoseHeapCouldTakeAllTheMemory() throws IOException {
+    try (var cluster = LocalCluster.up(directory, 1, 1)) {
+      var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+      String options = JAVA_OPTIONS + " -Xmx" + (system.getTotalMemorySize() >> 20) + "m";
+      nodes.add(Launcher.startWithJavaOption(options, serverCommand(cluster)));
+      assertThat(readUntil("is listening", nodes.getLast())).doesNotContain("Warming up");
+    }
+  }
+
+  @Test
+  void aServerStartsAtOnceWhereTheOthersHaveLittleRoomAndStatusSaysSo() throws Exception {
+    List<RawClient> clients = new ArrayList<>();
+    try (var cluster =
+        LocalCluster.up(directory, 1, 0, "server.loops=1", "session.max-timeout=300s")) {
+      for (int port : List.of(ports.first(), ports.first() + 3)) {
+        nodes.add(Launcher.startWithJavaOption(512, "-Xmx512m", serverCommand(cluster, port)));
+        readUntil("is serving", nodes.getLast());
+      }
+      for (int i = 0; i < 500; i++) {
+        clients.add(
+            RawClient.connect(new InetSocketAddress("127.0.0.1", ports.first() + i % 2 * 3)));
+        clients.getLast().openSession(Duration.ofMinutes(5));
+      }
+
+      Eventually.holds(
+          () -> assertThat(metrics()).containsPattern("\nsignalbox_sessions_without_room [1-9]"));
+      assertThat(Launcher.run("status", "--config=" + cluster.configuration()).output())
+          .contains("SHORT OF ROOM");
+      assertThat(readUntil("is listening", start(serverCommand(cluster, ports.first() + 6))))
+          .doesNotContain("Warming up");
+    } finally {
+      for (RawClient client : clients) {
+        client.close();
+      }
+    }
+  }
+
   private Process startServer(LocalCluster cluster) {
     return start(serverCommand(cluster));
   }
 
   private Object[] serverCommand(LocalCluster cluster) {
+    return serverCommand(cluster, ports.first());
+  }
+
+  private static Object[] serverCommand(LocalCluster cluster, int port) {
     return new Object[] {
       "server",
       "--config=" + cluster.configuration(),
-      "--port=" + ports.first(),
-      "--set=server.peer-port=" + (ports.first() + 1),
-      "--set=server.http-port=" + (ports.first() + 2)
+      "--port=" + port,
+      "--set=server.peer-port=" + (port + 1),
+      "--set=server.http-port=" + (port + 2)
     };
   }
 
