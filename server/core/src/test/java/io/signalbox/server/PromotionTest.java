@@ -131,6 +131,35 @@ class PromotionTest {
   }
 
   @Test
+  void norIsItGrantedAfterAPlannedPromotionThatFollowsAtOnce() {
+    Client holder = new Client(regions.primary, 40_000);
+    holder.connect(0);
+    holder.must(create("/lock", EPHEMERAL));
+    Duration stop = regions.primary.now();
+    losePrimary(Duration.ZERO);
+    regions.second.startServer();
+    Regions back = new Regions(regions.second).start().catchUp();
+
+    assertThat(back.promote().loss().millis()).isZero();
+    back.second.connect(0).must(create("/lock", EPHEMERAL));
+    assertThat(back.second.now().minus(stop)).isBetween(ofSeconds(40), ofSeconds(55));
+  }
+
+  @Test
+  void norByAServerThatSleptThroughThePromotion() {
+    regions.second.server(0).pause();
+    Client rival = new Client(regions.second, 10_000);
+    rival.beginToConnect(0);
+    int xid = rival.send(create("/lock", EPHEMERAL));
+    Duration stop = regions.primary.now();
+    losePrimary(Duration.ZERO);
+    regions.second.server(0).resume();
+
+    assertThat(rival.reply(xid).error()).isEqualTo(ErrorCode.OK);
+    assertThat(regions.second.now().minus(stop)).isBetween(ofSeconds(40), ofSeconds(45));
+  }
+
+  @Test
   void aServerWithALongerLimitLengthensThatWaitAndTheTimeSinceTheLossShortensIt() {
     ServerSettings usual = ServerSettings.DEFAULTS;
     int server =
@@ -210,6 +239,36 @@ class PromotionTest {
     assertThatThrownBy(regions::start).hasMessageContaining("has been promoted");
     assertThat(Regions.tree(regions.second)).doesNotContainKey("/lost");
     regions.second.connect(0);
+  }
+
+  @Test
+  void aStandbyThatStillRunsAwaitsAPromotionHoweverLongThatTakes() {
+    regions.expectStop(0);
+    regions.expectStop(1);
+    var interrupted =
+        new Promotion(
+            regions.near(),
+            regions.clock,
+            regions.second.simulation.random(),
+            _ -> {
+              throw new Regions.Killed();
+            });
+    assertThatThrownBy(() -> interrupted.afterStopping(regions.far()))
+        .isInstanceOf(Regions.Killed.class);
+
+    assertThat(Stream.generate(regions::stepPastFailures).limit(5).flatMap(Optional::stream))
+        .isEmpty();
+    regions.promote();
+    assertThat(regions.stepPastFailures()).contains(Standby.End.PROMOTED);
+  }
+
+  @Test
+  void aClusterThatHasSinceBeenStoppedIsNotReportedAsPromoted() {
+    regions.promote();
+    regions.second.startServer();
+    new Regions(regions.second).start().catchUp().promote();
+
+    assertThatThrownBy(regions::promote).hasMessageContaining("has since been stopped for good");
   }
 
   @Test

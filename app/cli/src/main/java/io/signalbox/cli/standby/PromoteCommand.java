@@ -168,7 +168,7 @@ public final class PromoteCommand implements Runnable {
             + ", with every change through "
             + result.end());
     report.say(
-        loss.equals(StandbyTable.Loss.NONE)
+        loss.isNothing()
             ? "Nothing was lost"
             : "Whatever the primary did after that may be lost: up to %.1f s of writes"
                 .formatted(Math.ceilDiv(loss.millis(), 100) / 10.0));
@@ -182,7 +182,7 @@ public final class PromoteCommand implements Runnable {
                 .formatted(Math.ceilDiv(loss.embargoMillis(), 1000)));
       }
     }
-    if (result.isPrimaryStopped() || loss.equals(StandbyTable.Loss.NONE)) {
+    if (result.isPrimaryStopped() || loss.isNothing()) {
       report.say("The primary is stopped for good");
     } else {
       Report.warn(

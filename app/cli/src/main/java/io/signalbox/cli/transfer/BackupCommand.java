@@ -4,6 +4,7 @@ import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.common.PrivateFiles;
 import io.signalbox.cli.store.ClusterOptions;
 import io.signalbox.contract.Limits;
+import io.signalbox.server.schema.Failover;
 import io.signalbox.server.transfer.BackupNote;
 import io.signalbox.server.transfer.BackupReader;
 import io.signalbox.server.transfer.BackupWriter;
@@ -66,7 +67,7 @@ public final class BackupCommand implements Runnable {
       BackupNote note =
           new BackupNote(
               begun,
-              servers.getAsBoolean(),
+              servers.getAsBoolean() || target.blocking().look(Failover::stoppedFor).isPresent(),
               BackupNote.ancestryOf(target.blocking(), Instant.now()));
       if (!note.sawServers()) {
         report.say("No server ran. If none is started again, restore this with --planned-move");

@@ -222,7 +222,8 @@ public record Controls(
     Failover.requireNotStopped(view, into);
     view.tables().importLock().dependOn(into);
     if (view.get(view.tables().importLock().state()).isLocked()) {
-      throw new TransferFailure("the import or restore of this store has not finished");
+      throw new TransferFailure(
+          "the import or restore of this store has not finished, or it is a standby");
     }
   }
 

@@ -87,6 +87,11 @@ public final class Failover {
     return number(EMBARGO, markers);
   }
 
+  /** It may miss. */
+  public static boolean hasEmbargo(ReadView view) {
+    return embargo(view.get(ChangeStream.markers())).isPresent();
+  }
+
   /** Whether there is one whose session has expired. It may miss. */
   public static boolean isEmbargoOver(ReadView view) {
     return embargo(view.get(ChangeStream.markers())).stream()

@@ -47,6 +47,11 @@ public final class StandbyTable {
    */
   public record Loss(long millis, int embargoMillis) {
     public static final Loss NONE = new Loss(0, 0);
+
+    /** Whether every write has arrived. The primary may still have passed an embargo on. */
+    public boolean isNothing() {
+      return millis == 0;
+    }
   }
 
   /**

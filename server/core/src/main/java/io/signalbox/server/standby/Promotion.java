@@ -109,7 +109,10 @@ public final class Promotion {
         true,
         replica -> {
           new Follower(primary, replica, clock).finish(progress);
-          return Loss.NONE;
+          // A primary that was itself promoted may still be waiting out a lost lock.
+          return primary.look(Failover::hasEmbargo)
+              ? new Loss(0, longestTimeoutMillis(replica))
+              : Loss.NONE;
         });
   }
 
@@ -232,6 +235,12 @@ public final class Promotion {
         store.sleep(Duration.ofMillis(random.nextLong(100, 2000)));
       }
     }
+    if (store.look(Failover::stoppedFor).isPresent()) {
+      throw new TransferFailure(
+          "this cluster was promoted, but has since been stopped for good, and its own standby serves"
+              + " in its place"
+              + (isPrimaryStopped ? ". Its primary is stopped too" : ""));
+    }
     State state = state();
     Ancestry ancestry = store.look(view -> view.get(Ancestry.stored())).orElseThrow();
     return new Result(
@@ -248,7 +257,7 @@ public final class Promotion {
     State state = replica.state();
     Instant now = clock.instant();
     long aboveZxid =
-        state.loss().equals(Loss.NONE)
+        state.loss().isNothing()
             ? Math.max(state.zxid(), store.look(ReadView::version) - 1)
             : zxidsAbove(state, now);
     store.skipPast(aboveZxid);

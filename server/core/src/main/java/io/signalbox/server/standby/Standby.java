@@ -206,7 +206,12 @@ public final class Standby {
   private Optional<End> resume() {
     long holder = store.look(view -> view.get(view.tables().importLock().state())).loader();
     if (!loaders.contains(holder)) {
-      return Optional.of(awaitPromotion() ? End.PROMOTED : End.TAKEN_OVER);
+      if (awaitPromotion()) {
+        return Optional.of(End.PROMOTED);
+      }
+      // If it ended now and were started again, it would take the lock from the promotion.
+      boolean isPromoting = primary.look(Failover::stoppedFor).isPresent();
+      return isPromoting ? Optional.empty() : Optional.of(End.TAKEN_OVER);
     }
     Replica replica =
         take(

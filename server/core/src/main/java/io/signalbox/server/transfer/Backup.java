@@ -124,7 +124,8 @@ public final class Backup {
         observation -> {
           TransactionBuilder builder = new TransactionBuilder();
           if (observation.loading) {
-            throw new TransferFailure("the import or restore of this store has not finished");
+            throw new TransferFailure(
+                "the import or restore of this store has not finished, or it is a standby");
           } else if (observation.backup != 0
               && observation.backup != id
               && observation.lease != earlier.lease) {

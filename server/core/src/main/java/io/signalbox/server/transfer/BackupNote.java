@@ -11,7 +11,7 @@ import java.util.Optional;
  * What a backup says of its own making, from 0.4 on.
  *
  * @param begun by the clock of the machine that took it
- * @param sawServers whether a server ran meanwhile, and so may have served on
+ * @param sawServers whether a server ran meanwhile or a standby had taken over, and may serve on
  */
 public record BackupNote(Instant begun, boolean sawServers, Ancestry ancestry) {
   static final int BYTES = Long.BYTES + 1 + Ancestry.BYTES;

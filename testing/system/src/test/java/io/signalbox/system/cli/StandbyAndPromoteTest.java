@@ -3,7 +3,9 @@ package io.signalbox.system.cli;
 import static org.apache.zookeeper.CreateMode.EPHEMERAL;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.signalbox.system.Launcher;
 import io.signalbox.system.LocalCluster;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -55,6 +57,25 @@ class StandbyAndPromoteTest {
         rival.create("/lock", null, OPEN_ACL_UNSAFE, EPHEMERAL);
         assertThat(Instant.now()).isAfter(stop.plusSeconds(12));
       }
+    }
+  }
+
+  @Test
+  void aBackupOfAStoppedPrimaryIsNotTakenForAPlannedMove() throws Exception {
+    try (var both =
+        new Failovers(
+            directory, it -> LocalCluster.up(it, 1, 1), it -> LocalCluster.up(it, 1, 1))) {
+      both.startStandby("Following from");
+      both.primary.kill("server-1");
+      both.promote().orThrow();
+      Path file = directory.resolve("backup");
+      Path old = both.primary.directory();
+
+      assertThat(Launcher.run("backup", "--dir", old, file).orThrow())
+          .contains("Backed up")
+          .doesNotContain("--planned-move");
+      assertThatThrownBy(Launcher.run("restore", "--dir", old, "--planned-move", file)::orThrow)
+          .hasMessageContaining("later writes may be missing");
     }
   }
 }
