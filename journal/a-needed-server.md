@@ -44,3 +44,4 @@ A node now warms up only with 1 GB of memory beyond its heap or `store.memory`. 
 - **On FoundationDB no server warmed up,** in three starts of three. Its first question failed, since only one of the client's connections had been used before. All are now used once at the start. We had guessed at a timeout.
 - **A cold JVM's own slowness counted as the others' silence.** `Cover` now counts its 0.75 s in steps of its loop.
 - **On two crowded cores `WarmUpTest` failed:** the warm-up ran out before the command that kills the peer had had its effect. The test now sets a later end, sends the signal itself, and allows the server 5 s to notice, which is about what the fixed end had left.
+- **A store node once skipped its warm-up** in a crowded run of all tests. Its first question waits for its own answer, which we take to have been late: 30 more starts did not show it again. That question delays nothing, so it no longer has the 0.75 s.

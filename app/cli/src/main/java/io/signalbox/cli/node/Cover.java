@@ -31,19 +31,37 @@ final class Cover implements AutoCloseable {
 
   /** Begins to ask, on the loop. */
   Cover(Loop loop, Supplier<CompletableFuture<Boolean>> question) {
-    this.loop = loop;
-    this.question = question;
-    this.firstAnswer = ask();
+    this(loop, question, PATIENCE_STEPS);
   }
 
-  /** The store serves, and its status is not yet the awaited one. */
-  static Cover ofStore(StoreOperator operator, Predicate<StoreStatus> isAwaited) {
+  private Cover(Loop loop, Supplier<CompletableFuture<Boolean>> question, int firstSteps) {
+    this.loop = loop;
+    this.question = question;
+    this.firstAnswer = ask(firstSteps);
+  }
+
+  /** The store serves. */
+  static Cover ofStore(StoreOperator operator) {
+    return ofStore(operator, _ -> false, PATIENCE_STEPS);
+  }
+
+  /**
+   * For a store node: the store serves, and its status is not yet the awaited one. The first answer
+   * waits for the starting node's own, and delays nothing, so it has only the operator's timeout.
+   */
+  static Cover ofStoreUntil(StoreOperator operator, Predicate<StoreStatus> isAwaited) {
+    return ofStore(operator, isAwaited, Integer.MAX_VALUE);
+  }
+
+  private static Cover ofStore(
+      StoreOperator operator, Predicate<StoreStatus> isAwaited, int firstSteps) {
     return new Cover(
         operator.loop(),
         () ->
             Role.ask(operator::status)
                 .thenApply(
-                    it -> it.health() != StoreStatus.Health.UNAVAILABLE && !isAwaited.test(it)));
+                    it -> it.health() != StoreStatus.Health.UNAVAILABLE && !isAwaited.test(it)),
+        firstSteps);
   }
 
   /** Waits for the first answer. */
@@ -57,13 +75,13 @@ final class Cover implements AutoCloseable {
     isOver = true;
   }
 
-  private CompletableFuture<Void> ask() {
+  private CompletableFuture<Void> ask(int steps) {
     CompletableFuture<Boolean> answer =
         CompletableFuture.completedFuture(question)
             .thenComposeAsync(
                 it -> isOver ? CompletableFuture.completedFuture(false) : it.get(), loop)
             .exceptionally(_ -> false);
-    loop.execute(() -> giveUpAfter(PATIENCE_STEPS, answer));
+    loop.execute(() -> giveUpAfter(steps, answer));
     return answer.thenAcceptAsync(this::onAnswer, loop);
   }
 
@@ -78,7 +96,7 @@ final class Cover implements AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored") // Its outcome comes here.
   private void onAnswer(boolean yes) {
     if (yes) {
-      loop.schedule(INTERVAL, this::ask);
+      loop.schedule(INTERVAL, () -> ask(PATIENCE_STEPS));
     } else {
       close();
     }
