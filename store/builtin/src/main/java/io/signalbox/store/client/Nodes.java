@@ -263,8 +263,8 @@ final class Nodes {
    */
   Optional<Connection> choose(List<Integer> candidates, Predicate<Connection> excluded) {
     List<Connection> fit = new ArrayList<>(candidates.size());
-    for (int i = 0; i < candidates.size(); i++) {
-      alive(candidates.get(Math.floorMod(rotation + i, candidates.size())))
+    for (int candidate : candidates) {
+      alive(candidate)
           .filter(it -> isCurrent(it) && !it.isSaturated() && !excluded.test(it))
           .ifPresent(fit::add);
     }
@@ -277,7 +277,10 @@ final class Nodes {
     long best = fit.stream().mapToLong(it -> it.delayNanos).min().orElse(0);
     prefer(fit, it -> it.delayNanos <= 2 * best + PROMPT_MARGIN_NANOS);
     prefer(fit, this::isInOwnZone);
-    return fit.stream().findFirst();
+    // Only these take turns, or the one after a dead node would get all of its share.
+    return fit.isEmpty()
+        ? Optional.empty()
+        : Optional.of(fit.get(Math.floorMod(rotation, fit.size())));
   }
 
   void avoid(Connection connection) {
