@@ -215,6 +215,32 @@ class CatchingUpTest {
     assertThat(story.status().describe(behind)).isEqualTo("serving");
   }
 
+  /** Their checkpoints are of different ages, so one has much less to replay than the others. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void afterAllLosePowerWritesWaitOnlyForTheFirstToReplay(int quick) {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    SimulatedCluster cluster = story.cluster;
+    story.write(100);
+    story.letPass(5000);
+    cluster.crash();
+    cluster.restart();
+    List<Integer> slow = List.of((quick + 1) % 3, (quick + 2) % 3);
+    for (int node : slow) {
+      cluster
+          .loops(node)
+          .computeIfAbsent("store-reads", _ -> cluster.process(node).newLoop())
+          .stall(Duration.ofSeconds(8));
+    }
+    story.letPass(1500);
+
+    assertThat(story.time(() -> story.write(1))).isLessThan(Duration.ofMillis(500));
+    story.assertNothingLost();
+    assertThat(slow.stream().map(story.status()::describe))
+        .containsOnly("catching up: replaying its log");
+    story.awaitCaughtUp();
+  }
+
   /** So that a peer knows of committed writes for a while before it can fetch them. */
   private static void delaySections(SimulatedCluster cluster, int node) {
     cluster.loops(node).get("store-reads").stall(Duration.ofMillis(1500));

@@ -231,7 +231,8 @@ final class Applier {
       copyWhereBehind(_ -> true, view, "they have more log to replay than data");
     }
     if (!loading && applied.round() >= view.requiredRound()) {
-      hasCaughtUp = true;
+      // Peers that started together are no measure, and the leader waits for whoever says this.
+      hasCaughtUp |= hasReplayed();
       fetcher.onKeptUp();
     }
     isNew &= view.requiredRound() == 0 || applied.round() < view.requiredRound();
