@@ -1,0 +1,53 @@
+package io.signalbox.store.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.fakes.SimulatedDisk;
+import io.signalbox.fakes.Simulation;
+import io.signalbox.runtime.Address;
+import io.signalbox.runtime.Loop;
+import io.signalbox.store.disk.WriteAheadLog;
+import io.signalbox.store.layout.Layout;
+import io.signalbox.store.layout.Member;
+import io.signalbox.store.layout.Planner;
+import io.signalbox.store.protocol.KeyHasher;
+import io.signalbox.store.protocol.Message;
+import io.signalbox.store.protocol.NodeContext;
+import io.signalbox.store.protocol.Section;
+import io.signalbox.store.protocol.StoreTuning;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** What a node does for a peer that is catching up. */
+class SectionLogTest {
+  /** No real section has such runs: they stand here because any parsing of them would throw. */
+  @Test
+  void itLeavesTheParsingToThePeer() {
+    Simulation simulation = new Simulation(1);
+    Loop loop = simulation.newProcess().newLoop();
+    var loops = new WriteAheadLog.Loops(loop, loop, loop, loop);
+    var random = new SplittableRandom(1);
+    var disk = new SimulatedDisk(random);
+    var hold = new Message.Hold(1, 1, 0, 0, 1, ByteBuffer.wrap(new byte[] {-1}));
+    var wal = new WriteAheadLog("sections", disk, loops, 1 << 20, () -> {});
+    wal.append(hold.encode());
+    loop.execute(wal::sync);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    var member = new Member(0, new Address("store", 1), "", true, false);
+    Layout layout = Planner.first(List.of(member), 3, 1);
+    var hasher = new KeyHasher(1, layout);
+    var context = new NodeContext(0, layout, hasher, StoreTuning.DEFAULT, disk, loop, null, random);
+    SectionLog sections = new SectionLog(context, loops, (_, _) -> {});
+    List<ByteBuffer> sent = new ArrayList<>();
+    loop.execute(() -> sections.recover(true));
+    loop.execute(() -> sections.findFrames(List.of(Section.idOf(hold)), sent::addAll));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(sent).containsExactly(hold.encode());
+  }
+}
