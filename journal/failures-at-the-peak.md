@@ -34,9 +34,9 @@ This is **one run** of `2743cf93` on 32 cores, with four servers, 60,000 session
 | Leader frozen | 1.9 | 2 | |
 | Whole store frozen for 5 s | 10.0 | 11.3 | |
 | A slow link for 5 s | **2.6** | 2.3 | It counts whole seconds. The sum assumes that all servers share the backlog. |
-| Leader killed, and started 8 s later | **30** | 2 | One second had a p99 of 0.4 s. It then stayed at 110 to 200 ms, and rose to 0.7 s after the start. The host took most in this stretch. Not traced. |
+| Leader killed, and started 8 s later | **30** | 2 | One second had a p99 of 0.4 s. It then stayed at 110 to 200 ms, and rose to 0.7 s after the start. The host took most in this stretch. [Traced in part](the-return-of-a-store-node.md). |
 | Server killed, and started 8 s later | **27** | 3 | **7,138 sessions were lost.** Those that found room were back with their watches in 2.1 s. |
-| All store nodes killed | **37** from their start | 24 | They had a leader after about 5 s, but few writes succeeded for some 8 s more, and every client gave up its connection. Not traced. |
+| All store nodes killed | **37** from their start | 24 | They had a leader after about 5 s, but few writes succeeded for some 8 s more, and every client gave up its connection. [That is the replay](the-return-of-a-store-node.md). |
 | All servers killed | **26** from their start | 27 | It is within the goal, but 5,837 connections were lost a second time. |
 
 With a limit of 20,000 open files, a server takes about 16,300 clients. So by arithmetic three had no room for 11,000, and the fourth most likely took itself for a spare and warmed up first. The command now starts five servers, which we have not run. A server now [counts as needed](a-needed-server.md) while the others are full.
