@@ -12,6 +12,7 @@ One machine of 32 cores is full at about 110,000 writes a second, with the gener
 
 The first two need three store nodes of 8 cores, 72 cores of servers, and twenty small machines for the load.
 The third needs the real size, since the first run showed the leader's main thread nine tenths full with only eighteen servers: 256 cores, and a load machine for every 3,000 of 500,000 sessions.
+Its ratio needs a run on 64 cores, whose machines also serve for a fourth question: does a cut-over from ZooKeeper keep 60,000 live sessions? One machine has too few cores for both services.
 
 ## The machines, and the bare exchange
 
@@ -86,11 +87,29 @@ This is `74904bcb` on 254 cores: three voters of 6 with three front loops, twelv
 | Bare round trip | 7.3 / 30 | 7.3 / 26 | 8.1 / 31 | 9.6 / 30 |
 | The leader's main thread, in cores | 0.57 | 0.73 | 0.77 | 0.87 |
 
-The rate no longer falls under overload. It is 9,100 for each server, where eighteen such servers reached 10,200. So the servers' tunnels and the leader's thread are now about equally near their limits.
+The rate no longer falls under overload. The same commit then ran the usual job on **62 cores**: three store nodes of 6, and eleven servers of 4 with two loops. As in the large runs, each load machine's sessions began on four servers.
+
+| Offered, and all acknowledged | 50,000 | 75,000 | 100,000 | 125,000 | 150,000 |
+|---|---|---|---|---|---|
+| Write p50 / p99, ms | 23 / 59 | 27 / 89 | 32 / 270 | 43 / 2,851 | 57 / 745 |
+| Bare write | 14 / 32 | 17 / 37 | 19 / 141 | 22 / 169 | 26 / 114 |
+| Bare round trip | 3.3 / 13 | 4.5 / 14 | 5.9 / 54 | 6.8 / 75 | 7.7 / 45 |
+
+We had expected it to saturate near 110,000, and offered no more. So **four times the cores give at most 2.7 times the peak,** with eight times the sessions. A server carried 13,600 here, and 9,100 there.
+The runs on 96 cores had every load machine talk to every server, which may have cost them a good part of their peak.
 
 **What would stop a million,** on paper. That thread costs about 0.3 cores, and 1.4 µs for a write, so it is full at 500,000. The resolver would have to be divided by hash among two or three threads, or be given half the footprints.
 Next, each server sends to every store node in each beat. That is half of a data node's main thread with 44 servers, so a million needs larger servers rather than more. The groups that every node holds, heartbeats and the scan for expiry did not show.
 
+## A cut-over with 60,000 clients
+
+Five ZooKeeper servers of 6 cores served the full tree and 4,000 writes a second. The clients' connect string had their addresses and ten of ours. We followed [the guide](../docs/migrating.md#cut-over).
+
+The import caught up in under 80 s. It ended **1.9 s** after the first of the last three servers was told to stop, with 3,142,832 nodes and 59,889 sessions. **No session expired from then on,** and no answer was wrong.
+Nearly all clients were served again within 3 s. Our servers then lost about 700 connections once more, nearly all within 20 s, which we did not trace.
+
+Before that, 601 sessions expired at ZooKeeper. One follower fell behind for a minute, which cost 450. The other 151 found no server for 18 s after we stopped two followers. We do not know why, and our own servers were among those that they tried.
+
 ## Not done
 
-The cut-over from a live ZooKeeper with 60,000 clients, TLS between the nodes, and more than one run of anything here.
+TLS between the nodes, and more than one run of anything here.
