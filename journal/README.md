@@ -411,6 +411,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [Saying what is missing](missing-servers.md): a roster of servers, followers that count the store, and a page that says when it is stale
 - [A rehearsal must say that it is one](rehearsals-say-so.md)
 - [Restoring above what was lost](restoring-above-what-was-lost.md): the jump in zxids and in counters
+- [Quotas are counted before a store opens](quotas-before-the-opening.md), by whoever loads it
 - [One ceiling for all restores](one-ceiling-for-all-restores.md): why no order of restores takes a zxid back
 - [A stream of changes](a-stream-of-changes.md): what it costs on and off, its backlog, and an archive's files
 - [A standby](a-standby.md): why two clusters never serve or grant one lock, and what one standby can carry

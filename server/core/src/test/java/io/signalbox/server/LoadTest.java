@@ -178,6 +178,26 @@ class LoadTest {
   }
 
   @Test
+  void updatesCountAgainstOldQuotasAndNewOnes() {
+    owner.must(create("/x", PERSISTENT), create("/x/old", new byte[7], PERSISTENT));
+    owner.must(QuotaTest.quotaOn("/x", "count=9"));
+    copy = new Copy(old).finish();
+    Loop loop = rig.simulation.newProcess().newLoop();
+    BulkLoad load = new BulkLoad(loop, rig.store.connect(loop), 1, copy.inventory(), _ -> {});
+    complete(load.fill(copy.items.values().iterator(), 0));
+    owner.must(set("/x", "abc"), delete("/x/old"), create("/x/y", new byte[2], PERSISTENT));
+    owner.must(QuotaTest.quotaOn("/x/y", "count=9"));
+    updateToNow(load);
+    owner.must(create("/x/y/z", new byte[10], PERSISTENT));
+    updateToNow(load);
+    complete(load.open());
+
+    Client first = rig.connect(0);
+    assertThat(QuotaTest.usageOf("/x", first)).isEqualTo("count=3,bytes=15");
+    assertThat(QuotaTest.usageOf("/x/y", first)).isEqualTo("count=2,bytes=12");
+  }
+
+  @Test
   void anUpdateOfSomethingElseThanTheStoreHoldsIsNeverServed() {
     Loop loop = rig.simulation.newProcess().newLoop();
     BulkLoad load = new BulkLoad(loop, rig.store.connect(loop), 1, copy.inventory(), _ -> {});

@@ -35,6 +35,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Never do two clusters serve, nor two clients hold one lock. */
@@ -341,6 +342,28 @@ class PromotionTest {
         .containsExactly(ErrorCode.QUOTA_EXCEEDED);
     assertThatThrownBy(() -> controls.removeLimit(pardoned))
         .hasMessageContaining("stopped for good");
+  }
+
+  /** A new quota on a deep subtree takes too long to count while the standby follows. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "40, false", "40, true"})
+  void aHardLimitHoldsFromTheFirstMoment(int depth, boolean isLost) {
+    for (int level = 1; level <= depth; level++) {
+      old.must(create("/a".repeat(level), PERSISTENT));
+    }
+    old.must(create("/a/gone", new byte[4], PERSISTENT));
+    old.must(QuotaTest.quotaOn("/a", "byteHardLimit=10"));
+    regions.catchUp();
+    old.must(delete("/a/gone"), set("/a", "abc"), create("/a/new", new byte[6], PERSISTENT));
+    regions.catchUp();
+    // A promotion takes a commit that is still under way for a sign that the primary lives.
+    regions.second.runFor(ofSeconds(1));
+    var _ = isLost ? losePrimary(Duration.ZERO) : regions.promote();
+
+    Client first = regions.second.connect(0);
+    assertThat(QuotaTest.usageOf("/a", first)).isEqualTo("count=%d,bytes=9", depth + 1);
+    assertThat(first.outcomes(set("/a", "abcd"), set("/a", "abcde")))
+        .containsExactly(ErrorCode.OK, ErrorCode.QUOTA_EXCEEDED);
   }
 
   private Promotion.Result losePrimary(Duration downFor) {

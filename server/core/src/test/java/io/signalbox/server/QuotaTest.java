@@ -430,6 +430,21 @@ class QuotaTest {
     assertThat(client.call(create("/q/5/499/a", PERSISTENT)).error()).isEqualTo(QUOTA_EXCEEDED);
   }
 
+  @Test
+  void aHardLimitHoldsFromTheFirstMomentOfARestoredStore() {
+    setQuota("countHardLimit=3008");
+    plant(6, 500);
+    Rig restored = new Rig(2);
+    restored.store.setProbabilityOfEveryFault(0.03);
+    assertThat(new Copy(rig).finish().load(restored)).isCompleted();
+    restored.store.setProbabilityOfEveryFault(0);
+
+    Client first = restored.connect(0);
+    assertThat(usageOf("/q", first)).isEqualTo("count=3007,bytes=3000");
+    Op oneMore = create("/q/n-", SEQUENTIAL);
+    assertThat(first.outcomes(oneMore, oneMore)).containsExactly(OK, QUOTA_EXCEEDED);
+  }
+
   private void closeToAllButAnn(String path) {
     client.must(AclTest.AS_ANN, setAcl(path, AclTest.ANN_ALL));
   }
@@ -458,7 +473,20 @@ class QuotaTest {
     client.must(create(STATS, "count=0,bytes=0".getBytes(UTF_8), PERSISTENT));
   }
 
+  static Op[] quotaOn(String path, String limits) {
+    String node = "/zookeeper/quota" + path;
+    return new Op[] {
+      create(node, PERSISTENT),
+      create(node + "/zookeeper_limits", limits.getBytes(UTF_8), PERSISTENT),
+      create(node + "/zookeeper_stats", PERSISTENT)
+    };
+  }
+
+  static String usageOf(String path, Client reader) {
+    return reader.call(get("/zookeeper/quota" + path + "/zookeeper_stats", false)).text();
+  }
+
   private String usage() {
-    return client.call(get(STATS, false)).text();
+    return usageOf("/q", client);
   }
 }

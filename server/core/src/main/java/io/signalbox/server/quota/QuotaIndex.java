@@ -15,7 +15,7 @@ public final class QuotaIndex {
   private final Map<String, Quota> byPath = new LinkedHashMap<>();
   private final int longestPath;
 
-  QuotaIndex(Map<String, String> limits) {
+  public QuotaIndex(Map<String, String> limits) {
     limits.forEach((path, text) -> byPath.put(path, Quota.parse(path, text)));
     longestPath = limits.keySet().stream().mapToInt(String::length).max().orElse(0);
   }
@@ -25,7 +25,7 @@ public final class QuotaIndex {
   }
 
   /** The quotas on the path and on its ancestors. It costs a hash lookup for each, at most. */
-  List<Quota> over(String path) {
+  public List<Quota> over(String path) {
     return byPath.isEmpty()
         ? Collections.emptyList() // Unlike List.of(), it makes no iterator.
         : pathsOver(path, longestPath).stream().map(byPath::get).filter(Objects::nonNull).toList();

@@ -18,20 +18,15 @@ public final class SubtreeCount {
   /** Nodes in one step. Each may bring 16 kB. */
   private static final int STEP_WEIGHT = 128;
 
-  private static final int PAGE_NAMES = 127;
-
   private sealed interface Task {}
 
   private record Visit(String path) implements Task {}
 
-  private record Listing(String path, String afterName, long expected) implements Task {
-    int limit() {
-      return Math.clamp(expected, 1, PAGE_NAMES);
-    }
-  }
+  private record Listing(String path, String afterName, int limit) implements Task {}
 
   private final Deque<Task> tasks = new ArrayDeque<>();
   private final Predicate<Node> isCounted;
+  private final int stepWeight;
   private Usage total = Usage.ZERO;
 
   public SubtreeCount(String path) {
@@ -40,6 +35,16 @@ public final class SubtreeCount {
 
   /** One that counts only some of the nodes. */
   public SubtreeCount(String path, Predicate<Node> isCounted) {
+    this(path, isCounted, STEP_WEIGHT);
+  }
+
+  /** One that reads so many nodes in a step. */
+  public SubtreeCount(String path, int stepWeight) {
+    this(path, _ -> true, stepWeight);
+  }
+
+  private SubtreeCount(String path, Predicate<Node> isCounted, int stepWeight) {
+    this.stepWeight = stepWeight;
     this.isCounted = isCounted;
     tasks.add(new Visit(path));
   }
@@ -61,7 +66,7 @@ public final class SubtreeCount {
     Usage sum = total;
     int taken = 0;
     int weight = 0;
-    for (var next = tasks.iterator(); next.hasNext() && weight < STEP_WEIGHT; taken++) {
+    for (var next = tasks.iterator(); next.hasNext() && weight < stepWeight; taken++) {
       switch (next.next()) {
         case Visit(String path) -> {
           Node node = view.get(nodes.node(path));
@@ -69,7 +74,8 @@ public final class SubtreeCount {
           weight++;
           if (node.exists() && node.children().count() > 0) {
             // One more than there are, so that a short page shows the end.
-            found.add(new Listing(path, "", node.children().count() + 1));
+            found.add(
+                new Listing(path, "", Math.clamp(node.children().count() + 1L, 1, stepWeight - 1)));
           }
         }
         case Listing page -> {
@@ -77,7 +83,7 @@ public final class SubtreeCount {
           names.forEach(name -> found.add(new Visit(page.path + "/" + name)));
           weight += page.limit();
           if (names.size() == page.limit()) {
-            found.add(new Listing(page.path, names.getLast(), PAGE_NAMES));
+            found.add(new Listing(page.path, names.getLast(), stepWeight - 1));
           }
         }
       }

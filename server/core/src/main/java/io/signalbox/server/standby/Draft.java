@@ -8,6 +8,7 @@ import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.transfer.Leap;
+import io.signalbox.server.transfer.LoadedQuotas;
 import io.signalbox.server.transfer.TransferFailure;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -105,10 +106,11 @@ final class Draft {
   }
 
   /** Writes what has changed since the last call. */
-  void write(Nodes table, TransactionBuilder into) {
+  void write(Nodes table, LoadedQuotas quotas, TransactionBuilder into) {
     for (String path : changed) {
       Entry entry = entry(path);
       table.write(path, entry.written, entry.node, into);
+      quotas.note(path, entry.written, entry.node);
       entry.written = entry.node;
       entry.isListed = false;
     }

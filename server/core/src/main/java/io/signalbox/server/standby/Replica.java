@@ -12,6 +12,7 @@ import io.signalbox.server.schema.StandbyTable.State;
 import io.signalbox.server.schema.StoredFormat;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.transfer.BlockingStore;
+import io.signalbox.server.transfer.LoadedQuotas;
 import io.signalbox.server.transfer.TransferFailure;
 import io.signalbox.server.tree.TreeTransaction;
 import java.util.ArrayList;
@@ -42,6 +43,9 @@ final class Replica {
   /** Nodes or sessions in one read, and sessions in one transaction. */
   static final int PORTION = 2048;
 
+  /** A new quota that takes more steps to count holds up no change, but waits for a promotion. */
+  private static final int QUOTA_STEPS = 32;
+
   private record Seen(long version, ImportLock.State importLock, Optional<State> state) {
     static Seen in(ReadView view) {
       var _ = StoredFormat.check(view);
@@ -53,6 +57,7 @@ final class Replica {
   private final BlockingStore store;
   private final long loader;
   private final Owners owners;
+  private LoadedQuotas quotas;
   private Draft draft = new Draft();
 
   /** As of all that has been drafted. */
@@ -76,6 +81,7 @@ final class Replica {
     this.state = requireOwn(store.look(Seen::in)).state.orElseThrow();
     this.sent = state;
     this.durable = state;
+    countQuotas(state.phase() == StandbyTable.Phase.LOADING ? 0 : Integer.MAX_VALUE);
   }
 
   /**
@@ -153,6 +159,15 @@ final class Replica {
       send(transactions, looking);
       from = to;
     } while (from < changes.size());
+    if (quotas.isOutdated()) {
+      flush();
+      countQuotas(QUOTA_STEPS);
+    }
+  }
+
+  private void countQuotas(int maxSteps) {
+    quotas = store.countQuotas(maxSteps);
+    commitForEach(quotas.counted(), quotas::correct);
   }
 
   /** Commits a new state with whatever else, and waits for it. */
@@ -161,12 +176,12 @@ final class Replica {
     flush();
   }
 
-  /** Commits something for each of any number of sessions, and waits for it. */
-  void commitForEach(Collection<Long> sessions, BiConsumer<Long, TransactionBuilder> write) {
+  /** Commits something for each of any number of sessions or quotas, and waits for it. */
+  <T> void commitForEach(Collection<T> all, BiConsumer<T, TransactionBuilder> write) {
     List<TransactionBuilder> transactions = new ArrayList<>();
-    for (List<Long> portion : portions(List.copyOf(sessions))) {
+    for (List<T> portion : portions(List.copyOf(all))) {
       TransactionBuilder builder = new TransactionBuilder(false);
-      portion.forEach(session -> write.accept(session, builder));
+      portion.forEach(it -> write.accept(it, builder));
       transactions.add(finish(builder));
     }
     if (!transactions.isEmpty()) {
@@ -245,7 +260,8 @@ final class Replica {
   }
 
   private TransactionBuilder finish(TransactionBuilder builder) {
-    draft.write(store.tables().nodes(), builder);
+    draft.write(store.tables().nodes(), quotas, builder);
+    quotas.write(builder);
     owners.write(builder);
     StandbyTable.write(state, builder);
     store.tables().importLock().dependOn(builder);

@@ -84,6 +84,11 @@ public final class BlockingStore {
             });
   }
 
+  /** As {@link LoadedQuotas#count}. */
+  public LoadedQuotas countQuotas(int maxSteps) {
+    return call((access, done) -> LoadedQuotas.count(access, maxSteps, done));
+  }
+
   /** As {@link BulkLoad#fillLocked}. */
   public void fill(
       long loader, Inventory inventory, Iterator<Item> items, Consumer<Progress> progress) {

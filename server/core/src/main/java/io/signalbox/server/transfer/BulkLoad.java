@@ -25,6 +25,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills an empty store with items, whether or not its servers are running.
@@ -59,6 +60,9 @@ public final class BulkLoad {
   private final long[] batches = new long[STREAMS];
   private CompletableFuture<Void> step = CompletableFuture.completedFuture(null);
   private boolean isRestore;
+
+  /** Null until the tree is whole, since a quota may come after the nodes that it limits. */
+  private @Nullable LoadedQuotas quotas;
 
   /**
    * One that has not started.
@@ -148,9 +152,9 @@ public final class BulkLoad {
     new BatchedWrite<>(
             items,
             BulkLoad::weightBytes,
-            (item, into) -> Items.write(ItemChange.adding(item), tables, into),
+            (item, into) -> Items.write(ItemChange.adding(item), tables, quotas, into),
             count -> progress.accept(new Progress("Writing", count, expected.size())))
-        .start(() -> access.refresh(() -> verify(done)));
+        .start(() -> access.refresh(() -> verify(() -> countQuotas(done))));
   }
 
   private void writeChanges(List<ItemChange> changes, Runnable done) {
@@ -160,9 +164,21 @@ public final class BulkLoad {
                 Math.max(
                     change.before().map(BulkLoad::weightBytes).orElse(0),
                     change.after().map(BulkLoad::weightBytes).orElse(0)),
-            (change, into) -> Items.write(change, tables, into),
+            (change, into) -> Items.write(change, tables, quotas, into),
             _ -> {})
-        .start(() -> access.refresh(() -> verifyChanges(changes, done)));
+        .start(() -> access.refresh(() -> verifyChanges(changes, () -> countQuotas(done))));
+  }
+
+  private void countQuotas(Runnable done) {
+    LoadedQuotas.count(
+        access,
+        Integer.MAX_VALUE,
+        found -> {
+          quotas = found;
+          new BatchedWrite<>(
+                  found.counted().iterator(), TreeTransaction::weightBytes, found::correct, _ -> {})
+              .start(done);
+        });
   }
 
   private static int weightBytes(Item item) {

@@ -69,13 +69,18 @@ final class Items {
    * Writes a change, whose earlier side must be what the store holds. A session gets no heartbeat,
    * and so does not age.
    */
-  static void write(ItemChange change, Tables tables, TransactionBuilder into) {
+  static void write(
+      ItemChange change, Tables tables, @Nullable LoadedQuotas quotas, TransactionBuilder into) {
     switch (change.itemId()) {
       case ItemId.Path(String path) -> {
         Node blank = Nodes.blank(path);
         Node before = change.before().map(item -> toNode((Item.Node) item, blank)).orElse(blank);
         Node after = change.after().map(item -> toNode((Item.Node) item, blank)).orElse(Node.NONE);
         tables.nodes().write(path, before, sharingParts(before, after), into);
+        if (quotas != null) {
+          quotas.note(path, before, after);
+          quotas.write(into);
+        }
         if (before.exists() && after.exists() && after.identity().lifespan().hasTtl()) {
           // A loaded node's time to live counts from its candidate, and it may have been set.
           tables.candidates().add(Candidate.drafted(path, after.identity().lifespan()), into);
