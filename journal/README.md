@@ -217,6 +217,7 @@ The third round added nothing, and went to bugs that reading and aimed experimen
 - [A stranger's abandoned sessions kept others' locks alive](bug-abandoned-sessions-kept-locks.md)
 - [Other sessions' large cleanups delayed a lock of one node](bug-large-cleanups-delayed-locks.md)
 - [A cleanup read long paths a hundred times over](bug-cleanup-reread-long-paths.md)
+- [A crowd of nearly due sessions stopped the timekeeper](bug-a-crowd-of-due-sessions-stopped-the-timekeeper.md)
 - [Closed sessions piled up faster than their watches were removed](bug-closed-sessions-piled-up.md)
 - [The Node.js client forgot its last zxid at each reconnect](bug-node-client-forgets-its-zxid.md)
 - [Stopping a server expired a live client](bug-drain-expires-a-live-session.md)

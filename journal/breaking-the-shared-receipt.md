@@ -87,6 +87,7 @@ A flood opens sessions for 35 s and drops them, so that all are due at once. A l
 
 So the fault is not new, and the patch is not applied. The scan of a slice is the next suspect, since it must be whole and at one version.
 In virtual time, with the model store's short pages, 60,000 made-up heartbeats began to expire after 2.5 s at trips of 100 ms. Of 240,000 none had in 12 s, nor of 60,000 at trips of 400 ms. We did not trace that.
+[The cause was another](bug-a-crowd-of-due-sessions-stopped-the-timekeeper.md), and is mended.
 
 ## The changed tests
 

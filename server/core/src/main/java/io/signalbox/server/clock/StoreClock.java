@@ -133,9 +133,14 @@ public final class StoreClock {
     }
   }
 
+  /** What it showed when it last moved. Only differences mean anything. */
+  public long nowNanos() {
+    return clockNanos + coastedNanos;
+  }
+
   /** How old the versionstamp was, at least, when the clock last moved. */
   public long nanosSince(long versionstamp) {
-    long nowNanos = clockNanos + coastedNanos;
+    long nowNanos = nowNanos();
     long nanos = Math.max(0, observations.nanosSince(versionstamp, nowNanos));
     for (Observations kept : keptSharp.values()) {
       nanos = Math.max(nanos, kept.nanosSince(versionstamp, nowNanos));

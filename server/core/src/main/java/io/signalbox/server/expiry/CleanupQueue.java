@@ -13,14 +13,11 @@ import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.txn.StoreContext;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,20 +64,20 @@ final class CleanupQueue {
   /** From a crowd's timeout until its nodes must have gone. */
   private static final long ALONE_NANOS = SECONDS.toNanos(5);
 
-  private static final Comparator<Entry> SOONEST_FIRST =
-      (one, other) -> Long.signum(one.dueNanos - other.dueNanos);
+  /** More than any pace calls for. To line up a million at once would hold up the ticks. */
+  private static final int MAX_LINED_UP = 16_384;
 
   private final StoreContext context;
   private final StoreClock clock;
   private final CommitTime commitTime;
   private final Counter expirations;
   private final List<Slice> slices = Stream.generate(Slice::new).limit(ExpiryIndex.SLICES).toList();
-  private final Queue<Entry> unsorted = new PriorityQueue<>(SOONEST_FIRST);
-  private final Line owners = new Line(Lane.FEW_NODES);
-  private final Line empties = new Line(Lane.NO_NODES);
+  private final DueQueue<Entry> unsorted;
+  private final Line owners;
+  private final Line empties;
 
   /** These are due 1.5 s after their session has ended, when a rack's ephemerals have gone. */
-  private final Line watches = new Line(Lane.NO_NODES);
+  private final Line watches;
 
   /** Terminations that were decided before they were due. The scheduler bounds them. */
   private List<Runnable> awaitingTick = new ArrayList<>();
@@ -97,6 +94,10 @@ final class CleanupQueue {
     this.crowdNanos = context.loop().nowNanos() - 2 * ALONE_NANOS;
     this.context = context;
     this.clock = clock;
+    this.unsorted = new DueQueue<>(clock);
+    this.owners = new Line(Lane.FEW_NODES, Integer.MAX_VALUE);
+    this.empties = new Line(Lane.NO_NODES, MAX_LINED_UP);
+    this.watches = new Line(Lane.NO_NODES, MAX_LINED_UP);
     this.commitTime = context.transactionRunner().commitTime();
     this.expirations = context.meters().counter("signalbox.sessions.expired");
   }
@@ -134,7 +135,7 @@ final class CleanupQueue {
   boolean isBusyWith(int number) {
     Slice slice = slices.get(number);
     return !slice.begun.isEmpty()
-        || (!slice.waiting.isEmpty() && (!unsorted.isEmpty() || hasCrowd()));
+        || (!slice.waiting.isEmpty() && (unsorted.size() > 0 || hasCrowd()));
   }
 
   boolean hasCrowd() {
@@ -168,13 +169,12 @@ final class CleanupQueue {
   }
 
   private void sort() {
-    while (sortsUnderWay < ExpiryIndex.SLICES && !unsorted.isEmpty()) {
+    while (sortsUnderWay < ExpiryIndex.SLICES && unsorted.peek() != null) {
       sortsUnderWay++;
-      List<Entry> batch =
-          Stream.generate(unsorted::remove)
-              .limit(Math.min(SORTED_AT_ONCE, unsorted.size()))
-              .filter(Entry::isWaiting)
-              .toList();
+      List<Entry> batch = new ArrayList<>();
+      while (batch.size() < SORTED_AT_ONCE && unsorted.poll(Long.MAX_VALUE) instanceof Entry next) {
+        batch.add(next);
+      }
       context
           .readRunner()
           .read(
@@ -217,10 +217,13 @@ final class CleanupQueue {
   private final class Line {
     private final Lane lane;
 
-    /** An entry goes through these three. One that waits no more is dropped on the way. */
-    private final Queue<Entry> distant = new PriorityQueue<>(SOONEST_FIRST);
+    /** How many may be nearly due, and how many overdue. Owners must all be, to take turns. */
+    private final int maxLinedUp;
 
-    private final Queue<Entry> nearlyDue = new PriorityQueue<>(SOONEST_FIRST);
+    /** An entry goes through these three. One that waits no more is dropped on the way. */
+    private final DueQueue<Entry> distant = new DueQueue<>(clock);
+
+    private final DueQueue<Entry> nearlyDue = new DueQueue<>(clock);
     private final FairQueue<Entry> overdue = new FairQueue<>();
 
     /** How many are under way in each group. */
@@ -236,8 +239,9 @@ final class CleanupQueue {
 
     private long pacedNanos;
 
-    Line(Lane lane) {
+    Line(Lane lane, int maxLinedUp) {
       this.lane = lane;
+      this.maxLinedUp = maxLinedUp;
     }
 
     void add(Entry entry) {
@@ -246,10 +250,10 @@ final class CleanupQueue {
 
     void startDue(boolean givesWay) {
       long nowNanos = context.loop().nowNanos();
-      while (take(distant, EARLY_NANOS, nowNanos) instanceof Entry entry) {
+      while (nearlyDue.size() < maxLinedUp && distant.poll(EARLY_NANOS) instanceof Entry entry) {
         nearlyDue.add(entry);
       }
-      while (take(nearlyDue, 0, nowNanos) instanceof Entry entry) {
+      while (overdue.size() < maxLinedUp && nearlyDue.poll(0) instanceof Entry entry) {
         if (overdue.isEmpty()) {
           deadlineNanos = nowNanos + entry.leftNanos() + DEADLINE_NANOS;
           pacedNanos = nowNanos;
@@ -274,7 +278,8 @@ final class CleanupQueue {
           && underWay < Math.min(round, room)
           && nearlyDue.peek() instanceof Entry first
           && first.heartbeat.timeoutMillis() > 0) {
-        nearlyDue.remove().start(this);
+        nearlyDue.poll(Long.MAX_VALUE);
+        first.start(this);
       }
     }
 
@@ -284,25 +289,6 @@ final class CleanupQueue {
       int all = nearlyDue.size() + overdue.size() + underWay;
       int sessions = Math.ceilDiv(all, Math.clamp(rounds, 1, Integer.MAX_VALUE));
       return sessions > CROWD ? sessions : 0;
-    }
-
-    /** The first, if it is due so soon. */
-    private static @Nullable Entry take(Queue<Entry> queue, long withinNanos, long nowNanos) {
-      while (queue.peek() instanceof Entry first) {
-        long leftNanos = first.leftNanos();
-        if (!first.isWaiting()) {
-          queue.remove();
-        } else if (leftNanos <= withinNanos) {
-          return queue.remove();
-        } else if (first.dueNanos - nowNanos <= withinNanos) {
-          // The store's clock has stood still.
-          queue.remove().dueNanos = nowNanos + leftNanos;
-          queue.add(first);
-        } else {
-          break;
-        }
-      }
-      return null;
     }
 
     /** Gives the sum of the groups' counts. */
@@ -318,12 +304,9 @@ final class CleanupQueue {
     }
   }
 
-  private final class Entry {
+  private final class Entry implements DueQueue.Item {
     private final Slice slice;
     private final Heartbeat heartbeat;
-
-    /** By this loop's clock, if the store's goes on. It decides only the order. */
-    private long dueNanos;
 
     private List<Integer> groups = List.of();
 
@@ -333,14 +316,15 @@ final class CleanupQueue {
     Entry(Slice slice, Heartbeat heartbeat) {
       this.slice = slice;
       this.heartbeat = heartbeat;
-      this.dueNanos = context.loop().nowNanos() + leftNanos();
     }
 
-    long leftNanos() {
+    @Override
+    public long leftNanos() {
       return heartbeat.nanosLeft(clock::nanosSince);
     }
 
-    boolean isWaiting() {
+    @Override
+    public boolean isWaiting() {
       return slice.waiting.get(heartbeat.session()) == this;
     }
 
