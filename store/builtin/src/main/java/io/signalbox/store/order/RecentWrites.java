@@ -35,13 +35,11 @@ final class RecentWrites {
   /** No write in a part is from a later round. */
   private final long[] partRounds;
 
-  /** Anything may have been written through this round. */
+  /** A write through this round may have lost its place, and so stands for any hash of its bucket. */
   private long forgottenRound;
 
-  /** Links count their rounds from this one. */
+  /** Links count their rounds from this one. Anything may have been written through it. */
   private long baseRound;
-
-  private long lastRound;
 
   private int next;
 
@@ -60,7 +58,6 @@ final class RecentWrites {
     Arrays.fill(buckets, 0);
     Arrays.fill(partRounds, 0);
     forgottenRound = 0;
-    lastRound = 0;
     baseRound = 0;
   }
 
@@ -71,12 +68,15 @@ final class RecentWrites {
 
   /** A fine byte of zero is equal to any. */
   boolean mayHaveAfter(long hash, byte fine, long round) {
-    if (forgottenRound > round) {
+    if (baseRound > round) {
       return true;
     }
     for (long link = buckets[bucketOf(hash)];
         isAfter(link, round);
         link = ring[2 * placeOf(link) + 1]) {
+      if (!isAfter(link, forgottenRound)) {
+        return true;
+      }
       long name = ring[2 * placeOf(link)];
       if (name >>> Byte.SIZE == hash && ((byte) name == fine || (byte) name == 0 || fine == 0)) {
         return true;
@@ -90,7 +90,6 @@ final class RecentWrites {
     if (round - baseRound > MAX_AGE) {
       rebase(round);
     }
-    lastRound = round;
     long name = (hash << Byte.SIZE) | (fine & 0xff);
     long head = buckets[bucketOf(hash)];
     int place = placeOf(head);
@@ -117,9 +116,7 @@ final class RecentWrites {
 
   /** This comes once in years, and aborts the transactions that are under way. */
   private void rebase(long round) {
-    long through = lastRound;
     clear();
-    forgottenRound = through;
     baseRound = round - 1;
   }
 

@@ -137,6 +137,39 @@ class ResolverTest {
     assertThat(writes.mayHaveAfter(1, (byte) 1, 1)).isFalse();
   }
 
+  /** As for a slice's claim on slow disks, behind the probes of a second's ticks. */
+  @Test
+  void aRingThatHasTurnedSinceAReadAbortsFewOfThoseWhoseKeysNobodyWrote() {
+    SplittableRandom random = new SplittableRandom(1);
+    RecentWrites writes = new RecentWrites(256);
+    for (int round = 2; round < 400; round++) {
+      writes.add(random.nextLong(1L << 36), (byte) 1, round);
+    }
+    assertThat(random.longs(1000, 0, 1L << 36).filter(it -> writes.mayHaveAfter(it, (byte) 1, 1)).count())
+        .isLessThan(100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, 3", "8, 40", "64, 40", "64, 400", "256, 400", "256, 4000"})
+  void noWriteIsMissedHoweverOftenTheRingHasTurned(int capacity, int hashes) {
+    SplittableRandom random = new SplittableRandom(1);
+    RecentWrites writes = new RecentWrites(capacity);
+    long[] lastWrites = new long[hashes];
+    for (long round = 5000; round < 100_000; round++) {
+      // Some rounds alone turn the ring.
+      for (int i = random.nextInt(random.nextInt(100) == 0 ? 3 * capacity : 4); i > 0; i--) {
+        int read = random.nextInt(1 + random.nextInt(hashes));
+        long readRound = round - 1 - random.nextInt(1 << random.nextInt(12));
+        if (lastWrites[read] > readRound) {
+          assertThat(writes.mayHaveAfter(read % 3 * 4096L + read / 3, (byte) 1, readRound)).isTrue();
+        }
+        int written = random.nextInt(random.nextBoolean() ? 1 + hashes / 20 : hashes);
+        writes.add(written % 3 * 4096L + written / 3, (byte) 1, round);
+        lastWrites[written] = round;
+      }
+    }
+  }
+
   /** Clients hear of a new format one by one. */
   @ParameterizedTest
   @CsvSource({"true, false", "false, true", "false, false"})
@@ -219,14 +252,20 @@ class ResolverTest {
     assertThat(tooOld).isBetween(1000, 30_000);
   }
 
+  private static long hashOf(Key key) {
+    return headerOf(Transaction.blind(List.of(new Mutation.Clear(key)))).footprint(0) >>> TransactionHeaders.USE_BITS;
+  }
+
+  /** Its keys share 16 of a small ring's 4,096 buckets. */
   private static int countFalseConflicts(int buckets) {
+    List<Key> keys = IntStream.iterate(0, it -> it + 1).mapToObj(ResolverTest::key).filter(it -> hashOf(it) % 4096 < 16).limit(200).toList();
     SplittableRandom random = new SplittableRandom(1);
     Resolver resolver = new Resolver(buckets, 0);
     Map<Key, Long> lastWrites = new HashMap<>();
     int falseConflicts = 0;
     for (long round = 100; round < 20_000; round++) {
-      Key read = key(random.nextInt(200));
-      Key written = key(random.nextInt(200));
+      Key read = keys.get(random.nextInt(200));
+      Key written = keys.get(random.nextInt(200));
       long readRound = round - 1 - random.nextInt(99);
       boolean committed =
           judge(resolver, read, written, readRound, round) == OrderedBundle.Verdict.COMMITTED;
