@@ -3,8 +3,11 @@ package io.signalbox.store;
 import static io.signalbox.store.SimulatedCluster.address;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Transaction;
 import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.runtime.Address;
+import io.signalbox.store.protocol.StoreTuning;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -94,6 +97,37 @@ class GrowingFromOneNodeTest {
     cluster.start(0, cluster.addresses(), cluster.tuning);
     story.letPass(5000);
     assertThat(story.tryFreshVersion()).isPresent();
+    story.assertNothingLost();
+  }
+
+  /** Every member has the broadcast groups, even one that has been given no data yet. */
+  @Test
+  void theOnlyHolderReplaysALongLogThoughANewMemberIsAheadOfIt() {
+    StoreTuning keepingLittle =
+        StoreTuning.small(1 << 10, 4 << 10, 16 << 10).withCheckpointBytes(1L << 40);
+    story.write(5);
+    cluster.add();
+    story.letPass(3000);
+    for (int i = 0; i < 100; i++) {
+      story.commit(Transaction.blind(List.of(new Mutation.Set(Story.key(-1), new byte[50_000]))));
+      story.letPass(50);
+    }
+    assertThat(story.view().layout().isOnlyHolder(0)).isTrue();
+
+    cluster.losePower(0);
+    cluster.start(0, cluster.addresses(), keepingLittle);
+    cluster
+        .process(0)
+        .afterEachStep(
+            loop -> {
+              if (loop == cluster.loops(0).get("store-shard-0")) {
+                loop.stall(Duration.ofMillis(100));
+              }
+            });
+    story.letPass(10_000);
+    cluster.process(0).afterEachStep(_ -> {});
+
+    story.awaitCaughtUp();
     story.assertNothingLost();
   }
 

@@ -35,7 +35,9 @@ final class RecentWrites {
   /** No write in a part is from a later round. */
   private final long[] partRounds;
 
-  /** A write through this round may have lost its place, and so stands for any hash of its bucket. */
+  /**
+   * A write through this round may have lost its place, and so stands for any hash of its bucket.
+   */
   private long forgottenRound;
 
   /** Links count their rounds from this one. Anything may have been written through it. */

@@ -295,7 +295,8 @@ final class Applier {
             .filter(it -> localPartitions.firstRound(it) < muchLater)
             .filter(it -> isAtAPeer(it, muchLater, view))
             .toArray();
-    if (behind.length > 0) {
+    // A new member has the broadcast groups before it has any other data.
+    if (behind.length > 0 && hasPeers()) {
       LOG.warn("Copying {} partitions, since {}", behind.length, reason);
       IntStream.of(behind).forEach(this::giveUp);
       replan();

@@ -145,7 +145,11 @@ class ResolverTest {
     for (int round = 2; round < 400; round++) {
       writes.add(random.nextLong(1L << 36), (byte) 1, round);
     }
-    assertThat(random.longs(1000, 0, 1L << 36).filter(it -> writes.mayHaveAfter(it, (byte) 1, 1)).count())
+    assertThat(
+            random
+                .longs(1000, 0, 1L << 36)
+                .filter(it -> writes.mayHaveAfter(it, (byte) 1, 1))
+                .count())
         .isLessThan(100);
   }
 
@@ -161,7 +165,8 @@ class ResolverTest {
         int read = random.nextInt(1 + random.nextInt(hashes));
         long readRound = round - 1 - random.nextInt(1 << random.nextInt(12));
         if (lastWrites[read] > readRound) {
-          assertThat(writes.mayHaveAfter(read % 3 * 4096L + read / 3, (byte) 1, readRound)).isTrue();
+          assertThat(writes.mayHaveAfter(read % 3 * 4096L + read / 3, (byte) 1, readRound))
+              .isTrue();
         }
         int written = random.nextInt(random.nextBoolean() ? 1 + hashes / 20 : hashes);
         writes.add(written % 3 * 4096L + written / 3, (byte) 1, round);
@@ -253,12 +258,18 @@ class ResolverTest {
   }
 
   private static long hashOf(Key key) {
-    return headerOf(Transaction.blind(List.of(new Mutation.Clear(key)))).footprint(0) >>> TransactionHeaders.USE_BITS;
+    return headerOf(Transaction.blind(List.of(new Mutation.Clear(key)))).footprint(0)
+        >>> TransactionHeaders.USE_BITS;
   }
 
   /** Its keys share 16 of a small ring's 4,096 buckets. */
   private static int countFalseConflicts(int buckets) {
-    List<Key> keys = IntStream.iterate(0, it -> it + 1).mapToObj(ResolverTest::key).filter(it -> hashOf(it) % 4096 < 16).limit(200).toList();
+    List<Key> keys =
+        IntStream.iterate(0, it -> it + 1)
+            .mapToObj(ResolverTest::key)
+            .filter(it -> hashOf(it) % 4096 < 16)
+            .limit(200)
+            .toList();
     SplittableRandom random = new SplittableRandom(1);
     Resolver resolver = new Resolver(buckets, 0);
     Map<Key, Long> lastWrites = new HashMap<>();
