@@ -24,8 +24,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.apache.zookeeper.data.Stat;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 import org.junitpioneer.jupiter.params.IntRangeSource;
 
 /** So many sequential creates come that their owner has a dozen transactions under way. */
@@ -34,6 +34,8 @@ class DeepStormTest {
   private static final int WAVE = 70;
   private static final int WAVES = 16;
   private static final Duration GAP = ofMillis(4);
+  private static final LatencyModel.Latencies LATENCIES =
+      new LatencyModel.Latencies(ofMillis(20), ofMillis(20), ofMillis(30), 0);
 
   private record Asked(Client client, int xid, Duration sent) {}
 
@@ -41,8 +43,20 @@ class DeepStormTest {
 
   @Test
   void aCreateWaitsForNeitherTheReadNorTheCommitOfThoseBefore() {
-    Rig rig =
-        new Rig(SERVERS, new LatencyModel.Latencies(ofMillis(20), ofMillis(20), ofMillis(30), 0));
+    assertThatCreatesTake(ofMillis(20 + 30), new Rig(SERVERS, LATENCIES));
+  }
+
+  /**
+   * A batch waits for a place, for the two commits before its own, and for that. Its session asks
+   * again sooner, so a create may wait for one batch before it goes in the next.
+   */
+  @Test
+  void aStoreThatTakesDependentCommitsOneByOneGetsFewGroupsAndKeepsUp() {
+    assertThatCreatesTake(
+        ofMillis(2 * 4 * 30), new Rig(0, LATENCIES).withServersOnBasicCalls(SERVERS));
+  }
+
+  private void assertThatCreatesTake(Duration trips, Rig rig) {
     List<Client> clients = connect(rig);
     storm(rig, clients, 25);
     asked.clear();
@@ -51,15 +65,15 @@ class DeepStormTest {
     // The last few are too few to be worth a transaction ahead of time.
     for (Asked each : asked.subList(0, asked.size() - WAVE)) {
       assertThat(each.client.reply(each.xid).error()).isEqualTo(ErrorCode.OK);
-      assertThat(each.client.lastHeard.minus(each.sent))
-          .isLessThan(ofMillis(50).plus(GAP).plusMillis(3));
+      assertThat(each.client.lastHeard.minus(each.sent)).isLessThan(trips.plus(GAP).plusMillis(3));
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void namesRiseInCommitOrderThoughCommitsFailAndSomeNamesAreTakenOutright(long seed) {
-    Rig rig = new Rig(seed, SERVERS);
+  @CartesianTest
+  void namesRiseInCommitOrderThoughCommitsFailAndSomeNamesAreTakenOutright(
+      @IntRangeSource(from = 1, to = 4) int seed,
+      @Values(booleans = {true, false}) boolean overlaps) {
+    Rig rig = rig(seed, overlaps);
     List<Client> clients = connect(rig);
     Client stranger = rig.connect(0);
     rig.store.setMaxDelay(ofMillis(20));
@@ -84,10 +98,11 @@ class DeepStormTest {
   }
 
   /** Others take, free and watch the very names that the groups under way are about to give out. */
-  @ParameterizedTest
-  @IntRangeSource(from = 0, to = 6)
-  void everyReplyAndEventIsThatOfOneOrderThoughTheNextNamesAreMeddledWith(int seed) {
-    Rig rig = new Rig(seed, SERVERS);
+  @CartesianTest
+  void everyReplyAndEventIsThatOfOneOrderThoughTheNextNamesAreMeddledWith(
+      @IntRangeSource(from = 0, to = 6) int seed,
+      @Values(booleans = {true, false}) boolean overlaps) {
+    Rig rig = rig(seed, overlaps);
     RandomGenerator random = rig.simulation.random();
     List<Client> clients = connect(rig);
     Client watcher = rig.connect(0);
@@ -151,6 +166,12 @@ class DeepStormTest {
     listener.must(exists("/q", false));
     assertThat(listener.events()).isEqualTo(changes);
     assertThat(rig.count("commit.ahead")).isGreaterThan(WAVES);
+  }
+
+  private static Rig rig(long seed, boolean overlapsDependentCommits) {
+    return overlapsDependentCommits
+        ? new Rig(seed, SERVERS)
+        : new Rig(seed, 0).withServersOnBasicCalls(SERVERS);
   }
 
   private static List<Client> connect(Rig rig) {

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.zookeeper.proto.MultiHeader;
@@ -58,9 +59,23 @@ class RandomPipelineTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void aPipelineIsAnsweredAsIfOneRequestAtATime(long seed) {
+    play(seed, settings -> new Rig(seed, SERVERS, settings));
+  }
+
+  static LongStream everyThirdSeed() {
+    return seeds().filter(seed -> seed % 3 == 0);
+  }
+
+  @ParameterizedTest
+  @MethodSource("everyThirdSeed")
+  void soItIsOnAStoreThatHasOnlyTheBasicCalls(long seed) {
+    play(seed, settings -> new Rig(seed, 0, settings).withServersOnBasicCalls(SERVERS));
+  }
+
+  private void play(long seed, Function<ServerSettings, Rig> cluster) {
     random = new Random(seed * 0x9E3779B97F4A7C15L);
     mayBeFull = random.nextInt(4) == 0;
-    rig = new Rig(seed, SERVERS, anySettings());
+    rig = cluster.apply(anySettings());
     Client setUp = rig.connect(0);
     setUp.must(
         create(OddRequests.HUGE, new byte[1_000_000], PERSISTENT),

@@ -9,6 +9,7 @@ import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Store;
 import io.signalbox.contract.Transaction;
+import io.signalbox.fakes.BasicCallsOnly;
 import io.signalbox.fakes.LatencyModel;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.fakes.SimulatedNetwork;
@@ -50,6 +51,7 @@ final class Rig {
 
   private final ServerSettings settings;
   private final List<Node> servers = new ArrayList<>();
+  private boolean hasBasicCallsOnly;
 
   /** A server's process. Its expirer is a process apart, so that a test can stop either. */
   record Node(
@@ -119,15 +121,26 @@ final class Rig {
     store = new ModelStore(simulation);
     network = new SimulatedNetwork(simulation);
     clientLoop = simulation.newProcess().newLoop();
-    for (int i = 0; i < serverCount; i++) {
-      startServer();
-    }
-    runFor(Duration.ofSeconds(1));
+    startServers(serverCount);
   }
 
   /** Another cluster in the same virtual time, with one server. */
   Rig neighbour() {
     return new Rig(simulation, 1, settings, null);
+  }
+
+  /** Starts servers that derive all but the store's basic calls, as they do on FoundationDB. */
+  Rig withServersOnBasicCalls(int count) {
+    hasBasicCallsOnly = true;
+    startServers(count);
+    return this;
+  }
+
+  private void startServers(int count) {
+    for (int i = 0; i < count; i++) {
+      startServer();
+    }
+    runFor(Duration.ofSeconds(1));
   }
 
   /** A tree of 0.2. Its first server raises it to 0.3, and nobody confirms the upgrade. */
@@ -138,10 +151,7 @@ final class Rig {
   static Rig ofOldFormat(int serverCount, ServerSettings settings) {
     Rig rig = new Rig(1, 0, settings);
     rig.commit(into -> StoredFormat.mark(Release.CURRENT.oldestFormat(), into));
-    for (int i = 0; i < serverCount; i++) {
-      rig.startServer();
-    }
-    rig.runFor(Duration.ofSeconds(1));
+    rig.startServers(serverCount);
     return rig;
   }
 
@@ -225,7 +235,10 @@ final class Rig {
           handles.add(store.connect(loop));
           Store handle =
               timedStore == null ? handles.getLast() : timedStore.newClient().handle(loop);
-          return new Server.LoopContext(loop, handle, simulation.random());
+          return new Server.LoopContext(
+              loop,
+              hasBasicCallsOnly ? new BasicCallsOnly(loop, handle) : handle,
+              simulation.random());
         };
     String name = address(number).host();
     Network host = network.host(name);
