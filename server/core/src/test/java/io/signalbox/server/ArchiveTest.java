@@ -8,6 +8,7 @@ import static io.signalbox.server.Client.delete;
 import static io.signalbox.server.Client.multi;
 import static io.signalbox.server.Client.set;
 import static io.signalbox.server.Client.times;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,9 +36,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -199,13 +202,13 @@ class ArchiveTest {
       throws IOException {
     archiveOneNode();
     rig.store.setProbabilityOfEveryFault(faults);
-    for (String letter : List.of("a", "b", "c")) {
-      client.must(set("/big", letter.repeat(8_000_000)));
+    for (int i = 0; i < 3; i++) {
+      client.must(set("/big", bigText(i)));
     }
     rig.store.setProbabilityOfEveryFault(0);
     client.must(delete("/big"));
     QuotaCache quotas = archiving.store.newQuotaCache();
-    byte[] data = new byte[8_000_000];
+    byte[] data = bigText(3).getBytes(UTF_8);
     var node = List.of(new PutBack("/big", data, Acls.OPEN, Lifespan.UNLIMITED, 0, 0, 0, false));
     archiving.store.tryToCommit(
         archiving.store.look(ReadView::version),
@@ -214,7 +217,7 @@ class ArchiveTest {
 
     archiveForHalfAMinute();
 
-    assertThat(lastBytesOfBigData()).containsExactly((int) 'a', (int) 'b', (int) 'c', 0);
+    assertThatBigTextsAreArchived(4);
     assertThat(rig.keys(key -> key.startsWith("S0\\x00c"))).isEmpty();
   }
 
@@ -223,7 +226,7 @@ class ArchiveTest {
   void suchDataAreNotClearedOutFromUnderASlowWrite() throws IOException {
     archiveOneNode();
     var write = rig.store.holdNext(Rig.touching("/big"));
-    int xid = client.send(set("/big", "a".repeat(8_000_000)));
+    int xid = client.send(set("/big", bigText(0)));
     rig.await(write::hasCaught);
     for (int i = 0; i < 3; i++) {
       archiving.clockAhead = archiving.clockAhead.plusSeconds(20);
@@ -234,7 +237,7 @@ class ArchiveTest {
 
     archiveForHalfAMinute();
 
-    assertThat(lastBytesOfBigData()).containsExactly((int) 'a');
+    assertThatBigTextsAreArchived(1);
   }
 
   private void archiveOneNode() throws IOException {
@@ -248,12 +251,25 @@ class ArchiveTest {
     }
   }
 
-  private List<Integer> lastBytesOfBigData() {
-    return changes().stream()
-        .flatMap(it -> it.data().stream())
-        .filter(it -> it.length() == 8_000_000)
-        .map(it -> (int) it.bytes()[it.length() - 1])
-        .toList();
+  /** No two of its pieces are alike, so one in another's place shows. */
+  private static String bigText(int number) {
+    byte[] noise = new byte[6_000_000];
+    new SplittableRandom(number).nextBytes(noise);
+    return Base64.getEncoder().encodeToString(noise);
+  }
+
+  private void assertThatBigTextsAreArchived(int count) {
+    var found =
+        changes().stream()
+            .flatMap(it -> it.data().stream())
+            .filter(it -> it.length() == 8_000_000)
+            .toList();
+    assertThat(found.size()).isEqualTo(count);
+    for (int i = 0; i < count; i++) {
+      assertThat(Arrays.mismatch(found.get(i).bytes(), bigText(i).getBytes(UTF_8)))
+          .as("the first wrong byte of text %d", i)
+          .isEqualTo(-1);
+    }
   }
 
   @Test

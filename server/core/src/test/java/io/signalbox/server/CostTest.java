@@ -31,7 +31,7 @@ class CostTest {
     Map<String, double[]> costs = rows(playScenes().stream());
     List<String> proposal =
         new ArrayList<>(table.stream().filter(line -> line.startsWith("#")).toList());
-    costs.forEach((scene, row) -> proposal.add(boundsFor(scene, row)));
+    costs.forEach((scene, row) -> proposal.add(boundsFor(scene, row, bounds.get(scene))));
     Files.write(NEW_BOUNDS, proposal);
 
     assertThat(costs.keySet()).isEqualTo(bounds.keySet());
@@ -74,14 +74,16 @@ class CostTest {
     return lines;
   }
 
-  private static String boundsFor(String scene, double[] costs) {
+  /** A bound that holds is never raised, or costs could creep up by the slack with every copy. */
+  private static String boundsFor(String scene, double[] costs, double[] bounds) {
     StringBuilder line = new StringBuilder("%-29s".formatted(scene));
     for (Cost cost : Cost.values()) {
       double value = Math.max(0, costs[cost.ordinal()]) * SLACK;
-      line.append(
-          cost == Cost.BYTES
-              ? String.format(Locale.ROOT, ";%7.0f", Math.ceil(value / 100) * 100)
-              : String.format(Locale.ROOT, ";%9.2f ", value + 0.05));
+      double bound = cost == Cost.BYTES ? Math.ceil(value / 100) * 100 : value + 0.05;
+      if (bounds != null && costs[cost.ordinal()] <= bounds[cost.ordinal()]) {
+        bound = Math.min(bound, bounds[cost.ordinal()]);
+      }
+      line.append(String.format(Locale.ROOT, cost == Cost.BYTES ? ";%7.0f" : ";%9.2f ", bound));
     }
     return line.toString();
   }

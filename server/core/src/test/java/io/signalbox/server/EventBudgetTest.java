@@ -144,6 +144,7 @@ class EventBudgetTest extends MovingWatcher {
 
     churn(200);
 
+    assertThat(storedBytes(rig)).as("of 2.4 MB").isLessThan(1_500_000);
     rig.store.setPartialOutage(_ -> false, _ -> false);
     assertExpiresAt(watcher.setPersistentWatches(NONE, List.of("/b")));
   }

@@ -80,6 +80,15 @@ class AccountTest {
     assertThat(settled()).isEqualTo(400);
   }
 
+  /** There is room for what 10 MB a second bring in all but 100 ms of a round trip. */
+  @Test
+  void soItIsWhereTheDisksAreSlowFromTheStart() {
+    latency = ofMillis(600);
+    flood(400, 1);
+
+    assertThat(settled()).isBetween(295, 305);
+  }
+
   @Test
   void aQueueThatIsAsLongStillNarrowsTheRoom() {
     latency = Duration.ZERO;
