@@ -74,7 +74,10 @@ public final class SecuritySettings {
           "Makes ann@REALM the user ann, as ZooKeeper's removeRealmFromPrincipal. Principals of"
               + " other realms than the server's keep their whole names.");
 
-  /** As {@link #AUTH_SUPER_DIGEST} in all respects. Set it if operators log in by SASL. */
+  /**
+   * Lets operators mend any ACL under their own names. Off, since only a site knows who they are.
+   * Set it if they log in by SASL. Not measured. The nearest entry is journal/access-control.md.
+   */
   public static final Setting<List<String>> AUTH_SUPER_USERS =
       Setting.reloadable(
           "auth.super-users",
@@ -159,6 +162,11 @@ public final class SecuritySettings {
           "Who may use a server's web console: local-or-login lets in its own machine without a"
               + " password unless clients need certificates, login asks everyone for one, and off serves no console.");
 
+  /**
+   * Lets people log in to the console without the super user's rights or a JAAS file. It is off
+   * because all would know a default. Set it if they look on from other machines. Nothing was
+   * measured. See journal/console.md.
+   */
   public static final Setting<List<String>> CONSOLE_USERS =
       Setting.reloadable(
               "console.users",
