@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.HexFormat;
 
 /**
  * An immutable byte string, ordered as unsigned bytes.
@@ -136,7 +137,11 @@ public final class Key implements Comparable<Key> {
   public String toString() {
     StringBuilder text = new StringBuilder();
     for (byte b : bytes) {
-      text.append(b >= ' ' && b < 0x7f && b != '\\' ? (char) b : "\\x%02x".formatted(b));
+      if (b >= ' ' && b < 0x7f && b != '\\') {
+        text.append((char) b);
+      } else {
+        HexFormat.of().toHexDigits(text.append("\\x"), b);
+      }
     }
     return text.toString();
   }
