@@ -4,7 +4,7 @@ import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.local.Supervision;
 import io.signalbox.cli.store.ClusterOptions;
-import io.signalbox.cli.transfer.BacklogLimit;
+import io.signalbox.cli.transfer.CommandHost;
 import io.signalbox.cli.transfer.LagReport;
 import io.signalbox.cli.transfer.Report;
 import io.signalbox.cli.transfer.Spool;
@@ -87,7 +87,7 @@ public final class StandbyCommand implements Runnable {
         return;
       }
       Report report = new Report();
-      try (var limit = new BacklogLimit(ofPrimary, backlogMegabytes);
+      try (var host = new Host(ofPrimary, source, backlogMegabytes, report);
           Target own = new Target(cluster.configuration())) {
         Standby standby =
             new Standby(
@@ -96,8 +96,7 @@ public final class StandbyCommand implements Runnable {
                 primary.toAbsolutePath().normalize().toString(),
                 InstantSource.system(),
                 new SecureRandom(),
-                new Host(source, limit, report));
-        limit.awaitFirstAnswer();
+                host);
         standby.start();
         switch (follow(standby, own, report)) {
           case PROMOTED -> report.say("This cluster has been promoted, and is a standby no more");
@@ -125,7 +124,11 @@ public final class StandbyCommand implements Runnable {
     }
   }
 
-  private record Host(Target source, BacklogLimit limit, Report report) implements Standby.Host {
+  private static final class Host extends CommandHost implements Standby.Host {
+    Host(Configuration ofPrimary, Target source, @Nullable Integer megabytes, Report report) {
+      super(ofPrimary, source, megabytes, report);
+    }
+
     @Override
     public Standby.Base copyBase() {
       Spool spool = newSpool();
@@ -147,23 +150,8 @@ public final class StandbyCommand implements Runnable {
     }
 
     @Override
-    public long maxBacklogBytes() {
-      return limit.bytes();
-    }
-
-    @Override
     public void accept(Progress progress) {
       report.accept(progress);
-    }
-
-    @Override
-    public void say(String news) {
-      report.say(news);
-    }
-
-    @Override
-    public void warn(String warning) {
-      Report.warn(warning);
     }
   }
 

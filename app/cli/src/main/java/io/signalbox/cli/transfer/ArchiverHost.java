@@ -17,14 +17,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Does an archiver's slow work on other threads: it copies bases, and asks the store for its room.
  */
-final class ArchiverHost implements Archiver.Host, AutoCloseable {
-
+final class ArchiverHost extends CommandHost implements Archiver.Host {
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
-  private final Target target;
   private final ArchiveDirectory folder;
-  private final Report report;
-  private final BacklogLimit backlogLimit;
 
   ArchiverHost(
       Configuration configuration,
@@ -32,10 +28,8 @@ final class ArchiverHost implements Archiver.Host, AutoCloseable {
       ArchiveDirectory folder,
       @Nullable Integer backlogMegabytes,
       Report report) {
-    this.target = target;
+    super(configuration, target, backlogMegabytes, report);
     this.folder = folder;
-    this.report = report;
-    this.backlogLimit = new BacklogLimit(configuration, backlogMegabytes);
   }
 
   @Override
@@ -44,31 +38,16 @@ final class ArchiverHost implements Archiver.Host, AutoCloseable {
   }
 
   @Override
-  public long maxBacklogBytes() {
-    return backlogLimit.bytes();
-  }
-
-  @Override
-  public void say(String news) {
-    report.say(news);
-  }
-
-  @Override
-  public void warn(String warning) {
-    Report.warn(warning);
-  }
-
-  @Override
   public void close() {
     thread.shutdownNow();
-    backlogLimit.close();
+    super.close();
   }
 
   private Base.Written writeBase() {
     try (Spool spool = new Spool(folder.newDraft())) {
       Instant begun = Instant.now();
-      long zxid = target.copyBaseTo(spool, report);
-      Ancestry ancestry = BackupNote.ancestryOf(target.blocking(), Instant.now());
+      long zxid = source.copyBaseTo(spool, report);
+      Ancestry ancestry = BackupNote.ancestryOf(source.blocking(), Instant.now());
       return Base.write(folder, zxid, new BackupNote(begun, true, ancestry), spool::drain);
     } catch (IOException failure) {
       throw new CommandFailure("cannot write to " + folder.path(), failure);

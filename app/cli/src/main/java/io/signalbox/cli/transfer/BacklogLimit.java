@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * How much a store may keep for a reader of its stream that is away. It follows the store's free
  * room.
  */
-public final class BacklogLimit implements AutoCloseable {
+final class BacklogLimit implements AutoCloseable {
   private static final long MEGABYTE = 1_000_000;
 
   /** Some minutes of the main job. FoundationDB keeps it on disk, and always gets this. */
@@ -33,7 +33,7 @@ public final class BacklogLimit implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
   private volatile long maxBacklogBytes;
 
-  public BacklogLimit(Configuration configuration, @Nullable Integer megabytes) {
+  BacklogLimit(Configuration configuration, @Nullable Integer megabytes) {
     if (megabytes != null) {
       maxBacklogBytes = megabytes * MEGABYTE;
     } else if (configuration.usesFoundationDb()) {
@@ -46,12 +46,12 @@ public final class BacklogLimit implements AutoCloseable {
     }
   }
 
-  public long bytes() {
+  long bytes() {
     return maxBacklogBytes;
   }
 
   /** Waits until the store has been asked once. */
-  public void awaitFirstAnswer() {
+  void awaitFirstAnswer() {
     CompletableFuture.runAsync(() -> {}, thread).join();
   }
 

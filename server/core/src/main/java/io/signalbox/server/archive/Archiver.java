@@ -27,19 +27,13 @@ public final class Archiver {
   private static final Duration RIVAL_SILENCE = Duration.ofSeconds(5);
 
   /** What an archiver needs of its process. */
-  public interface Host {
+  public interface Host extends ReaderHost {
     /** Starts to write a {@link Base} of a zxid that is yet to come, and does not wait. */
     CompletableFuture<Base.Written> copyBase();
-
-    /** How much the store may keep for an archiver that is away. */
-    long maxBacklogBytes();
-
-    void say(String news);
-
-    void warn(String warning);
   }
 
   private final BlockingStore store;
+  private final StreamReader reader;
   private final ArchiveWriter archive;
   private final InstantSource clock;
   private final RandomGenerator random;
@@ -52,6 +46,8 @@ public final class Archiver {
   /** The limit under which an inherited backlog grew. It holds until that has been read. */
   private long inheritedMaxBytes;
 
+  private CompletableFuture<?> advancing = CompletableFuture.completedFuture(true);
+
   public Archiver(
       BlockingStore store,
       Folder folder,
@@ -61,6 +57,7 @@ public final class Archiver {
       Host host)
       throws IOException {
     this.store = store;
+    this.reader = new StreamReader(store);
     this.archive = new ArchiveWriter(folder, keep, host);
     this.clock = clock;
     this.random = random;
@@ -119,7 +116,7 @@ public final class Archiver {
    */
   public boolean step() throws IOException {
     long askedMillis = clock.millis();
-    StreamState look = store.look(StreamState::in);
+    StreamState look = store.await(store.beginToLook(StreamState::in));
     long answeredMillis = clock.millis();
     if (!isMine(look)) {
       return false;
@@ -128,7 +125,7 @@ public final class Archiver {
       return true;
     }
     long version = look.version();
-    var stretch = new StreamReader(store).read(archive.end().zxid(), version).orElse(null);
+    var stretch = reader.read(archive.end().zxid(), version).orElse(null);
     if (stretch == null) {
       return true;
     }
@@ -140,13 +137,17 @@ public final class Archiver {
     inheritedMaxBytes = hasCaughtUp ? 0 : inheritedMaxBytes;
     readBytes = hasCaughtUp ? look.readers().appendedBytes() : readBytes + stretch.bytes();
 
-    store.transact(
-        StreamState::in,
-        (state, into) -> {
-          if (isMine(state) && archive.canGoOnFrom(state)) {
-            advance(state, into);
-          }
-        });
+    if (advancing.isDone()) {
+      Cursor next = movedToTheEnd(look.cursor().orElseThrow());
+      advancing =
+          store.beginToTry(
+              StreamState::in,
+              (state, into) -> {
+                if (isMine(state) && state.hasAllAfter(next.stream(), next.zxid())) {
+                  store.tables().stream().advance(next, state.readers(), into);
+                }
+              });
+    }
     if (hasCaughtUp) {
       long restMillis = askedMillis + PERIOD.toMillis() - clock.millis();
       store.sleep(Duration.ofMillis(Math.clamp(restMillis, 0, PERIOD.toMillis())));
@@ -169,16 +170,14 @@ public final class Archiver {
     if (old != null && old.stream() == archive.stream() && old.zxid() <= archive.end().zxid()) {
       readBytes = old.bytes();
       inheritedMaxBytes = old.maxBacklogBytes();
-      advance(state, into);
+      store.tables().stream().advance(movedToTheEnd(old), state.readers(), into);
     }
   }
 
-  private void advance(StreamState state, TransactionBuilder into) {
+  private Cursor movedToTheEnd(Cursor old) {
     Moment end = archive.end();
     long maxBytes = Math.max(inheritedMaxBytes, host.maxBacklogBytes());
-    Cursor cursor =
-        state.cursor().orElseThrow().moved(id, end.zxid(), end.millis(), readBytes, maxBytes);
-    store.tables().stream().advance(cursor, state.readers(), into);
+    return old.moved(id, end.zxid(), end.millis(), readBytes, maxBytes);
   }
 
   private void beginRun() throws IOException {

@@ -1,5 +1,6 @@
 package io.signalbox.server.archive;
 
+import io.signalbox.contract.Limits;
 import io.signalbox.contract.Page;
 import io.signalbox.contract.Query;
 import io.signalbox.contract.Range;
@@ -9,22 +10,38 @@ import io.signalbox.contract.Store;
 import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.NodeChange;
 import io.signalbox.server.transfer.BlockingStore;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
-/** Merges the stripes of the store's {@link ChangeStream} into the one order of commits. */
+/**
+ * Merges the stripes of the store's {@link ChangeStream} into the one order of commits.
+ *
+ * <p>The order is known only as far as the stripe that is furthest behind, and large transactions
+ * leave the stripes very uneven. So it keeps what it has read beyond that, and reads on while its
+ * caller is busy (journal/keeping-up.md). Its state belongs to the store's loop.
+ */
 public final class StreamReader {
-  /** A stripe is read no further than this, once it has given a whole transaction. */
-  private static final int STRIPE_BYTES = 96 << 10;
+  /** More than the busiest store writes in a round trip, or a reader would never catch up. */
+  private static final int STRETCH_BYTES = 16 << 20;
 
-  private static final int STRETCH_BYTES = 32 << 20;
-  private static final int PAGE_BYTES = 2 * STRIPE_BYTES;
+  /** It holds no more than this, except to complete the very next transaction. */
+  private static final int MAX_HELD_BYTES = 64 << 20;
+
+  /** A page of each stripe still leaves a store node room for its answers to others. */
+  private static final int PAGE_BYTES = 192 << 10;
+
   private static final int PAGE_ROWS = 10_000;
+
+  /** A read is as slow as its slowest page, so only a few that will be full share one. */
+  private static final int FULL_PAGES_A_READ = 8;
 
   /**
    * All the changes from one zxid through another, which is never inside a transaction.
@@ -41,6 +58,7 @@ public final class StreamReader {
 
   private final BlockingStore store;
   private final ChangeStream stream;
+  private @Nullable Merge merge;
 
   public StreamReader(BlockingStore store) {
     this.store = store;
@@ -57,13 +75,15 @@ public final class StreamReader {
     return store.await(fetch(afterZxid, version)).flatMap(this::decode);
   }
 
-  /** The first half of {@link #read}, which does not wait. */
+  /** The first half of {@link #read}, which does not wait. Only one may be under way. */
   public CompletableFuture<Optional<Fetched>> fetch(long afterZxid, long version) {
-    List<Stripe> stripes =
-        IntStream.range(0, ChangeStream.STRIPES)
-            .mapToObj(number -> new Stripe(stream.entriesAfter(number, afterZxid)))
-            .toList();
-    return store.begin((handle, done) -> readOn(handle, version, stripes, done));
+    return store.begin(
+        (handle, done) -> {
+          if (merge == null || merge.givenThrough != afterZxid || merge.version > version) {
+            merge = new Merge(handle, afterZxid);
+          }
+          merge.fetch(version, done);
+        });
   }
 
   /** The second half. */
@@ -71,9 +91,6 @@ public final class StreamReader {
     List<NodeChange> changes = new ArrayList<>();
     long bytes = 0;
     for (Commit commit : fetched.commits) {
-      if (bytes > STRETCH_BYTES) {
-        return Optional.of(new Stretch(changes, commit.versionstamp - 1, bytes));
-      }
       List<Row> rows = commit.entries;
       bytes += ChangeStream.weightBytes(rows);
       var parcel = ChangeStream.parcelOf(rows.getFirst());
@@ -89,74 +106,160 @@ public final class StreamReader {
     return Optional.of(new Stretch(changes, fetched.throughZxid, bytes));
   }
 
-  private static void readOn(
-      Store handle, long version, List<Stripe> stripes, Consumer<Optional<Fetched>> done) {
-    List<Stripe> open = stripes.stream().filter(Stripe::needsMore).toList();
-    if (open.isEmpty()) {
-      done.accept(Optional.of(merge(stripes, version)));
-      return;
-    }
-    handle.read(
-        version,
-        open.stream().map(Stripe::nextPage).toList(),
-        result -> {
-          if (result instanceof ReadResult.Found found) {
-            for (int i = 0; i < open.size(); i++) {
-              open.get(i).add(found.pages().get(i));
-            }
-            readOn(handle, version, stripes, done);
-          } else {
-            done.accept(Optional.empty());
-          }
-        });
-  }
+  /** Lasts while each fetch begins where the last one ended. */
+  private final class Merge {
+    private final Store handle;
+    private final List<Stripe> stripes = new ArrayList<>();
 
-  private static Fetched merge(List<Stripe> stripes, long version) {
-    List<Commit> commits = new ArrayList<>();
-    long through = version;
-    for (Stripe stripe : stripes) {
-      commits.addAll(stripe.commits);
-      if (stripe.hasMore) {
-        through = Math.min(through, stripe.commits.getLast().versionstamp - 1);
+    /** Every transaction after {@link #givenThrough}, and through {@link #mergedThrough}. */
+    private final Deque<Commit> merged = new ArrayDeque<>();
+
+    private long givenThrough;
+    private long mergedThrough;
+    private long mergedBytes;
+
+    /** Of all that it has not given yet. A page that has been asked for counts as full. */
+    private long heldBytes;
+
+    private long version;
+    private boolean hasFailed;
+    private @Nullable Consumer<Optional<Fetched>> waiting;
+
+    Merge(Store handle, long afterZxid) {
+      this.handle = handle;
+      this.givenThrough = afterZxid;
+      this.mergedThrough = afterZxid;
+      for (int number = 0; number < ChangeStream.STRIPES; number++) {
+        stripes.add(new Stripe(stream.entriesAfter(number, afterZxid), afterZxid));
       }
     }
-    commits.sort(Comparator.comparingLong(Commit::versionstamp));
-    while (!commits.isEmpty() && commits.getLast().versionstamp > through) {
-      commits.removeLast();
+
+    void fetch(long newVersion, Consumer<Optional<Fetched>> done) {
+      version = newVersion;
+      hasFailed = false;
+      waiting = done;
+      goOn();
     }
-    return new Fetched(commits, through);
+
+    private void goOn() {
+      stripes.sort(Comparator.comparingLong(it -> it.through));
+      mergeThrough(stripes.getFirst().through);
+      boolean isFull = mergedBytes >= STRETCH_BYTES || (!merged.isEmpty() && isStuck());
+      if (waiting != null && (mergedThrough == version || isFull || hasFailed)) {
+        var done = waiting;
+        waiting = null;
+        done.accept(hasFailed && merged.isEmpty() ? Optional.empty() : Optional.of(take()));
+      }
+      if (!hasFailed && this == merge) {
+        readOn();
+      }
+    }
+
+    private boolean isStuck() {
+      return heldBytes >= MAX_HELD_BYTES && !stripes.getFirst().isAsked;
+    }
+
+    private void mergeThrough(long zxid) {
+      List<Commit> more = new ArrayList<>();
+      for (Stripe stripe : stripes) {
+        while (!stripe.commits.isEmpty() && stripe.commits.getFirst().versionstamp <= zxid) {
+          more.add(stripe.commits.removeFirst());
+          mergedBytes += ChangeStream.weightBytes(more.getLast().entries);
+        }
+      }
+      more.sort(Comparator.comparingLong(Commit::versionstamp));
+      merged.addAll(more);
+      mergedThrough = zxid;
+    }
+
+    private Fetched take() {
+      List<Commit> commits = new ArrayList<>();
+      for (long bytes = 0; bytes < STRETCH_BYTES && !merged.isEmpty(); ) {
+        commits.add(merged.removeFirst());
+        List<Row> entries = commits.getLast().entries;
+        long weightBytes = ChangeStream.weightBytes(entries);
+        mergedBytes -= weightBytes;
+        heldBytes -= weightBytes;
+        boolean isParcel = ChangeStream.parcelOf(entries.getFirst()).isPresent();
+        bytes += isParcel ? Limits.MAX_TRANSACTION_BYTES : weightBytes;
+      }
+      givenThrough = merged.isEmpty() ? mergedThrough : merged.getFirst().versionstamp - 1;
+      return new Fetched(commits, givenThrough);
+    }
+
+    /** What room there is goes to the stripes that are furthest behind. */
+    private void readOn() {
+      List<Stripe> level = new ArrayList<>();
+      List<Stripe> behind = new ArrayList<>();
+      for (Stripe stripe : stripes) {
+        boolean isAwaited = waiting != null && stripe.through == mergedThrough;
+        if (!stripe.isAsked
+            && stripe.through < version
+            && (heldBytes < MAX_HELD_BYTES || isAwaited)) {
+          stripe.isAsked = true;
+          heldBytes += PAGE_BYTES;
+          (stripe.hasMore ? behind : level).add(stripe);
+        }
+      }
+      behind.stream().gather(Gatherers.windowFixed(FULL_PAGES_A_READ)).forEach(this::ask);
+      if (!level.isEmpty()) {
+        ask(level);
+      }
+    }
+
+    private void ask(List<Stripe> some) {
+      long at = version;
+      handle.read(
+          at,
+          some.stream().map(Stripe::nextPage).toList(),
+          result -> {
+            for (int i = 0; i < some.size(); i++) {
+              some.get(i).isAsked = false;
+              heldBytes -= PAGE_BYTES;
+              if (result instanceof ReadResult.Found found) {
+                some.get(i).add(found.pages().get(i), at);
+                heldBytes += ChangeStream.weightBytes(found.pages().get(i).rows());
+              }
+            }
+            // An earlier fetch's version may just have become too old.
+            hasFailed |= at == version && !(result instanceof ReadResult.Found);
+            goOn();
+          });
+    }
   }
 
   private final class Stripe {
     /** While it has more, the last may lack entries. */
-    private final List<Commit> commits = new ArrayList<>();
+    private final Deque<Commit> commits = new ArrayDeque<>();
 
     private Range rest;
-    private boolean hasMore = true;
-    private long bytes;
 
-    Stripe(Range range) {
+    /** All its entries through this zxid have been read. */
+    private long through;
+
+    private boolean hasMore;
+    private boolean isAsked;
+
+    Stripe(Range range, long afterZxid) {
       rest = range;
+      through = afterZxid;
     }
 
     Query nextPage() {
       return new Query.Scan(rest, PAGE_ROWS, PAGE_BYTES);
     }
 
-    boolean needsMore() {
-      return hasMore && (bytes < STRIPE_BYTES || commits.size() < 2);
-    }
-
-    void add(Page page) {
+    void add(Page page, long version) {
       for (Row row : page.rows()) {
         long versionstamp = stream.versionstampOf(row);
         if (commits.isEmpty() || commits.getLast().versionstamp != versionstamp) {
           commits.add(new Commit(versionstamp, new ArrayList<>(1)));
         }
         commits.getLast().entries.add(row);
-        bytes += ChangeStream.weightBytes(List.of(row));
+        through = versionstamp - 1;
       }
       hasMore = page.more();
+      through = hasMore ? through : version;
       rest = page.rows().isEmpty() ? rest : rest.after(page.rows().getLast().key());
     }
   }

@@ -72,6 +72,7 @@ public final class Undo {
   private record Look(StreamState state, boolean hasParent) {}
 
   private final BlockingStore store;
+  private final StreamReader reader;
   private final Request request;
   private final InstantSource clock;
   private final QuotaCache quotas;
@@ -92,6 +93,7 @@ public final class Undo {
   /** Reads all that it needs of the archive, and changes nothing. */
   public Undo(BlockingStore store, Archive archive, Request request, InstantSource clock) {
     this.store = store;
+    this.reader = new StreamReader(store);
     this.archive = archive;
     this.request = request;
     this.clock = clock;
@@ -252,7 +254,7 @@ public final class Undo {
         archive = archive.reopened();
         readArchiveThrough(archived);
       }
-      var stretch = new StreamReader(store).read(position, look.state.version());
+      var stretch = reader.read(position, look.state.version());
       if (stretch.isPresent()) {
         stretch.get().changes().forEach(plan::apply);
         position = stretch.get().throughZxid();

@@ -156,7 +156,7 @@ public final class AuditLines {
   }
 
   private static String actor(long session, Credentials who) {
-    return actor(session, String.join(",", who.provenNames()), who.address());
+    return actor(session, who.user(), who.address());
   }
 
   /** A login's line shows the name that it adds, so that no name can hide behind the others. */

@@ -24,6 +24,11 @@ public final class Credentials {
   private final int count;
   private final boolean isSuper;
 
+  /** Each write asks for these while changes are recorded. Threads that race find the same. */
+  private @Nullable String user;
+
+  private @Nullable String address;
+
   public Credentials(List<Id> ids) {
     this.ids = List.copyOf(ids);
     this.names = Names.pack(ids);
@@ -64,13 +69,29 @@ public final class Credentials {
     return proven().stream().map(id -> id.getScheme() + ":" + Schemes.publicUserOf(id)).toList();
   }
 
+  /** Those names, with commas between them. */
+  public String user() {
+    String known = user;
+    if (known == null) {
+      known = String.join(",", provenNames());
+      user = known;
+    }
+    return known;
+  }
+
   /** The address that the connection came from. */
   public String address() {
-    return ids.stream()
-        .filter(id -> id.getScheme().equals(Schemes.IP))
-        .map(Id::getId)
-        .findFirst()
-        .orElse("");
+    String known = address;
+    if (known == null) {
+      known =
+          ids.stream()
+              .filter(id -> id.getScheme().equals(Schemes.IP))
+              .map(Id::getId)
+              .findFirst()
+              .orElse("");
+      address = known;
+    }
+    return known;
   }
 
   public int chars() {

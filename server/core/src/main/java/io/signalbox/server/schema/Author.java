@@ -25,8 +25,7 @@ public record Author(Kind kind, long session, String user, String address) {
 
   public static Author of(Caller client) {
     Credentials ids = client.credentials();
-    return new Author(
-        Kind.CLIENT, client.session(), String.join(",", ids.provenNames()), ids.address());
+    return new Author(Kind.CLIENT, client.session(), ids.user(), ids.address());
   }
 
   public static Author endOf(long session) {

@@ -88,7 +88,8 @@ public final class ChangeStream {
    * @param reader differs for every process that has read it
    * @param zxid through which the changes are safe with the reader
    * @param millis the time of that zxid
-   * @param bytes of all that was ever appended, those through that zxid
+   * @param bytes of all that was ever appended, those through that zxid. Until the reader has
+   *     caught up, it may be off by some seconds of writes.
    * @param maxBacklogBytes servers drop the reader once the stream holds more for it
    * @param isDropped whether they have, so that nothing is kept for it
    */
@@ -180,7 +181,7 @@ public final class ChangeStream {
   public static long weightBytes(List<Row> entries) {
     long bytes = 0;
     for (Row entry : entries) {
-      bytes += ENTRY_OVERHEAD_BYTES + entry.value().length;
+      bytes += ENTRY_OVERHEAD_BYTES + entry.valueLength();
     }
     return bytes;
   }

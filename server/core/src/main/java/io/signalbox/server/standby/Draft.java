@@ -18,8 +18,9 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 
 /**
- * Some of a standby's nodes as a run of changes leaves them. A transaction writes only each node's
- * last state.
+ * The nodes of a standby that changes under way will touch, as the changes so far leave them. Each
+ * stays here until all of those have committed, so the store has the last state of any other. A
+ * transaction writes only each node's last state.
  *
  * <p>Counters of sequential names are kept ahead of the primary's from the start, since a promotion
  * has no time to rewrite every node.
@@ -29,46 +30,94 @@ final class Draft {
   static final Leap LEAD = Leap.over(0, Duration.ofHours(1));
 
   private static final class Entry {
+    private final String path;
     private Node written = Node.NONE;
     private Node node = Node.NONE;
     private boolean isListed;
-  }
 
-  private final Map<String, Entry> entries;
-  private final List<String> unread = new ArrayList<>();
-  private final List<String> changed = new ArrayList<>();
+    /** How many parts have it. */
+    private int holders;
 
-  Draft() {
-    entries = Map.of();
-  }
+    private long lastPart;
 
-  /** One for these changes. The store may not show yet what the last draft wrote. */
-  Draft(List<NodeChange> changes, Draft last) {
-    entries = HashMap.newHashMap(2 * changes.size());
-    for (NodeChange change : changes) {
-      want(change.path(), last);
-      if (change.effect() instanceof NodeChange.Created
-          || change.effect() instanceof NodeChange.Deleted) {
-        want(Paths.parent(change.path()), last);
-      }
+    Entry(String path) {
+      this.path = path;
     }
   }
 
-  /** The paths whose nodes it must be {@linkplain #take given} first. */
-  List<String> unread() {
-    return unread;
+  private final Map<String, Entry> entries = new HashMap<>();
+  private final List<Entry> changed = new ArrayList<>();
+  private long parts;
+
+  /** Consecutive changes. Parts are made, given their nodes and applied in the same order. */
+  final class Part {
+    private final long number = ++parts;
+    private final List<NodeChange> changes;
+    private final List<Entry> targets = new ArrayList<>();
+    private final List<Entry> held = new ArrayList<>();
+    private final List<Entry> unread = new ArrayList<>();
+
+    private Part(List<NodeChange> changes) {
+      this.changes = changes;
+      for (NodeChange change : changes) {
+        targets.add(hold(change.path()));
+        if (change.effect() instanceof NodeChange.Created
+            || change.effect() instanceof NodeChange.Deleted) {
+          var _ = hold(Paths.parent(change.path()));
+        }
+      }
+    }
+
+    List<NodeChange> changes() {
+      return changes;
+    }
+
+    /** The paths whose nodes it must be {@linkplain #take given} first. */
+    List<String> unread() {
+      return unread.stream().map(it -> it.path).toList();
+    }
+
+    void take(List<Node> stored) {
+      for (int i = 0; i < unread.size(); i++) {
+        unread.get(i).written = stored.get(i);
+        unread.get(i).node = stored.get(i);
+      }
+    }
+
+    void apply(int index) {
+      Draft.this.apply(changes.get(index), targets.get(index));
+    }
+
+    /** All its changes have committed. */
+    void release() {
+      for (Entry entry : held) {
+        if (--entry.holders == 0) {
+          entries.remove(entry.path);
+        }
+      }
+    }
+
+    private Entry hold(String path) {
+      Entry entry = entries.computeIfAbsent(path, Entry::new);
+      if (entry.lastPart != number) {
+        entry.lastPart = number;
+        held.add(entry);
+        if (entry.holders++ == 0) {
+          unread.add(entry);
+        }
+      }
+      return entry;
+    }
   }
 
-  void take(String path, Node stored) {
-    Entry entry = entry(path);
-    entry.written = stored;
-    entry.node = stored;
+  Part newPart(List<NodeChange> changes) {
+    return new Part(changes);
   }
 
-  void apply(NodeChange change) {
+  private void apply(NodeChange change, Entry entry) {
     String path = change.path();
     long zxid = change.zxid();
-    Node node = node(path, !(change.effect() instanceof NodeChange.Created), change);
+    Node node = node(entry, !(change.effect() instanceof NodeChange.Created), change);
     switch (change.effect()) {
       case NodeChange.Created it -> {
         var identity =
@@ -76,21 +125,21 @@ final class Draft {
                 zxid, change.millis(), it.owner(), it.lifespan(), it.aversion(), it.acl());
         var content = Node.Content.of(zxid, change.millis(), it.version(), it.data().bytes());
         Node plain = new Node(identity, content, Node.Children.NEVER_ANY, null);
-        put(path, leading(path, skipping(plain, it.childrenCreated())));
-        changeChildren(Paths.parent(path), change, children -> children.plusOne(zxid, false));
+        put(entry, leading(path, skipping(plain, it.childrenCreated())));
+        changeChildren(parentOf(path), change, children -> children.plusOne(zxid, false));
       }
       case NodeChange.Deleted _ -> {
-        put(path, Node.NONE);
-        changeChildren(Paths.parent(path), change, children -> children.minusOne(zxid));
+        put(entry, Node.NONE);
+        changeChildren(parentOf(path), change, children -> children.minusOne(zxid));
       }
       case NodeChange.DataSet it -> {
         int version = Node.nextVersion(node.content().version()) + it.skippedVersions();
-        put(path, node.with(Node.Content.of(zxid, change.millis(), version, it.data().bytes())));
+        put(entry, node.with(Node.Content.of(zxid, change.millis(), version, it.data().bytes())));
       }
       case NodeChange.AclSet it -> {
         Node.Identity old = node.identity();
         put(
-            path,
+            entry,
             node.with(
                 new Node.Identity(
                     old.czxid(),
@@ -101,38 +150,26 @@ final class Draft {
                     it.acl())));
       }
       case NodeChange.CounterRaised(long by) ->
-          changeChildren(path, change, children -> children.skipping(by, zxid));
+          changeChildren(entry, change, children -> children.skipping(by, zxid));
     }
   }
 
   /** Writes what has changed since the last call. */
   void write(Nodes table, LoadedQuotas quotas, TransactionBuilder into) {
-    for (String path : changed) {
-      Entry entry = entry(path);
-      table.write(path, entry.written, entry.node, into);
-      quotas.note(path, entry.written, entry.node);
+    for (Entry entry : changed) {
+      table.write(entry.path, entry.written, entry.node, into);
+      quotas.note(entry.path, entry.written, entry.node);
       entry.written = entry.node;
       entry.isListed = false;
     }
     changed.clear();
   }
 
-  private void want(String path, Draft last) {
-    if (entries.putIfAbsent(path, new Entry()) != null) {
-      return;
-    }
-    if (last.entries.get(path) instanceof Entry known) {
-      take(path, known.node);
-    } else {
-      unread.add(path);
-    }
-  }
-
   /** A container's counter stays zero until its first child, and takes its lead then. */
-  private void changeChildren(String path, NodeChange change, UnaryOperator<Node.Children> how) {
-    Node before = node(path, true, change);
+  private void changeChildren(Entry entry, NodeChange change, UnaryOperator<Node.Children> how) {
+    Node before = node(entry, true, change);
     Node after = before.with(how.apply(before.children()));
-    put(path, before.children().created() == 0 ? leading(path, after) : after);
+    put(entry, before.children().created() == 0 ? leading(entry.path, after) : after);
   }
 
   private static Node leading(String path, Node node) {
@@ -143,8 +180,8 @@ final class Draft {
     return names == 0 ? node : node.with(node.children().skipping(names, node.pzxid()));
   }
 
-  private Node node(String path, boolean exists, NodeChange change) {
-    Node node = entry(path).node;
+  private static Node node(Entry entry, boolean exists, NodeChange change) {
+    Node node = entry.node;
     if (node.exists() != exists) {
       throw new TransferFailure(
           "the change to %.200s at zxid 0x%x does not follow from what the standby holds"
@@ -153,16 +190,15 @@ final class Draft {
     return node;
   }
 
-  private void put(String path, Node node) {
-    Entry entry = entry(path);
+  private void put(Entry entry, Node node) {
     entry.node = node;
     if (!entry.isListed) {
       entry.isListed = true;
-      changed.add(path);
+      changed.add(entry);
     }
   }
 
-  private Entry entry(String path) {
-    return requireNonNull(entries.get(path));
+  private Entry parentOf(String path) {
+    return requireNonNull(entries.get(Paths.parent(path)));
   }
 }

@@ -47,7 +47,7 @@ final class Follower {
   /** Those of that look, unless they have been written. */
   private Optional<byte[]> rules;
 
-  /** As {@link Cursor#bytes}. It may be too low until the follower has caught up. */
+  /** As {@link Cursor#bytes}. */
   private long readBytes;
 
   private boolean hasCaughtUp;
@@ -87,9 +87,6 @@ final class Follower {
     var fetched = primary.await(requireNonNull(fetching)).orElseThrow(Follower::unread);
     boolean goesOn = fetchAfter(fetched.throughZxid());
     StreamReader.Stretch stretch = reader.decode(fetched).orElseThrow(Follower::unread);
-    if (stretch.throughZxid() != fetched.throughZxid()) {
-      fetching = null;
-    }
     long zxid = stretch.throughZxid();
     hasCaughtUp = zxid == aim.primary.version();
     long millis =
@@ -98,8 +95,8 @@ final class Follower {
             : stretch.changes().isEmpty()
                 ? replica.state().millis()
                 : Math.min(aim.millis, stretch.changes().getLast().millis());
-    readBytes =
-        hasCaughtUp ? aim.primary.stream().readers().appendedBytes() : readBytes + stretch.bytes();
+    long appendedBytes = aim.primary.stream().readers().appendedBytes();
+    readBytes = hasCaughtUp ? appendedBytes : Math.min(appendedBytes, readBytes + stretch.bytes());
     replica.apply(
         stretch.changes(),
         replica.state().at(zxid, millis).withTimeout(look.primary.longestTimeoutMillis()),

@@ -17,13 +17,13 @@ import io.signalbox.server.transfer.TransferFailure;
 import io.signalbox.server.tree.TreeTransaction;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A standby's store, for as long as one holder of its import lock meets no failure.
@@ -37,8 +37,11 @@ final class Replica {
   /** A transaction is no larger, unless one request of the primary was. */
   private static final int TRANSACTION_BYTES = 900_000;
 
-  /** Bounds the nodes in memory, each of which may bring 16 kB. */
-  private static final int DRAFT_CHANGES = 16_384;
+  /**
+   * While one part is worked out, the one before commits and the next one's nodes are read. This
+   * bounds the nodes in memory, each of which may bring 16 kB.
+   */
+  private static final int PART_CHANGES = 8192;
 
   /** Nodes or sessions in one read, and sessions in one transaction. */
   static final int PORTION = 2048;
@@ -54,11 +57,16 @@ final class Replica {
     }
   }
 
+  private record Reading(Draft.Part part, List<CompletableFuture<List<Node>>> portions) {}
+
   private final BlockingStore store;
   private final long loader;
   private final Owners owners;
   private LoadedQuotas quotas;
-  private Draft draft = new Draft();
+  private final Draft draft = new Draft();
+
+  /** Null unless a part is not yet known to have committed. */
+  private Draft.@Nullable Part sentPart;
 
   /** As of all that has been drafted. */
   private State state;
@@ -139,26 +147,28 @@ final class Replica {
    * @param last adds to the transaction that reaches that state
    */
   void apply(List<NodeChange> changes, State end, Consumer<TransactionBuilder> last) {
-    int from = 0;
-    do {
-      int to = from;
-      while (to < changes.size() && to - from < DRAFT_CHANGES) {
-        to = endOfRequest(changes, to);
-      }
-      List<NodeChange> part = changes.subList(from, to);
-      readFor(part);
+    int to = endOfPart(changes, 0);
+    Reading next = beginToRead(changes.subList(0, to));
+    while (next != null) {
+      Reading current = next;
+      int from = to;
+      to = endOfPart(changes, from);
+      next = to == from ? null : beginToRead(changes.subList(from, to));
+      List<Node> stored = new ArrayList<>();
+      current.portions.forEach(portion -> stored.addAll(store.await(portion)));
+      current.part.take(stored);
       var looking = store.beginToLook(Seen::in);
       List<TransactionBuilder> transactions = new ArrayList<>();
-      fold(part, end.millis(), transactions);
+      fold(current.part, end.millis(), transactions);
       TransactionBuilder rest = new TransactionBuilder(false);
-      if (to == changes.size()) {
+      if (next == null) {
         state = end;
         last.accept(rest);
       }
       transactions.add(finish(rest));
       send(transactions, looking);
-      from = to;
-    } while (from < changes.size());
+      sentPart = current.part;
+    }
     if (quotas.isOutdated()) {
       flush();
       countQuotas(QUOTA_STEPS);
@@ -199,23 +209,24 @@ final class Replica {
               : "a commit to the standby's store failed");
     }
     durable = sent;
-  }
-
-  private void readFor(List<NodeChange> changes) {
-    draft = new Draft(changes, draft);
-    List<List<String>> portions = portions(draft.unread());
-    var reads =
-        portions.stream()
-            .map(paths -> store.beginToLook(view -> paths.stream().map(view::node).toList()))
-            .toList();
-    for (int i = 0; i < portions.size(); i++) {
-      Iterator<Node> nodes = store.await(reads.get(i)).iterator();
-      portions.get(i).forEach(path -> draft.take(path, nodes.next()));
+    if (sentPart != null) {
+      sentPart.release();
+      sentPart = null;
     }
   }
 
+  private Reading beginToRead(List<NodeChange> changes) {
+    Draft.Part part = draft.newPart(changes);
+    return new Reading(
+        part,
+        portions(part.unread()).stream()
+            .map(paths -> store.beginToLook(view -> paths.stream().map(view::node).toList()))
+            .toList());
+  }
+
   /** Applies the changes to the draft, and cuts off a transaction whenever one is full. */
-  private void fold(List<NodeChange> changes, long latestMillis, List<TransactionBuilder> full) {
+  private void fold(Draft.Part part, long latestMillis, List<TransactionBuilder> full) {
+    List<NodeChange> changes = part.changes();
     long bytes = 0;
     for (int from = 0; from < changes.size(); ) {
       List<NodeChange> request = changes.subList(from, endOfRequest(changes, from));
@@ -228,7 +239,7 @@ final class Replica {
         bytes = 0;
       }
       for (NodeChange change : request) {
-        draft.apply(change);
+        part.apply(from++);
         if (change.effect() instanceof NodeChange.Created created) {
           owners.note(created.owner());
         }
@@ -236,8 +247,13 @@ final class Replica {
       state =
           state.at(request.getLast().zxid(), Math.min(request.getLast().millis(), latestMillis));
       bytes += more;
-      from += request.size();
     }
+  }
+
+  private static int endOfPart(List<NodeChange> changes, int from) {
+    return changes.size() - from <= PART_CHANGES
+        ? changes.size()
+        : endOfRequest(changes, from + PART_CHANGES - 1);
   }
 
   /** The steps of a multi share a zxid. */

@@ -2,6 +2,7 @@ package io.signalbox.server.standby;
 
 import io.signalbox.runtime.Release;
 import io.signalbox.server.archive.Moment;
+import io.signalbox.server.archive.ReaderHost;
 import io.signalbox.server.archive.StreamState;
 import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.ChangeStream;
@@ -60,15 +61,8 @@ public final class Standby {
   }
 
   /** What a standby needs of its process. */
-  public interface Host extends Consumer<Progress> {
+  public interface Host extends ReaderHost, Consumer<Progress> {
     Base copyBase();
-
-    /** How much the primary may keep for a standby that is away. */
-    long maxBacklogBytes();
-
-    void say(String news);
-
-    void warn(String warning);
   }
 
   /** Why a standby does not go on. */
@@ -342,6 +336,7 @@ public final class Standby {
             location);
     long begunMillis = clock.millis();
     try (Base base = host.copyBase()) {
+      skipChanges(source.stream(), base.zxid());
       Inventory inventory = new Inventory(base.zxid());
       Set<Long> owners = new LinkedHashSet<>();
       Map<Long, Integer> timeouts = new HashMap<>();
@@ -396,6 +391,24 @@ public final class Standby {
       end = new Moment(base.zxid(), begunMillis);
       host.say("Copied and verified %,d nodes. Following from %s".formatted(inventory.size(), end));
     }
+  }
+
+  /** So that the backlog need not have room for both the copying and the loading of a base. */
+  private void skipChanges(long stream, long throughZxid) {
+    long maxBytes = host.maxBacklogBytes();
+    primary.transact(
+        view -> StreamState.of(Role.STANDBY, view),
+        (seen, into) -> {
+          if (seen.hasAllAfter(stream, throughZxid)) {
+            Cursor old = seen.cursor().orElseThrow();
+            long bytes = seen.readers().appendedBytes();
+            primary.tables().stream()
+                .advance(
+                    old.moved(reader, throughZxid, old.millis(), bytes, maxBytes),
+                    seen.readers(),
+                    into);
+          }
+        });
   }
 
   /** For what may be written twice. Unlike a replica it tries again, so that no base is wasted. */
