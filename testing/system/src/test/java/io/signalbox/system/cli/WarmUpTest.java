@@ -85,7 +85,8 @@ class WarmUpTest {
       cluster.stop("store-3");
       Process spare = startThirdStoreNode(cluster);
       readUntil("Warming up", spare);
-      readUntil("WarmUp: Warm", spare);
+      // It has caught up long before its time is up.
+      assertThat(readUntil("WarmUp: ", spare)).contains("this node has work to do");
 
       killNodes();
       cluster.kill("store-2");
