@@ -69,3 +69,20 @@ On 32 nearly quiet cores, from a clean clone, `bin/test` took 9 min 58 s and 149
 - One member of a real ZooKeeper did not serve for 90 s, and logged nothing. We infer that it had won an election which the others then held again, and was waiting out its `initLimit` of 120 s. The tests now let two members elect before the third starts.
 
 `bin/test --quick` took 4 min 11 s from a clean clone, which misses its three minutes. It is bound by CPU: the servers, the store and the simulator each take about 1,400 s.
+
+## When it had grown to 13 min 34 s
+
+The real processes ended after nine minutes. The store's one JVM, by now 3,535 s of CPU, then ran on for four and a half, with 16 threads and shut out of the lanes' twelve idle cores.
+So its fault tests have a JVM of their own, twice as many JVMs start at once, and all get every core when the real processes have ended. The lanes are as quiet as before. The gain of these three was not timed singly.
+
+Profiles of the three large modules were flat, but the second compiler took 20 to 38% of a class's run. These are seconds of CPU, in single runs side by side on six busy cores:
+
+| Options | `StoreDiskFaultsTest`, two seeds | `SeamDefectsTest` |
+|---|---|---|
+| As they were | 345 | 123 |
+| Huge pages | 320 | |
+| Those, and hot methods inlined only up to 100 bytes, not 325 | 267 | 89 |
+| **Up to 50** | | 78 |
+
+A whole module compiles only once, so it should gain less. Printing keys with a format string took 8% of the servers' tests, which search the store by text.
+`ScratchClusterTest` has real sockets and a timeout, and took 100 to 250 s at the lowest priority. It now runs with the real processes, and so not in `--quick`.
