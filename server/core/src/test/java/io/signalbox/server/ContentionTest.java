@@ -78,6 +78,39 @@ class ContentionTest {
     assertNumberedInCommitOrder();
   }
 
+  /** Such a create needs no number, so it may commit between two groups of the storm. */
+  @Test
+  void theyCountAPlainCreateThatGoesPastTheirOwner() {
+    IntStream.range(1, SERVERS)
+        .forEach(it -> rig.network.cut(Rig.address(0).host(), Rig.address(it).host()));
+    Client stranger = rig.connect(0);
+    IntStream.range(0, 600)
+        .forEach(i -> hammers.add(new Hammer(rig, 1 + i % 3, _ -> create("/q/", SEQUENTIAL))));
+    List<Hammer> early = hammers.subList(0, 400);
+    List<Integer> xids = new ArrayList<>();
+    for (int i = 0; i < 5; i++) {
+      Hammer.run(rig, early, ofMillis(300));
+      // The owner reads for the others after that create, but before it hears of its last commit.
+      delayAllButTheFirstServer(ofMillis(150));
+      rig.runFor(ofMillis(20));
+      xids.add(stranger.send(create("/q/plain" + i, 0)));
+      rig.runFor(ofMillis(60));
+      run(ofMillis(20));
+      delayAllButTheFirstServer(Duration.ZERO);
+    }
+    settle();
+
+    List<Frame> replies = new ArrayList<>(replies());
+    xids.forEach(xid -> replies.add(stranger.reply(xid)));
+    replies.sort(Comparator.comparingLong(Frame::zxid));
+    for (int i = 0; i < replies.size(); i++) {
+      if (!replies.get(i).path().startsWith("/q/plain")) {
+        assertThat(replies.get(i).path()).isEqualTo("/q/%010d".formatted(i));
+      }
+    }
+    assertThat(rig.count("commit.ahead")).isGreaterThan(20);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
   void aPausedOwnerCostsUnderASecondAndRepeatsNothingWhenItWakes(int victim) {
@@ -537,6 +570,11 @@ class ContentionTest {
     assertThat(replies.stream().map(Frame::path))
         .isEqualTo(IntStream.range(0, replies.size()).mapToObj("/q/%010d"::formatted).toList());
     assertThat(admin.call(exists("/q", false)).stat().getNumChildren()).isEqualTo(replies.size());
+  }
+
+  private void delayAllButTheFirstServer(Duration delay) {
+    IntStream.range(1, SERVERS)
+        .forEach(it -> rig.server(it).handles().forEach(handle -> handle.setExtraDelay(delay)));
   }
 
   private void hammer(int clients, IntFunction<Op> request) {

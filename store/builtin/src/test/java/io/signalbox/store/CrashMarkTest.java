@@ -2,6 +2,7 @@ package io.signalbox.store;
 
 import static io.signalbox.store.SimulatedCluster.host;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.fakes.SimulatedMarks;
@@ -157,7 +158,9 @@ class CrashMarkTest {
     story.letPass(400);
     cluster.start(DOWN);
 
-    assertServesSoon();
+    assertThatCode(this::assertServesSoon)
+        .as("no node finds writes lost")
+        .doesNotThrowAnyException();
   }
 
   /** If it served, a copy of its sealed disk could later be redeemed at that witness. */
