@@ -2,9 +2,11 @@ package io.signalbox.fakes;
 
 import io.signalbox.runtime.Loop;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -17,6 +19,10 @@ import java.util.random.RandomGenerator;
  */
 public final class Simulation {
   private final PriorityQueue<Task> tasks = new PriorityQueue<>();
+
+  /** Most tasks are due at once, and so come in their order without the cost of the heap. */
+  private final Queue<Task> immediate = new ArrayDeque<>();
+
   private final RandomGenerator random;
   private long nowNanos;
   private long nextSequence;
@@ -86,11 +92,12 @@ public final class Simulation {
   public boolean runUntil(BooleanSupplier condition, Duration limit) {
     long endNanos = nowNanos + limit.toNanos();
     while (!condition.getAsBoolean()) {
-      if (tasks.isEmpty() || tasks.peek().dueNanos > endNanos) {
+      Queue<Task> next = queueOfNextTask();
+      if (next.isEmpty() || next.peek().dueNanos > endNanos) {
         nowNanos = endNanos;
         return condition.getAsBoolean();
       }
-      Task task = tasks.remove();
+      Task task = next.remove();
       nowNanos = Math.max(nowNanos, task.dueNanos);
       lastLoop = task.loop;
       task.run();
@@ -98,9 +105,15 @@ public final class Simulation {
     return true;
   }
 
+  private Queue<Task> queueOfNextTask() {
+    return immediate.isEmpty() || (!tasks.isEmpty() && tasks.peek().compareTo(immediate.peek()) < 0)
+        ? tasks
+        : immediate;
+  }
+
   private Task add(SimulatedLoop loop, long delayNanos, Runnable action) {
     Task task = new Task(loop, taskNanos() + Math.max(0, delayNanos), nextSequence++, action);
-    tasks.add(task);
+    (task.dueNanos == nowNanos ? immediate : tasks).add(task);
     return task;
   }
 
